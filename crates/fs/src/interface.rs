@@ -1,0 +1,331 @@
+//! The seam between the file system and whatever serves it: a FUSE mount or the simulator.
+//!
+//! Calls go down through [`Operations`]. The caller may cache what they return, and the file
+//! system calls back up through [`UpperCache`] before any of it can go stale.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::LocalBoxFuture;
+use serde::{Deserialize, Serialize};
+
+pub const PAGE_BYTES: u64 = 4096;
+
+/// Names one inode for its whole life, on every node. Never 0 or 1, and not soon reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct InodeId(pub u64);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Timestamp {
+    pub seconds: i64,
+    pub nanoseconds: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attributes {
+    pub inode: InodeId,
+    /// File type and permission bits, as in `st_mode`.
+    pub mode: u32,
+    pub links: u32,
+    pub user: u32,
+    pub group: u32,
+    pub device: u32,
+    pub size: u64,
+    pub allocated_bytes: u64,
+    pub accessed: Timestamp,
+    pub modified: Timestamp,
+    pub changed: Timestamp,
+}
+
+/// An answer, and the longest that the caller may keep it, which may be zero.
+///
+/// The caller must note that it keeps the answer before it next yields, so that a recall cannot
+/// slip in between. The time never reaches past the node's lease.
+#[derive(Clone, Copy, Debug)]
+pub struct Cacheable<T> {
+    pub value: T,
+    pub keep_for: Duration,
+}
+
+/// What a name stands for. The outer `keep_for` is the name's, the inner one the attributes'.
+pub type Entry = Cacheable<Cacheable<Attributes>>;
+
+#[derive(Clone, Debug)]
+pub struct NewInode {
+    /// File type and permission bits, with the umask already applied.
+    pub mode: u32,
+    pub user: u32,
+    pub group: u32,
+    pub device: u32,
+    /// Empty unless the inode is a symbolic link.
+    pub link_target: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum NewTime {
+    Now,
+    At(Timestamp),
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct AttributeChanges {
+    pub permissions: Option<u32>,
+    pub user: Option<u32>,
+    pub group: Option<u32>,
+    pub size: Option<u64>,
+    pub accessed: Option<NewTime>,
+    pub modified: Option<NewTime>,
+    /// Clear set-user-id, and set-group-id if the group may execute.
+    pub drop_privileges: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RenameMode {
+    Replace,
+    NoReplace,
+    Exchange,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listed {
+    pub name: Bytes,
+    pub inode: InodeId,
+    /// The file type bits of `st_mode`.
+    pub file_type: u32,
+    /// Where a listing goes on after this entry. Stays good while other entries come and go.
+    pub next_position: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum WriteAt {
+    Offset(u64),
+    /// The true end of the file, wherever the caller believes that to be.
+    End,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SpaceChange {
+    Allocate { keep_size: bool },
+    PunchHole,
+    Zero { keep_size: bool },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Seek {
+    Data,
+    Hole,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ExtendedAttributeMode {
+    Set,
+    CreateOnly,
+    ReplaceOnly,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Opened {
+    /// Many nodes are changing the file, so reads should bypass the page cache.
+    pub contended: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Usage {
+    pub total_bytes: u64,
+    pub free_bytes: u64,
+    pub total_inodes: u64,
+    pub free_inodes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum Error {
+    #[error("no such name")]
+    NotFound,
+    #[error("the name exists")]
+    Exists,
+    #[error("not a directory")]
+    NotDirectory,
+    #[error("is a directory")]
+    IsDirectory,
+    #[error("the directory is not empty")]
+    NotEmpty,
+    #[error("the name is too long")]
+    NameTooLong,
+    #[error("invalid argument")]
+    Invalid,
+    #[error("not permitted")]
+    NotPermitted,
+    #[error("too many links")]
+    TooManyLinks,
+    #[error("the file would be too large")]
+    FileTooLarge,
+    #[error("no such extended attribute")]
+    NoSuchAttribute,
+    #[error("the offset is past the last data")]
+    PastTheEnd,
+    #[error("the volume is full; delete files")]
+    NoSpace,
+    #[error("another node has deleted the inode")]
+    Stale,
+    #[error("the file is mapped and changing on several nodes; msync it and try again")]
+    Busy,
+    #[error("these pages cannot be had together at once; ask for one")]
+    OnePageAtATime,
+    #[error("damaged metadata: {0}; unmount and run `glockworks fsck`")]
+    Damaged(String),
+    #[error("{0}; see `glockworks status`")]
+    Unavailable(String),
+    #[error("this node has been fenced, and will rejoin by itself")]
+    Fenced,
+}
+
+impl Error {
+    pub fn errno(&self) -> i32 {
+        match self {
+            Self::NotFound => libc::ENOENT,
+            Self::Exists => libc::EEXIST,
+            Self::NotDirectory => libc::ENOTDIR,
+            Self::IsDirectory => libc::EISDIR,
+            Self::NotEmpty => libc::ENOTEMPTY,
+            Self::NameTooLong => libc::ENAMETOOLONG,
+            Self::Invalid => libc::EINVAL,
+            Self::NotPermitted => libc::EPERM,
+            Self::TooManyLinks => libc::EMLINK,
+            Self::FileTooLarge => libc::EFBIG,
+            Self::NoSuchAttribute => libc::ENODATA,
+            Self::PastTheEnd => libc::ENXIO,
+            Self::NoSpace => libc::ENOSPC,
+            Self::Stale => libc::ESTALE,
+            Self::Busy => libc::EBUSY,
+            Self::OnePageAtATime | Self::Damaged(_) | Self::Unavailable(_) | Self::Fenced => {
+                libc::EIO
+            }
+        }
+    }
+}
+
+pub type Result<T> = std::result::Result<T, Error>;
+
+/// The caches above the file system. Recalls may overlap, and must finish even while calls for
+/// the same inode are waiting below.
+pub trait UpperCache {
+    /// Ends when no attribute of `inode`, and no name or missing name in it, is cached.
+    fn recall_metadata(&self, inode: InodeId) -> LocalBoxFuture<'static, ()>;
+
+    /// Ends when none of these pages is cached and [`Operations::write_back`] has returned for
+    /// all that were dirty. With `writable_only`, pages that were filled read-only may stay.
+    fn recall_pages(
+        &self,
+        inode: InodeId,
+        pages: Range<u64>,
+        writable_only: bool,
+    ) -> LocalBoxFuture<'static, ()>;
+}
+
+/// What one incarnation of a node can do. Permissions are the caller's to check.
+///
+/// Every call ends within its deadline, and must be polled until it does.
+#[expect(async_fn_in_trait, reason = "a node is one thread, so no future needs to be Send")]
+pub trait Operations: 'static {
+    fn root(&self) -> InodeId;
+
+    /// A missing name is an answer like any other, and can be cached.
+    async fn lookup(
+        &self,
+        directory: InodeId,
+        name: &[u8],
+    ) -> Result<Cacheable<Option<Cacheable<Attributes>>>>;
+
+    async fn attributes(&self, inode: InodeId) -> Result<Cacheable<Attributes>>;
+
+    /// A change of size recalls no pages from this node's own upper cache, which must drop those
+    /// past the new end by itself.
+    async fn set_attributes(
+        &self,
+        inode: InodeId,
+        changes: AttributeChanges,
+    ) -> Result<Cacheable<Attributes>>;
+
+    /// Makes an inode of any type, or fails with [`Error::Exists`]. With `open`, it also counts
+    /// as one [`Operations::open`].
+    async fn create(
+        &self,
+        directory: InodeId,
+        name: &[u8],
+        new: NewInode,
+        open: bool,
+    ) -> Result<Entry>;
+
+    async fn link(&self, inode: InodeId, directory: InodeId, name: &[u8]) -> Result<Entry>;
+
+    async fn unlink(&self, directory: InodeId, name: &[u8]) -> Result<()>;
+
+    async fn remove_directory(&self, directory: InodeId, name: &[u8]) -> Result<()>;
+
+    async fn rename(
+        &self,
+        from: (InodeId, &[u8]),
+        to: (InodeId, &[u8]),
+        mode: RenameMode,
+    ) -> Result<()>;
+
+    /// Up to `limit` entries from `position`, which starts at 0, with `.` and `..` first.
+    async fn list(&self, directory: InodeId, position: u64, limit: usize) -> Result<Vec<Listed>>;
+
+    async fn read_link(&self, inode: InodeId) -> Result<Bytes>;
+
+    /// Keeps the inode usable, even if it loses its last name, until the matching `close`.
+    async fn open(&self, inode: InodeId) -> Result<Opened>;
+
+    fn close(&self, inode: InodeId);
+
+    /// Reads bytes that the caller will not cache. Short only at the end of the file.
+    async fn read(&self, inode: InodeId, offset: u64, length: u32) -> Result<Bytes>;
+
+    /// Writes all of `data` or none, after recalling the pages under it. Returns where it went.
+    async fn write(
+        &self,
+        inode: InodeId,
+        at: WriteAt,
+        data: Bytes,
+        drop_privileges: bool,
+    ) -> Result<u64>;
+
+    /// Reads pages for the upper cache, which may keep them until they are recalled, and may
+    /// change them if `writable`. Short only at the end of the file. The caller must note that
+    /// it has them before it next yields. Several pages may get [`Error::OnePageAtATime`].
+    async fn fill(&self, inode: InodeId, pages: Range<u64>, writable: bool) -> Result<Bytes>;
+
+    /// Takes changes to pages that were filled writable and whose recall has not ended. It never
+    /// waits for the locks that cover them, and never makes the file longer.
+    async fn write_back(&self, inode: InodeId, offset: u64, data: Bytes) -> Result<()>;
+
+    /// Makes durable all that was written to `inode`, or read from it, through this node.
+    async fn sync(&self, inode: InodeId) -> Result<()>;
+
+    async fn change_space(
+        &self,
+        inode: InodeId,
+        bytes: Range<u64>,
+        change: SpaceChange,
+    ) -> Result<()>;
+
+    async fn seek(&self, inode: InodeId, offset: u64, to: Seek) -> Result<u64>;
+
+    async fn extended_attribute(&self, inode: InodeId, name: &[u8]) -> Result<Bytes>;
+
+    async fn extended_attribute_names(&self, inode: InodeId) -> Result<Vec<Bytes>>;
+
+    async fn set_extended_attribute(
+        &self,
+        inode: InodeId,
+        name: &[u8],
+        value: &[u8],
+        mode: ExtendedAttributeMode,
+    ) -> Result<()>;
+
+    async fn remove_extended_attribute(&self, inode: InodeId, name: &[u8]) -> Result<()>;
+
+    async fn usage(&self) -> Result<Usage>;
+}

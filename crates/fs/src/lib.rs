@@ -1,0 +1,3 @@
+//! The file system of one node.
+
+pub mod interface;
