@@ -1,0 +1,24 @@
+//! Why a request to the disk failed.
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DiskError {
+    /// Final: this key has been preempted, and nothing more will succeed with it.
+    #[error("this process has been fenced from the disk; it must join again with a new key")]
+    Fenced,
+    #[error("the disk is in use by a cluster, so only a registered key may change it")]
+    Reserved,
+    #[error("{length} bytes at offset {offset} are not whole sectors inside the disk")]
+    OutOfRange { offset: u64, length: u64 },
+    #[error("the storage behind the disk is full; free some space on the block store's host")]
+    NoSpace,
+    /// Final: what answers at the disk's address is not the disk that this client was using.
+    #[error(
+        "refusing the block store: {0}; start it on the right directory, or else stop the whole \
+         cluster and run fsck"
+    )]
+    Replaced(String),
+    #[error("cannot use the block store: {0}")]
+    Unreachable(String),
+    #[error("the disk failed: {0}")]
+    Failed(String),
+}

@@ -1,0 +1,69 @@
+//! All that the cluster may ask of a disk: no more than a SAN volume offers.
+
+use std::fmt;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::LocalBoxFuture;
+use serde::{Deserialize, Serialize};
+
+use crate::DiskError;
+
+pub type DiskFuture<T> = LocalBoxFuture<'static, Result<T, DiskError>>;
+
+/// A reservation key: the name under which one incarnation uses the disk. Never zero.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Key(pub u64);
+
+impl fmt::Display for Key {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:#x}", self.0)
+    }
+}
+
+/// One process's handle on the shared disk.
+///
+/// - A request is **submitted when the method is called**. Dropping its future does not cancel it.
+/// - Offsets and lengths are whole sectors, and only a sector is written atomically.
+/// - Requests that are in flight together may take effect in any order.
+/// - A completed write is seen by every later read, through any handle. But until it is durable a
+///   power cut may lose it, in any order. So hand no lock on over unflushed writes, and trust
+///   nothing that another handle has written and may not have flushed.
+/// - While the disk is away, requests wait and do not fail. Callers bring their own deadlines.
+pub trait Disk {
+    fn size_bytes(&self) -> u64;
+    fn sector_bytes(&self) -> usize;
+
+    fn read(&self, offset: u64, length: usize) -> DiskFuture<Bytes>;
+    fn write(&self, offset: u64, data: Bytes) -> DiskFuture<()>;
+    /// Durable on return. It says nothing about earlier writes to other sectors.
+    fn write_forced(&self, offset: u64, data: Bytes) -> DiskFuture<()>;
+    /// Makes durable the writes and discards of this handle that had completed before the call.
+    fn flush(&self) -> DiskFuture<()>;
+    /// Frees the range, which then reads as zeros. It is durable when a write would be.
+    fn discard(&self, offset: u64, length: u64) -> DiskFuture<()>;
+
+    /// Makes `key` this handle's own, durably. A handle has at most one key in its life. While any
+    /// key is registered, a handle without one can read but not write.
+    fn register(&self, key: Key) -> DiskFuture<()>;
+    /// Bans `key` for good, whether or not it has registered yet. Once this returns, no request of
+    /// that key takes effect, queued ones included, and what it did write is as durable as it will
+    /// ever be. Needs no key; preempting one's own is how to leave.
+    fn preempt(&self, key: Key) -> DiskFuture<()>;
+    /// The keys that are registered and not preempted, in order.
+    fn keys(&self) -> DiskFuture<Vec<Key>>;
+
+    /// How long requests have been waiting without any answer from the disk. Zero when idle.
+    fn silent_for(&self) -> Duration;
+}
+
+pub(crate) fn check_range(
+    offset: u64,
+    length: u64,
+    size_bytes: u64,
+    sector_bytes: usize,
+) -> Result<(), DiskError> {
+    let aligned = (offset | length).is_multiple_of(sector_bytes as u64);
+    let inside = offset.checked_add(length).is_some_and(|end| end <= size_bytes);
+    if aligned && inside { Ok(()) } else { Err(DiskError::OutOfRange { offset, length }) }
+}

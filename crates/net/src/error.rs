@@ -1,0 +1,34 @@
+//! Why a connection could not be made, or ended.
+
+use std::io;
+use std::net::SocketAddr;
+
+use crate::Service;
+
+#[derive(Debug, thiserror::Error)]
+pub enum NetError {
+    #[error("cannot listen on {address}: {source}; is another process using that address?")]
+    Listen { address: SocketAddr, source: io::Error },
+    #[error("cannot reach {address}: {source}")]
+    Connect { address: SocketAddr, source: io::Error },
+    #[error("the connection was closed")]
+    Closed,
+    #[error("the connection broke: {0}")]
+    Broken(#[from] io::Error),
+    #[error("TLS failed: {0}; both sides need certificates from this cluster's authority")]
+    Tls(io::Error),
+    #[error("the peer does not speak this protocol; check the address and the TLS setting")]
+    Stranger,
+    #[error("the peer belongs to cluster {theirs:032x}, not {ours:032x}; check the address")]
+    WrongCluster { ours: u128, theirs: u128 },
+    #[error("the peer speaks protocol version {theirs}, not {ours}; upgrade the older side")]
+    WrongVersion { ours: u16, theirs: u16 },
+    #[error("the peer is not there for the {0:?} service; check the address")]
+    WrongService(Service),
+    #[error("a frame of {0} bytes is over the limit")]
+    OversizedFrame(usize),
+    #[error("the peer sent a malformed message: {0}")]
+    Malformed(#[from] postcard::Error),
+    #[error("the peer has stopped reading, and too much is queued for it")]
+    Backlogged,
+}
