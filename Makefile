@@ -1,0 +1,23 @@
+# Each target first installs whatever it needs and the machine lacks (Debian 12, with Rust).
+
+.PHONY: build test lint demo clean
+
+build:
+	@scripts/install-missing build run
+	cargo build --release --locked
+
+lint:
+	@scripts/install-missing build lint
+	cargo fmt --all --check
+	cargo clippy --workspace --all-targets --locked -- -D warnings
+
+test: lint build
+	@scripts/install-missing test
+	cargo test --workspace --locked --no-run
+	scripts/isolated cargo test --workspace --locked --offline --no-fail-fast
+
+demo: build
+	@scripts/isolated scripts/demo
+
+clean:
+	cargo clean
