@@ -1,0 +1,13 @@
+//! Cached cluster locks (glocks), as pure state machines: events in, actions out, and time as an
+//! argument. There is no I/O, thread or clock here, so production, the simulator and the model
+//! checker all run this same code.
+
+mod id;
+pub mod message;
+mod mode;
+
+pub use id::{
+    Epoch, Incarnation, Kind, LockId, MasterId, RequestId, SHARD_COUNT, ShardId, Tenure, Ticket,
+};
+pub use message::{Blocked, ToClient, ToMaster};
+pub use mode::{DEFAULT_WAIT, Deferral, LockError, Mode, Request, Wait};

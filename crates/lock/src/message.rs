@@ -1,0 +1,129 @@
+//! What clients and masters say to each other.
+//!
+//! A client and a shard talk in a *session*. The master opens one with an invitation; the client
+//! answers with a report of all that it holds, and then asks again for whatever it still wants.
+//! A first contact, a reset connection and a new master are all this same exchange, so there is
+//! no separate recovery protocol and nothing is ever retransmitted. Every other message names its
+//! session and is ignored outside it. The sender's identity comes from the connection.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Deferral, Epoch, Incarnation, LockId, Mode, RequestId, ShardId, Tenure};
+
+/// Later sessions compare greater.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Session {
+    pub epoch: Epoch,
+    /// Counts the master's invitations.
+    pub number: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ToMaster {
+    /// One batch of what the client holds in a shard. Nothing else is sent before the last.
+    Report {
+        session: Session,
+        shard: ShardId,
+        batch: Box<Report>,
+        last: bool,
+    },
+    Glock {
+        session: Session,
+        lock: LockId,
+        message: FromGlock,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ToClient {
+    Invite {
+        sessions: Vec<(ShardId, Session)>,
+    },
+    Glock {
+        session: Session,
+        lock: LockId,
+        message: ToGlock,
+    },
+    /// The master is over its budget: give back this many of its locks, if they are idle.
+    Shed {
+        count: u64,
+    },
+}
+
+/// Keeps a report's batch under 200 KiB on the wire.
+pub const REPORT_BATCH: usize = 4096;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Report {
+    pub glocks: Vec<Held>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Held {
+    pub lock: LockId,
+    pub mode: Mode,
+    pub tenure: Tenure,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum FromGlock {
+    /// At most one is in flight for a lock, and it gets exactly one outcome in its session.
+    Request { id: RequestId, ask: Ask },
+    /// Has no answer of its own: the request's outcome is `Cancelled`, unless another beat it.
+    Cancel { id: RequestId },
+    /// The client now holds only `to`. Has no answer, and never waits for anything.
+    Demoted { to: Mode },
+    /// A callback is unanswered through no fault of this client.
+    Excuse(Blocked),
+    /// A wait timed out. Asks for one `Moved`.
+    Watch,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Ask {
+    pub mode: Mode,
+    pub deferral: Deferral,
+    pub if_busy: IfBusy,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum IfBusy {
+    Queue,
+    Refuse,
+    RefuseAndNudge,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ToGlock {
+    Outcome {
+        id: RequestId,
+        outcome: Outcome,
+    },
+    /// Keep no more than `to`. The master grants this client nothing on this lock until it has
+    /// complied, so it may demote with a request in flight. `waiting` is the length of the queue.
+    Callback {
+        to: Mode,
+        waiting: u32,
+    },
+    /// Drop the lock if it is idle. May be ignored.
+    Nudge,
+    /// The lock has changed hands since `Watch`, or nothing holds it up any more.
+    Moved,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Outcome {
+    Granted(Mode),
+    Refused { holder: Option<(Incarnation, Tenure)> },
+    Cancelled,
+}
+
+/// What a holder is itself waiting for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Blocked {
+    Lock(LockId),
+    Peer(Incarnation),
+    /// The replay of a dead node's journal.
+    Recovery,
+    Disk,
+}

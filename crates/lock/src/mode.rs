@@ -1,0 +1,130 @@
+//! The four modes, and what a caller may ask for.
+
+use std::fmt;
+use std::time::Duration;
+
+use glockworks_runtime::Instant;
+use serde::{Deserialize, Serialize};
+
+use crate::{Incarnation, Tenure};
+
+/// Modes are only partly ordered: `Shared` and `Deferred` conflict, and neither covers the other.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Mode {
+    #[default]
+    Unlocked,
+    Shared,
+    Deferred,
+    Exclusive,
+}
+
+impl Mode {
+    /// Whether two parties may hold these modes at once.
+    pub fn is_compatible_with(self, other: Self) -> bool {
+        self == Self::Unlocked
+            || other == Self::Unlocked
+            || (self == other && self != Self::Exclusive)
+    }
+
+    /// Whether this mode keeps out everyone that `other` does.
+    pub fn covers(self, other: Self) -> bool {
+        self == other || self == Self::Exclusive || other == Self::Unlocked
+    }
+
+    /// The strongest mode that both cover. This is how two demote targets merge.
+    pub fn meet(self, other: Self) -> Self {
+        if self.covers(other) {
+            other
+        } else if other.covers(self) {
+            self
+        } else {
+            Self::Unlocked
+        }
+    }
+
+    /// What a holder of this mode may keep if another is to have `wanted`.
+    pub fn yielding_to(self, wanted: Self) -> Self {
+        match wanted {
+            Self::Unlocked => self,
+            Self::Shared | Self::Deferred => self.meet(wanted),
+            Self::Exclusive => Self::Unlocked,
+        }
+    }
+}
+
+impl fmt::Display for Mode {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(match self {
+            Self::Unlocked => "UN",
+            Self::Shared => "SH",
+            Self::Deferred => "DF",
+            Self::Exclusive => "EX",
+        })
+    }
+}
+
+/// Leaves five seconds of the promised thirty for the caller to report its failure.
+pub const DEFAULT_WAIT: Duration = Duration::from_secs(25);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Wait {
+    Until(Instant),
+    /// Fails if the local queue or the master cannot grant now, and calls nobody back. It waits
+    /// only for the master's answer, at most [`DEFAULT_WAIT`].
+    Try,
+    /// As `Try`, and the holders are asked to drop the lock if they are not using it.
+    TryAndNudge,
+}
+
+/// Whether `Deferred` will do in place of the mode asked for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Deferral {
+    #[default]
+    Refuse,
+    /// A cached `Deferred` satisfies the request, and the master grants `Deferred` if the lock is
+    /// hot or anyone holds it so.
+    Accept,
+    /// As `Refuse`, and the master forgets that the lock was hot.
+    Cool,
+}
+
+/// What a local caller asks for. Cached `Exclusive` serves `Shared` holders as it is, but is
+/// demoted for a `Deferred` one, so that such a holder never runs over a node's caches.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Request {
+    /// Not `Unlocked`.
+    pub mode: Mode,
+    pub wait: Wait,
+    pub deferral: Deferral,
+    /// Admit this holder though a demote is pending (not once it has started), and so ahead of
+    /// the waiters that the demote holds up.
+    pub ahead_of_demote: bool,
+}
+
+impl Request {
+    pub const fn new(mode: Mode, wait: Wait) -> Self {
+        Self { mode, wait, deferral: Deferral::Refuse, ahead_of_demote: false }
+    }
+
+    #[must_use]
+    pub const fn with_deferral(self, deferral: Deferral) -> Self {
+        Self { deferral, ..self }
+    }
+
+    #[must_use]
+    pub const fn ahead_of_demote(self) -> Self {
+        Self { ahead_of_demote: true, ..self }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
+pub enum LockError {
+    /// `holder` is another node in the way. It is `None` if the obstacle is on this node.
+    #[error("the lock is in use")]
+    WouldBlock { holder: Option<(Incarnation, Tenure)> },
+    #[error("timed out waiting for a lock; `glockworks locks` shows who holds it")]
+    TimedOut,
+    /// Only the driver reports this.
+    #[error("this node was fenced, and must join the cluster again")]
+    Fenced,
+}
