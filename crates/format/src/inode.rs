@@ -1,0 +1,156 @@
+//! An inode is one sector: its attributes, then the root of its tree.
+//!
+//! Its id is its sector's number under a generation, so no table is needed to find it.
+
+use zerocopy::little_endian::{I64, U32, U64};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
+
+use crate::block::{Check, require, view, view_mut};
+use crate::{Geometry, Header, tree};
+
+pub(crate) const SECTOR_NUMBER_BITS: u32 = 41;
+pub(crate) const GENERATION_MAX: u32 = (1 << (64 - SECTOR_NUMBER_BITS)) - 1;
+
+pub(crate) fn id(generation: u32, sector_number: u64) -> u64 {
+    u64::from(generation) << SECTOR_NUMBER_BITS | sector_number
+}
+
+pub(crate) fn generation(id: u64) -> u32 {
+    (id >> SECTOR_NUMBER_BITS) as u32
+}
+
+pub(crate) fn sector_number(id: u64) -> u64 {
+    id & ((1 << SECTOR_NUMBER_BITS) - 1)
+}
+
+/// Numbered as the top four bits of `st_mode` are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u8)]
+pub enum FileType {
+    Fifo = 1,
+    CharacterDevice = 2,
+    Directory = 4,
+    BlockDevice = 6,
+    Regular = 8,
+    SymbolicLink = 10,
+    Socket = 12,
+}
+
+impl FileType {
+    pub fn of_mode(mode: u32) -> Option<Self> {
+        Some(match mode >> 12 {
+            1 => Self::Fifo,
+            2 => Self::CharacterDevice,
+            4 => Self::Directory,
+            6 => Self::BlockDevice,
+            8 => Self::Regular,
+            10 => Self::SymbolicLink,
+            12 => Self::Socket,
+            _ => return None,
+        })
+    }
+
+    pub fn mode_bits(self) -> u32 {
+        (self as u32) << 12
+    }
+}
+
+#[derive(Clone, Copy, Debug, FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
+#[repr(C)]
+pub struct Time {
+    pub seconds: I64,
+    pub nanoseconds: U32,
+}
+
+impl Time {
+    pub fn new(seconds: i64, nanoseconds: u32) -> Self {
+        Self { seconds: seconds.into(), nanoseconds: nanoseconds.into() }
+    }
+}
+
+#[derive(Clone, Copy, Debug, FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
+#[repr(C)]
+pub struct Inode {
+    header: Header,
+    pub size: U64,
+    pub modified: Time,
+    pub changed: Time,
+    /// Data blocks and tree nodes. **Kept by [`crate::Tree`] and [`crate::extents`].**
+    pub blocks: U64,
+    /// Names in a directory, without `.` and `..`. **Kept by [`crate::directory`].**
+    pub entries: U64,
+    /// For a directory, two more than its subdirectories, or none once it is removed.
+    /// Names among the [`crate::unsure_links`] are not counted.
+    pub links: U32,
+    /// As `st_mode`. Zero once the inode has been freed.
+    pub mode: U32,
+    pub user: U32,
+    pub group: U32,
+    pub device: U32,
+    pub flags: U32,
+    pub accessed: Time,
+    /// For a directory, the one that names it. The root is its own parent.
+    pub parent: U64,
+    /// In a slot inode: the blocks marked in bitmaps through this slot, less those cleared.
+    pub slot_blocks: I64,
+    /// The same for inodes. Summed over all slots, the two give the volume's usage.
+    pub slot_inodes: I64,
+}
+
+impl Inode {
+    /// A flag: the inode has [`crate::unsure_links`].
+    pub const UNSURE: u32 = 1;
+    /// A flag: the inode has no links, is among some slot's orphans, and may have lost any items.
+    pub const DYING: u32 = 2;
+
+    pub fn has_flag(&self, flag: u32) -> bool {
+        self.flags.get() & flag != 0
+    }
+
+    pub fn set_flag(&mut self, flag: u32, on: bool) {
+        self.flags.set(if on { self.flags.get() | flag } else { self.flags.get() & !flag });
+    }
+
+    /// Makes `sector` an unsealed inode with an empty tree, and zeros in all other fields.
+    pub fn initialize<'a>(
+        sector: &'a mut [u8],
+        geometry: &Geometry,
+        id: u64,
+        mode: u32,
+    ) -> &'a mut Self {
+        sector.fill(0);
+        let this = Self::view_mut(sector);
+        this.header = Header::new(geometry.volume_id(), geometry.inode_place(id));
+        this.mode.set(mode);
+        this
+    }
+
+    pub fn view(sector: &[u8]) -> &Self {
+        view(sector)
+    }
+
+    pub fn view_mut(sector: &mut [u8]) -> &mut Self {
+        view_mut(sector)
+    }
+
+    pub fn id(&self) -> u64 {
+        self.header.owner.get()
+    }
+
+    /// False if inode `id` has been freed, whether or not its sector has been used again.
+    pub fn is(&self, id: u64) -> bool {
+        self.id() == id && self.mode != 0
+    }
+
+    /// `None` once the inode has been freed.
+    pub fn file_type(&self) -> Option<FileType> {
+        FileType::of_mode(self.mode.get())
+    }
+
+    pub(crate) fn check(sector: &[u8], geometry: &Geometry) -> Check {
+        let this = Self::view(sector);
+        require(generation(this.id()) != 0, "has no generation")?;
+        require(this.mode == 0 || this.file_type().is_some(), "unknown file type")?;
+        tree::check_root(sector, geometry)
+    }
+}

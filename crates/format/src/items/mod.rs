@@ -1,0 +1,81 @@
+//! What the items in a tree mean: a module for each kind, with its encoding and its operations.
+//!
+//! Decoders trust their input, because [`check`] has seen every item that came from the disk.
+
+pub mod directory;
+pub mod extended_attributes;
+pub mod extents;
+pub mod inline;
+pub mod orphans;
+pub mod pending_frees;
+pub mod pending_inodes;
+pub mod receipts;
+pub mod unsure_links;
+
+use siphasher::sip::SipHasher13;
+
+use crate::block::Check;
+use crate::{Geometry, Key};
+
+pub const NAME_BYTES_MAX: usize = 255;
+
+/// Kinds that grow at their end come last, where a split leaves full leaves behind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u8)]
+pub enum ItemKind {
+    UnsureLink = 1,
+    Receipt,
+    ExtendedAttribute,
+    Inline,
+    Entry,
+    Extent,
+    Orphan,
+    PendingFree,
+    PendingInode,
+}
+
+impl ItemKind {
+    pub const ALL: [Self; 9] = [
+        Self::UnsureLink,
+        Self::Receipt,
+        Self::ExtendedAttribute,
+        Self::Inline,
+        Self::Entry,
+        Self::Extent,
+        Self::Orphan,
+        Self::PendingFree,
+        Self::PendingInode,
+    ];
+
+    pub fn key(self, number: u64) -> Key {
+        Key { kind: self as u8, number }
+    }
+
+    pub fn of(key: Key) -> Option<Self> {
+        Self::ALL.into_iter().find(|&kind| kind as u8 == key.kind)
+    }
+}
+
+/// A name's hash is taken, by so many others that there is no room for it. The hash is keyed, so
+/// this is as unlikely for chosen names as for any.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the name collides with others; choose another")]
+pub struct Collision;
+
+fn hash_name(volume: u64, name: &[u8]) -> u64 {
+    SipHasher13::new_with_keys(volume, !volume).hash(name)
+}
+
+pub(crate) fn check(key: Key, value: &[u8], geometry: &Geometry) -> Check {
+    match ItemKind::of(key).ok_or("unknown kind of item")? {
+        ItemKind::UnsureLink => unsure_links::check(value, geometry),
+        ItemKind::Receipt => receipts::check(key.number, value, geometry),
+        ItemKind::ExtendedAttribute => extended_attributes::check(key.number, value),
+        ItemKind::Inline => inline::check(key.number, value),
+        ItemKind::Entry => directory::check(key.number, value, geometry),
+        ItemKind::Extent => extents::check(key.number, value, geometry),
+        ItemKind::PendingInode => pending_inodes::check(key.number, value, geometry),
+        ItemKind::Orphan => orphans::check(key.number, value, geometry),
+        ItemKind::PendingFree => pending_frees::check(key.number, value, geometry),
+    }
+}

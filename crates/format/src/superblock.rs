@@ -1,0 +1,113 @@
+//! The first block of the disk, which says that it holds a volume and gives its [`Geometry`].
+
+use zerocopy::little_endian::{U32, U64};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
+
+use crate::block::{checksum, view, view_mut};
+use crate::{Geometry, LayoutError};
+
+pub const FORMAT_VERSION: u32 = 1;
+/// How much to read from the start of the disk for [`Geometry::from_superblock`].
+pub const SUPERBLOCK_BYTES: usize = 4096;
+
+const MAGIC: [u8; 4] = *b"GWfs";
+/// The rest is zeros, so the superblock is replaced atomically on any disk.
+const CHECKED_BYTES: usize = 512;
+
+#[derive(FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
+#[repr(C)]
+struct Superblock {
+    magic: [u8; 4],
+    checksum: U32,
+    format_version: U32,
+    sector_bytes: U32,
+    volume_id: U64,
+    journal_bytes: U64,
+    slots: U32,
+    map_blocks: U32,
+    groups: U32,
+    group_blocks: U32,
+    group_inodes: U32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SuperblockError {
+    #[error("the disk holds no volume; make one with `glockworks format`")]
+    Blank,
+    #[error(
+        "the disk holds something that is not a Glockworks volume; check that it is the right disk"
+    )]
+    Foreign,
+    #[error("the volume has format {0}, and this program knows only {FORMAT_VERSION}; upgrade it")]
+    Newer(u32),
+    #[error("the superblock has a bad checksum; restore the volume from a backup")]
+    Checksum,
+    #[error("the superblock describes no possible volume: {0}")]
+    Impossible(#[from] LayoutError),
+    #[error("the volume has {volume} bytes but the disk only {disk}; restore the disk's size")]
+    DiskTooSmall { volume: u64, disk: u64 },
+    #[error("the volume needs a disk with sectors of {volume} bytes, and this one has {disk}")]
+    SectorsTooLarge { volume: u32, disk: u32 },
+}
+
+impl Geometry {
+    pub fn from_superblock(bytes: &[u8]) -> Result<Self, SuperblockError> {
+        if bytes.iter().all(|&byte| byte == 0) {
+            return Err(SuperblockError::Blank);
+        }
+        if bytes.len() < CHECKED_BYTES || !bytes.starts_with(&MAGIC) {
+            return Err(SuperblockError::Foreign);
+        }
+        let stored: &Superblock = view(bytes);
+        // Before the checksum, which a later format may work out differently.
+        if stored.format_version > FORMAT_VERSION {
+            return Err(SuperblockError::Newer(stored.format_version.get()));
+        }
+        if stored.checksum != checksum(&bytes[..CHECKED_BYTES]) {
+            return Err(SuperblockError::Checksum);
+        }
+        let geometry = Self {
+            volume_id: stored.volume_id.get(),
+            sector_bytes: stored.sector_bytes.get(),
+            slots: stored.slots.get(),
+            journal_bytes: stored.journal_bytes.get(),
+            map_blocks: stored.map_blocks.get(),
+            groups: stored.groups.get(),
+            group_blocks: stored.group_blocks.get(),
+            group_inodes: stored.group_inodes.get(),
+        };
+        geometry.check()?;
+        Ok(geometry)
+    }
+
+    /// Checks that a disk can carry this volume.
+    pub fn fits(&self, disk_bytes: u64, sector_bytes: u32) -> Result<(), SuperblockError> {
+        if self.volume_bytes() > disk_bytes {
+            Err(SuperblockError::DiskTooSmall { volume: self.volume_bytes(), disk: disk_bytes })
+        } else if self.sector_bytes < sector_bytes {
+            Err(SuperblockError::SectorsTooLarge { volume: self.sector_bytes, disk: sector_bytes })
+        } else {
+            Ok(())
+        }
+    }
+
+    pub fn to_superblock(&self) -> Vec<u8> {
+        let mut bytes = vec![0; SUPERBLOCK_BYTES];
+        *view_mut(&mut bytes) = Superblock {
+            magic: MAGIC,
+            checksum: 0.into(),
+            format_version: FORMAT_VERSION.into(),
+            sector_bytes: self.sector_bytes.into(),
+            volume_id: self.volume_id.into(),
+            journal_bytes: self.journal_bytes.into(),
+            slots: self.slots.into(),
+            map_blocks: self.map_blocks.into(),
+            groups: self.groups.into(),
+            group_blocks: self.group_blocks.into(),
+            group_inodes: self.group_inodes.into(),
+        };
+        let sum = checksum(&bytes[..CHECKED_BYTES]);
+        view_mut::<Superblock>(&mut bytes).checksum.set(sum);
+        bytes
+    }
+}
