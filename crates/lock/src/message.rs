@@ -34,6 +34,15 @@ pub enum ToMaster {
     },
 }
 
+impl ToMaster {
+    pub fn shard(&self) -> ShardId {
+        match self {
+            Self::Report { shard, .. } => *shard,
+            Self::Glock { lock, .. } => lock.shard(),
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ToClient {
     Invite {
@@ -56,6 +65,24 @@ pub const REPORT_BATCH: usize = 4096;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Report {
     pub glocks: Vec<Held>,
+}
+
+impl Report {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.glocks.is_empty()
+    }
+
+    pub(crate) fn take_batch(&mut self) -> Self {
+        Self { glocks: self.glocks.split_off(self.glocks.len().saturating_sub(REPORT_BATCH)) }
+    }
+
+    pub(crate) fn append(&mut self, batch: Self) {
+        self.glocks.extend(batch.glocks);
+    }
+
+    pub(crate) fn lies_within(&self, shard: ShardId) -> bool {
+        self.glocks.iter().all(|held| held.lock.shard() == shard)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

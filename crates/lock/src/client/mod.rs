@@ -1,0 +1,342 @@
+//! A node's side of the protocol: its table of cached glocks.
+
+mod context;
+mod glock;
+mod hold;
+mod inspect;
+mod links;
+
+use std::time::Duration;
+
+use glockworks_runtime::Instant;
+use hashlink::LinkedHashMap;
+use rustc_hash::FxBuildHasher;
+
+use self::context::Context;
+use self::glock::Glock;
+pub use self::inspect::{ClientCounters, GlockDump, LocalWaiterDump};
+use crate::message::{FromGlock, Report, Session};
+use crate::{
+    Blocked, LockError, LockId, MasterId, Mode, Request, ShardId, Tenure, Ticket, ToClient,
+    ToMaster,
+};
+
+/// How many busy glocks one event may step over while it looks for one to evict.
+const EVICTION_SKIPS: usize = 8;
+
+/// How often a late demote is explained to the master, and how old a wait must be to explain it.
+const EXCUSE_PERIOD: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug)]
+pub struct ClientSettings {
+    /// Beyond this many, the idle locks that were used longest ago are given back.
+    pub max_cached_locks: usize,
+    /// The longest that a lock in use is kept after its grant, against a callback.
+    pub max_hold: Duration,
+    /// A wait that times out after at least this long makes later ones fail at once, until the
+    /// lock moves. A shorter one says more about the caller's patience than about the lock.
+    pub stuck_after: Duration,
+    /// Whether to emit [`ClientAction::ModeChanged`].
+    pub trace_modes: bool,
+}
+
+impl Default for ClientSettings {
+    fn default() -> Self {
+        Self {
+            max_cached_locks: 100_000,
+            max_hold: Duration::from_millis(200),
+            stuck_after: Duration::from_secs(5),
+            trace_modes: false,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[must_use]
+pub enum Acquired {
+    /// The caller holds the lock, and must call [`Client::unhold`].
+    Held(Mode),
+    /// Exactly one `Granted` or `Failed` follows, unless [`Client::cancel`] returns true.
+    Waiting(Ticket),
+    Failed(LockError),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum ClientAction {
+    /// Drop it if that master is not connected. Never resend it.
+    Send {
+        to: MasterId,
+        message: ToMaster,
+    },
+    /// The waiter holds the lock, and must call [`Client::unhold`], even if it has lost interest.
+    Granted {
+        ticket: Ticket,
+        lock: LockId,
+        mode: Mode,
+    },
+    Failed {
+        ticket: Ticket,
+        error: LockError,
+    },
+    /// Write back and drop whatever `to` does not allow, then call [`Client::demoted`]. There are
+    /// no local holders, none is admitted meanwhile, and the master hears nothing until then.
+    /// Every loss of rights passes through here.
+    Demote {
+        lock: LockId,
+        from: Mode,
+        to: Mode,
+    },
+    /// The lock that [`Client::release`] was called for has been given up.
+    Released {
+        lock: LockId,
+    },
+    /// Comes before the `Granted` that a rise allows, and before the `Send` that reports a fall.
+    ModeChanged {
+        lock: LockId,
+        from: Mode,
+        to: Mode,
+        tenure: Tenure,
+    },
+}
+
+/// All the locks of one incarnation of a node.
+///
+/// # Driving it
+/// - After each call, carry out the actions from [`poll_action`](Self::poll_action), in order.
+///   It is fine to call back in while doing so.
+/// - Call [`handle_timeout`](Self::handle_timeout) at [`next_timeout`](Self::next_timeout). An
+///   early call is harmless, so a timer need only be moved when the answer comes sooner.
+/// - Keep a connection to every master in the view, and make a new one if it breaks. Each must
+///   deliver a prefix of what was sent on it, in order. Masters announce their own shards, so the
+///   client needs neither the shard map nor news of connections.
+/// - Leases are the driver's business: let no holder run outside one, and drop the whole client
+///   when the incarnation is fenced.
+#[derive(Clone)]
+pub struct Client {
+    /// The least recently used comes first.
+    glocks: LinkedHashMap<LockId, Glock, FxBuildHasher>,
+    context: Context,
+    blocked: Option<Blocked>,
+    next_excuse: Option<Instant>,
+    leaving: bool,
+}
+
+impl Client {
+    pub fn new(settings: ClientSettings) -> Self {
+        Self {
+            glocks: LinkedHashMap::default(),
+            context: Context::new(settings),
+            blocked: None,
+            next_excuse: None,
+            leaving: false,
+        }
+    }
+
+    pub fn poll_action(&mut self) -> Option<ClientAction> {
+        self.context.actions.pop_front()
+    }
+
+    pub fn acquire(&mut self, lock: LockId, request: Request, now: Instant) -> Acquired {
+        assert_ne!(request.mode, Mode::Unlocked, "there is nothing to acquire");
+        self.context.now = now;
+        // Unlike most maps' entries, this one also moves the glock to the back.
+        let glock = self.glocks.entry(lock).or_insert_with(|| Glock::new(lock));
+        let acquired = glock.acquire(request, &mut self.context);
+        self.evict_over_budget();
+        acquired
+    }
+
+    /// Withdraws a waiter. False means too late: its outcome is among the actions already.
+    pub fn cancel(&mut self, lock: LockId, ticket: Ticket, now: Instant) -> bool {
+        self.update(lock, now, |glock, context| glock.cancel(ticket, context)).unwrap_or(false)
+    }
+
+    /// A local holder leaves. The lock stays cached.
+    pub fn unhold(&mut self, lock: LockId, now: Instant) {
+        self.update(lock, now, Glock::unhold).expect("a holder left a lock that nobody held");
+        self.evict_over_budget();
+    }
+
+    /// The work that [`ClientAction::Demote`] asked for is done.
+    pub fn demoted(&mut self, lock: LockId, now: Instant) {
+        self.update(lock, now, Glock::demoted).expect("no demote was asked for");
+    }
+
+    /// Gives up a cached lock as if it had been called back. Returns true if there was nothing to
+    /// give up. Otherwise one [`ClientAction::Released`] answers all the calls made until then.
+    pub fn release(&mut self, lock: LockId, now: Instant) -> bool {
+        self.update(lock, now, Glock::release).unwrap_or(true)
+    }
+
+    /// From now on, gives back every lock as soon as it is idle. See [`is_empty`](Self::is_empty).
+    pub fn release_all(&mut self, now: Instant) {
+        self.leaving = true;
+        self.shed(usize::MAX, now);
+    }
+
+    /// Gives back up to `count` idle locks, the least recently used first.
+    pub fn shed(&mut self, count: usize, now: Instant) {
+        self.shed_where(count, None, now);
+    }
+
+    /// Says what the node has been waiting for, outside the lock layer, for over a second. While
+    /// that lasts, masters are told that late demotes are not this node's fault.
+    pub fn set_blocked(&mut self, blocked: Option<Blocked>) {
+        self.blocked = blocked;
+    }
+
+    pub fn handle(&mut self, from: MasterId, message: ToClient, now: Instant) {
+        self.context.now = now;
+        match message {
+            ToClient::Invite { sessions } => self.accept_invitation(from, &sessions, now),
+            ToClient::Glock { session, lock, message } => {
+                if self.context.links.is_current(lock.shard(), session) {
+                    // Without a glock, the message crossed our release, which answers it.
+                    self.update(lock, now, |glock, context| glock.handle(message, context));
+                } else {
+                    self.context.counters.stale_messages += 1;
+                }
+            }
+            ToClient::Shed { count } => {
+                self.shed_where(count.try_into().unwrap_or(usize::MAX), Some(from), now);
+            }
+        }
+        if self.next_excuse.is_none() && !self.context.called_back.is_empty() {
+            self.next_excuse = Some(now + EXCUSE_PERIOD);
+        }
+    }
+
+    pub fn next_timeout(&self) -> Option<Instant> {
+        let alarm = self.context.alarms.first().map(|&(due, _)| due);
+        alarm.into_iter().chain(self.next_excuse).min()
+    }
+
+    pub fn handle_timeout(&mut self, now: Instant) {
+        while let Some(&(due, lock)) = self.context.alarms.first()
+            && due <= now
+        {
+            self.update(lock, now, Glock::ring).expect("a glock with an alarm is never dropped");
+        }
+        if self.next_excuse.is_some_and(|due| due <= now) {
+            self.send_excuses(now);
+            self.next_excuse = (!self.context.called_back.is_empty()).then(|| now + EXCUSE_PERIOD);
+        }
+    }
+
+    /// During a demote, still the mode from before it.
+    pub fn cached_mode(&self, lock: LockId) -> Mode {
+        self.glocks.get(&lock).map_or(Mode::Unlocked, Glock::mode)
+    }
+
+    pub fn tenure(&self, lock: LockId) -> Option<Tenure> {
+        Some(self.glocks.get(&lock)?.held()?.tenure)
+    }
+
+    /// Whether no glock is cached or wanted.
+    pub fn is_empty(&self) -> bool {
+        self.glocks.is_empty()
+    }
+
+    fn update<T>(
+        &mut self,
+        lock: LockId,
+        now: Instant,
+        event: impl FnOnce(&mut Glock, &mut Context) -> T,
+    ) -> Option<T> {
+        self.context.now = now;
+        let glock = self.glocks.get_mut(&lock)?;
+        let result = event(glock, &mut self.context);
+        if self.leaving && glock.is_idle() {
+            glock.evict(&mut self.context);
+        }
+        if glock.is_blank() {
+            self.glocks.remove(&lock);
+        }
+        Some(result)
+    }
+
+    fn evict_over_budget(&mut self) {
+        let mut skipped = 0;
+        while self.glocks.len() - self.context.departing > self.context.settings.max_cached_locks
+            && skipped < EVICTION_SKIPS
+            && let Some((&lock, glock)) = self.glocks.front()
+        {
+            let idle = glock.is_idle();
+            self.glocks.to_back(&lock);
+            if idle {
+                self.update(lock, self.context.now, Glock::evict);
+            } else {
+                skipped += 1;
+            }
+        }
+    }
+
+    fn shed_where(&mut self, count: usize, master: Option<MasterId>, now: Instant) {
+        let links = &self.context.links;
+        let victims: Vec<LockId> = (self.glocks.iter())
+            .filter(|(_, glock)| glock.is_idle())
+            .map(|(&lock, _)| lock)
+            .filter(|lock| master.is_none() || links.master(lock.shard()) == master)
+            .take(count)
+            .collect();
+        for lock in victims {
+            self.update(lock, now, Glock::evict);
+        }
+    }
+
+    /// Reports granted modes first, and only then asks again for what was in flight. Rebuilding
+    /// conversions as they stood could rebuild a deadlock.
+    fn accept_invitation(&mut self, from: MasterId, offer: &[(ShardId, Session)], now: Instant) {
+        let mut reports = self.context.links.accept(from, offer);
+        let mut unsettled = Vec::new();
+        for (&lock, glock) in &self.glocks {
+            if let Some(report) = reports.get_mut(&lock.shard()) {
+                report.glocks.extend(glock.held());
+                if glock.depends_on_session() {
+                    unsettled.push(lock);
+                }
+            }
+        }
+        for (shard, report) in reports {
+            self.send_report(shard, report);
+        }
+        for lock in unsettled {
+            self.update(lock, now, Glock::start_session);
+        }
+    }
+
+    fn send_report(&mut self, shard: ShardId, mut report: Report) {
+        self.context.counters.reports += 1;
+        loop {
+            let batch = Box::new(report.take_batch());
+            let last = report.is_empty();
+            self.context.send(shard, |session| ToMaster::Report { session, shard, batch, last });
+            if last {
+                return;
+            }
+        }
+    }
+
+    /// The table cannot tell which task waits for what, so any long wait on the node excuses all
+    /// of its late demotes. That errs towards not fencing, and the master bounds the error.
+    fn send_excuses(&mut self, now: Instant) {
+        let is_old = |since: Instant| now - since >= EXCUSE_PERIOD;
+        // Two, because a wait for a lock is no excuse for keeping that same lock.
+        let awaited: Vec<LockId> = (self.context.alarms.iter())
+            .map(|&(_, lock)| lock)
+            .filter(|lock| self.glocks[lock].awaits_master_since(&self.context).is_some_and(is_old))
+            .take(2)
+            .collect();
+        let excuses: Vec<(LockId, Blocked)> = (self.context.called_back.iter())
+            .filter(|&(_, &since)| is_old(since))
+            .filter_map(|(&lock, _)| {
+                let other = awaited.iter().find(|&&other| other != lock);
+                Some((lock, self.blocked.or(other.copied().map(Blocked::Lock))?))
+            })
+            .collect();
+        for (lock, blocked) in excuses {
+            self.context.counters.excuses += 1;
+            self.context.tell_master(lock, FromGlock::Excuse(blocked));
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! Deciding that a member which still sends heartbeats must be fenced all the same.
+//!
+//! No one sees the whole chain of waits. Each holder that is itself waiting says so, about once a
+//! second, and its master's patience starts again. The holder at the end of the chain has nothing
+//! to say, so it alone runs out. A cycle of excuses ends when its waits time out.
+
+use std::fmt;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::{MasterSettings, TICK};
+use crate::{Blocked, LockId, ShardId};
+
+/// The view may be unable to change just now, so blame is repeated this often.
+const REMINDER: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Fault {
+    IgnoredCallback(LockId),
+    NoReport(ShardId),
+    /// It claims a mode that it cannot have been granted.
+    ConflictingReport(LockId),
+}
+
+impl fmt::Display for Fault {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::IgnoredCallback(lock) => write!(formatter, "it did not give up lock {lock}"),
+            Self::NoReport(shard) => {
+                write!(formatter, "it did not report its locks in shard {}", shard.0)
+            }
+            Self::ConflictingReport(lock) => {
+                write!(formatter, "it claims lock {lock}, which another member holds")
+            }
+        }
+    }
+}
+
+/// The time that a member has left to answer.
+#[derive(Clone, Copy, Debug, Hash)]
+pub(super) struct Patience {
+    spent: Duration,
+    ends: Duration,
+}
+
+impl Patience {
+    pub fn new(patience: Duration) -> Self {
+        Self { spent: Duration::ZERO, ends: patience }
+    }
+
+    /// Returns whether to blame now.
+    pub fn tick(&mut self) -> bool {
+        self.spent += TICK;
+        let exhausted = self.spent > self.ends;
+        if exhausted {
+            self.ends = self.spent + REMINDER;
+        }
+        exhausted
+    }
+
+    /// `None` stands for a lost connection, over which the member may never have heard us.
+    pub fn excuse(&mut self, blocked: Option<Blocked>, settings: &MasterSettings) {
+        let limit = match blocked {
+            Some(Blocked::Disk) => settings.disk_excuse_limit,
+            Some(Blocked::Lock(_) | Blocked::Peer(_) | Blocked::Recovery) | None => {
+                settings.excuse_limit
+            }
+        };
+        if self.spent < limit {
+            self.ends = self.spent + settings.patience;
+        }
+    }
+}

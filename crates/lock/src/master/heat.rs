@@ -1,0 +1,71 @@
+//! Noticing that a lock is being fought over.
+
+use std::collections::BTreeMap;
+
+use glockworks_runtime::Instant;
+
+use super::{Context, HotPolicy};
+use crate::{LockId, Mode};
+
+#[derive(Clone, Copy, Debug, Hash)]
+struct Heat {
+    handoffs: u32,
+    hot: bool,
+    expires: Instant,
+}
+
+/// Only locks that changed hands lately are here. While anyone holds a lock `Deferred` it needs
+/// no heat to stay so, which is why heat need not survive a change of master.
+#[derive(Clone, Debug, Default, Hash)]
+pub(super) struct HeatMap(BTreeMap<LockId, Heat>);
+
+impl HeatMap {
+    pub fn is_hot(&self, lock: LockId, now: Instant) -> bool {
+        self.0.get(&lock).is_some_and(|heat| heat.hot && now < heat.expires)
+    }
+
+    /// A request that accepts deferral is about to take the lock from another node.
+    pub fn note_handoff(&mut self, lock: LockId, wanted: Mode, context: &mut Context) {
+        let Some(heat) = self.touch(lock, context) else { return };
+        heat.handoffs = heat.handoffs.saturating_add(1);
+        // Readers, one write, and readers again is two handoffs, yet caching serves it best. So
+        // only a writer can tip the balance.
+        if !heat.hot && wanted == Mode::Exclusive && heat.handoffs >= context.settings.hot_handoffs
+        {
+            heat.hot = true;
+            context.counters.turned_hot += 1;
+        }
+    }
+
+    /// A request that refuses deferral interrupts it. It should resume without bouncing first.
+    pub fn keep_hot(&mut self, lock: LockId, context: &Context) {
+        if let Some(heat) = self.touch(lock, context) {
+            heat.hot = true;
+        }
+    }
+
+    pub fn forget(&mut self, lock: LockId) {
+        self.0.remove(&lock);
+    }
+
+    pub fn expire(&mut self, now: Instant) {
+        self.0.retain(|_, heat| now < heat.expires);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    fn touch(&mut self, lock: LockId, context: &Context) -> Option<&mut Heat> {
+        if context.settings.policy == HotPolicy::Bounce {
+            return None;
+        }
+        let cold = Heat { handoffs: 0, hot: false, expires: context.now };
+        let heat = self.0.entry(lock).or_insert(cold);
+        if heat.expires <= context.now {
+            *heat = cold;
+        }
+        heat.expires = context.now + context.settings.hot_window;
+        Some(heat)
+    }
+}

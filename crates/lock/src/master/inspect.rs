@@ -1,0 +1,118 @@
+//! What an operator, or a test, can see of a master.
+
+use std::cmp::Reverse;
+use std::hash::{Hash, Hasher};
+use std::time::Duration;
+
+use glockworks_runtime::Instant;
+use serde::{Deserialize, Serialize};
+
+use super::Master;
+use super::shard::Shard;
+use crate::message::Held;
+use crate::{Blocked, Epoch, Incarnation, LockId, Mode, ShardId, Tenure};
+
+/// Totals since the master started, but for the first three.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct MasterCounters {
+    pub locks: u64,
+    /// (Lock, holder) pairs.
+    pub holdings: u64,
+    pub contended_locks: u64,
+    pub requests: u64,
+    pub grants: u64,
+    pub refusals: u64,
+    pub cancels: u64,
+    pub callbacks: u64,
+    pub turned_hot: u64,
+    pub reports: u64,
+    pub shed_requests: u64,
+    pub blames: u64,
+    pub stale_messages: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ShardDump {
+    pub shard: ShardId,
+    pub epoch: Epoch,
+    pub locks: u64,
+    /// The members whose reports or replays it waits for. Empty once it grants.
+    pub awaited: Vec<Incarnation>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LockDump {
+    pub lock: LockId,
+    pub mode: Mode,
+    pub holders: Vec<(Incarnation, Tenure)>,
+    pub waiters: Vec<WaiterDump>,
+    pub callbacks: Vec<CallbackDump>,
+    pub hot: bool,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct WaiterDump {
+    pub member: Incarnation,
+    pub mode: Mode,
+    pub age: Duration,
+}
+
+/// A callback that is unanswered.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CallbackDump {
+    pub member: Incarnation,
+    pub to: Mode,
+    pub age: Duration,
+    pub excuse: Option<Blocked>,
+}
+
+impl LockDump {
+    fn longest_wait(&self) -> Option<Duration> {
+        let callbacks = self.callbacks.iter().map(|callback| callback.age);
+        self.waiters.iter().map(|waiter| waiter.age).chain(callbacks).max()
+    }
+}
+
+impl Master {
+    pub fn counters(&self) -> MasterCounters {
+        let total = |count: fn(&Shard) -> usize| self.shards.values().map(count).sum::<usize>();
+        MasterCounters {
+            locks: total(|shard| shard.glocks.len()) as u64,
+            holdings: total(Shard::holdings) as u64,
+            contended_locks: total(|shard| shard.glocks.contended().count()) as u64,
+            ..self.context.counters
+        }
+    }
+
+    pub fn shards(&self) -> Vec<ShardDump> {
+        self.shards.values().map(Shard::dump).collect()
+    }
+
+    /// Up to `limit` contended locks, the longest wait first.
+    pub fn dump(&self, now: Instant, limit: usize) -> Vec<LockDump> {
+        let mut dumps: Vec<LockDump> = (self.shards.values())
+            .flat_map(|shard| shard.glocks.contended().map(|lock| shard.glocks.dump(lock, now)))
+            .collect();
+        dumps.sort_by_cached_key(|dump| Reverse(dump.longest_wait()));
+        dumps.truncate(limit);
+        dumps
+    }
+
+    /// `None` if the lock belongs to another master.
+    pub fn dump_lock(&self, lock: LockId, now: Instant) -> Option<LockDump> {
+        Some(self.shards.get(&lock.shard())?.glocks.dump(lock, now))
+    }
+
+    /// Everything that anyone holds here.
+    pub fn holdings(&self) -> impl Iterator<Item = (Incarnation, Held)> {
+        self.shards.values().flat_map(|shard| shard.glocks.holdings())
+    }
+}
+
+/// Covers all that decides future grants, so that a model checker can tell states apart.
+impl Hash for Master {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        let Self { shards, connected, dead, invitations, next_tick: _, context } = self;
+        (shards, connected, dead, invitations, &context.live, &context.actions).hash(state);
+    }
+}

@@ -1,0 +1,260 @@
+//! A master's side of the protocol: its shards, and its dealings with the members.
+
+mod blame;
+mod heat;
+mod holders;
+mod inspect;
+mod peers;
+mod queue;
+mod shard;
+mod table;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use glockworks_runtime::Instant;
+
+pub use self::blame::Fault;
+pub use self::inspect::{CallbackDump, LockDump, MasterCounters, ShardDump, WaiterDump};
+use self::shard::Shard;
+use crate::message::Session;
+use crate::{Epoch, Incarnation, ShardId, ToClient, ToMaster};
+
+/// Patience is counted in ticks and not read from the clock. A master that was paused has had no
+/// ticks, so it does not wake up and blame everyone whose answers it has yet to read.
+const TICK: Duration = Duration::from_millis(500);
+
+/// What to do about a lock that writers keep taking from each other.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum HotPolicy {
+    /// Grant `Deferred` to all who accept it, so that the lock stops moving.
+    #[default]
+    Defer,
+    /// Keep handing it round.
+    Bounce,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct MasterSettings {
+    pub policy: HotPolicy,
+    /// A lock is hot at this many handoffs, each within `hot_window` of the one before.
+    pub hot_handoffs: u32,
+    pub hot_window: Duration,
+    /// Beyond this many (lock, holder) pairs, members are asked to shed. Each takes under 300
+    /// bytes. Requests are still served, since a release may depend on one.
+    pub max_locks: usize,
+    /// How long a member may leave a callback or an invitation unanswered and unexplained. With
+    /// about five seconds of fencing after it, this must fit well within a waiter's deadline.
+    pub patience: Duration,
+    /// How long after a callback other locks, peers and recoveries still count as excuses.
+    pub excuse_limit: Duration,
+    /// The same for a silent disk. It is longer because that stops everyone alike.
+    pub disk_excuse_limit: Duration,
+}
+
+impl Default for MasterSettings {
+    fn default() -> Self {
+        Self {
+            policy: HotPolicy::Defer,
+            hot_handoffs: 2,
+            hot_window: Duration::from_secs(2),
+            max_locks: 5_000_000,
+            patience: Duration::from_secs(12),
+            excuse_limit: Duration::from_secs(60),
+            disk_excuse_limit: Duration::from_secs(600),
+        }
+    }
+}
+
+/// What a master needs from one revision of the cluster's view.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct MasterView {
+    pub live: Vec<Incarnation>,
+    /// Marked dead, but not yet both fenced and replayed. Their locks are kept, and no shard can
+    /// finish a rebuild that lacks their reports. An incarnation in neither list holds nothing.
+    pub dead: Vec<Incarnation>,
+    /// This master's shards.
+    pub shards: Vec<(ShardId, Epoch)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum MasterAction {
+    /// Send it on the member's newest connection, or drop it if there is none. Never resend it.
+    Send { to: Incarnation, message: ToClient },
+    /// This member should be fenced. Repeated while the fault lasts and the view calls it live.
+    /// A master that is itself cut off blames everyone, which the driver must see through.
+    Blame { member: Incarnation, fault: Fault },
+    /// The shard has been rebuilt, and grants.
+    ShardReady { shard: ShardId, epoch: Epoch },
+}
+
+/// One master process. It keeps nothing on disk: its clients' reports are its only memory.
+///
+/// # Driving it
+/// - After each call, carry out the actions from [`poll_action`](Self::poll_action), in order.
+/// - Call [`handle_timeout`](Self::handle_timeout) at [`next_timeout`](Self::next_timeout).
+/// - Apply views in the order of their revisions, each as a whole. Skipping some is fine. A member
+///   must be in the view before it asks for anything, and a shard's epoch must rise whenever it
+///   goes to another master, or another life of one.
+/// - Call [`connected`](Self::connected) for each new connection, before any message from it, and
+///   close that member's older one. Each must deliver a prefix of what was sent on it, in order.
+///
+/// A deposed master need not know that it is. Its successor grants nothing until every member has
+/// stopped listening to it, or has been fenced.
+#[derive(Clone)]
+pub struct Master {
+    shards: BTreeMap<ShardId, Shard>,
+    connected: BTreeSet<Incarnation>,
+    dead: BTreeSet<Incarnation>,
+    invitations: u64,
+    next_tick: Option<Instant>,
+    context: Context,
+}
+
+/// What all of a master's shards share.
+#[derive(Clone)]
+struct Context {
+    settings: MasterSettings,
+    /// The time of the event being handled.
+    now: Instant,
+    live: BTreeSet<Incarnation>,
+    actions: VecDeque<MasterAction>,
+    counters: MasterCounters,
+}
+
+impl Master {
+    pub fn new(settings: MasterSettings) -> Self {
+        Self {
+            shards: BTreeMap::new(),
+            connected: BTreeSet::new(),
+            dead: BTreeSet::new(),
+            invitations: 0,
+            next_tick: None,
+            context: Context {
+                settings,
+                now: Instant::ORIGIN,
+                live: BTreeSet::new(),
+                actions: VecDeque::new(),
+                counters: MasterCounters::default(),
+            },
+        }
+    }
+
+    pub fn poll_action(&mut self) -> Option<MasterAction> {
+        self.context.actions.pop_front()
+    }
+
+    pub fn apply_view(&mut self, view: &MasterView, now: Instant) {
+        self.begin_event(now);
+        self.dead = view.dead.iter().copied().collect();
+        self.context.live = view.live.iter().copied().filter(|m| !self.dead.contains(m)).collect();
+        // First, so that nothing is granted from a shard that this view takes away.
+        self.shards.retain(|&id, shard| view.shards.contains(&(id, shard.epoch())));
+        for &(id, epoch) in &view.shards {
+            let members = self.context.live.union(&self.dead).copied();
+            let patience = self.context.settings.patience;
+            self.shards.entry(id).or_insert_with(|| Shard::new(id, epoch, members, patience));
+        }
+        for shard in self.shards.values_mut() {
+            shard.apply_membership(&self.dead, &mut self.context);
+        }
+        for member in self.connected.clone() {
+            self.invite(member);
+        }
+    }
+
+    /// The member need not be in the view yet. It is invited once it is.
+    pub fn connected(&mut self, member: Incarnation, now: Instant) {
+        self.begin_event(now);
+        self.disconnected(member);
+        self.connected.insert(member);
+        self.invite(member);
+    }
+
+    /// The member's newest connection has closed. Its requests are forgotten and its locks kept.
+    pub fn disconnected(&mut self, member: Incarnation) {
+        if self.connected.remove(&member) {
+            for shard in self.shards.values_mut() {
+                shard.end_session(member, &mut self.context);
+            }
+        }
+    }
+
+    pub fn handle(&mut self, from: Incarnation, message: ToMaster, now: Instant) {
+        self.begin_event(now);
+        let accepted = (self.shards.get_mut(&message.shard()))
+            .is_some_and(|shard| shard.handle(from, message, &mut self.context));
+        self.context.counters.stale_messages += u64::from(!accepted);
+    }
+
+    pub fn next_timeout(&self) -> Option<Instant> {
+        self.next_tick
+    }
+
+    pub fn handle_timeout(&mut self, now: Instant) {
+        if self.next_tick.is_none_or(|due| now < due) {
+            return;
+        }
+        self.context.now = now;
+        let mut faults = BTreeMap::new();
+        for shard in self.shards.values_mut() {
+            shard.tick(&mut faults, &self.context);
+        }
+        for (member, fault) in faults {
+            self.context.blame(member, fault);
+        }
+        let over_budget = self.ask_to_shed();
+        let busy = over_budget || self.shards.values().any(Shard::needs_ticks);
+        self.next_tick = busy.then(|| now + TICK);
+    }
+
+    fn begin_event(&mut self, now: Instant) {
+        self.context.now = now;
+        self.next_tick.get_or_insert_with(|| now + TICK);
+    }
+
+    /// Opens a session for each shard that has none with this member.
+    fn invite(&mut self, member: Incarnation) {
+        if !self.context.live.contains(&member) {
+            return;
+        }
+        let number = self.invitations + 1;
+        let sessions: Vec<(ShardId, Session)> = (self.shards.iter_mut())
+            .filter_map(|(&id, shard)| Some((id, shard.invite(member, number)?)))
+            .collect();
+        if !sessions.is_empty() {
+            self.invitations = number;
+            self.context.send(member, ToClient::Invite { sessions });
+        }
+    }
+
+    /// Asks each member for its share of the excess, and a tenth more so as not to ask again soon.
+    fn ask_to_shed(&mut self) -> bool {
+        let total: usize = self.shards.values().map(Shard::holdings).sum();
+        let budget = self.context.settings.max_locks;
+        if total <= budget {
+            return false;
+        }
+        let excess = (total - budget + budget / 10) as u64;
+        for &member in &self.connected {
+            let held: usize = self.shards.values().map(|shard| shard.holdings_of(member)).sum();
+            if held > 0 {
+                let count = (held as u64 * excess).div_ceil(total as u64);
+                self.context.counters.shed_requests += 1;
+                self.context.send(member, ToClient::Shed { count });
+            }
+        }
+        true
+    }
+}
+
+impl Context {
+    fn send(&mut self, to: Incarnation, message: ToClient) {
+        self.actions.push_back(MasterAction::Send { to, message });
+    }
+
+    fn blame(&mut self, member: Incarnation, fault: Fault) {
+        self.counters.blames += 1;
+        self.actions.push_back(MasterAction::Blame { member, fault });
+    }
+}

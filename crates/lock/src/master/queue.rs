@@ -1,0 +1,99 @@
+//! What a master keeps, beyond its holders, about a lock that is contended.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use glockworks_runtime::Instant;
+
+use super::blame::Patience;
+use super::holders::Holders;
+use super::peers::Scope;
+use crate::message::{Ask, ToGlock};
+use crate::{Blocked, Incarnation, LockId, Mode, RequestId};
+
+#[derive(Clone, Debug, Default, Hash)]
+pub(super) struct Queue {
+    /// One line for new requests and conversions alike, so that neither can starve the other.
+    pub waiters: VecDeque<Waiter>,
+    /// Unanswered callbacks. They stand even if the waiter that caused them gives up, because
+    /// the holder may have started to demote.
+    pub callbacks: BTreeMap<Incarnation, Callback>,
+    /// Members to tell when the lock moves.
+    pub watchers: BTreeSet<Incarnation>,
+}
+
+#[derive(Clone, Copy, Debug, Hash)]
+pub(super) struct Waiter {
+    pub member: Incarnation,
+    pub id: RequestId,
+    pub ask: Ask,
+    pub since: Instant,
+    /// The mode that the holders have been told to make room for. Remembering it means that a
+    /// thousand holders are gone through once, and not once for each that answers.
+    pub announced: Option<Mode>,
+}
+
+#[derive(Clone, Copy, Debug, Hash)]
+pub(super) struct Callback {
+    pub to: Mode,
+    pub since: Instant,
+    pub patience: Patience,
+    pub excuse: Option<Blocked>,
+}
+
+impl Queue {
+    pub fn is_quiet(&self) -> bool {
+        self.waiters.is_empty() && self.callbacks.is_empty()
+    }
+
+    /// Calls back every holder that stands between `asker` and `wanted`.
+    ///
+    /// That includes holders who are themselves waiting to convert, which is all that conversion
+    /// deadlock needs: they give up their mode, and keep their place in the line.
+    pub fn call_back(
+        &mut self,
+        lock: LockId,
+        holders: &Holders,
+        (asker, wanted): (Incarnation, Mode),
+        scope: &mut Scope,
+    ) {
+        let to = holders.mode.yielding_to(wanted);
+        for (holder, _) in holders.iter() {
+            if holder == asker && wanted.covers(holders.mode) {
+                continue;
+            }
+            let callback = self.callbacks.entry(holder).or_insert(Callback {
+                to: holders.mode,
+                since: scope.context.now,
+                patience: Patience::new(scope.context.settings.patience),
+                excuse: None,
+            });
+            if !to.covers(callback.to) {
+                callback.to = callback.to.meet(to);
+                self.send_callback(lock, holder, scope);
+            }
+        }
+    }
+
+    pub fn send_callback(&self, lock: LockId, holder: Incarnation, scope: &mut Scope) {
+        let waiting = self.waiters.len().try_into().unwrap_or(u32::MAX);
+        scope.context.counters.callbacks += 1;
+        scope.tell(holder, lock, ToGlock::Callback { to: self.callbacks[&holder].to, waiting });
+    }
+
+    /// The holder now has only `mode`, which may answer its callback.
+    pub fn note_mode(&mut self, lock: LockId, holder: Incarnation, mode: Mode, scope: &mut Scope) {
+        if self.callbacks.get(&holder).is_some_and(|callback| callback.to.covers(mode)) {
+            self.callbacks.remove(&holder);
+            // One holder of many leaving is not yet movement that a waiter would notice.
+            if self.callbacks.is_empty() {
+                self.tell_watchers(lock, scope);
+            }
+        }
+    }
+
+    pub fn tell_watchers(&mut self, lock: LockId, scope: &mut Scope) {
+        while let Some(watcher) = self.watchers.pop_first() {
+            scope.tell(watcher, lock, ToGlock::Moved);
+        }
+    }
+}

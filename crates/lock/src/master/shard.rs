@@ -1,0 +1,176 @@
+//! One shard in one epoch: rebuilt from reports, then granting.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use super::blame::Patience;
+use super::peers::{Peer, Peers, Scope, Standing};
+use super::table::Table;
+use super::{Context, Fault, MasterAction, ShardDump};
+use crate::message::{Report, Session};
+use crate::{Epoch, Incarnation, ShardId, ToMaster};
+
+/// A new epoch is a new `Shard`, so nothing of an interrupted rebuild can leak into the next.
+#[derive(Clone, Debug, Hash)]
+pub(super) struct Shard {
+    id: ShardId,
+    epoch: Epoch,
+    rebuild: Option<Rebuild>,
+    peers: Peers,
+    pub glocks: Table,
+}
+
+#[derive(Clone, Debug, Hash)]
+struct Rebuild {
+    /// Those who may hold something from an earlier epoch. Whoever joins later cannot: a master
+    /// that knew of them would also know that it had lost the shard.
+    awaited: BTreeSet<Incarnation>,
+    patience: Patience,
+}
+
+impl Shard {
+    pub fn new(
+        id: ShardId,
+        epoch: Epoch,
+        members: impl Iterator<Item = Incarnation>,
+        patience: Duration,
+    ) -> Self {
+        let rebuild = Rebuild { awaited: members.collect(), patience: Patience::new(patience) };
+        Self { id, epoch, rebuild: Some(rebuild), peers: Peers::new(), glocks: Table::default() }
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    /// Returns the new session, unless there is one already.
+    pub fn invite(&mut self, member: Incarnation, number: u64) -> Option<Session> {
+        let peer = self.peers.entry(member).or_default();
+        let session = Session { epoch: self.epoch, number };
+        matches!(peer.standing, Standing::Absent).then(|| {
+            peer.standing = Standing::Reporting(session, Box::default());
+            session
+        })
+    }
+
+    pub fn end_session(&mut self, member: Incarnation, context: &mut Context) {
+        self.end_sessions(&[member], context);
+    }
+
+    pub fn apply_membership(&mut self, dead: &BTreeSet<Incarnation>, context: &mut Context) {
+        let departed: Vec<Incarnation> =
+            self.peers.keys().copied().filter(|member| !context.live.contains(member)).collect();
+        self.end_sessions(&departed, context);
+        for member in departed.into_iter().filter(|member| !dead.contains(member)) {
+            self.replace_holdings(member, &Report::default(), context);
+            self.peers.remove(&member);
+        }
+        if let Some(rebuild) = &mut self.rebuild {
+            rebuild.awaited.retain(|member| context.live.contains(member) || dead.contains(member));
+        }
+        self.finish_rebuild_if_complete(context);
+    }
+
+    /// Returns false if the message is not part of the sender's current session.
+    pub fn handle(&mut self, from: Incarnation, message: ToMaster, context: &mut Context) -> bool {
+        let Some(peer) = self.peers.get_mut(&from) else { return false };
+        match (&mut peer.standing, message) {
+            (Standing::InSession(current), ToMaster::Glock { session, lock, message })
+                if *current == session =>
+            {
+                let (glocks, mut scope) = self.parts(context);
+                glocks.handle(from, lock, message, &mut scope);
+            }
+            (
+                Standing::Reporting(current, report),
+                ToMaster::Report { session, batch, last, .. },
+            ) if *current == session && batch.lies_within(self.id) => {
+                report.append(*batch);
+                if last {
+                    let report = std::mem::take(&mut **report);
+                    peer.standing = Standing::InSession(session);
+                    self.accept_report(from, &report, context);
+                }
+            }
+            _ => return false,
+        }
+        true
+    }
+
+    pub fn tick(&mut self, faults: &mut BTreeMap<Incarnation, Fault>, context: &Context) {
+        if let Some(rebuild) = &mut self.rebuild
+            && rebuild.patience.tick()
+        {
+            for &member in rebuild.awaited.intersection(&context.live) {
+                faults.insert(member, Fault::NoReport(self.id));
+            }
+        }
+        self.glocks.tick(faults, context);
+    }
+
+    pub fn needs_ticks(&self) -> bool {
+        self.rebuild.is_some() || self.glocks.needs_ticks()
+    }
+
+    pub fn holdings(&self) -> usize {
+        self.peers.values().map(|peer| peer.holdings).sum()
+    }
+
+    pub fn holdings_of(&self, member: Incarnation) -> usize {
+        self.peers.get(&member).map_or(0, |peer| peer.holdings)
+    }
+
+    pub fn dump(&self) -> ShardDump {
+        let awaited = self.rebuild.iter().flat_map(|rebuild| &rebuild.awaited);
+        ShardDump {
+            shard: self.id,
+            epoch: self.epoch,
+            locks: self.glocks.len() as u64,
+            awaited: awaited.copied().collect(),
+        }
+    }
+
+    fn accept_report(&mut self, member: Incarnation, report: &Report, context: &mut Context) {
+        context.counters.reports += 1;
+        self.replace_holdings(member, report, context);
+        if let Some(rebuild) = &mut self.rebuild {
+            rebuild.awaited.remove(&member);
+        }
+        self.finish_rebuild_if_complete(context);
+    }
+
+    fn replace_holdings(&mut self, member: Incarnation, report: &Report, context: &mut Context) {
+        let (glocks, mut scope) = self.parts(context);
+        glocks.replace_holdings(member, &report.glocks, &mut scope);
+    }
+
+    /// All at once, so that withdrawing one's requests grants nothing to another of them.
+    fn end_sessions(&mut self, members: &[Incarnation], context: &mut Context) {
+        let mut ended = BTreeSet::new();
+        for &member in members {
+            if let Some(Peer { standing, .. }) = self.peers.get_mut(&member)
+                && matches!(std::mem::take(standing), Standing::InSession(_))
+            {
+                ended.insert(member);
+            }
+        }
+        if !ended.is_empty() {
+            let (glocks, mut scope) = self.parts(context);
+            glocks.withdraw_requests(&ended, &mut scope);
+        }
+    }
+
+    fn finish_rebuild_if_complete(&mut self, context: &mut Context) {
+        if self.rebuild.take_if(|rebuild| rebuild.awaited.is_empty()).is_some() {
+            let ready = MasterAction::ShardReady { shard: self.id, epoch: self.epoch };
+            context.actions.push_back(ready);
+            let (glocks, mut scope) = self.parts(context);
+            glocks.start_granting(&mut scope);
+        }
+    }
+
+    fn parts<'a>(&'a mut self, context: &'a mut Context) -> (&'a mut Table, Scope<'a>) {
+        let granting = self.rebuild.is_none();
+        (&mut self.glocks, Scope { peers: &mut self.peers, context, granting })
+    }
+}
