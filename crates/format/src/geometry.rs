@@ -284,6 +284,22 @@ impl Geometry {
         run.length > 0 && group.is_some_and(|group| run.end() <= self.data_blocks(group).end)
     }
 
+    /// The length of the block at `address`, if one that journals may change can start there.
+    pub(crate) fn journaled_length_at(&self, address: u64) -> Option<usize> {
+        let group = self.group_at(address);
+        let table = group.map_or(self.slot_table(), |group| self.inode_table(group));
+        let length = if table.contains(&address) {
+            self.sectors(1)
+        } else if address == self.group_address(group?)
+            || self.group_of_block(address / BLOCK_BYTES).is_some()
+        {
+            BLOCK_BYTES
+        } else {
+            return None;
+        };
+        address.is_multiple_of(length).then_some(length as usize)
+    }
+
     pub fn root_inode(&self) -> u64 {
         inode::id(1, self.inode_table(0).start / self.sectors(1))
     }

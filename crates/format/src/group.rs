@@ -92,6 +92,16 @@ impl GroupHeader {
         self.free_inodes.get()
     }
 
+    /// One bit for each data block.
+    pub(crate) fn block_bitmap(&self) -> &[U64] {
+        &self.block_bitmap[..self.block_count().div_ceil(64) as usize]
+    }
+
+    /// The places in the inode table that are in use.
+    pub(crate) fn used_inodes(&self) -> impl Iterator<Item = u64> {
+        bitmap::runs(&self.inode_bitmap, 0..self.inode_count(), true, u64::MAX).flatten()
+    }
+
     fn block_count(&self) -> u64 {
         self.block_count.get().into()
     }

@@ -9,16 +9,20 @@
 
 mod bitmap;
 mod block;
+mod fsck;
 mod geometry;
 mod group;
 mod group_map;
 mod inode;
 mod items;
 pub mod journal;
+mod mkfs;
 mod superblock;
 mod tree;
+mod volume;
 
 pub use block::{BlockKind, Damage, Header, Place, seal};
+pub use fsck::{Problem, ProblemClass, Progress, Report, fsck};
 pub use geometry::{BLOCK_BYTES, CLUSTER_AREA, Geometry, Layout, LayoutError};
 pub use group::{GroupHeader, Run};
 pub use group_map::GroupMap;
@@ -27,5 +31,8 @@ pub use items::{
     ItemKind, NAME_BYTES_MAX, directory, extended_attributes, extents, inline, orphans,
     pending_frees, pending_inodes, receipts, unsure_links,
 };
+pub use journal::{Replayed, replay};
+pub use mkfs::{MkfsError, MkfsOptions, mkfs};
 pub use superblock::{FORMAT_VERSION, SUPERBLOCK_BYTES, SuperblockError};
 pub use tree::{Blocks, BlocksMut, Key, Tree, VALUE_BYTES_MAX};
+pub use volume::{VolumeError, read_geometry};

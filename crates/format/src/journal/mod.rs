@@ -10,7 +10,11 @@
 //!    the tail, or cancelled by a durable [`RecordBuilder::forget`].
 
 mod record;
+mod replay;
 mod ring;
+mod scan;
 
 pub use record::RecordBuilder;
+pub use replay::{Replayed, replay};
 pub use ring::{Mark, Ring, Write};
+pub(crate) use scan::Backlog;

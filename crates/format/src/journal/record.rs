@@ -3,7 +3,7 @@
 use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
-use crate::block::{checksum, view_mut};
+use crate::block::{checksum, view, view_mut};
 
 const MAGIC: [u8; 4] = *b"GWjr";
 const WORD_BYTES: usize = 8;
@@ -137,5 +137,56 @@ impl RecordBuilder {
         view_mut::<RecordHeader>(&mut bytes).checksum.set(sum);
         bytes.resize(padded_bytes, 0);
         bytes
+    }
+}
+
+/// The length that a record claims, if the sector that starts `bytes` is that of `identity`.
+pub(super) fn claimed_length(bytes: &[u8], identity: Identity) -> Option<u64> {
+    let header: &RecordHeader = view(bytes);
+    let length = header.length.get() as usize;
+    (header.magic == MAGIC && header.identity == identity && length >= RECORD_HEADER_BYTES)
+        .then_some(length as u64)
+}
+
+/// The entries of a record that has been cut to its claimed length, unless it is torn.
+pub(super) fn intact_entries(record: &[u8]) -> Option<&[u8]> {
+    let header: &RecordHeader = view(record);
+    (header.checksum == checksum(record)).then(|| &record[RECORD_HEADER_BYTES..])
+}
+
+pub(super) enum Entry<'a> {
+    Change { address: u64, block_bytes: usize, fresh: bool, ranges: &'a [u8] },
+    Forget { address: u64 },
+}
+
+/// Takes the first entry off `entries`. `None` if it is malformed.
+pub(super) fn take_entry<'a>(entries: &mut &'a [u8]) -> Option<Entry<'a>> {
+    let (header, rest) = EntryHeader::ref_from_prefix(entries).ok()?;
+    let (ranges, rest) = rest.split_at_checked(header.ranges_bytes.into())?;
+    *entries = rest;
+    let (address, block_bytes) = (header.address.get(), header.block_bytes.into());
+    let mut unchecked = ranges;
+    while !unchecked.is_empty() {
+        take_range(&mut unchecked).filter(|(offset, bytes)| offset + bytes.len() <= block_bytes)?;
+    }
+    match header.tag {
+        CHANGE => Some(Entry::Change { address, block_bytes, fresh: false, ranges }),
+        FRESH_CHANGE => Some(Entry::Change { address, block_bytes, fresh: true, ranges }),
+        FORGET => Some(Entry::Forget { address }),
+        _ => None,
+    }
+}
+
+fn take_range<'a>(ranges: &mut &'a [u8]) -> Option<(usize, &'a [u8])> {
+    let (header, rest) = RangeHeader::ref_from_prefix(ranges).ok()?;
+    let (bytes, rest) = rest.split_at_checked(header.length.into())?;
+    *ranges = rest;
+    Some((header.offset.into(), bytes))
+}
+
+/// `ranges` may be those of several changes, one after another.
+pub(super) fn apply(mut ranges: &[u8], block: &mut [u8]) {
+    while let Some((offset, bytes)) = take_range(&mut ranges) {
+        block[offset..][..bytes.len()].copy_from_slice(bytes);
     }
 }

@@ -1,0 +1,135 @@
+//! Checks one inode's items against each other and against its fields.
+
+use std::fmt::Display;
+
+use glockworks_disk::DiskError;
+
+use super::{Checker, ProblemClass};
+use crate::extended_attributes::{self, CHUNK_MASK, Head};
+use crate::unsure_links::{self, UnsureLink};
+use crate::{FileType, Inode, ItemKind, Key, VALUE_BYTES_MAX, extents};
+
+/// What the items seen so far add up to.
+struct Tally<'a, 'disk> {
+    checker: &'a Checker<'disk>,
+    inode: &'a Inode,
+    data_blocks: u64,
+    mapped_end: u64,
+    inline_bytes: u64,
+    /// The key of the chunk that an extended attribute needs next, and the bytes that it lacks.
+    attribute: (u64, usize),
+    unsure_links: Vec<UnsureLink>,
+}
+
+impl Checker<'_> {
+    /// Takes a verified inode, and claims all its blocks. Shows `visit` the items that only
+    /// directories and slots have, and returns the unsure links.
+    pub(super) async fn examine_contents(
+        &self,
+        sector: &[u8],
+        mut visit: impl FnMut(ItemKind, u64, &[u8]),
+    ) -> Result<Vec<UnsureLink>, DiskError> {
+        let mut tally = Tally {
+            checker: self,
+            inode: Inode::view(sector),
+            data_blocks: 0,
+            mapped_end: 0,
+            inline_bytes: 0,
+            attribute: (0, 0),
+            unsure_links: Vec::new(),
+        };
+        let walked = self.walk(sector, &mut |key, value| tally.add(key, value, &mut visit)).await?;
+        if walked.whole && !tally.inode.has_flag(Inode::DYING) {
+            tally.compare_with_fields(walked.nodes);
+        }
+        Ok(tally.unsure_links)
+    }
+}
+
+impl Tally<'_, '_> {
+    fn require(&self, condition: bool, description: impl Display) {
+        if !condition {
+            self.checker.inode_problem(ProblemClass::Contents, self.inode.id(), description);
+        }
+    }
+
+    fn may_have(&self, kind: ItemKind) -> bool {
+        let is_slot = self.checker.geometry.group_of_inode(self.inode.id()).is_none();
+        let Some(file_type) = self.inode.file_type() else { return false };
+        match kind {
+            ItemKind::Orphan | ItemKind::PendingFree | ItemKind::PendingInode => is_slot,
+            ItemKind::UnsureLink | ItemKind::Receipt | ItemKind::ExtendedAttribute => !is_slot,
+            ItemKind::Entry => file_type == FileType::Directory,
+            ItemKind::Extent => !is_slot && file_type == FileType::Regular,
+            ItemKind::Inline => {
+                !is_slot && matches!(file_type, FileType::Regular | FileType::SymbolicLink)
+            }
+        }
+    }
+
+    fn add(&mut self, key: Key, value: &[u8], visit: &mut impl FnMut(ItemKind, u64, &[u8])) {
+        let kind = ItemKind::of(key).expect("the node has been verified");
+        self.require(self.may_have(kind), format_args!("has a stray {kind:?} item"));
+        // Items are taken from a dying inode one by one, in no special order.
+        let dying = self.inode.has_flag(Inode::DYING);
+        match kind {
+            ItemKind::Extent => self.add_extent(extents::decode(key.number, value)),
+            ItemKind::Inline if !dying => {
+                let follows = key.number * VALUE_BYTES_MAX as u64 == self.inline_bytes;
+                self.require(follows, "its inline data has a gap");
+                self.inline_bytes += value.len() as u64;
+            }
+            ItemKind::ExtendedAttribute if !dying => self.add_attribute_chunk(key.number, value),
+            ItemKind::UnsureLink => self.unsure_links.push(unsure_links::decode(key.number, value)),
+            ItemKind::Inline | ItemKind::ExtendedAttribute | ItemKind::Receipt => {}
+            ItemKind::Entry | ItemKind::Orphan | ItemKind::PendingFree | ItemKind::PendingInode => {
+                visit(kind, key.number, value);
+            }
+        }
+    }
+
+    fn add_extent(&mut self, extent: extents::Extent) {
+        let logical = extent.logical;
+        self.require(logical >= self.mapped_end, format_args!("maps its block {logical} twice"));
+        self.require(logical > 0 || self.inline_bytes == 0, "has inline data and a block 0");
+        self.mapped_end = extent.logical_end();
+        self.data_blocks += u64::from(extent.length);
+        self.checker.claim(self.inode.id(), extent.run());
+    }
+
+    fn add_attribute_chunk(&mut self, number: u64, chunk: &[u8]) {
+        if number & CHUNK_MASK == 0 {
+            self.require_whole_attribute();
+            let head = Head::decode(chunk).expect("the node has been verified");
+            let volume = self.checker.geometry.volume_id();
+            self.attribute =
+                (extended_attributes::first_number(volume, head.name), head.stored_bytes);
+        }
+        let (expected, lacking) = self.attribute;
+        self.require(
+            number == expected && lacking > 0 && chunk.len() == lacking.min(VALUE_BYTES_MAX),
+            "a chunk of an extended attribute is out of place",
+        );
+        self.attribute = (number.wrapping_add(1), lacking.saturating_sub(chunk.len()));
+    }
+
+    fn require_whole_attribute(&self) {
+        self.require(self.attribute.1 == 0, "an extended attribute is cut short");
+    }
+
+    fn compare_with_fields(&self, nodes: u64) {
+        self.require_whole_attribute();
+        let (counted, owned) = (self.inode.blocks.get(), self.data_blocks + nodes);
+        self.require(counted == owned, format_args!("counts {counted} blocks but has {owned}"));
+        let (size, inline) = (self.inode.size.get(), self.inline_bytes);
+        let is_link = self.inode.file_type() == Some(FileType::SymbolicLink);
+        self.require(
+            if is_link { inline == size } else { inline <= size },
+            format_args!("has size {size} but {inline} bytes inline"),
+        );
+        self.require(
+            self.inode.has_flag(Inode::UNSURE) != self.unsure_links.is_empty(),
+            "its flags disagree with its unsure links",
+        );
+    }
+}

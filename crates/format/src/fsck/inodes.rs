@@ -1,0 +1,202 @@
+//! Reads the slot inodes and every inode that a bitmap marks, and keeps what later passes need.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use glockworks_disk::DiskError;
+
+use super::{Checker, ProblemClass};
+use crate::inode::sector_number;
+use crate::unsure_links::UnsureLink;
+use crate::{FileType, GroupHeader, Inode, ItemKind, pending_frees};
+
+const GROUPS_IN_FLIGHT: usize = 16;
+const INODES_IN_FLIGHT_PER_GROUP: usize = 16;
+/// Free inodes between two used ones are read too, up to this many, to save a request.
+const GAP_INODES_MAX: u64 = 64;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum State {
+    /// Nothing is known of it, and it has been reported.
+    Damaged,
+    Freed,
+    Dying,
+    Live(FileType),
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Summary {
+    pub(super) id: u64,
+    pub(super) state: State,
+    pub(super) unsure: bool,
+    pub(super) links: u32,
+    /// The directory entries found for it.
+    pub(super) names: u32,
+}
+
+#[derive(Default)]
+pub(super) struct Directory {
+    pub(super) parent: u64,
+    pub(super) named_by: Option<u64>,
+    pub(super) entries: u64,
+    pub(super) subdirectories: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Census {
+    /// In the order of their sectors.
+    pub(super) inodes: Vec<Summary>,
+    pub(super) directories: BTreeMap<u64, Directory>,
+    pub(super) unsure_links: BTreeMap<u64, Vec<UnsureLink>>,
+    /// The inode, directory and name of each entry for an inode that is flagged as unsure.
+    pub(super) names_of_unsure: BTreeSet<(u64, u64, Vec<u8>)>,
+}
+
+impl Census {
+    /// The index of whichever inode is in `id`'s sector.
+    pub(super) fn locate(&self, id: u64) -> Option<usize> {
+        self.inodes.binary_search_by_key(&sector_number(id), |inode| sector_number(inode.id)).ok()
+    }
+}
+
+/// What the slots list, all together.
+#[derive(Default)]
+pub(super) struct Listed {
+    pub(super) orphans: BTreeSet<u64>,
+    pub(super) pending_inodes: BTreeSet<u64>,
+}
+
+struct Examined {
+    summary: Summary,
+    parent: u64,
+    unsure_links: Vec<UnsureLink>,
+}
+
+impl Checker<'_> {
+    pub(super) async fn examine_slots(&self) -> Result<Listed, DiskError> {
+        let range = self.geometry.slot_table();
+        let table = self.read(range.start, (range.end - range.start) as usize).await?;
+        let mut listed = Listed::default();
+        let (mut blocks, mut inodes) = (0, 0);
+        for (slot, sector) in (0..).zip(table.chunks(self.geometry.sector_bytes())) {
+            let id = self.geometry.slot_inode(slot);
+            if !self.verified(sector, self.geometry.inode_place(id)) {
+                continue;
+            }
+            let inode = Inode::view(sector);
+            if !inode.is(id) {
+                self.inode_problem(ProblemClass::Contents, id, "a slot inode has been freed");
+            }
+            blocks += i128::from(inode.slot_blocks.get());
+            inodes += i128::from(inode.slot_inodes.get());
+            let visit =
+                |kind, number, value: &[u8]| self.list(&mut listed, id, kind, number, value);
+            self.examine_contents(sector, visit).await?;
+        }
+        let (used_blocks, used_inodes) = {
+            let report = self.report.borrow();
+            (report.used_blocks, report.used_inodes)
+        };
+        for (what, counted, used) in
+            [("blocks", blocks, used_blocks), ("inodes", inodes, used_inodes)]
+        {
+            if counted != i128::from(used) {
+                self.problem(
+                    ProblemClass::Usage,
+                    format_args!("the slots count {counted} {what} in use, the bitmaps {used}"),
+                );
+            }
+        }
+        Ok(listed)
+    }
+
+    fn list(
+        &self,
+        listed: &mut Listed,
+        slot_inode: u64,
+        kind: ItemKind,
+        number: u64,
+        value: &[u8],
+    ) {
+        if kind == ItemKind::Orphan {
+            listed.orphans.insert(number);
+        } else if kind == ItemKind::PendingFree {
+            let run = pending_frees::decode(number, value);
+            self.report.borrow_mut().pending_blocks += u64::from(run.length);
+            self.claim(slot_inode, run);
+        } else if kind == ItemKind::PendingInode && !listed.pending_inodes.insert(number) {
+            self.inode_problem(ProblemClass::Ownership, number, "two slots mean to free it");
+        }
+    }
+
+    pub(super) async fn examine_inodes(&self, groups: &[u32]) -> Result<Census, DiskError> {
+        let total = self.report.borrow().used_inodes;
+        self.begin("inodes", total);
+        let mut census = Census { inodes: Vec::with_capacity(total as usize), ..Census::default() };
+        let mut groups =
+            stream::iter(groups).map(|&group| self.examine_group(group)).buffered(GROUPS_IN_FLIGHT);
+        while let Some(group) = groups.try_next().await? {
+            self.advance(group.len() as u64);
+            for Examined { summary, parent, unsure_links } in group {
+                census.inodes.push(summary);
+                if summary.state == State::Live(FileType::Directory) {
+                    census
+                        .directories
+                        .insert(summary.id, Directory { parent, ..Directory::default() });
+                }
+                if !unsure_links.is_empty() {
+                    census.unsure_links.insert(summary.id, unsure_links);
+                }
+            }
+        }
+        Ok(census)
+    }
+
+    async fn examine_group(&self, group: u32) -> Result<Vec<Examined>, DiskError> {
+        // Read a second time, because all the inode bitmaps together would take too much memory.
+        let block = self.read_block(self.geometry.group_place(group)).await?;
+        let Some(header) = block.as_deref().map(GroupHeader::view) else { return Ok(Vec::new()) };
+        let used: Vec<u64> = header.used_inodes().collect();
+        let sector_bytes = self.geometry.sector_bytes();
+        let mut examined = Vec::with_capacity(used.len());
+        for span in used.chunk_by(|index, next| next - index <= GAP_INODES_MAX) {
+            let offset = |index: u64| (index - span[0]) as usize * sector_bytes;
+            let start = self.geometry.inode_table(group).start + span[0] * sector_bytes as u64;
+            let bytes = self.read(start, offset(span[span.len() - 1] + 1)).await?;
+            let mut inodes = stream::iter(span)
+                .map(|&index| {
+                    let sector = bytes.slice(offset(index)..offset(index + 1));
+                    self.examine_inode(header.inode_id(index as u32, 0), sector)
+                })
+                .buffered(INODES_IN_FLIGHT_PER_GROUP);
+            while let Some(inode) = inodes.try_next().await? {
+                examined.push(inode);
+            }
+        }
+        Ok(examined)
+    }
+
+    /// Only the sector number of `id` counts.
+    async fn examine_inode(&self, id: u64, sector: Bytes) -> Result<Examined, DiskError> {
+        if !self.verified(&sector, self.geometry.inode_place(id)) {
+            let summary = Summary { id, state: State::Damaged, unsure: false, links: 0, names: 0 };
+            return Ok(Examined { summary, parent: 0, unsure_links: Vec::new() });
+        }
+        let inode = Inode::view(&sector);
+        let state = match inode.file_type() {
+            None => State::Freed,
+            Some(_) if inode.has_flag(Inode::DYING) => State::Dying,
+            Some(file_type) => State::Live(file_type),
+        };
+        // A directory's tree has to wait until all the inodes that it names are known.
+        let unsure_links = if state == State::Live(FileType::Directory) {
+            Vec::new()
+        } else {
+            self.examine_contents(&sector, |_, _, _| {}).await?
+        };
+        let unsure = inode.has_flag(Inode::UNSURE);
+        let summary = Summary { id: inode.id(), state, unsure, links: inode.links.get(), names: 0 };
+        Ok(Examined { summary, parent: inode.parent.get(), unsure_links })
+    }
+}

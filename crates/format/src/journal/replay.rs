@@ -1,0 +1,39 @@
+//! Putting a dead node's committed changes in place.
+
+use futures::TryStreamExt;
+use glockworks_disk::Disk;
+use glockworks_runtime::random;
+
+use super::{Backlog, Ring};
+use crate::{VolumeError, read_geometry};
+
+const WRITES_IN_FLIGHT: usize = 256;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Replayed {
+    pub records: u64,
+    pub blocks: u64,
+}
+
+/// Replays and empties the journal of `slot`, whose writer must have been fenced.
+///
+/// It may be cut short at any point and run again, as long as none of the writer's locks moves
+/// before one run has returned.
+pub async fn replay(disk: &dyn Disk, slot: u32) -> Result<Replayed, VolumeError> {
+    let geometry = read_geometry(disk).await?;
+    if slot >= geometry.slots() {
+        return Err(VolumeError::NoSuchSlot { slot, slots: geometry.slots() });
+    }
+    let backlog = Backlog::read(disk, &geometry, slot).await?;
+    if backlog.blocks() > 0 {
+        // Even blocks that look right are written: an earlier run may have left them unflushed.
+        let write = |(address, bytes)| disk.write(address, bytes);
+        backlog.patched(disk).try_for_each_concurrent(WRITES_IN_FLIGHT, write).await?;
+        disk.flush().await?;
+    }
+    // An empty journal gets a new salt too, since parts of an unfinished record may lie in it.
+    let ring = Ring::empty(&geometry, slot, random());
+    let header = ring.header(ring.head());
+    disk.write_forced(header.address, header.bytes).await?;
+    Ok(Replayed { records: backlog.records, blocks: backlog.blocks() })
+}

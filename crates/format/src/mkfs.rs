@@ -1,0 +1,115 @@
+//! Making a volume. Only the slots, the group map and the first group are written: whatever else
+//! is on the disk lacks the new volume's id, and so can never pass for its metadata.
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use glockworks_disk::{Disk, DiskError};
+use glockworks_runtime::{random, wall_clock};
+
+use crate::journal::Ring;
+use crate::{
+    BLOCK_BYTES, CLUSTER_AREA, FileType, Geometry, GroupHeader, GroupMap, Inode, Layout,
+    LayoutError, SUPERBLOCK_BYTES, SuperblockError, Time, seal,
+};
+
+const WRITES_IN_FLIGHT: usize = 64;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct MkfsOptions {
+    /// Destroy what the disk holds.
+    pub force: bool,
+    pub layout: Layout,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum MkfsError {
+    #[error("the disk already holds a volume; use --force to destroy it")]
+    HoldsVolume,
+    #[error("the disk holds data that is not a Glockworks volume; use --force to destroy it")]
+    HoldsOtherData,
+    #[error(transparent)]
+    Layout(#[from] LayoutError),
+    #[error(transparent)]
+    Disk(#[from] DiskError),
+}
+
+/// Formats `disk`. If that is cut short, the disk holds the old volume whole, or none.
+pub async fn mkfs(disk: &dyn Disk, options: MkfsOptions) -> Result<Geometry, MkfsError> {
+    let geometry =
+        Geometry::plan(random(), disk.size_bytes(), disk.sector_bytes() as u32, options.layout)?;
+    match Geometry::from_superblock(&disk.read(0, SUPERBLOCK_BYTES).await?) {
+        Err(SuperblockError::Blank) => {}
+        _ if options.force => disk.write_forced(0, vec![0; SUPERBLOCK_BYTES].into()).await?,
+        Err(SuperblockError::Foreign) => return Err(MkfsError::HoldsOtherData),
+        _ => return Err(MkfsError::HoldsVolume),
+    }
+
+    // Other formats keep signatures just past the first block, so that goes too.
+    disk.discard(0, CLUSTER_AREA.end).await?;
+    let journals = (0..geometry.slots()).map(|slot| {
+        let ring = Ring::empty(&geometry, slot, random());
+        let header = ring.header(ring.head());
+        (header.address, header.bytes)
+    });
+    let others =
+        [slot_table(&geometry), group_map(&geometry), first_group(&geometry), root(&geometry)];
+    stream::iter(journals.chain(others))
+        .map(|(address, bytes)| disk.write(address, bytes))
+        .buffer_unordered(WRITES_IN_FLIGHT)
+        .try_collect::<()>()
+        .await?;
+    disk.flush().await?;
+    disk.write_forced(0, geometry.to_superblock().into()).await?;
+    Ok(geometry)
+}
+
+fn sealed_sectors(geometry: &Geometry, count: u32, fill: impl Fn(u32, &mut [u8])) -> Bytes {
+    let mut bytes = vec![0; count as usize * geometry.sector_bytes()];
+    for (index, sector) in (0..).zip(bytes.chunks_mut(geometry.sector_bytes())) {
+        fill(index, sector);
+        seal(sector);
+    }
+    bytes.into()
+}
+
+fn slot_table(geometry: &Geometry) -> (u64, Bytes) {
+    let bytes = sealed_sectors(geometry, geometry.slots(), |slot, sector| {
+        let id = geometry.slot_inode(slot);
+        let inode = Inode::initialize(sector, geometry, id, FileType::Regular.mode_bits());
+        inode.links.set(1);
+        // The root directory has to be counted somewhere.
+        inode.slot_inodes.set((slot == 0).into());
+    });
+    (geometry.slot_table().start, bytes)
+}
+
+fn group_map(geometry: &Geometry) -> (u64, Bytes) {
+    let bytes = sealed_sectors(geometry, geometry.map_sectors(), |index, sector| {
+        GroupMap::initialize(sector, geometry, index * geometry.groups_per_map_sector());
+        if index == 0 {
+            GroupMap::insert(sector, 0);
+        }
+    });
+    (geometry.map_place(0).address, bytes)
+}
+
+fn first_group(geometry: &Geometry) -> (u64, Bytes) {
+    let mut block = vec![0; BLOCK_BYTES as usize];
+    let header = GroupHeader::initialize(&mut block, geometry, 0);
+    header.mark_inode(geometry.root_inode()).expect("a new group's first inode is free");
+    seal(&mut block);
+    (geometry.group_place(0).address, block.into())
+}
+
+fn root(geometry: &Geometry) -> (u64, Bytes) {
+    let id = geometry.root_inode();
+    let clock = wall_clock();
+    let now = Time::new(clock.as_secs() as i64, clock.subsec_nanos());
+    let bytes = sealed_sectors(geometry, 1, |_, sector| {
+        let root = Inode::initialize(sector, geometry, id, FileType::Directory.mode_bits() | 0o755);
+        root.links.set(2);
+        root.parent.set(id);
+        (root.accessed, root.modified, root.changed) = (now, now, now);
+    });
+    (geometry.inode_address(id), bytes)
+}

@@ -1,0 +1,3 @@
+//! The format, tested through its public interface.
+
+mod making;
