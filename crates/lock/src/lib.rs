@@ -7,6 +7,7 @@ mod id;
 mod master;
 pub mod message;
 mod mode;
+pub mod records;
 
 pub use client::{
     Acquired, Client, ClientAction, ClientCounters, ClientSettings, GlockDump, LocalWaiterDump,

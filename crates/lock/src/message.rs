@@ -8,6 +8,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::records::{Answer, FromOwner, HeldRecord, Target};
 use crate::{Deferral, Epoch, Incarnation, LockId, Mode, RequestId, ShardId, Tenure};
 
 /// Later sessions compare greater.
@@ -32,6 +33,11 @@ pub enum ToMaster {
         lock: LockId,
         message: FromGlock,
     },
+    Record {
+        session: Session,
+        target: Target,
+        message: FromOwner,
+    },
 }
 
 impl ToMaster {
@@ -39,6 +45,28 @@ impl ToMaster {
         match self {
             Self::Report { shard, .. } => *shard,
             Self::Glock { lock, .. } => lock.shard(),
+            Self::Record { target, .. } => target.shard(),
+        }
+    }
+
+    /// False for what no client sends, and a master's tables would be the worse for.
+    pub(crate) fn is_well_formed(&self) -> bool {
+        match self {
+            Self::Report { shard, batch, .. } => {
+                batch
+                    .glocks
+                    .iter()
+                    .all(|held| held.lock.shard() == *shard && held.mode != Mode::Unlocked)
+                    && batch
+                        .records
+                        .iter()
+                        .all(|held| held.target.shard() == *shard && held.range.is_valid())
+            }
+            Self::Glock { message: FromGlock::Request { ask, .. }, .. } => {
+                ask.mode != Mode::Unlocked
+            }
+            Self::Glock { .. } => true,
+            Self::Record { message, .. } => message.is_well_formed(),
         }
     }
 }
@@ -53,35 +81,42 @@ pub enum ToClient {
         lock: LockId,
         message: ToGlock,
     },
+    Record {
+        session: Session,
+        shard: ShardId,
+        id: RequestId,
+        answer: Answer,
+    },
     /// The master is over its budget: give back this many of its locks, if they are idle.
     Shed {
         count: u64,
     },
 }
 
-/// Keeps a report's batch under 200 KiB on the wire.
+/// Keeps a report's batch under 400 KiB on the wire.
 pub const REPORT_BATCH: usize = 4096;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Report {
     pub glocks: Vec<Held>,
+    pub records: Vec<HeldRecord>,
 }
 
 impl Report {
     pub(crate) fn is_empty(&self) -> bool {
-        self.glocks.is_empty()
+        self.glocks.is_empty() && self.records.is_empty()
     }
 
     pub(crate) fn take_batch(&mut self) -> Self {
-        Self { glocks: self.glocks.split_off(self.glocks.len().saturating_sub(REPORT_BATCH)) }
+        Self {
+            glocks: self.glocks.split_off(self.glocks.len().saturating_sub(REPORT_BATCH)),
+            records: self.records.split_off(self.records.len().saturating_sub(REPORT_BATCH)),
+        }
     }
 
     pub(crate) fn append(&mut self, batch: Self) {
         self.glocks.extend(batch.glocks);
-    }
-
-    pub(crate) fn lies_within(&self, shard: ShardId) -> bool {
-        self.glocks.iter().all(|held| held.lock.shard() == shard)
+        self.records.extend(batch.records);
     }
 }
 

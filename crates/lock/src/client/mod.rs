@@ -5,6 +5,7 @@ mod glock;
 mod hold;
 mod inspect;
 mod links;
+mod records;
 
 use std::time::Duration;
 
@@ -15,7 +16,9 @@ use rustc_hash::FxBuildHasher;
 use self::context::Context;
 use self::glock::Glock;
 pub use self::inspect::{ClientCounters, GlockDump, LocalWaiterDump};
+use self::records::Records;
 use crate::message::{FromGlock, Report, Session};
+use crate::records::RecordResult;
 use crate::{
     Blocked, LockError, LockId, MasterId, Mode, Request, ShardId, Tenure, Ticket, ToClient,
     ToMaster,
@@ -90,6 +93,11 @@ pub enum ClientAction {
     Released {
         lock: LockId,
     },
+    /// The one outcome of a [`Client::request_record`].
+    RecordDone {
+        ticket: Ticket,
+        result: RecordResult,
+    },
     /// Comes before the `Granted` that a rise allows, and before the `Send` that reports a fall.
     ModeChanged {
         lock: LockId,
@@ -115,6 +123,7 @@ pub enum ClientAction {
 pub struct Client {
     /// The least recently used comes first.
     glocks: LinkedHashMap<LockId, Glock, FxBuildHasher>,
+    records: Records,
     context: Context,
     blocked: Option<Blocked>,
     next_excuse: Option<Instant>,
@@ -125,6 +134,7 @@ impl Client {
     pub fn new(settings: ClientSettings) -> Self {
         Self {
             glocks: LinkedHashMap::default(),
+            records: Records::default(),
             context: Context::new(settings),
             blocked: None,
             next_excuse: None,
@@ -197,6 +207,13 @@ impl Client {
                     self.context.counters.stale_messages += 1;
                 }
             }
+            ToClient::Record { session, shard, id, answer } => {
+                if self.context.links.is_current(shard, session) {
+                    self.records.handle(id, answer, &mut self.context);
+                } else {
+                    self.context.counters.stale_messages += 1;
+                }
+            }
             ToClient::Shed { count } => {
                 self.shed_where(count.try_into().unwrap_or(usize::MAX), Some(from), now);
             }
@@ -208,7 +225,7 @@ impl Client {
 
     pub fn next_timeout(&self) -> Option<Instant> {
         let alarm = self.context.alarms.first().map(|&(due, _)| due);
-        alarm.into_iter().chain(self.next_excuse).min()
+        [alarm, self.next_excuse, self.records.next_timeout()].into_iter().flatten().min()
     }
 
     pub fn handle_timeout(&mut self, now: Instant) {
@@ -217,6 +234,7 @@ impl Client {
         {
             self.update(lock, now, Glock::ring).expect("a glock with an alarm is never dropped");
         }
+        self.records.handle_timeout(now, &mut self.context);
         if self.next_excuse.is_some_and(|due| due <= now) {
             self.send_excuses(now);
             self.next_excuse = (!self.context.called_back.is_empty()).then(|| now + EXCUSE_PERIOD);
@@ -297,12 +315,19 @@ impl Client {
                 }
             }
         }
+        for held in self.held_records() {
+            if let Some(report) = reports.get_mut(&held.target.shard()) {
+                report.records.push(held);
+            }
+        }
+        let shards = reports.keys().copied().collect();
         for (shard, report) in reports {
             self.send_report(shard, report);
         }
         for lock in unsettled {
             self.update(lock, now, Glock::start_session);
         }
+        self.records.start_sessions(&shards, &mut self.context);
     }
 
     fn send_report(&mut self, shard: ShardId, mut report: Report) {

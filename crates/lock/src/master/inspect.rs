@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::Master;
 use super::shard::Shard;
 use crate::message::Held;
+use crate::records::HeldRecord;
 use crate::{Blocked, Epoch, Incarnation, LockId, Mode, ShardId, Tenure};
 
 /// Totals since the master started, but for the first three.
@@ -106,6 +107,10 @@ impl Master {
     /// Everything that anyone holds here.
     pub fn holdings(&self) -> impl Iterator<Item = (Incarnation, Held)> {
         self.shards.values().flat_map(|shard| shard.glocks.holdings())
+    }
+
+    pub fn record_holdings(&self) -> impl Iterator<Item = (Incarnation, HeldRecord)> {
+        self.shards.values().flat_map(|shard| shard.records.holdings())
     }
 }
 

@@ -6,6 +6,7 @@ mod holders;
 mod inspect;
 mod peers;
 mod queue;
+mod records;
 mod shard;
 mod table;
 
@@ -183,6 +184,7 @@ impl Master {
     pub fn handle(&mut self, from: Incarnation, message: ToMaster, now: Instant) {
         self.begin_event(now);
         let accepted = (self.shards.get_mut(&message.shard()))
+            .filter(|_| message.is_well_formed())
             .is_some_and(|shard| shard.handle(from, message, &mut self.context));
         self.context.counters.stale_messages += u64::from(!accepted);
     }

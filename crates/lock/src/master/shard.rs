@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::blame::Patience;
 use super::peers::{Peer, Peers, Scope, Standing};
+use super::records::RecordTable;
 use super::table::Table;
 use super::{Context, Fault, MasterAction, ShardDump};
 use crate::message::{Report, Session};
@@ -18,6 +19,7 @@ pub(super) struct Shard {
     rebuild: Option<Rebuild>,
     peers: Peers,
     pub glocks: Table,
+    pub records: RecordTable,
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -36,7 +38,14 @@ impl Shard {
         patience: Duration,
     ) -> Self {
         let rebuild = Rebuild { awaited: members.collect(), patience: Patience::new(patience) };
-        Self { id, epoch, rebuild: Some(rebuild), peers: Peers::new(), glocks: Table::default() }
+        Self {
+            id,
+            epoch,
+            rebuild: Some(rebuild),
+            peers: Peers::new(),
+            glocks: Table::default(),
+            records: RecordTable::default(),
+        }
     }
 
     pub fn epoch(&self) -> Epoch {
@@ -78,13 +87,19 @@ impl Shard {
             (Standing::InSession(current), ToMaster::Glock { session, lock, message })
                 if *current == session =>
             {
-                let (glocks, mut scope) = self.parts(context);
+                let (glocks, _, mut scope) = self.parts(context);
                 glocks.handle(from, lock, message, &mut scope);
+            }
+            (Standing::InSession(current), ToMaster::Record { session, target, message })
+                if *current == session =>
+            {
+                let (_, records, mut scope) = self.parts(context);
+                records.handle(from, target, message, &mut scope);
             }
             (
                 Standing::Reporting(current, report),
                 ToMaster::Report { session, batch, last, .. },
-            ) if *current == session && batch.lies_within(self.id) => {
+            ) if *current == session => {
                 report.append(*batch);
                 if last {
                     let report = std::mem::take(&mut **report);
@@ -140,8 +155,9 @@ impl Shard {
     }
 
     fn replace_holdings(&mut self, member: Incarnation, report: &Report, context: &mut Context) {
-        let (glocks, mut scope) = self.parts(context);
+        let (glocks, records, mut scope) = self.parts(context);
         glocks.replace_holdings(member, &report.glocks, &mut scope);
+        records.replace_holdings(member, &report.records, &mut scope);
     }
 
     /// All at once, so that withdrawing one's requests grants nothing to another of them.
@@ -155,8 +171,9 @@ impl Shard {
             }
         }
         if !ended.is_empty() {
-            let (glocks, mut scope) = self.parts(context);
+            let (glocks, records, mut scope) = self.parts(context);
             glocks.withdraw_requests(&ended, &mut scope);
+            records.withdraw_requests(&ended);
         }
     }
 
@@ -164,13 +181,17 @@ impl Shard {
         if self.rebuild.take_if(|rebuild| rebuild.awaited.is_empty()).is_some() {
             let ready = MasterAction::ShardReady { shard: self.id, epoch: self.epoch };
             context.actions.push_back(ready);
-            let (glocks, mut scope) = self.parts(context);
+            let (glocks, records, mut scope) = self.parts(context);
             glocks.start_granting(&mut scope);
+            records.start_granting(&mut scope);
         }
     }
 
-    fn parts<'a>(&'a mut self, context: &'a mut Context) -> (&'a mut Table, Scope<'a>) {
+    fn parts<'a>(
+        &'a mut self,
+        context: &'a mut Context,
+    ) -> (&'a mut Table, &'a mut RecordTable, Scope<'a>) {
         let granting = self.rebuild.is_none();
-        (&mut self.glocks, Scope { peers: &mut self.peers, context, granting })
+        (&mut self.glocks, &mut self.records, Scope { peers: &mut self.peers, context, granting })
     }
 }

@@ -9,9 +9,6 @@ use crate::{Deferral, LockId, Mode};
 impl Table {
     /// Answers a new request at once if it can, and otherwise queues it.
     pub(super) fn submit(&mut self, lock: LockId, waiter: Waiter, scope: &mut Scope) {
-        if waiter.ask.mode == Mode::Unlocked {
-            return self.refuse(lock, &waiter, scope);
-        }
         if waiter.ask.deferral == Deferral::Cool {
             self.heat.forget(lock);
         }

@@ -157,7 +157,7 @@ impl Table {
             Some(holders) => (holders.mode.is_compatible_with(mode), false),
             None => (true, false),
         };
-        if !plausible || mode == Mode::Unlocked {
+        if !plausible {
             scope.context.blame(member, Fault::ConflictingReport(lock));
             return false;
         }

@@ -1,0 +1,274 @@
+//! A node's side of [record locks](crate::records).
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use glockworks_runtime::Instant;
+
+use super::context::Context;
+use super::{Client, ClientAction};
+use crate::records::{
+    Answer, Family, FromOwner, HeldRecord, Holding, MAX_RANGES, Operation, Owner, Range,
+    RecordError, RecordMode, RecordResult, Target,
+};
+use crate::{DEFAULT_WAIT, RequestId, ShardId, Ticket, ToMaster};
+
+#[derive(Clone, Debug, Default, Hash)]
+pub(super) struct Records {
+    held: BTreeMap<(Target, u64), Holding>,
+    /// Sets and tests that await an answer. Each is numbered as its caller's ticket.
+    questions: BTreeMap<RequestId, Question>,
+    /// Lowerings that the master has not acknowledged.
+    lowerings: BTreeMap<RequestId, Lowering>,
+    deadlines: BTreeSet<(Instant, Ticket)>,
+    /// Callers that have had no outcome yet, and their deadlines.
+    callers: BTreeMap<Ticket, Option<Instant>>,
+}
+
+#[derive(Clone, Copy, Debug, Hash)]
+struct Question {
+    target: Target,
+    owner: Owner,
+    mode: RecordMode,
+    range: Range,
+    purpose: Purpose,
+    /// An earlier grant of it was discarded, and part of that may still be on the master's record.
+    repeated: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Purpose {
+    Test,
+    Set { wait: bool },
+}
+
+#[derive(Clone, Copy, Debug, Hash)]
+struct Lowering {
+    target: Target,
+    owner: u64,
+    range: Range,
+    caller: Option<Ticket>,
+}
+
+impl Client {
+    /// Exactly one [`ClientAction::RecordDone`] follows.
+    pub fn request_record(
+        &mut self,
+        target: Target,
+        owner: Owner,
+        operation: Operation,
+        now: Instant,
+    ) -> Ticket {
+        self.context.now = now;
+        self.records.start(target, owner, operation, &mut self.context)
+    }
+
+    /// Ends a set or a test with [`RecordError::Interrupted`], at once and without asking the
+    /// master. One that has taken effect already is left to finish.
+    pub fn interrupt_record(&mut self, ticket: Ticket) {
+        if self.records.withdraw(RequestId(ticket.0), &mut self.context) {
+            self.records.finish(ticket, Err(RecordError::Interrupted), &mut self.context);
+        }
+    }
+
+    pub fn holds_records(&self, target: Target, owner: u64) -> bool {
+        self.records.held.contains_key(&(target, owner))
+    }
+
+    pub fn held_records(&self) -> impl Iterator<Item = HeldRecord> {
+        self.records.held.iter().flat_map(|(&(target, id), holding)| holding.lines(target, id))
+    }
+}
+
+impl Records {
+    fn start(
+        &mut self,
+        target: Target,
+        owner: Owner,
+        operation: Operation,
+        context: &mut Context,
+    ) -> Ticket {
+        let (Operation::Set { range, .. }
+        | Operation::Unlock { range }
+        | Operation::Test { range, .. }) = operation;
+        assert!(range.is_valid(), "{range:?} ends before it starts");
+        let ticket = Ticket(context.next_number());
+        let endless = matches!(operation, Operation::Set { wait: true, .. });
+        let deadline = (!endless).then(|| context.now + DEFAULT_WAIT);
+        self.callers.insert(ticket, deadline);
+        self.deadlines.extend(deadline.map(|deadline| (deadline, ticket)));
+
+        let (mode, purpose) = match operation {
+            Operation::Unlock { .. } => {
+                self.unlock(
+                    Lowering { target, owner: owner.id, range, caller: Some(ticket) },
+                    context,
+                );
+                return ticket;
+            }
+            Operation::Test { mode, .. } => (mode, Purpose::Test),
+            Operation::Set { mode, wait, .. } => (mode, Purpose::Set { wait }),
+        };
+        if purpose != Purpose::Test
+            && let Some(holding) = self.held.get(&(target, owner.id))
+        {
+            if holding.len() >= MAX_RANGES {
+                self.finish(ticket, Err(RecordError::TooMany), context);
+                return ticket;
+            }
+            // An upgrade by `flock` is not atomic, which is why two of them do not deadlock.
+            let shared = holding.conflicts(range, RecordMode::Read).next().is_none();
+            if target.family == Family::Flock && mode == RecordMode::Write && shared {
+                self.unlock(Lowering { target, owner: owner.id, range, caller: None }, context);
+            }
+        }
+        let question = Question { target, owner, mode, range, purpose, repeated: false };
+        self.ask(RequestId(ticket.0), question, context);
+        ticket
+    }
+
+    pub fn handle(&mut self, id: RequestId, answer: Answer, context: &mut Context) {
+        if let Some(lowering) = self.lowerings.remove(&id) {
+            return self.finish_lowering(lowering, context);
+        }
+        let Some(question) = self.questions.remove(&id) else { return };
+        let result = match (question.purpose, answer) {
+            (Purpose::Set { .. }, Answer::Done) => return self.on_grant(id, question, context),
+            (Purpose::Set { .. }, Answer::Conflict(_)) => Err(RecordError::WouldBlock),
+            (Purpose::Test, Answer::Done) => Ok(None),
+            (Purpose::Test, Answer::Conflict(conflict)) => Ok(Some(conflict)),
+            (_, Answer::Deadlock) => Err(RecordError::Deadlock),
+        };
+        if question.repeated {
+            self.lower(question.lowering(None), context);
+        }
+        self.finish(Ticket(id.0), result, context);
+    }
+
+    /// The report has gone out. Says again all that the old session left unanswered.
+    pub fn start_sessions(&mut self, shards: &BTreeSet<ShardId>, context: &mut Context) {
+        for (&id, lowering) in &self.lowerings {
+            if shards.contains(&lowering.target.shard()) {
+                self.send_lowering(id, lowering, context);
+            }
+        }
+        for (&id, question) in &self.questions {
+            if shards.contains(&question.target.shard()) {
+                send(question.target, question.message(id), context);
+            }
+        }
+    }
+
+    pub fn next_timeout(&self) -> Option<Instant> {
+        self.deadlines.first().map(|&(deadline, _)| deadline)
+    }
+
+    pub fn handle_timeout(&mut self, now: Instant, context: &mut Context) {
+        while let Some(&(deadline, ticket)) = self.deadlines.first()
+            && deadline <= now
+        {
+            self.withdraw(RequestId(ticket.0), context);
+            self.finish(ticket, Err(RecordError::TimedOut), context);
+        }
+    }
+
+    fn on_grant(&mut self, id: RequestId, question: Question, context: &mut Context) {
+        let Question { target, owner, mode, range, .. } = question;
+        // Answers come in order. So an unacknowledged lowering, by another thread of this owner,
+        // reached the master after this grant was made, and has taken some of it away again.
+        let crossed = self.lowerings.values().any(|lowering| {
+            (lowering.target, lowering.owner) == (target, owner.id)
+                && lowering.range.overlaps(range)
+        });
+        if crossed {
+            return self.ask(id, Question { repeated: true, ..question }, context);
+        }
+        let holding = self.held.entry((target, owner.id)).or_default();
+        let downgrades =
+            mode == RecordMode::Read && holding.conflicts(range, mode).next().is_some();
+        holding.pid = owner.pid;
+        holding.set(range, mode);
+        if downgrades {
+            self.lower(question.lowering(Some(Ticket(id.0))), context);
+        } else {
+            self.finish(Ticket(id.0), Ok(None), context);
+        }
+    }
+
+    fn ask(&mut self, id: RequestId, question: Question, context: &mut Context) {
+        self.questions.insert(id, question);
+        send(question.target, question.message(id), context);
+    }
+
+    /// Returns false if there is no such question any more.
+    fn withdraw(&mut self, id: RequestId, context: &mut Context) -> bool {
+        let Some(question) = self.questions.remove(&id) else { return false };
+        if question.purpose != Purpose::Test {
+            send(question.target, FromOwner::Withdraw { id }, context);
+            self.lower(question.lowering(None), context);
+        }
+        true
+    }
+
+    fn unlock(&mut self, lowering: Lowering, context: &mut Context) {
+        let key = (lowering.target, lowering.owner);
+        match self.held.get_mut(&key) {
+            Some(holding) if holding.overlapping(lowering.range).next().is_some() => {
+                holding.clear(lowering.range);
+                if holding.is_empty() {
+                    self.held.remove(&key);
+                }
+                self.lower(lowering, context);
+            }
+            Some(_) | None => self.finish_lowering(lowering, context),
+        }
+    }
+
+    /// Brings the master's record of the range down to ours.
+    fn lower(&mut self, lowering: Lowering, context: &mut Context) {
+        let id = RequestId(context.next_number());
+        self.send_lowering(id, &lowering, context);
+        self.lowerings.insert(id, lowering);
+    }
+
+    fn send_lowering(&self, id: RequestId, lowering: &Lowering, context: &mut Context) {
+        let Lowering { target, owner, range, .. } = *lowering;
+        let keeps = (self.held.get(&(target, owner)).into_iter())
+            .flat_map(|holding| holding.overlapping(range))
+            .map(|(held, mode)| (held.intersection(range), mode))
+            .collect();
+        send(target, FromOwner::Lower { id, owner, range, keeps }, context);
+    }
+
+    fn finish_lowering(&mut self, lowering: Lowering, context: &mut Context) {
+        if let Some(ticket) = lowering.caller {
+            self.finish(ticket, Ok(None), context);
+        }
+    }
+
+    /// Does nothing for a caller that has timed out already.
+    fn finish(&mut self, ticket: Ticket, result: RecordResult, context: &mut Context) {
+        let Some(deadline) = self.callers.remove(&ticket) else { return };
+        if let Some(deadline) = deadline {
+            self.deadlines.remove(&(deadline, ticket));
+        }
+        context.emit(ClientAction::RecordDone { ticket, result });
+    }
+}
+
+impl Question {
+    fn message(&self, id: RequestId) -> FromOwner {
+        let Self { owner, mode, range, .. } = *self;
+        match self.purpose {
+            Purpose::Test => FromOwner::Test { id, owner: owner.id, mode, range },
+            Purpose::Set { wait } => FromOwner::Raise { id, owner, mode, range, wait },
+        }
+    }
+
+    fn lowering(&self, caller: Option<Ticket>) -> Lowering {
+        Lowering { target: self.target, owner: self.owner.id, range: self.range, caller }
+    }
+}
+
+fn send(target: Target, message: FromOwner, context: &mut Context) {
+    context.send(target.shard(), |session| ToMaster::Record { session, target, message });
+}

@@ -1,0 +1,212 @@
+//! A master's side of [record locks](crate::records), for one shard.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::peers::Scope;
+use crate::records::{
+    Answer, Conflict, Family, FromOwner, HeldRecord, Holding, Owner, Range, RecordMode, Target,
+};
+use crate::{Incarnation, RequestId, ToClient};
+
+/// An owner, anywhere in the cluster.
+type Party = (Incarnation, u64);
+
+#[derive(Clone, Debug, Default, Hash)]
+pub(super) struct RecordTable {
+    files: BTreeMap<Target, File>,
+    /// What came during the rebuild, in order.
+    parked: Vec<(Incarnation, Target, FromOwner)>,
+}
+
+#[derive(Clone, Debug, Default, Hash)]
+struct File {
+    held: BTreeMap<Party, Holding>,
+    /// Oldest first. As on a local file system, a waiter holds up nobody.
+    waiters: Vec<Raise>,
+}
+
+#[derive(Clone, Copy, Debug, Hash)]
+struct Raise {
+    member: Incarnation,
+    id: RequestId,
+    owner: Owner,
+    mode: RecordMode,
+    range: Range,
+}
+
+impl RecordTable {
+    pub fn handle(
+        &mut self,
+        member: Incarnation,
+        target: Target,
+        message: FromOwner,
+        scope: &mut Scope,
+    ) {
+        if !scope.granting {
+            return self.parked.push((member, target, message));
+        }
+        let file = self.files.entry(target).or_default();
+        match message {
+            FromOwner::Raise { id, owner, mode, range, wait } => {
+                let raise = Raise { member, id, owner, mode, range };
+                if let Some(answer) = file.request(raise, wait, target.family) {
+                    reply(member, target, id, answer, scope);
+                }
+            }
+            FromOwner::Lower { id, owner, range, keeps } => {
+                if let Some(holding) = file.held.get_mut(&(member, owner)) {
+                    holding.clear(range);
+                    keeps.into_iter().for_each(|(range, mode)| holding.set(range, mode));
+                    if holding.is_empty() {
+                        file.held.remove(&(member, owner));
+                    }
+                }
+                reply(member, target, id, Answer::Done, scope);
+                file.serve_waiters(target, scope);
+            }
+            FromOwner::Test { id, owner, mode, range } => {
+                let conflict = conflicts(&file.held, (member, owner), mode, range).next();
+                let answer = conflict.map_or(Answer::Done, |(_, found)| Answer::Conflict(found));
+                reply(member, target, id, answer, scope);
+            }
+            FromOwner::Withdraw { id } => {
+                file.waiters.retain(|waiter| (waiter.member, waiter.id) != (member, id));
+            }
+        }
+        if file.held.is_empty() {
+            self.files.remove(&target);
+        }
+    }
+
+    pub fn replace_holdings(
+        &mut self,
+        member: Incarnation,
+        report: &[HeldRecord],
+        scope: &mut Scope,
+    ) {
+        let mut lowered = Vec::new();
+        for (&target, file) in &mut self.files {
+            let theirs = (member, 0)..=(member, u64::MAX);
+            if file.held.extract_if(theirs, |_, _| true).count() > 0 {
+                lowered.push(target);
+            }
+        }
+        for &HeldRecord { target, owner, mode, range } in report {
+            let file = self.files.entry(target).or_default();
+            let holding = file.held.entry((member, owner.id)).or_default();
+            holding.pid = owner.pid;
+            holding.set(range, mode);
+        }
+        for target in lowered {
+            let file = self.files.entry(target).or_default();
+            file.serve_waiters(target, scope);
+            if file.held.is_empty() {
+                self.files.remove(&target);
+            }
+        }
+    }
+
+    pub fn withdraw_requests(&mut self, members: &BTreeSet<Incarnation>) {
+        self.parked.retain(|(member, ..)| !members.contains(member));
+        for file in self.files.values_mut() {
+            file.waiters.retain(|waiter| !members.contains(&waiter.member));
+        }
+    }
+
+    pub fn start_granting(&mut self, scope: &mut Scope) {
+        for (member, target, message) in std::mem::take(&mut self.parked) {
+            self.handle(member, target, message, scope);
+        }
+    }
+
+    pub fn holdings(&self) -> impl Iterator<Item = (Incarnation, HeldRecord)> {
+        self.files.iter().flat_map(|(&target, file)| {
+            file.held.iter().flat_map(move |(&(member, id), holding)| {
+                holding.lines(target, id).map(move |line| (member, line))
+            })
+        })
+    }
+}
+
+impl File {
+    /// `None` means that it waits.
+    fn request(&mut self, raise: Raise, wait: bool, family: Family) -> Option<Answer> {
+        let Some((_, conflict)) = raise.blockers(&self.held).next() else {
+            raise.apply(&mut self.held);
+            return Some(Answer::Done);
+        };
+        if !wait {
+            return Some(Answer::Conflict(conflict));
+        }
+        if family == Family::Fcntl && self.would_deadlock(&raise) {
+            return Some(Answer::Deadlock);
+        }
+        self.waiters.push(raise);
+        None
+    }
+
+    fn serve_waiters(&mut self, target: Target, scope: &mut Scope) {
+        self.waiters.retain(|waiter| {
+            let blocked = waiter.blockers(&self.held).next().is_some();
+            if !blocked {
+                waiter.apply(&mut self.held);
+                reply(waiter.member, target, waiter.id, Answer::Done, scope);
+            }
+            blocked
+        });
+    }
+
+    /// Whether those in the way are waiting, directly or through others, for the asker.
+    fn would_deadlock(&self, raise: &Raise) -> bool {
+        if !self.held.contains_key(&raise.party()) {
+            return false;
+        }
+        let mut waits_of: BTreeMap<Party, Vec<&Raise>> = BTreeMap::new();
+        for waiter in &self.waiters {
+            waits_of.entry(waiter.party()).or_default().push(waiter);
+        }
+        let mut to_follow = vec![raise];
+        while let Some(wait) = to_follow.pop() {
+            for (blocker, _) in wait.blockers(&self.held) {
+                if blocker == raise.party() {
+                    return true;
+                }
+                to_follow.extend(waits_of.remove(&blocker).unwrap_or_default());
+            }
+        }
+        false
+    }
+}
+
+impl Raise {
+    fn party(&self) -> Party {
+        (self.member, self.owner.id)
+    }
+
+    fn blockers(&self, held: &BTreeMap<Party, Holding>) -> impl Iterator<Item = (Party, Conflict)> {
+        conflicts(held, self.party(), self.mode, self.range)
+    }
+
+    fn apply(&self, held: &mut BTreeMap<Party, Holding>) {
+        let holding = held.entry(self.party()).or_default();
+        holding.pid = self.owner.pid;
+        holding.raise(self.range, self.mode);
+    }
+}
+
+/// One conflict for each other owner that has any.
+fn conflicts(
+    held: &BTreeMap<Party, Holding>,
+    asker: Party,
+    mode: RecordMode,
+    range: Range,
+) -> impl Iterator<Item = (Party, Conflict)> {
+    held.iter().filter(move |&(&party, _)| party != asker).filter_map(move |(&party, holding)| {
+        let (range, mode) = holding.conflicts(range, mode).next()?;
+        Some((party, Conflict { member: party.0, pid: holding.pid, mode, range }))
+    })
+}
+
+fn reply(member: Incarnation, target: Target, id: RequestId, answer: Answer, scope: &mut Scope) {
+    scope.send(member, |session| ToClient::Record { session, shard: target.shard(), id, answer });
+}
