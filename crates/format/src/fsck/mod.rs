@@ -1,4 +1,4 @@
-//! Checks every structure and cross-reference of a volume that no node has mounted. It never writes.
+//! Checks every structure and cross-reference of an unmounted volume. It never writes.
 //!
 //! One pass for each module: [`overlay`] the journals, load the bitmaps ([`space`]), examine every
 //! inode ([`inodes`], [`walk`], [`contents`]), then match names with inodes ([`names`]). What stays

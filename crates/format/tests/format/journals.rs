@@ -1,0 +1,282 @@
+//! A writer that keeps the journal's rules, crashes, and replay.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::executor::block_on;
+use glockworks_disk::{Disk, DiskError, DiskFuture, Key, MemoryDisk};
+use glockworks_format::journal::{RecordBuilder, Ring, Write};
+use glockworks_format::*;
+use proptest::prelude::*;
+use rand::prelude::{IteratorRandom, Rng, SeedableRng, StdRng};
+
+use crate::volume::small_disk;
+
+/// Counts requests, and fails all after the last that it is allowed.
+struct Rationed {
+    disk: Rc<MemoryDisk>,
+    requests_left: Cell<u32>,
+}
+
+impl Rationed {
+    fn admit<T: 'static>(&self, request: impl FnOnce() -> DiskFuture<T>) -> DiskFuture<T> {
+        match self.requests_left.get().checked_sub(1) {
+            Some(left) => {
+                self.requests_left.set(left);
+                request()
+            }
+            None => Box::pin(std::future::ready(Err(DiskError::Fenced))),
+        }
+    }
+}
+
+impl Disk for Rationed {
+    fn size_bytes(&self) -> u64 {
+        self.disk.size_bytes()
+    }
+    fn sector_bytes(&self) -> usize {
+        self.disk.sector_bytes()
+    }
+    fn read(&self, offset: u64, length: usize) -> DiskFuture<Bytes> {
+        self.admit(|| self.disk.read(offset, length))
+    }
+    fn write(&self, offset: u64, data: Bytes) -> DiskFuture<()> {
+        self.admit(|| self.disk.write(offset, data))
+    }
+    fn write_forced(&self, offset: u64, data: Bytes) -> DiskFuture<()> {
+        self.admit(|| self.disk.write_forced(offset, data))
+    }
+    fn flush(&self) -> DiskFuture<()> {
+        self.admit(|| self.disk.flush())
+    }
+    fn discard(&self, offset: u64, length: u64) -> DiskFuture<()> {
+        self.admit(|| self.disk.discard(offset, length))
+    }
+    fn register(&self, key: Key) -> DiskFuture<()> {
+        self.admit(|| self.disk.register(key))
+    }
+    fn preempt(&self, key: Key) -> DiskFuture<()> {
+        self.admit(|| self.disk.preempt(key))
+    }
+    fn keys(&self) -> DiskFuture<Vec<Key>> {
+        self.admit(|| self.disk.keys())
+    }
+    fn silent_for(&self) -> Duration {
+        self.disk.silent_for()
+    }
+}
+
+pub fn open_ring(disk: &dyn Disk, geometry: &Geometry, slot: u32) -> Ring {
+    let header = disk.read(geometry.journal_place(slot).address, geometry.sector_bytes());
+    Ring::open(geometry, slot, &block_on(header).unwrap()).unwrap()
+}
+
+pub fn force(disk: &dyn Disk, write: Write) {
+    block_on(disk.write_forced(write.address, write.bytes)).unwrap();
+}
+
+type Contents = BTreeMap<u64, Vec<u8>>;
+
+struct Writer {
+    disk: Rc<MemoryDisk>,
+    ring: Ring,
+    random: StdRng,
+    /// What each block must hold after a crash.
+    committed: Contents,
+}
+
+impl Writer {
+    fn any_block(&mut self) -> u64 {
+        *self.committed.keys().choose(&mut self.random).unwrap()
+    }
+
+    fn write_in_place(&self, address: u64) {
+        block_on(self.disk.write(address, self.committed[&address].clone().into())).unwrap();
+    }
+
+    fn checkpoint(&mut self) {
+        self.committed.keys().for_each(|&address| self.write_in_place(address));
+        block_on(self.disk.flush()).unwrap();
+        force(&*self.disk, self.ring.header(self.ring.head()));
+        self.ring.move_tail(self.ring.head());
+    }
+
+    fn place(&mut self, record: &RecordBuilder) -> Write {
+        let fits = record.len() as u64 <= self.ring.free_bytes();
+        let write = self.ring.place(record);
+        assert_eq!(write.is_some(), fits);
+        write.unwrap_or_else(|| {
+            self.checkpoint();
+            self.ring.place(record).unwrap()
+        })
+    }
+
+    /// A record to write, and what the blocks hold once it counts.
+    fn transaction(&mut self) -> (Write, Contents) {
+        let (mut record, mut contents) = (RecordBuilder::new(), self.committed.clone());
+        for _ in 0..self.random.random_range(1..6) {
+            let address = self.any_block();
+            let block = contents.get_mut(&address).unwrap();
+            let before = self.random.random_bool(0.8).then(|| block.clone());
+            if before.is_none() {
+                block.fill(0);
+            }
+            for _ in 0..self.random.random_range(0..6) {
+                let start = self.random.random_range(0..block.len());
+                let end = block.len().min(start + self.random.random_range(1..700));
+                self.random.fill(&mut block[start..end]);
+            }
+            record.change(address, before.as_deref(), block);
+        }
+        (self.place(&record), contents)
+    }
+
+    /// Gives a block up, to someone who overwrites it without this journal's knowing.
+    fn hand_on(&mut self) {
+        let address = self.any_block();
+        self.write_in_place(address);
+        block_on(self.disk.flush()).unwrap();
+        let mut record = RecordBuilder::new();
+        record.forget(address);
+        let write = self.place(&record);
+        force(&*self.disk, write);
+        let block = self.committed.get_mut(&address).unwrap();
+        self.random.fill(&mut block[..]);
+        block_on(self.disk.write_forced(address, block.clone().into())).unwrap();
+    }
+
+    fn step(&mut self) {
+        match self.random.random_range(0..50) {
+            0 => self.checkpoint(),
+            1..5 => self.hand_on(),
+            5..20 => {
+                let address = self.any_block();
+                self.write_in_place(address);
+            }
+            _ => {
+                let (write, contents) = self.transaction();
+                force(&*self.disk, write);
+                self.committed = contents;
+            }
+        }
+    }
+
+    fn crash_and_recover(&mut self, geometry: &Geometry) {
+        let (in_flight, if_it_landed) = self.transaction();
+        block_on(self.disk.write(in_flight.address, in_flight.bytes)).unwrap();
+        let medium = self.disk.medium().clone();
+        medium.power_cut(self.random.random());
+        loop {
+            let requests_left = self.random.random_range(0..60).into();
+            let outcome = block_on(replay(&Rationed { disk: medium.open(), requests_left }, 1));
+            if outcome.is_ok() || self.random.random() {
+                medium.power_cut(self.random.random());
+            }
+            match outcome {
+                Ok(_) => break,
+                Err(error) => assert!(matches!(error, VolumeError::Disk(_)), "{error}"),
+            }
+        }
+        let read = |(&address, block): (&u64, &Vec<u8>)| {
+            (address, block_on(self.disk.read(address, block.len())).unwrap().into())
+        };
+        let found: Contents = self.committed.iter().map(read).collect();
+        assert!(found == self.committed || found == if_it_landed);
+        self.committed = found;
+        self.ring = open_ring(&*self.disk, geometry, 1);
+    }
+}
+
+proptest! {
+    #[test]
+    fn replay_restores_exactly_what_was_committed(
+        seed: u64,
+        sector_bytes in prop_oneof![3 => Just(512usize), 1 => Just(4096)],
+        lives in prop::collection::vec(prop_oneof![0..3, 0..200], 1..6),
+    ) {
+        let (disk, geometry) = small_disk(sector_bytes);
+        let inodes =
+            geometry.inode_table(1).step_by(sector_bytes).take(4).map(|at| (at, sector_bytes));
+        let nodes = geometry.data_blocks(1).take(4).map(|block| (block * BLOCK_BYTES, 4096));
+        let others =
+            [(geometry.group_place(1).address, 4096), (geometry.group_place(3).address, 4096)];
+        let committed =
+            inodes.chain(nodes).chain(others).map(|(at, length)| (at, vec![0; length])).collect();
+        let ring = open_ring(&*disk, &geometry, 1);
+        let mut writer = Writer { disk, ring, random: StdRng::seed_from_u64(seed), committed };
+        for steps in lives {
+            (0..steps).for_each(|_| writer.step());
+            writer.crash_and_recover(&geometry);
+        }
+    }
+}
+
+fn filling(address: u64, byte: u8) -> RecordBuilder {
+    let mut record = RecordBuilder::new();
+    record.change(address, None, &[byte; 4096]);
+    record
+}
+
+#[test]
+fn an_earlier_occupants_records_are_never_replayed() {
+    let (disk, geometry) = small_disk(512);
+    let address = geometry.group_place(1).address;
+    let mut ring = open_ring(&*disk, &geometry, 0);
+    for byte in [1, 2, 3] {
+        force(&*disk, ring.place(&filling(address, byte)).unwrap());
+    }
+    assert_eq!(block_on(replay(&*disk, 0)).unwrap(), Replayed { records: 3, blocks: 1 });
+    // This record ends just where the old second one starts.
+    force(&*disk, open_ring(&*disk, &geometry, 0).place(&filling(address, 4)).unwrap());
+    assert_eq!(block_on(replay(&*disk, 0)).unwrap().records, 1);
+    assert_eq!(block_on(disk.read(address, 4096)).unwrap(), vec![4; 4096]);
+}
+
+#[test]
+fn a_ring_whose_tail_lags_is_never_overwritten() {
+    let (disk, geometry) = small_disk(512);
+    let mut ring = open_ring(&*disk, &geometry, 0);
+    let mut marks = std::collections::VecDeque::new();
+    for count in 0..200 {
+        let mut record = filling(geometry.group_place(1).address, 1);
+        (0..count % 3).for_each(|_| record.append(&filling(geometry.group_place(2).address, 2)));
+        while record.len() as u64 > ring.free_bytes() {
+            let mark = marks.pop_front().unwrap();
+            force(&*disk, ring.header(mark));
+            ring.move_tail(mark);
+        }
+        force(&*disk, ring.place(&record).unwrap());
+        marks.push_back(ring.head());
+        let replayed = block_on(replay(&*disk.medium().fork().open(), 0)).unwrap();
+        assert_eq!(replayed.records, marks.len() as u64);
+    }
+}
+
+#[test]
+fn rot_in_a_committed_record_is_not_taken_for_the_end() {
+    let (disk, geometry) = small_disk(512);
+    let mut ring = open_ring(&*disk, &geometry, 0);
+    let writes =
+        [1, 2].map(|byte| ring.place(&filling(geometry.group_place(1).address, byte)).unwrap());
+    let rotten = writes[0].address + 1024;
+    writes.into_iter().for_each(|write| force(&*disk, write));
+    block_on(disk.write(rotten, vec![9; 512].into())).unwrap();
+    assert!(matches!(block_on(replay(&*disk, 0)), Err(VolumeError::Damaged(_))));
+}
+
+#[test]
+fn a_record_cannot_change_the_superblock() {
+    let (disk, geometry) = small_disk(512);
+    force(&*disk, open_ring(&*disk, &geometry, 0).place(&filling(0, 1)).unwrap());
+    assert!(matches!(block_on(replay(&*disk, 0)), Err(VolumeError::Damaged(_))));
+    assert_eq!(block_on(read_geometry(&*disk)).unwrap(), geometry);
+}
+
+#[test]
+fn an_empty_journal_costs_five_requests() {
+    let (disk, _) = small_disk(512);
+    block_on(replay(&Rationed { disk, requests_left: 5.into() }, 0)).unwrap();
+}
