@@ -1,13 +1,28 @@
 //! Authenticated, ordered, framed connections between the processes of one cluster.
 //!
 //! Protocols are written against [`Network`], so that they run unchanged on sockets and in the
-//! simulator.
+//! simulator. [`TcpNetwork`] is the real one. It is built from a [`Transport`], which makes byte
+//! streams with or without mutual TLS, and an [`Outbox`], which batches writes; the disk's client
+//! and the block store speak their own protocol over those two.
 
+mod certificates;
 mod connection;
 mod error;
+mod framing;
+mod hello;
+mod outbox;
+mod tcp;
+mod tls;
+mod transport;
 
+pub use certificates::{Authority, CertificateError, Credentials};
 pub use connection::{
     Connection, FrameSink, FrameSource, Listener, MAX_FRAME_BYTES, Network, Receiver, Sender,
     Service,
 };
 pub use error::NetError;
+pub use hello::PROTOCOL_VERSION;
+pub use outbox::Outbox;
+pub use tcp::TcpNetwork;
+pub use tls::Tls;
+pub use transport::{Stream, Transport};

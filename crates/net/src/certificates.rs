@@ -1,0 +1,109 @@
+//! Makes a cluster's certificates. They suit our own processes, etcd and standard NBD tools alike.
+
+use std::fs::{self, OpenOptions};
+use std::io::{self, Write};
+use std::net::IpAddr;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+
+use rcgen::{
+    BasicConstraints, CertificateParams, CertifiedIssuer, DistinguishedName, DnType,
+    ExtendedKeyUsagePurpose, IsCa, KeyPair, KeyUsagePurpose, SanType,
+};
+
+/// Every certificate carries this name, and it is the only one that our processes check: they ask
+/// whether a peer belongs to the cluster, not which address it was expected at.
+pub(crate) const MEMBER_NAME: &str = "glockworks";
+
+#[derive(Debug, thiserror::Error)]
+pub enum CertificateError {
+    #[error("cannot make a certificate: {0}")]
+    Generate(#[from] rcgen::Error),
+    #[error("cannot access {path}: {source}")]
+    File { path: PathBuf, source: io::Error },
+    #[error("a certificate or key is not valid PEM: {0}")]
+    Pem(#[from] rustls::pki_types::pem::Error),
+    #[error("the certificate, its key and its authority do not fit together: {0}")]
+    Unusable(#[from] rustls::Error),
+    #[error("the authority's certificate is unusable: {0}")]
+    Authority(#[from] rustls::server::VerifierBuilderError),
+}
+
+/// Signs one cluster's certificates. Its key is never stored, so issue all that are needed at once.
+pub struct Authority(CertifiedIssuer<'static, KeyPair>);
+
+impl Authority {
+    pub fn generate() -> Result<Self, CertificateError> {
+        let mut parameters = CertificateParams::default();
+        parameters.distinguished_name = common_name("Glockworks cluster authority");
+        parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
+        Ok(Self(CertifiedIssuer::self_signed(parameters, KeyPair::generate()?)?))
+    }
+
+    /// Good for both accepting and making connections. Only etcd and outside tools look at
+    /// `addresses`, and etcd wants those that its peers connect *from* among them.
+    pub fn issue(&self, name: &str, addresses: &[IpAddr]) -> Result<Credentials, CertificateError> {
+        let mut parameters = CertificateParams::new([MEMBER_NAME.to_owned()])?;
+        parameters.distinguished_name = common_name(name);
+        parameters.subject_alt_names.extend(addresses.iter().copied().map(SanType::IpAddress));
+        parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        parameters.extended_key_usages =
+            vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+        parameters.use_authority_key_identifier_extension = true;
+        let key = KeyPair::generate()?;
+        Ok(Credentials {
+            authority_pem: self.0.pem(),
+            certificate_pem: parameters.signed_by(&key, &self.0)?.pem(),
+            key_pem: key.serialize_pem(),
+        })
+    }
+}
+
+fn common_name(name: &str) -> DistinguishedName {
+    let mut distinguished = DistinguishedName::new();
+    distinguished.push(DnType::CommonName, name);
+    distinguished
+}
+
+/// All that one process needs to prove who it is and to check its peers.
+#[derive(Clone)]
+pub struct Credentials {
+    pub authority_pem: String,
+    pub certificate_pem: String,
+    pub key_pem: String,
+}
+
+// The files are named as libnbd and QEMU expect, so they can be pointed at the same directory.
+impl Credentials {
+    pub const AUTHORITY_FILE: &str = "ca-cert.pem";
+    pub const CERTIFICATE_FILE: &str = "client-cert.pem";
+    pub const KEY_FILE: &str = "client-key.pem";
+
+    pub fn load(directory: &Path) -> Result<Self, CertificateError> {
+        let read = |name| {
+            let path = directory.join(name);
+            fs::read_to_string(&path).map_err(|source| CertificateError::File { path, source })
+        };
+        Ok(Self {
+            authority_pem: read(Self::AUTHORITY_FILE)?,
+            certificate_pem: read(Self::CERTIFICATE_FILE)?,
+            key_pem: read(Self::KEY_FILE)?,
+        })
+    }
+
+    /// Creates `directory` if need be. Only the owner can read the key.
+    pub fn save(&self, directory: &Path) -> Result<(), CertificateError> {
+        let write = |name, mode, text: &str| {
+            let path = directory.join(name);
+            let mut options = OpenOptions::new();
+            options.write(true).create(true).truncate(true).mode(mode);
+            fs::create_dir_all(directory)
+                .and_then(|()| options.open(&path)?.write_all(text.as_bytes()))
+                .map_err(|source| CertificateError::File { path, source })
+        };
+        write(Self::AUTHORITY_FILE, 0o644, &self.authority_pem)?;
+        write(Self::CERTIFICATE_FILE, 0o644, &self.certificate_pem)?;
+        write(Self::KEY_FILE, 0o600, &self.key_pem)
+    }
+}

@@ -1,0 +1,41 @@
+//! The first bytes on a connection, by which each side makes sure that it has the right peer.
+
+use bytes::{Buf, BufMut};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use crate::{NetError, Service, Stream};
+
+/// Messages cannot evolve, so raise this with any change to any message of any service.
+pub const PROTOCOL_VERSION: u16 = 1;
+
+const MAGIC: [u8; 8] = *b"glockwrk";
+/// The layout never changes, so that any two versions can tell each other apart.
+const HELLO_BYTES: usize = 27;
+
+/// Both sides speak first, so both learn what is wrong and can log it.
+pub async fn exchange(
+    stream: &mut Stream,
+    cluster_id: u128,
+    service: Service,
+) -> Result<(), NetError> {
+    let mut ours = MAGIC.to_vec();
+    ours.put_u16(PROTOCOL_VERSION);
+    ours.put_u128(cluster_id);
+    ours.put_u8(service as u8);
+    stream.write_all(&ours).await?;
+    stream.flush().await?;
+
+    let mut theirs = [0; HELLO_BYTES];
+    stream.read_exact(&mut theirs).await?;
+    let mut theirs = theirs.strip_prefix(&MAGIC).ok_or(NetError::Stranger)?;
+    match (theirs.get_u16(), theirs.get_u128(), theirs.get_u8()) {
+        (theirs, ..) if theirs != PROTOCOL_VERSION => {
+            Err(NetError::WrongVersion { ours: PROTOCOL_VERSION, theirs })
+        }
+        (_, theirs, _) if theirs != cluster_id => {
+            Err(NetError::WrongCluster { ours: cluster_id, theirs })
+        }
+        (.., theirs) if theirs != service as u8 => Err(NetError::WrongService(service)),
+        _ => Ok(()),
+    }
+}

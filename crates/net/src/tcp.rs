@@ -1,0 +1,103 @@
+//! The real [`Network`].
+
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use futures::future::LocalBoxFuture;
+use glockworks_runtime::{Tasks, timeout};
+use tokio::net::TcpListener;
+use tokio::sync::mpsc;
+
+use crate::{Connection, Listener, NetError, Network, Service, Stream, Transport, framing, hello};
+
+/// Generous, since a thousand nodes may all be shaking hands with one new master.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+const READ_BUFFER_BYTES: usize = 16 << 10;
+
+/// Use it only inside `glockworks_runtime::block_on`.
+pub struct TcpNetwork {
+    transport: Transport,
+}
+
+impl TcpNetwork {
+    pub fn new(transport: Transport) -> Self {
+        Self { transport }
+    }
+}
+
+impl Network for TcpNetwork {
+    fn listen(&self, address: SocketAddr, service: Service) -> Result<Box<dyn Listener>, NetError> {
+        let listener = TcpListener::from_std(Transport::bind(address)?)?;
+        let address = listener.local_addr()?;
+        let (admitted, accepted) = mpsc::unbounded_channel();
+        let tasks = Tasks::default();
+        tasks.spawn(admit(listener, self.transport.clone(), service, admitted));
+        Ok(Box::new(Listening { address, accepted, _tasks: tasks }))
+    }
+
+    fn connect(
+        &self,
+        address: SocketAddr,
+        service: Service,
+    ) -> LocalBoxFuture<'static, Result<Connection, NetError>> {
+        let transport = self.transport.clone();
+        Box::pin(async move {
+            let socket = transport.dial(address).await?;
+            let securing = transport.secure_outgoing(socket, READ_BUFFER_BYTES);
+            greet(securing, transport.cluster_id, service, address).await
+        })
+    }
+}
+
+async fn admit(
+    listener: TcpListener,
+    transport: Transport,
+    service: Service,
+    admitted: mpsc::UnboundedSender<Connection>,
+) {
+    let handshakes = Tasks::default();
+    loop {
+        let (socket, peer) = Transport::accept(&listener).await;
+        let (transport, admitted) = (transport.clone(), admitted.clone());
+        handshakes.spawn(async move {
+            let securing = transport.secure_incoming(socket, READ_BUFFER_BYTES);
+            match greet(securing, transport.cluster_id, service, peer).await {
+                Ok(connection) => drop(admitted.send(connection)),
+                Err(error) => tracing::warn!(%peer, %error, "refused a connection"),
+            }
+        });
+    }
+}
+
+async fn greet(
+    securing: impl Future<Output = Result<Stream, NetError>>,
+    cluster_id: u128,
+    service: Service,
+    peer: SocketAddr,
+) -> Result<Connection, NetError> {
+    let handshake = async {
+        let mut stream = securing.await?;
+        hello::exchange(&mut stream, cluster_id, service).await?;
+        Ok(framing::frame(stream, peer))
+    };
+    timeout(HANDSHAKE_TIMEOUT, handshake)
+        .await
+        .unwrap_or_else(|_| Err(NetError::Broken(io::ErrorKind::TimedOut.into())))
+}
+
+struct Listening {
+    address: SocketAddr,
+    accepted: mpsc::UnboundedReceiver<Connection>,
+    _tasks: Tasks,
+}
+
+impl Listener for Listening {
+    fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    fn accept(&mut self) -> LocalBoxFuture<'_, Connection> {
+        Box::pin(async { self.accepted.recv().await.expect("admission lasts as long as we do") })
+    }
+}
