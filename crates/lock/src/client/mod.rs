@@ -250,6 +250,11 @@ impl Client {
         Some(self.glocks.get(&lock)?.held()?.tenure)
     }
 
+    /// When the oldest callback came that is not yet answered.
+    pub fn oldest_callback(&self) -> Option<Instant> {
+        self.context.called_back.values().copied().min()
+    }
+
     /// Whether no glock is cached or wanted.
     pub fn is_empty(&self) -> bool {
         self.glocks.is_empty()

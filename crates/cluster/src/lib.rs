@@ -1,0 +1,41 @@
+//! The running cluster: who is in it, who is dead, and the processes that drive the lock machines.
+//!
+//! - The [`View`] says who is in. It lives in a [`ViewStore`], changes only by compare-and-swap,
+//!   and spreads along the lock connections, ahead of any message that depends on it.
+//! - A master ([`run_master`]) serves its shards, judges the evidence of failures, and is the only
+//!   kind of process that writes the view.
+//! - A [`Member`] is one life of a node or lock client. It caches locks under a lease from the
+//!   disk, and fences and replays the dead members that the view assigns to it.
+//! - The *ledger* on the disk outlives everything else, and exposes a view store or a disk that has
+//!   come back from the past.
+//!
+//! Apart from [`EtcdStore`], [`CommandAgent`] and [`TraceFile`], all of it runs in the simulator.
+
+mod agent;
+mod clock;
+mod fencing;
+mod ledger;
+mod master;
+mod member;
+mod protocol;
+mod status;
+mod store;
+pub mod timing;
+mod trace;
+mod view;
+
+pub use agent::{CommandAgent, FenceAgent};
+pub use glockworks_lock::{
+    Deferral, Incarnation, Kind, LockError, LockId, MasterId, Mode, Request, Tenure, Wait,
+};
+pub use master::{MasterSettings, run_master};
+pub use member::{
+    CallError, CallHandler, DemoteFailed, Demoter, Environment, Holder, JoinError, Member,
+    MemberSettings, OpenDisk, Recovery,
+};
+pub use status::{ClusterStatus, MasterReport, survey};
+pub use store::{
+    EtcdSettings, EtcdStore, EtcdTls, MemoryStore, StoreError, StoreFuture, ViewStore, read_view,
+};
+pub use trace::{ModeTrace, TraceEvent, TraceFile};
+pub use view::{Cause, Era, MasterEntry, MemberEntry, MemberState, View};

@@ -1,0 +1,208 @@
+//! What one master has seen of each member. Pure; times are from an attentive clock.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use glockworks_lock::{Incarnation, MasterId};
+use glockworks_runtime::Instant;
+
+use crate::protocol::Pulse;
+use crate::timing::{ABANDONED, CROWD_PATIENCE, DISK_SILENCE, LATE, NODE_SILENCE, PROBATION};
+use crate::view::Candidate;
+use crate::{Cause, View};
+
+/// A blame counts only if the member was in touch for this long before it. Otherwise the answer may
+/// be on its way.
+const STEADY: Duration = Duration::from_secs(3);
+
+/// A member, or a process that would like to be one.
+#[derive(Default)]
+pub struct Witness {
+    pub candidate: Option<Candidate>,
+    pub pulse: Pulse,
+    linked: bool,
+    /// The start of an unbroken run of contact in both directions, and the last sign of it.
+    contact: Option<(Instant, Instant)>,
+    renewed_at: Option<Instant>,
+    /// Weighted: it grows slowly while many are in the same trouble.
+    silence: Duration,
+    /// Likewise, and not at all while the disk answers nobody.
+    disk_silence: Duration,
+    probing: bool,
+    refused: bool,
+    blamed: Option<(Cause, Instant)>,
+}
+
+impl Witness {
+    pub fn is_heard(&self, now: Instant) -> bool {
+        self.linked && self.contact.is_some_and(|(_, last)| now - last < LATE)
+    }
+
+    pub fn has_disk(&self, now: Instant) -> bool {
+        self.renewed_at.is_some_and(|renewed_at| now - renewed_at < LATE)
+    }
+
+    /// What one master's word is not enough for, since the fault may be in its own link.
+    pub fn suspicion(&self) -> Option<Cause> {
+        if self.refused {
+            Some(Cause::ProcessGone)
+        } else {
+            (self.silence >= NODE_SILENCE).then_some(Cause::Silent)
+        }
+    }
+
+    /// What a member that is in touch has shown by itself.
+    pub fn conviction(&self, now: Instant) -> Option<Cause> {
+        let blamed = self.blamed.filter(|&(_, at)| now - at < LATE).map(|(cause, _)| cause);
+        let diskless = (self.disk_silence >= DISK_SILENCE).then_some(Cause::LostDisk);
+        blamed.or(diskless).filter(|_| self.is_heard(now))
+    }
+}
+
+pub struct Evidence {
+    me: MasterId,
+    /// Every member of the view, and every other process that is connected.
+    witnesses: BTreeMap<Incarnation, Witness>,
+    ticked_at: Instant,
+    /// The view's `disk_serial`, and when it last moved.
+    sign_of_life: (u64, Instant),
+    last_served_at: Option<Instant>,
+}
+
+impl Evidence {
+    pub fn new(me: MasterId, view: &View, now: Instant) -> Self {
+        let mut evidence = Self {
+            me,
+            witnesses: BTreeMap::new(),
+            ticked_at: now,
+            sign_of_life: (view.disk_serial, now),
+            last_served_at: None,
+        };
+        evidence.follow(view, now);
+        evidence
+    }
+
+    pub fn follow(&mut self, view: &View, now: Instant) {
+        for &member in view.members.keys() {
+            self.witnesses.entry(member).or_default();
+        }
+        self.witnesses.retain(|id, witness| witness.linked || view.members.contains_key(id));
+        if view.disk_serial != self.sign_of_life.0 {
+            self.sign_of_life = (view.disk_serial, now);
+        }
+    }
+
+    pub fn linked(&mut self, member: Incarnation, candidate: Candidate) {
+        let witness = self.witnesses.entry(member).or_default();
+        witness.candidate = Some(candidate);
+        witness.linked = true;
+        witness.refused = false;
+    }
+
+    pub fn unlinked(&mut self, member: Incarnation) {
+        if let Some(witness) = self.witnesses.get_mut(&member) {
+            witness.linked = false;
+            witness.contact = None;
+        }
+    }
+
+    /// Returns whether it brought news.
+    pub fn pulse(&mut self, member: Incarnation, pulse: Pulse, now: Instant) -> bool {
+        let Some(witness) = self.witnesses.get_mut(&member) else { return false };
+        let was_heard = witness.is_heard(now);
+        if pulse.lost_masters.iter().all(|loss| loss.master != self.me) {
+            let since = witness.contact.filter(|_| was_heard).map_or(now, |(since, _)| since);
+            witness.contact = Some((since, now));
+            witness.silence = Duration::ZERO;
+        }
+        if pulse.renewals != witness.pulse.renewals {
+            witness.pulse.renewals = pulse.renewals;
+            witness.renewed_at = Some(now);
+            witness.disk_silence = Duration::ZERO;
+        }
+        std::mem::replace(&mut witness.pulse, pulse) != witness.pulse || !was_heard
+    }
+
+    pub fn blame(&mut self, member: Incarnation, cause: Cause, now: Instant) {
+        if let Some(witness) = self.witnesses.get_mut(&member)
+            && witness.is_heard(now)
+            && (matches!(cause, Cause::ConflictingReport(_))
+                || witness.contact.is_some_and(|(since, _)| now - since >= STEADY))
+        {
+            witness.blamed = Some((cause, now));
+        }
+    }
+
+    /// The live members that have no connection, and are not being probed already.
+    pub fn start_probes(&mut self, view: &View) -> Vec<(Incarnation, SocketAddr)> {
+        let mut start = |id| {
+            let witness = self.witnesses.get_mut(&id);
+            witness.is_some_and(|it| !it.linked && !std::mem::replace(&mut it.probing, true))
+        };
+        view.live().filter(|&(id, _)| start(id)).map(|(id, entry)| (id, entry.address)).collect()
+    }
+
+    /// Returns whether to probe again.
+    pub fn probed(&mut self, member: Incarnation, refused: bool) -> bool {
+        self.witnesses.get_mut(&member).is_some_and(|witness| {
+            witness.refused = refused && !witness.linked;
+            witness.probing = !witness.linked;
+            witness.probing
+        })
+    }
+
+    pub fn tick(&mut self, view: &View, now: Instant) {
+        let passed = now - std::mem::replace(&mut self.ticked_at, now);
+        if view.is_serving(self.me) {
+            self.last_served_at = Some(now);
+        }
+        self.witnesses.retain(|id, witness| witness.linked || view.members.contains_key(id));
+        let live = || self.witnesses.iter().filter(|(id, _)| view.is_live(**id)).map(|(_, it)| it);
+        let heard = live().filter(|witness| witness.is_heard(now)).count();
+        let silent = live().filter(|witness| !witness.is_heard(now) && !witness.refused).count();
+        let with_disk = self.heard(now).filter(|(_, witness)| witness.has_disk(now)).count();
+        let patient = passed / CROWD_PATIENCE;
+
+        // `None` wipes the slate. One who hears nobody is probably the one who is cut off, and a
+        // disk that answers nobody is no member's fault.
+        let weight = |anyone_well: bool, crowd: bool| {
+            anyone_well.then_some(if crowd { patient } else { passed })
+        };
+        let silence = weight(self.heard(now).next().is_some(), silent >= 2 && silent * 3 > heard);
+        let disk_silence = weight(with_disk > 0, with_disk * 2 < heard);
+
+        for (_, witness) in self.witnesses.iter_mut().filter(|(id, _)| view.is_live(**id)) {
+            witness.silence = silence.map_or(Duration::ZERO, |more| witness.silence + more);
+            let disk_silence = disk_silence.filter(|_| witness.is_heard(now));
+            witness.disk_silence =
+                disk_silence.map_or(Duration::ZERO, |more| witness.disk_silence + more);
+        }
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = (Incarnation, &Witness)> {
+        self.witnesses.iter().map(|(&id, witness)| (id, witness))
+    }
+
+    pub fn heard(&self, now: Instant) -> impl Iterator<Item = (Incarnation, &Witness)> {
+        self.all().filter(move |(_, witness)| witness.is_heard(now))
+    }
+
+    /// Those whose word counts against a master. Members that this master cannot hear count too,
+    /// as silent voters, so that the small side of a partition cannot take over.
+    pub fn voters(&self, view: &View, now: Instant) -> Vec<&Witness> {
+        let abandoned = now - self.sign_of_life.1 >= ABANDONED;
+        let may_live = |it: &Witness| it.is_heard(now) || !(it.refused || abandoned);
+        let members = self.all().filter(|&(id, witness)| view.is_live(id) && may_live(witness));
+        let members: Vec<_> = members.map(|(_, witness)| witness).collect();
+        if members.is_empty() { self.heard(now).map(|(_, it)| it).collect() } else { members }
+    }
+
+    pub fn is_on_probation(&self, now: Instant) -> bool {
+        self.last_served_at.is_some_and(|at| now - at < PROBATION)
+    }
+
+    pub fn saw_fork(&self) -> bool {
+        self.witnesses.values().any(|witness| witness.pulse.saw_fork)
+    }
+}

@@ -1,0 +1,202 @@
+//! How the view should change, given one master's evidence. Pure.
+//!
+//! Moving shards costs a moment; fencing a node costs its unsynced data. So one member's word can
+//! bench a master, but it takes most masters to condemn a member that they cannot hear.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use glockworks_lock::{Incarnation, MasterId};
+use glockworks_runtime::Instant;
+
+use super::evidence::{Evidence, Witness};
+use crate::protocol::{Loss, Wish};
+use crate::timing::{BAD_LINK, FORGET_MASTER, MASTER_SILENCE};
+use crate::view::{Change, Draft};
+use crate::{Cause, MemberState, View};
+
+pub struct Judge {
+    pub id: MasterId,
+    pub name: String,
+    pub address: SocketAddr,
+}
+
+struct Hearing<'a> {
+    me: MasterId,
+    evidence: &'a Evidence,
+    now: Instant,
+    draft: Draft,
+}
+
+impl Judge {
+    pub fn decide(&self, view: &View, evidence: &Evidence, now: Instant) -> Option<Draft> {
+        let mut hearing = Hearing { me: self.id, evidence, now, draft: Draft::after(view) };
+        if !view.masters.contains_key(&self.id) {
+            self.enlist(view, &mut hearing.draft);
+        }
+        hearing.judge_masters(view);
+        hearing.take_reports();
+        hearing.consider_serving();
+        hearing.judge_members();
+        hearing.admit();
+        hearing.assign_recoveries();
+        Some(hearing.draft).filter(|draft| !draft.changes().is_empty())
+    }
+
+    /// Having an address proves that whoever had it before is gone.
+    fn enlist(&self, view: &View, draft: &mut Draft) {
+        for (&master, _) in view.masters.iter().filter(|(_, it)| it.address == self.address) {
+            draft.push(Change::RemoveMaster(master));
+        }
+        let (name, address) = (self.name.clone(), self.address);
+        draft.push(Change::AddMaster { master: self.id, name, address });
+    }
+}
+
+impl Hearing<'_> {
+    fn view(&self) -> &View {
+        self.draft.view()
+    }
+
+    fn judge_masters(&mut self, view: &View) {
+        let voters = self.evidence.voters(view, self.now);
+        let serving = view.serving().count();
+        for (&master, entry) in view.masters.iter().filter(|&(&master, _)| master != self.me) {
+            let losses: Vec<(&Witness, &Loss)> = (voters.iter().copied())
+                .filter(|voter| voter.is_heard(self.now))
+                .flat_map(|voter| voter.pulse.lost_masters.iter().map(move |loss| (voter, loss)))
+                .filter(|(_, loss)| loss.master == master)
+                .collect();
+            let most_say = |claim: fn(&Loss) -> bool| {
+                losses.iter().filter(|(_, loss)| claim(loss)).count() * 2 > voters.len()
+            };
+            // A member that has lost most masters is the one at fault, and they will say so.
+            let bad_link = losses.iter().any(|(voter, loss)| {
+                let lost = voter.pulse.lost_masters.iter().filter(|it| view.is_serving(it.master));
+                loss.silence >= BAD_LINK && lost.count() * 2 <= serving
+            });
+            if !entry.serving {
+                if most_say(|loss| loss.silence >= FORGET_MASTER) {
+                    self.draft.push(Change::RemoveMaster(master));
+                }
+            } else if bad_link || most_say(|loss| loss.refused || loss.silence >= MASTER_SILENCE) {
+                self.draft.push(Change::Bench(master));
+            }
+        }
+    }
+
+    /// What members say of their own doings. It stays true after their connections have closed.
+    fn take_reports(&mut self) {
+        for (member, Witness { pulse, .. }) in self.evidence.all() {
+            if !self.view().is_live(member) {
+                continue;
+            }
+            for &victim in &pulse.recovered {
+                if self.recoverer_of(victim) == Some(member) {
+                    self.draft.push(Change::Remove(victim));
+                }
+            }
+            if pulse.swept && !self.view().swept && self.view().elder() == Some(member) {
+                self.draft.push(Change::Swept);
+            }
+            if pulse.disk_serial > self.view().disk_serial {
+                self.draft.push(Change::DiskSerial(pulse.disk_serial));
+            }
+            let dead = |cause| Change::MarkDead { member, cause };
+            match pulse.wish {
+                Wish::Nothing | Wish::Join => {}
+                Wish::Quit => self.draft.push(dead(Cause::GaveUp)),
+                // A rebuild may be counting on it to anchor the move; a survivor does that instead.
+                Wish::Leave { anchored_epoch } if anchored_epoch < self.view().shard_epoch() => {
+                    self.draft.push(dead(Cause::LeftDuringRebuild));
+                }
+                Wish::Leave { .. } => self.draft.push(Change::Remove(member)),
+            }
+        }
+    }
+
+    /// Shards that move stop until every member has reported or been replayed, so a standby waits
+    /// until that will be quick.
+    fn consider_serving(&mut self) {
+        let (view, now) = (self.view(), self.now);
+        if view.is_serving(self.me) {
+            return;
+        }
+        let in_touch = self.evidence.heard(now).filter(|&(id, _)| view.is_live(id)).count();
+        let ready = in_touch == view.members.len() && !self.evidence.is_on_probation(now);
+        if ready || view.serving().next().is_none() {
+            self.draft.push(Change::Promote(self.me));
+        }
+    }
+
+    fn judge_members(&mut self) {
+        if !self.view().is_serving(self.me) {
+            return;
+        }
+        let (by, serving) = (self.me, self.view().serving().count());
+        for (member, witness) in self.evidence.all() {
+            let Some(entry) = self.view().members.get(&member).filter(|it| it.is_live()) else {
+                continue;
+            };
+            let accused = entry.accusers.contains(&by);
+            let others = entry.accusers.len() - usize::from(accused);
+            let change = match (witness.conviction(self.now), witness.suspicion()) {
+                (Some(cause), _) => Change::MarkDead { member, cause },
+                (None, Some(cause)) if (others + 1) * 2 > serving => {
+                    Change::MarkDead { member, cause }
+                }
+                (None, Some(_)) if !accused => Change::Accuse { member, by },
+                (None, None) if accused => Change::Retract { member, by },
+                (None, _) => continue,
+            };
+            self.draft.push(change);
+        }
+    }
+
+    fn admit(&mut self) {
+        for (member, witness) in self.evidence.heard(self.now) {
+            if witness.pulse.wish == Wish::Join
+                && !self.view().members.contains_key(&member)
+                // Or else this may be an old wish, from one who has been in and out since.
+                && !self.view().has_removals_after(witness.pulse.epoch)
+                && let Some(candidate) = witness.candidate.clone()
+            {
+                self.draft.push(Change::Admit { member, candidate });
+            }
+        }
+    }
+
+    fn recoverer_of(&self, victim: Incarnation) -> Option<Incarnation> {
+        match self.view().members.get(&victim)?.state {
+            MemberState::Dead { recoverer, .. } => recoverer,
+            MemberState::Live => None,
+        }
+    }
+
+    /// A recovery stays with its survivor until that one is dead too.
+    fn assign_recoveries(&mut self) {
+        let view = self.view();
+        let fit = |id, witness: &Witness| {
+            let trusted = |it: &crate::MemberEntry| it.is_live() && it.accusers.is_empty();
+            view.members.get(&id).is_some_and(trusted) && witness.has_disk(self.now)
+        };
+        let mut load: BTreeMap<Incarnation, usize> = (self.evidence.heard(self.now))
+            .filter(|&(id, witness)| fit(id, witness))
+            .map(|(id, _)| (id, 0))
+            .collect();
+        let mut unassigned = Vec::new();
+        for (victim, _) in view.dead() {
+            match self.recoverer_of(victim).filter(|&recoverer| view.is_live(recoverer)) {
+                Some(recoverer) => drop(load.entry(recoverer).and_modify(|count| *count += 1)),
+                None => unassigned.push(victim),
+            }
+        }
+        for member in unassigned {
+            let Some((&to, count)) = load.iter_mut().min_by_key(|(_, count)| **count) else {
+                return;
+            };
+            *count += 1;
+            self.draft.push(Change::AssignRecovery { member, to });
+        }
+    }
+}

@@ -1,0 +1,182 @@
+//! Keeps a master's view and the store's in step, and writes the changes that the judge wants.
+//!
+//! While the store has no quorum this task only retries. Locks do not depend on it.
+
+use std::rc::Rc;
+
+use glockworks_runtime::{now, random, timeout_at};
+
+use super::Server;
+use crate::protocol::ToMember;
+use crate::store::swap_view;
+use crate::timing::{Backoff, STORE_POLL};
+use crate::view::{Change, Draft, Kinship};
+use crate::{Era, StoreError, View, ViewStore, read_view};
+
+/// Reads the view, or begins an era if there is none.
+pub async fn first_view(store: &dyn ViewStore) -> View {
+    let mut outage = Outage::default();
+    loop {
+        let attempt = async {
+            if let Some(view) = read_view(store).await? {
+                return Ok(Some(view));
+            }
+            let view = View::dawn(Era(random() >> 1), 0);
+            Ok(swap_view(store, None, &view).await?.then_some(view))
+        };
+        if let Some(Some(view)) = outage.note(attempt.await).await {
+            return view;
+        }
+    }
+}
+
+pub async fn keep_view(server: Rc<Server>) {
+    let mut outage = Outage::default();
+    let mut read_due = now();
+    loop {
+        let asked = server.state.borrow().links.values().any(|link| link.confirm.is_some());
+        if asked || now() >= read_due {
+            if outage.note(reconcile(&server).await).await != Some(true) {
+                read_due = now();
+                continue;
+            }
+            read_due = now() + STORE_POLL;
+        }
+        match outage.note(propose(&server).await).await {
+            Some(Proposal::Written) => {}
+            Some(Proposal::Nothing) => drop(timeout_at(read_due, server.news.notified()).await),
+            Some(Proposal::Lost) | None => read_due = now(),
+        }
+    }
+}
+
+enum Proposal {
+    Nothing,
+    Written,
+    Lost,
+}
+
+async fn propose(server: &Server) -> Result<Proposal, StoreError> {
+    let view = server.view();
+    let (saw_fork, changes) = {
+        let evidence = &server.state.borrow().evidence;
+        (evidence.saw_fork(), server.judge.decide(&view, evidence, server.clock.now()))
+    };
+    let next = if saw_fork {
+        tracing::error!("the disk shows changes that the view store has forgotten");
+        View::dawn(Era(random() >> 1), view.disk_serial)
+    } else if let Some(draft) = &changes {
+        Draft::clone(draft).finish(random() as u32)
+    } else {
+        return Ok(Proposal::Nothing);
+    };
+    if !swap_view(&*server.store, Some(&view), &next).await? {
+        return Ok(Proposal::Lost);
+    }
+    for change in changes.iter().filter(|_| !saw_fork).flat_map(Draft::changes) {
+        log(change, &view, &next);
+    }
+    // A member may have brought it, or a later one, while the store's answer was on its way.
+    if matches!(server.view().kinship(&next), Kinship::Later | Kinship::OtherEra) {
+        server.adopt(next);
+    }
+    Ok(Proposal::Written)
+}
+
+/// Returns whether the store was found in order, as opposed to mended.
+async fn reconcile(server: &Server) -> Result<bool, StoreError> {
+    let before = server.view();
+    let asked: Vec<_> = (server.state.borrow().links.iter())
+        .filter_map(|(&member, link)| Some((member, link.confirm?)))
+        .collect();
+    let stored = read_view(&*server.store).await?;
+    let view = server.view();
+
+    // Reads are linearizable, so only a store that has lost data can be behind `before`.
+    let Some(stored) = stored.clone().filter(|stored| before.kinship(stored) != Kinship::Earlier)
+    else {
+        tracing::warn!(epoch = view.epoch, "the view store is empty or old; restoring the view");
+        swap_view(&*server.store, stored.as_ref(), &view).await?;
+        return Ok(false);
+    };
+    let mark = stored.mark();
+    match view.kinship(&stored) {
+        Kinship::Same | Kinship::Earlier => {}
+        Kinship::Later | Kinship::FarLater | Kinship::OtherEra => server.adopt(stored),
+        Kinship::Fork => {
+            tracing::error!("the view store went back in time, and has been changed since");
+            let dawn = View::dawn(Era(random() >> 1), view.disk_serial.max(stored.disk_serial));
+            swap_view(&*server.store, Some(&stored), &dawn).await?;
+            return Ok(false);
+        }
+    }
+    for (member, number) in asked {
+        if let Some(link) = server.state.borrow_mut().links.get_mut(&member) {
+            link.confirm.take_if(|newest| *newest == number);
+            link.send(&ToMember::Confirmed { number, stored: mark });
+        }
+    }
+    Ok(true)
+}
+
+fn log(change: &Change, before: &View, after: &View) {
+    let either = || [after, before].into_iter();
+    let node = |id| either().find_map(|view| view.members.get(id)).map(|entry| &entry.name);
+    let master = |id| either().find_map(|view| view.masters.get(id)).map(|entry| &entry.name);
+    let epoch = after.epoch;
+    match change {
+        Change::AddMaster { name, address, .. } => {
+            tracing::info!(epoch, master = name, %address, "master added as a standby");
+        }
+        Change::Promote(id) => tracing::info!(epoch, master = master(id), "master takes its share"),
+        Change::Bench(id) => {
+            tracing::warn!(epoch, master = master(id), "members lost a master; its shards move");
+        }
+        Change::RemoveMaster(id) => tracing::info!(epoch, master = master(id), "master removed"),
+        Change::Admit { member, .. } => {
+            tracing::info!(epoch, node = node(member), %member, "member admitted");
+        }
+        Change::Accuse { member, .. } => {
+            tracing::warn!(epoch, node = node(member), %member, "this master has lost a member");
+        }
+        Change::Retract { member, .. } => {
+            tracing::info!(epoch, node = node(member), %member, "this master hears a member again");
+        }
+        Change::MarkDead { member, cause } => {
+            tracing::warn!(epoch, node = node(member), %member, %cause, "member marked dead");
+        }
+        Change::AssignRecovery { member, to } => {
+            tracing::info!(epoch, node = node(member), %member, by = node(to), "fencing assigned");
+        }
+        Change::Remove(member) => {
+            tracing::info!(epoch, node = node(member), %member, "member removed; its locks are free");
+        }
+        Change::Swept => tracing::info!(epoch, "the disk is swept; slots are given out"),
+        Change::DiskSerial(serial) => tracing::debug!(epoch, serial, "the ledger advanced"),
+    }
+}
+
+/// Logs the start and the end of an outage, and paces the attempts in between.
+#[derive(Default)]
+struct Outage(Option<Backoff>);
+
+impl Outage {
+    async fn note<T>(&mut self, result: Result<T, StoreError>) -> Option<T> {
+        match result {
+            Ok(value) => {
+                if self.0.take().is_some() {
+                    tracing::info!("the view store answers again");
+                }
+                Some(value)
+            }
+            Err(error) => {
+                let backoff = self.0.get_or_insert_with(|| {
+                    tracing::warn!(%error, "locks go on, but changes of membership wait");
+                    Backoff::new()
+                });
+                backoff.wait().await;
+                None
+            }
+        }
+    }
+}

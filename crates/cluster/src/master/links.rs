@@ -1,0 +1,135 @@
+//! A master's connections from members.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use glockworks_lock::Incarnation;
+use glockworks_net::{Connection, Sender};
+use glockworks_runtime::{random, timeout};
+
+use super::{Server, State};
+use crate::View;
+use crate::protocol::{Opening, ToMaster, ToMember};
+use crate::timing::ABANDONED;
+
+pub struct Link {
+    /// Tells it from a later connection of the same member.
+    token: u64,
+    sender: Sender,
+    /// The member has this view, or will have by the time that it reads what is sent next.
+    epoch: u64,
+    /// The newest `Confirm` that has no answer yet.
+    pub confirm: Option<u64>,
+    /// Those that it has exchanged calls with through this master.
+    relay_peers: BTreeSet<Incarnation>,
+}
+
+impl Link {
+    pub fn send(&self, message: &ToMember) {
+        self.sender.send(message);
+    }
+
+    pub fn bring_up_to(&mut self, view: &View) {
+        if let Some(update) = view.update_from(self.epoch) {
+            self.epoch = view.epoch;
+            self.send(&ToMember::View(update));
+        }
+    }
+
+    pub fn dismiss(self) {
+        self.send(&ToMember::Stranger);
+    }
+}
+
+pub async fn serve(server: Rc<Server>, connection: Connection) {
+    let Connection { sender, mut receiver, .. } = connection;
+    let Ok(Ok(opening)) = timeout(ABANDONED, receiver.receive()).await else { return };
+    let (to, member, candidate, mark) = match opening {
+        Opening::Inspect { lock_limit } => return sender.send(&server.report(lock_limit)),
+        Opening::Member { to, member, candidate, view } => (to, member, candidate, view),
+    };
+    let token = random();
+    let mut link =
+        Link { token, sender, epoch: mark.epoch, confirm: None, relay_peers: BTreeSet::new() };
+    {
+        let state = &mut *server.state.borrow_mut();
+        if mark.era != state.view.era {
+            return link.dismiss();
+        }
+        link.bring_up_to(&state.view);
+        if to != server.judge.id {
+            return link.dismiss();
+        }
+        link.send(&ToMember::Echo(state.view.epoch));
+        unlink(state, member);
+        state.links.insert(member, link);
+        state.evidence.linked(member, candidate);
+        server.drive(state, |locks, now| locks.connected(member, now));
+    }
+
+    loop {
+        let message = receiver.receive().await;
+        let mut state = server.state.borrow_mut();
+        if state.links.get(&member).is_none_or(|link| link.token != token) {
+            return;
+        }
+        match message {
+            Ok(ToMaster::View(update)) => {
+                let link = state.links.get_mut(&member).expect("it was just found");
+                link.epoch = link.epoch.max(update.epoch());
+                // One that does not fit is left to the keeper, which has the store's word.
+                let newer = state.view.updated(update).ok().flatten();
+                drop(state);
+                newer.into_iter().for_each(|view| server.adopt(view));
+            }
+            Ok(message) => handle(&server, &mut state, member, message),
+            Err(error) => {
+                tracing::debug!(%member, %error, "a member's connection ended");
+                unlink(&mut state, member);
+                state.evidence.unlinked(member);
+                server.drive(&mut state, |locks, _| locks.disconnected(member));
+                return server.start_probes(&mut state);
+            }
+        }
+    }
+}
+
+fn handle(server: &Server, state: &mut State, member: Incarnation, message: ToMaster) {
+    match message {
+        ToMaster::Lock(message) => {
+            server.drive(state, |locks, now| locks.handle(member, message, now));
+        }
+        ToMaster::Pulse(pulse) => {
+            state.links[&member].send(&ToMember::Echo(state.view.epoch));
+            if state.evidence.pulse(member, pulse, server.clock.now()) {
+                server.news.notify_one();
+            }
+        }
+        ToMaster::Confirm(number) => {
+            state.links.entry(member).and_modify(|link| link.confirm = Some(number));
+            server.news.notify_one();
+        }
+        ToMaster::Relay { to, frame } => match state.links.get_mut(&to) {
+            Some(link) => {
+                link.send(&ToMember::Relayed { from: member, frame });
+                link.relay_peers.insert(member);
+                if let Some(link) = state.links.get_mut(&member) {
+                    link.relay_peers.insert(to);
+                }
+            }
+            None => state.links[&member].send(&ToMember::RelayBroken(to)),
+        },
+        ToMaster::View(_) => unreachable!("views are taken by the caller"),
+    }
+}
+
+fn unlink(state: &mut State, member: Incarnation) {
+    let Some(link) = state.links.remove(&member) else { return };
+    link.sender.close();
+    for peer in link.relay_peers {
+        if let Some(peer) = state.links.get_mut(&peer) {
+            peer.relay_peers.remove(&member);
+            peer.send(&ToMember::RelayBroken(member));
+        }
+    }
+}

@@ -1,0 +1,223 @@
+//! A master process.
+//!
+//! `links` serves the members' connections and drives the lock machine. What they say about
+//! failures goes to `evidence`. `judge` turns that into changes, and `keeper` writes them to the
+//! view store. Masters have no leader and no connections to each other: any of them may swap the
+//! view, and whoever loses the race looks again.
+
+mod evidence;
+mod judge;
+mod keeper;
+mod links;
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::net::SocketAddr;
+use std::rc::Rc;
+
+use glockworks_lock::{self as lock, Fault, Incarnation, MasterAction, MasterId};
+use glockworks_net::{NetError, Network, Service};
+use glockworks_runtime::{Instant, Tasks, now, random, sleep};
+use tokio::sync::Notify;
+
+use self::evidence::Evidence;
+use self::judge::Judge;
+use self::links::Link;
+use crate::clock::{Alarm, AttentiveClock};
+use crate::protocol::{ToMember, is_refusal};
+use crate::timing::{ATTEMPT, Backoff, JUDGEMENT};
+use crate::{Cause, MasterReport, View, ViewStore};
+
+/// Keeps a report well inside one frame.
+const MOST_LOCKS_REPORTED: usize = 500;
+
+#[derive(Clone, Debug)]
+pub struct MasterSettings {
+    pub name: String,
+    /// Members find it in the view, so it must be one that they can reach. Port 0 picks a free one.
+    pub address: SocketAddr,
+    pub locks: lock::MasterSettings,
+}
+
+/// Runs one life of a master. Dropping the future ends it, as a crash would.
+pub async fn run_master(
+    network: Rc<dyn Network>,
+    store: Rc<dyn ViewStore>,
+    settings: MasterSettings,
+) -> Result<Infallible, NetError> {
+    let mut listener = network.listen(settings.address, Service::Locks)?;
+    let judge =
+        Judge { id: MasterId(random() >> 1), name: settings.name, address: listener.address() };
+    tracing::info!(name = judge.name, id = %judge.id, address = %judge.address, "master starting");
+    let view = keeper::first_view(&*store).await;
+    let clock = AttentiveClock::new(JUDGEMENT);
+    let state = State {
+        evidence: Evidence::new(judge.id, &view, clock.now()),
+        locks: lock::Master::new(settings.locks),
+        links: BTreeMap::new(),
+        view: Rc::new(view),
+    };
+    let server = Rc::new(Server {
+        judge,
+        network,
+        store,
+        lock_settings: settings.locks,
+        state: RefCell::new(state),
+        clock,
+        alarm: Alarm::default(),
+        news: Notify::new(),
+        tasks: Tasks::default(),
+    });
+    let _stop = StopOnDrop(Rc::clone(&server));
+    server.tasks.spawn(keeper::keep_view(Rc::clone(&server)));
+    server.tasks.spawn(Rc::clone(&server).weigh_evidence());
+    server.tasks.spawn(Rc::clone(&server).ring_lock_alarms());
+    loop {
+        let connection = listener.accept().await;
+        server.tasks.spawn(links::serve(Rc::clone(&server), connection));
+    }
+}
+
+struct Server {
+    judge: Judge,
+    network: Rc<dyn Network>,
+    store: Rc<dyn ViewStore>,
+    lock_settings: lock::MasterSettings,
+    state: RefCell<State>,
+    /// For evidence only.
+    clock: AttentiveClock,
+    alarm: Alarm,
+    /// Wakes the keeper.
+    news: Notify,
+    tasks: Tasks,
+}
+
+struct State {
+    view: Rc<View>,
+    locks: lock::Master,
+    links: BTreeMap<Incarnation, Link>,
+    evidence: Evidence,
+}
+
+/// The tasks hold the server, so it would never be dropped by itself.
+struct StopOnDrop(Rc<Server>);
+
+impl Drop for StopOnDrop {
+    fn drop(&mut self) {
+        self.0.tasks.stop();
+    }
+}
+
+impl Server {
+    fn view(&self) -> Rc<View> {
+        Rc::clone(&self.state.borrow().view)
+    }
+
+    /// `view` must be later than the present one, or of another era.
+    fn adopt(&self, view: View) {
+        let state = &mut *self.state.borrow_mut();
+        let me = self.judge.id;
+        if view.era != state.view.era {
+            tracing::warn!("a new era has begun; every member must join again");
+            std::mem::take(&mut state.links).into_values().for_each(Link::dismiss);
+            state.locks = lock::Master::new(self.lock_settings);
+            state.evidence = Evidence::new(me, &view, self.clock.now());
+        }
+        let (had, has) = (state.view.shards_of(me).len(), view.shards_of(me).len());
+        if had != has {
+            tracing::info!(epoch = view.epoch, had, has, "this master's share of shards changed");
+        }
+        // Before the locks that this view frees, so that a member knows of a departure before it
+        // is granted what the departed held.
+        for link in state.links.values_mut() {
+            link.bring_up_to(&view);
+        }
+        state.evidence.follow(&view, self.clock.now());
+        state.view = Rc::new(view);
+        let view = state.view.for_master(me);
+        self.drive(state, |locks, now| locks.apply_view(&view, now));
+        self.news.notify_one();
+    }
+
+    /// Gives the lock machine one event, and does what it asks.
+    fn drive(&self, state: &mut State, event: impl FnOnce(&mut lock::Master, Instant)) {
+        event(&mut state.locks, now());
+        while let Some(action) = state.locks.poll_action() {
+            match action {
+                MasterAction::Send { to, message } => {
+                    if let Some(link) = state.links.get(&to) {
+                        link.send(&ToMember::Lock(message));
+                    }
+                }
+                MasterAction::Blame { member, fault } => {
+                    let cause = match fault {
+                        Fault::IgnoredCallback(lock) => Cause::IgnoredCallback(lock),
+                        Fault::NoReport(shard) => Cause::NoReport(shard),
+                        Fault::ConflictingReport(lock) => Cause::ConflictingReport(lock),
+                    };
+                    state.evidence.blame(member, cause, self.clock.now());
+                    self.news.notify_one();
+                }
+                MasterAction::ShardReady { shard, epoch } => {
+                    tracing::debug!(shard = shard.0, %epoch, "shard rebuilt");
+                }
+            }
+        }
+        self.alarm.ring_by(state.locks.next_timeout());
+    }
+
+    async fn ring_lock_alarms(self: Rc<Self>) {
+        loop {
+            self.alarm.rung(now).await;
+            self.drive(&mut self.state.borrow_mut(), lock::Master::handle_timeout);
+        }
+    }
+
+    async fn weigh_evidence(self: Rc<Self>) {
+        loop {
+            {
+                let state = &mut *self.state.borrow_mut();
+                state.evidence.tick(&state.view, self.clock.now());
+                self.start_probes(state);
+            }
+            self.news.notify_one();
+            sleep(JUDGEMENT).await;
+        }
+    }
+
+    fn start_probes(self: &Rc<Self>, state: &mut State) {
+        for (member, address) in state.evidence.start_probes(&state.view) {
+            self.tasks.spawn(Rc::clone(self).probe(member, address));
+        }
+    }
+
+    /// A closed connection may be only that. A refused one means that the process is gone.
+    async fn probe(self: Rc<Self>, member: Incarnation, address: SocketAddr) {
+        let mut backoff = Backoff::new();
+        loop {
+            let attempt = self.network.connect(address, Service::Calls);
+            let attempt = glockworks_runtime::timeout(ATTEMPT, attempt).await;
+            let refused = matches!(attempt, Ok(Err(error)) if is_refusal(&error));
+            if !self.state.borrow_mut().evidence.probed(member, refused) {
+                return;
+            }
+            if refused {
+                self.news.notify_one();
+            }
+            backoff.wait().await;
+        }
+    }
+
+    fn report(&self, lock_limit: usize) -> MasterReport {
+        let state = self.state.borrow();
+        MasterReport {
+            id: self.judge.id,
+            view: View::clone(&state.view),
+            counters: state.locks.counters(),
+            shards: state.locks.shards(),
+            locks: state.locks.dump(now(), lock_limit.min(MOST_LOCKS_REPORTED)),
+            members_heard: state.evidence.heard(self.clock.now()).map(|(id, _)| id).collect(),
+        }
+    }
+}

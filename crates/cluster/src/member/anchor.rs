@@ -1,0 +1,172 @@
+//! Anchoring a view on the disk, which makes it safe for the view store to go back in time.
+//!
+//! Three things would do harm if the cluster forgot them: that a member began to use a slot, that
+//! a shard moved, and that a survivor began a replay. Before each takes effect, one member
+//!
+//! 1. checks that the ledger holds no mark that is strange to its view,
+//! 2. writes its view's mark in the ledger, and
+//! 3. confirms that the store still holds that view or a later one.
+//!
+//! If the store goes back before 3, the thing never takes effect. If it goes back after, the mark
+//! is there, and the other line of views trips over it at its own step 1. Then a new era begins.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use glockworks_disk::DiskError;
+use glockworks_runtime::{now, timeout, timeout_at};
+use tokio::sync::Mutex;
+
+use super::Core;
+use crate::JoinError;
+use crate::ledger::{Ledger, Record, Use};
+use crate::protocol::ToMaster;
+use crate::timing::{Backoff, LEDGER_REFRESH, PULSE};
+use crate::view::Mark;
+
+#[derive(Default)]
+pub struct Anchor {
+    /// Of the newest view that this member has anchored in its own slot.
+    epoch: Cell<Option<u64>>,
+    /// The highest that it has written.
+    pub serial: Cell<u64>,
+    pub saw_fork: Cell<bool>,
+    /// What it last wrote in its own record. Held while writing there.
+    own_record: Mutex<Option<Use>>,
+    asked: Cell<u64>,
+    answered: Cell<u64>,
+}
+
+impl Anchor {
+    pub fn epoch(&self) -> Option<u64> {
+        self.epoch.get()
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum AnchorError {
+    #[error(transparent)]
+    Disk(#[from] DiskError),
+    #[error("the disk shows changes that the view has forgotten")]
+    Fork,
+    #[error("the incarnation is ending")]
+    Ending,
+}
+
+impl Core {
+    /// Claims the slot. After that, only the elder has anything to do: it anchors each move of
+    /// shards, and holds back its own report, and so the rebuild, until it has.
+    pub(super) async fn keep_anchored(self: Rc<Self>) {
+        self.until(|| self.slot().is_some()).await;
+        let slot = self.slot().expect("a member keeps its slot");
+        let taken = Use::Taken { lease: self.candidate.lease };
+        let mut backoff = Backoff::new();
+        loop {
+            let needed =
+                self.anchor.epoch().is_none() || self.owes_anchor(self.view().shard_epoch());
+            match self.write_own_record(slot, taken).await {
+                Ok(mark) if needed => {
+                    self.confirm_view().await;
+                    self.anchor.epoch.set(Some(mark.epoch));
+                    self.announce();
+                }
+                Ok(_) => {}
+                Err(AnchorError::Disk(error)) => {
+                    tracing::warn!(node = self.candidate.name, %error, "cannot write the ledger");
+                    self.note_disk_error(&error);
+                    backoff.wait().await;
+                    continue;
+                }
+                Err(AnchorError::Fork | AnchorError::Ending) => return,
+            }
+            let refresh = now() + LEDGER_REFRESH;
+            self.until(|| self.view.borrow().elder() == Some(self.incarnation)).await;
+            let owed = self.until(|| self.owes_anchor(self.view.borrow().shard_epoch()));
+            let _ = timeout_at(refresh, owed).await;
+        }
+    }
+
+    /// Whether a move of shards in `epoch` waits for this member to anchor it.
+    pub(super) fn owes_anchor(&self, epoch: u64) -> bool {
+        self.anchor.epoch() < Some(epoch) && self.view.borrow().elder() == Some(self.incarnation)
+    }
+
+    pub(super) async fn write_own_record(
+        &self,
+        slot: u32,
+        usage: Use,
+    ) -> Result<Mark, AnchorError> {
+        let mut written = self.anchor.own_record.lock().await;
+        if *written == Some(Use::Free) {
+            return Err(AnchorError::Ending);
+        }
+        let ledger = self.check_ledger().await?;
+        if written.is_none() && ledger.usage(slot) != Use::Free {
+            return Err(self.report_fork());
+        }
+        *written = Some(usage);
+        self.write_record(&ledger, slot, usage).await
+    }
+
+    /// Step 1.
+    pub(super) async fn check_ledger(&self) -> Result<Ledger, AnchorError> {
+        let expected = self.view.borrow().disk_serial;
+        let ledger = Ledger::read(&*self.disk, self.candidate.volume_slots).await?;
+        if ledger.serial() < expected {
+            self.give_up(&JoinError::StaleDisk { found: ledger.serial(), expected }.to_string());
+            return Err(AnchorError::Ending);
+        }
+        if !ledger.is_explained_by(&self.view()) {
+            // Usually this member is just a little behind.
+            self.confirm_view().await;
+            if !ledger.is_explained_by(&self.view()) {
+                return Err(self.report_fork());
+            }
+        }
+        Ok(ledger)
+    }
+
+    fn report_fork(&self) -> AnchorError {
+        tracing::error!(node = self.candidate.name, "{}", AnchorError::Fork);
+        self.anchor.saw_fork.set(true);
+        self.news.notify_one();
+        AnchorError::Fork
+    }
+
+    /// Step 2.
+    pub(super) async fn write_record(
+        &self,
+        checked: &Ledger,
+        slot: u32,
+        usage: Use,
+    ) -> Result<Mark, AnchorError> {
+        let serial = checked.serial().max(self.anchor.serial.get()) + 1;
+        let record = Record { serial, view: self.view.borrow().mark(), usage };
+        record.write(&*self.disk, slot).await?;
+        self.anchor.serial.set(self.anchor.serial.get().max(serial));
+        self.news.notify_one();
+        Ok(record.view)
+    }
+
+    /// Step 3. Afterwards this member's view is in line with, and no older than, what the store
+    /// held at some time after the call. It asks through the masters, so that a member needs etcd
+    /// only to find them. A master mends a store that is behind before it answers.
+    pub(super) async fn confirm_view(&self) {
+        let number = self.anchor.asked.get() + 1;
+        self.anchor.asked.set(number);
+        loop {
+            self.gossip();
+            self.masters.broadcast(&ToMaster::Confirm(self.anchor.asked.get()));
+            if timeout(PULSE, self.until(|| self.anchor.answered.get() >= number)).await.is_ok() {
+                return;
+            }
+        }
+    }
+
+    pub(super) fn confirmed(&self, number: u64, stored: Mark) {
+        if self.view.borrow().follows(stored) && number > self.anchor.answered.get() {
+            self.anchor.answered.set(number);
+            self.announce();
+        }
+    }
+}

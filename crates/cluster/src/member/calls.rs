@@ -1,0 +1,155 @@
+//! Calls between members: requests, replies, and the rule that departures are causal.
+//! `peers` finds the routes.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use futures::future::LocalBoxFuture;
+use glockworks_lock::Incarnation;
+use glockworks_net::MAX_FRAME_BYTES;
+use glockworks_runtime::{Instant, now};
+use rustc_hash::FxHashMap;
+use tokio::sync::{Mutex, oneshot};
+
+use super::Core;
+use super::peers::{Path, Peer};
+use crate::protocol::CallFrame;
+
+/// Leaves room in a frame for its header.
+const MAX_BODY_BYTES: usize = MAX_FRAME_BYTES - 128;
+
+pub type CallHandler = Rc<dyn Fn(Incarnation, Bytes) -> LocalBoxFuture<'static, Bytes>>;
+
+/// After any of these, the peer may have run the call, or may yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CallError {
+    #[error("the peer is no longer a member")]
+    PeerGone,
+    /// Trying again at once is fine: another route is tried.
+    #[error("the connection to the peer broke")]
+    Broken,
+    #[error("the request or its reply does not fit in a frame")]
+    TooLarge,
+    #[error("this node was fenced, and must join the cluster again")]
+    Fenced,
+}
+
+#[derive(Default)]
+pub struct Calls {
+    pub handler: RefCell<Option<CallHandler>>,
+    /// Those that this member has called.
+    pub peers: RefCell<FxHashMap<Incarnation, Peer>>,
+    /// Queues the frames that came through masters.
+    pub relay_order: Mutex<()>,
+    last_number: Cell<u64>,
+}
+
+/// The calls to one peer that have no answer yet, oldest first.
+#[derive(Default)]
+pub struct Unanswered(BTreeMap<u64, (Instant, oneshot::Sender<Result<Bytes, CallError>>)>);
+
+impl Unanswered {
+    pub fn fail(&mut self, error: CallError) {
+        for (_, caller) in std::mem::take(&mut self.0).into_values() {
+            let _ = caller.send(Err(error));
+        }
+    }
+
+    pub fn oldest(&self) -> Option<Instant> {
+        self.0.values().next().map(|&(since, _)| since)
+    }
+
+    pub fn forget_abandoned(&mut self) {
+        self.0.retain(|_, (_, caller)| !caller.is_closed());
+    }
+}
+
+impl Calls {
+    pub fn oldest(&self) -> Option<(Instant, Incarnation)> {
+        let peers = self.peers.borrow();
+        peers.iter().filter_map(|(&id, peer)| Some((peer.unanswered.oldest()?, id))).min()
+    }
+
+    pub fn fail_all(&self) {
+        self.peers.take().values_mut().for_each(|peer| peer.unanswered.fail(CallError::Fenced));
+        self.handler.take();
+    }
+}
+
+impl Core {
+    pub(super) fn call(
+        self: &Rc<Self>,
+        to: Incarnation,
+        body: Bytes,
+    ) -> impl Future<Output = Result<Bytes, CallError>> + use<> {
+        let answer = self.start_call(to, body);
+        async move { answer?.await.unwrap_or(Err(CallError::Fenced)) }
+    }
+
+    fn start_call(
+        self: &Rc<Self>,
+        to: Incarnation,
+        body: Bytes,
+    ) -> Result<oneshot::Receiver<Result<Bytes, CallError>>, CallError> {
+        let view = self.view.borrow();
+        if self.is_over() {
+            return Err(CallError::Fenced);
+        } else if !view.is_live(to) {
+            return Err(CallError::PeerGone);
+        } else if body.len() > MAX_BODY_BYTES {
+            return Err(CallError::TooLarge);
+        }
+        let number = self.calls.last_number.get() + 1;
+        self.calls.last_number.set(number);
+        let (caller, answer) = oneshot::channel();
+        let mut peers = self.calls.peers.borrow_mut();
+        let peer = peers.entry(to).or_insert_with(|| self.meet(to, view.members[&to].address));
+        peer.unanswered.0.insert(number, (now(), caller));
+        peer.send(self, to, CallFrame::Request { number, roster_epoch: view.roster_epoch, body });
+        Ok(answer)
+    }
+
+    /// Whether `frame` may be taken now. The masters bring the view that it lacks within moments;
+    /// if they cannot, this member is about to be fenced.
+    pub(super) fn is_ready_for(&self, frame: &CallFrame) -> bool {
+        let epoch = self.view.borrow().epoch;
+        match *frame {
+            CallFrame::Request { roster_epoch, .. } => {
+                epoch >= roster_epoch && self.calls.handler.borrow().is_some()
+            }
+            CallFrame::Reply { roster_epoch, .. } => epoch >= roster_epoch,
+            CallFrame::Ping | CallFrame::Pong => true,
+        }
+    }
+
+    /// Answers go back along `path`.
+    pub(super) fn take_frame(self: &Rc<Self>, from: Incarnation, frame: CallFrame, path: &Path) {
+        if self.is_over() || !self.view.borrow().is_live(from) {
+            return;
+        }
+        match frame {
+            CallFrame::Request { number, body, .. } => {
+                let Some(handler) = self.calls.handler.borrow().clone() else { return };
+                let (work, core, path) = (handler(from, body), Rc::clone(self), path.clone());
+                self.tasks.spawn(async move {
+                    let body = Some(work.await).filter(|body| body.len() <= MAX_BODY_BYTES);
+                    let roster_epoch = core.view.borrow().roster_epoch;
+                    path.send(&core, from, CallFrame::Reply { number, roster_epoch, body });
+                });
+            }
+            CallFrame::Ping => path.send(self, from, CallFrame::Pong),
+            CallFrame::Reply { .. } | CallFrame::Pong => {
+                let mut peers = self.calls.peers.borrow_mut();
+                let Some(peer) = peers.get_mut(&from) else { return };
+                if let CallFrame::Reply { number, body, .. } = frame
+                    && let Some((_, caller)) = peer.unanswered.0.remove(&number)
+                {
+                    let _ = caller.send(body.ok_or(CallError::TooLarge));
+                }
+                peer.heard();
+            }
+        }
+    }
+}

@@ -1,0 +1,210 @@
+//! What a member does for the others: it fences and replays the dead that the view assigns to it,
+//! and at the dawn of an era it may be the one to sweep the disk.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::error::Error;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use glockworks_disk::{DiskError, Key};
+use glockworks_lock::Incarnation;
+use glockworks_runtime::{now, sleep, sleep_until, timeout};
+use tokio::sync::Semaphore;
+
+use super::Core;
+use super::anchor::AnchorError;
+use crate::fencing::{Fencing, Step, lease_end};
+use crate::ledger::Use;
+use crate::timing::STORE_POLL;
+use crate::{MemberEntry, MemberState, View};
+
+/// After a crash of the whole farm, the first to come back may be given every journal.
+const REPLAYS_AT_ONCE: usize = 8;
+const AGENT_PATIENCE: Duration = Duration::from_secs(10);
+
+pub struct Duties {
+    /// Each victim, and whether it is done.
+    fencings: RefCell<BTreeMap<Incarnation, bool>>,
+    sweeping: Cell<bool>,
+    pub swept: Cell<bool>,
+    abandoned: Cell<bool>,
+    replays: Semaphore,
+}
+
+impl Duties {
+    pub fn new() -> Self {
+        Self {
+            fencings: RefCell::default(),
+            sweeping: Cell::new(false),
+            swept: Cell::new(false),
+            abandoned: Cell::new(false),
+            replays: Semaphore::new(REPLAYS_AT_ONCE),
+        }
+    }
+
+    pub fn recovered(&self) -> Vec<Incarnation> {
+        self.fencings.borrow().iter().filter(|(_, done)| **done).map(|(&id, _)| id).collect()
+    }
+
+    /// The member is about to preempt its own key, so errors from the disk are expected.
+    pub fn abandon(&self) {
+        self.abandoned.set(true);
+    }
+}
+
+type Failure = Box<dyn Error>;
+
+impl Core {
+    pub(super) fn take_up_duties(self: &Rc<Self>, view: &View) {
+        let mut fencings = self.duties.fencings.borrow_mut();
+        fencings.retain(|victim, _| view.members.contains_key(victim));
+        for (victim, entry) in view.dead() {
+            if let MemberState::Dead { recoverer, displaced, .. } = &entry.state
+                && *recoverer == Some(self.incarnation)
+                && !fencings.contains_key(&victim)
+            {
+                fencings.insert(victim, false);
+                self.tasks.spawn(Rc::clone(self).fence(victim, entry.clone(), displaced.clone()));
+            }
+        }
+        // An earlier sweeper is among the dead until its writes have been stopped.
+        if !view.swept
+            && view.elder() == Some(self.incarnation)
+            && view.dead().next().is_none()
+            && !self.duties.sweeping.replace(true)
+        {
+            self.tasks.spawn(Rc::clone(self).sweep());
+        }
+    }
+
+    async fn fence(
+        self: Rc<Self>,
+        victim: Incarnation,
+        entry: MemberEntry,
+        displaced: Vec<Incarnation>,
+    ) {
+        let (node, member, began) = (&entry.name, victim.0, now());
+        if let MemberState::Dead { cause, .. } = entry.state {
+            tracing::warn!(node, member, slot = entry.slot, %cause, "fencing a dead member");
+        }
+        let mut fencing = Fencing::new(entry.slot);
+        while fencing.step() != Step::Done {
+            let (step, step_began) = (fencing.step(), now());
+            match self.take_step(step, victim, &entry, &displaced).await {
+                Ok(found) => fencing.advance(found, now()),
+                Err(error) => {
+                    self.endure(step.name(), error).await;
+                    continue;
+                }
+            }
+            let took_ms = step_began.elapsed().as_millis();
+            tracing::info!(node, member, step = step.name(), took_ms, "fencing step done");
+        }
+        tracing::info!(node, member, took_ms = began.elapsed().as_millis(), "fencing done");
+        self.duties.fencings.borrow_mut().insert(victim, true);
+        self.news.notify_one();
+    }
+
+    async fn take_step(
+        &self,
+        step: Step,
+        victim: Incarnation,
+        entry: &MemberEntry,
+        displaced: &[Incarnation],
+    ) -> Result<Option<Use>, Failure> {
+        match step {
+            Step::Preempt => {
+                let keys = displaced.iter().chain([&victim]);
+                try_join_all(keys.map(|key| self.disk.preempt(Key(key.0)))).await?;
+            }
+            Step::RunAgent => self.run_agent(victim, entry).await,
+            Step::Anchor { slot } => {
+                let ledger = self.check_ledger().await?;
+                self.write_record(&ledger, slot, ledger.usage(slot)).await?;
+                self.confirm_view().await;
+                return Ok(Some(ledger.usage(slot)));
+            }
+            Step::WaitOutLease { until, .. } => sleep_until(until).await,
+            Step::Replay { slot } => self.replay(slot).await?,
+            Step::Free { slot } => {
+                self.write_record(&self.check_ledger().await?, slot, Use::Free).await?;
+            }
+            Step::Done => {}
+        }
+        Ok(None)
+    }
+
+    async fn run_agent(&self, victim: Incarnation, entry: &MemberEntry) {
+        let Some(agent) = &self.environment.fence_agent else { return };
+        let outcome = timeout(AGENT_PATIENCE, agent.fence(victim, entry)).await;
+        if let Err(error) = outcome.unwrap_or_else(|late| Err(late.to_string())) {
+            tracing::error!(
+                node = entry.name,
+                error,
+                "the fence agent failed; going on without it"
+            );
+        }
+    }
+
+    async fn replay(&self, slot: u32) -> Result<(), Failure> {
+        let _turn = self.duties.replays.acquire().await?;
+        tracing::info!(by = self.candidate.name, slot, "replaying a fenced member's journal");
+        self.environment.recovery.replay(Rc::clone(&self.disk), slot).await?;
+        Ok(self.disk.flush().await?)
+    }
+
+    /// Locks must not move over a journal that was not replayed, so all that can be done about a
+    /// failure is to say so and try again.
+    async fn endure(&self, step: &str, error: Failure) {
+        let disk_error = match error.downcast_ref() {
+            Some(AnchorError::Disk(error)) => Some(error),
+            Some(AnchorError::Fork | AnchorError::Ending) => return std::future::pending().await,
+            None => error.downcast_ref::<DiskError>(),
+        };
+        if self.duties.abandoned.get() {
+            return std::future::pending().await;
+        }
+        tracing::error!(by = self.candidate.name, step, %error, "recovery failed; trying again");
+        disk_error.into_iter().for_each(|error| self.note_disk_error(error));
+        sleep(STORE_POLL).await;
+    }
+
+    async fn sweep(self: Rc<Self>) {
+        let began = now();
+        while let Err(error) = self.try_to_sweep().await {
+            self.endure("sweep", error).await;
+        }
+        let (by, took_ms) = (&self.candidate.name, began.elapsed().as_millis());
+        tracing::info!(by, took_ms, "the disk holds nothing from earlier eras");
+        self.duties.swept.set(true);
+        self.news.notify_one();
+    }
+
+    /// The steps of a fencing, for everyone of whom the view knows nothing.
+    async fn try_to_sweep(&self) -> Result<(), Failure> {
+        let era = self.view.borrow().era;
+        let keys = self.disk.keys().await?;
+        let strangers = keys.into_iter().filter(|key| !era.includes(Incarnation(key.0)));
+        try_join_all(strangers.map(|key| self.disk.preempt(key))).await?;
+        let preempted_at = now();
+
+        let ledger = &self.check_ledger().await?;
+        let slots = || [0].into_iter().chain(ledger.used_slots().filter(|&slot| slot != 0));
+        try_join_all(slots().map(|slot| self.write_record(ledger, slot, ledger.usage(slot))))
+            .await?;
+        self.confirm_view().await;
+
+        let clean = async |slot| {
+            if let Use::Taken { lease } = ledger.usage(slot) {
+                sleep_until(lease_end(preempted_at, lease)).await;
+                self.replay(slot).await?;
+                self.write_record(ledger, slot, Use::Free).await?;
+            }
+            Ok::<_, Failure>(())
+        };
+        // Not `try_join_all`: no replay may still be writing when the next attempt starts.
+        futures::future::join_all(slots().map(clean)).await.into_iter().collect()
+    }
+}

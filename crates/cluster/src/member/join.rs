@@ -1,0 +1,233 @@
+//! How an incarnation begins, and how it ends by choice.
+
+use std::cell::RefCell;
+use std::net::{IpAddr, SocketAddr};
+use std::rc::Rc;
+use std::time::Duration;
+
+use glockworks_disk::{Disk, DiskError, DiskFuture, Key};
+use glockworks_lock::{Client, ClientSettings};
+use glockworks_net::{NetError, Network, Service};
+use glockworks_runtime::{Tasks, now, random, sleep, timeout};
+use tokio::sync::{Notify, watch};
+
+use super::{Anchor, Calls, Core, Duties, Lease, Locks, Masters, Member, Recovery};
+use crate::ledger::{self, Ledger, Use};
+use crate::protocol::Wish;
+use crate::timing::{ATTEMPT, Backoff, LEASE, NODE_SILENCE};
+use crate::view::Candidate;
+use crate::{FenceAgent, ModeTrace, TraceEvent, View, ViewStore, read_view};
+
+/// Long enough for members that are gone to be found out, and their slots freed.
+const SLOT_PATIENCE: Duration = Duration::from_secs(25);
+/// For giving back every lock and the slot.
+const LEAVE_PATIENCE: Duration = Duration::from_secs(20);
+
+/// Opens a handle that has no key yet.
+pub type OpenDisk = Rc<dyn Fn() -> DiskFuture<Rc<dyn Disk>>>;
+
+/// What all the incarnations of one process share.
+#[derive(Clone)]
+pub struct Environment {
+    pub network: Rc<dyn Network>,
+    pub store: Rc<dyn ViewStore>,
+    pub open_disk: OpenDisk,
+    pub recovery: Rc<dyn Recovery>,
+    pub fence_agent: Option<Rc<dyn FenceAgent>>,
+    pub trace: Option<Rc<dyn ModeTrace>>,
+}
+
+impl Environment {
+    pub fn new(
+        network: Rc<dyn Network>,
+        store: Rc<dyn ViewStore>,
+        open_disk: OpenDisk,
+        recovery: Rc<dyn Recovery>,
+    ) -> Self {
+        Self { network, store, open_disk, recovery, fence_agent: None, trace: None }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct MemberSettings {
+    /// For people to read. It need not be unique.
+    pub name: String,
+    /// Where it takes calls, on a port of its own choosing.
+    pub ip: IpAddr,
+    /// How many journal slots the volume has. Every member takes one, and all must agree on this.
+    pub slots: u32,
+    pub lease: Duration,
+    pub locks: ClientSettings,
+}
+
+impl MemberSettings {
+    pub fn new(name: impl Into<String>, ip: IpAddr, slots: u32) -> Self {
+        Self { name: name.into(), ip, slots, lease: LEASE, locks: ClientSettings::default() }
+    }
+}
+
+/// What trying again cannot mend.
+#[derive(Debug, thiserror::Error)]
+pub enum JoinError {
+    #[error(
+        "refusing an old or empty disk: its ledger is at {found}, but the cluster has seen \
+         {expected}; attach the right disk, or, to go back to this one on purpose, stop every node \
+         and master, empty etcd and run fsck"
+    )]
+    StaleDisk { found: u64, expected: u64 },
+    #[error("all {0} journal slots are taken; stop another node, or format with more slots")]
+    NoSlot(u32),
+    #[error("{0} journal slots are more than the ledger can hold")]
+    TooManySlots(u32),
+    #[error(transparent)]
+    Disk(#[from] DiskError),
+    #[error(transparent)]
+    Listen(#[from] NetError),
+}
+
+impl Member {
+    /// Waits for as long as the view store, the masters or the disk are away, and for whatever must
+    /// be fenced and replayed first.
+    pub async fn join(
+        environment: &Environment,
+        settings: MemberSettings,
+    ) -> Result<Rc<Self>, JoinError> {
+        let mut backoff = Backoff::new();
+        loop {
+            match Self::try_to_join(environment, &settings).await {
+                Ok(Some(member)) => return Ok(Rc::new(member)),
+                Ok(None) | Err(JoinError::Disk(DiskError::Fenced)) => {}
+                Err(JoinError::Disk(error @ DiskError::Unreachable(_))) => {
+                    tracing::warn!(node = settings.name, %error, "cannot join yet");
+                }
+                Err(error) => return Err(error),
+            }
+            backoff.wait().await;
+        }
+    }
+
+    /// `None` if the incarnation ended before it had begun.
+    async fn try_to_join(
+        environment: &Environment,
+        settings: &MemberSettings,
+    ) -> Result<Option<Self>, JoinError> {
+        let began = now();
+        let view = first_view(&*environment.store, &settings.name).await;
+        let disk = (environment.open_disk)().await?;
+        if settings.slots > ledger::capacity(&*disk) {
+            return Err(JoinError::TooManySlots(settings.slots));
+        }
+        let incarnation = view.era.incarnation(random());
+        disk.register(Key(incarnation.0)).await?;
+        let found = Ledger::read(&*disk, settings.slots).await?.serial();
+        if found < view.disk_serial {
+            disk.preempt(Key(incarnation.0)).await?;
+            return Err(JoinError::StaleDisk { found, expected: view.disk_serial });
+        }
+
+        let listener =
+            environment.network.listen(SocketAddr::new(settings.ip, 0), Service::Calls)?;
+        let trace_modes = environment.trace.is_some();
+        let core = Rc::new(Core {
+            incarnation,
+            candidate: Candidate {
+                name: settings.name.clone(),
+                address: listener.address(),
+                lease: settings.lease,
+                volume_slots: settings.slots,
+            },
+            environment: environment.clone(),
+            disk,
+            view: RefCell::new(Rc::new(view)),
+            end_reason: RefCell::new(None),
+            changed: watch::Sender::new(()),
+            news: Notify::new(),
+            masters: Masters::new(),
+            lease: Lease::default(),
+            anchor: Anchor::default(),
+            duties: Duties::new(),
+            locks: Locks::new(Client::new(ClientSettings { trace_modes, ..settings.locks })),
+            calls: Calls::default(),
+            tasks: Tasks::default(),
+        });
+        // From here on, dropping this future drops the member and so stops its tasks.
+        let mut member = Self { core: Rc::clone(&core), slot: 0 };
+        core.trace(TraceEvent::Join);
+        core.follow_masters(&core.view());
+        core.tasks.spawn(Rc::clone(&core).send_pulses());
+        core.tasks.spawn(Rc::clone(&core).search_for_masters());
+        core.tasks.spawn(Rc::clone(&core).renew_lease());
+        core.tasks.spawn(Rc::clone(&core).keep_anchored());
+        core.tasks.spawn(Rc::clone(&core).run_demotes());
+        core.tasks.spawn(Rc::clone(&core).ring_lock_alarms());
+        core.tasks.spawn(Rc::clone(&core).accept_peers(listener));
+
+        let ready = || core.anchor.epoch().is_some() && !core.lease.left().is_zero();
+        while timeout(SLOT_PATIENCE, core.until(|| core.is_over() || ready())).await.is_err() {
+            let view = core.view();
+            let taken = view.live().filter(|(_, entry)| entry.slot.is_some()).count();
+            if core.slot().is_none() && taken >= settings.slots as usize {
+                core.give_up("there is no slot for it");
+                return Err(JoinError::NoSlot(settings.slots));
+            }
+            let (node, admitted) = (&settings.name, view.is_live(incarnation));
+            tracing::warn!(node, admitted, "still joining; `glockworks status` may show why");
+        }
+        let Some(slot) = core.slot().filter(|_| !core.is_over()) else { return Ok(None) };
+        member.slot = slot;
+        let took_ms = began.elapsed().as_millis();
+        tracing::info!(node = settings.name, member = incarnation.0, slot, took_ms, "joined");
+        Ok(Some(member))
+    }
+}
+
+async fn first_view(store: &dyn ViewStore, node: &str) -> View {
+    let (mut backoff, mut quiet_until) = (Backoff::new(), now() + ATTEMPT);
+    loop {
+        let problem = match read_view(store).await {
+            Ok(Some(view)) => return view,
+            Ok(None) => "no master has started".to_owned(),
+            Err(error) => error.to_string(),
+        };
+        if now() >= quiet_until {
+            tracing::warn!(node, problem, "cannot join yet");
+            quiet_until = now() + SLOT_PATIENCE;
+        }
+        backoff.wait().await;
+    }
+}
+
+impl Core {
+    pub(super) async fn leave(self: &Rc<Self>, slot: u32) {
+        let vacated = tokio::select! {
+            biased;
+            () = self.until(|| self.is_over()) => return,
+            vacated = self.vacate(slot) => vacated,
+            () = sleep(LEAVE_PATIENCE) => Err("its locks or the disk kept it from leaving".into()),
+        };
+        match vacated {
+            Ok(anchored_epoch) => self.masters.wish.set(Wish::Leave { anchored_epoch }),
+            Err(reason) => return self.give_up(&reason),
+        }
+        self.send_pulse();
+        // The masters remember the wish, so it need not outwait a store that has no quorum.
+        let gone = self.until(|| self.is_over() || !self.view.borrow().is_live(self.incarnation));
+        let seen = timeout(NODE_SILENCE / 2, gone).await.is_ok();
+        if !self.is_over() {
+            tracing::info!(node = self.candidate.name, member = self.incarnation.0, seen, "left");
+            self.stop("it left", TraceEvent::Leave);
+        }
+    }
+
+    /// Returns the epoch that it wrote in the ledger.
+    async fn vacate(self: &Rc<Self>, slot: u32) -> Result<u64, String> {
+        self.release_all().await;
+        self.lease.revoke();
+        self.disk.flush().await.map_err(|error| error.to_string())?;
+        let mark = self.write_own_record(slot, Use::Free).await.map_err(|it| it.to_string())?;
+        // This also stops any replay that it had in hand, which then goes to another.
+        self.duties.abandon();
+        self.disk.preempt(Key(self.incarnation.0)).await.map_err(|error| error.to_string())?;
+        Ok(mark.epoch)
+    }
+}

@@ -1,0 +1,323 @@
+//! Drives the lock client: callers' futures on one side, masters and the demoter on the other.
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::pin::Pin;
+use std::rc::Rc;
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use glockworks_lock::{
+    Acquired, Blocked, Client, ClientAction, DEFAULT_WAIT, LockError, LockId, MasterId, Mode,
+    Request, Ticket, ToClient, Wait,
+};
+use glockworks_runtime::{Instant, now, timeout_at};
+use rustc_hash::FxHashMap;
+use tokio::sync::{Notify, oneshot};
+
+use super::{Core, Demoter};
+use crate::TraceEvent;
+use crate::clock::Alarm;
+use crate::protocol::ToMaster;
+
+/// A wait must be this old before it excuses a late demote.
+const LONG_WAIT: Duration = Duration::from_secs(1);
+
+pub struct Locks {
+    pub client: RefCell<Client>,
+    pub demoter: RefCell<Option<Rc<dyn Demoter>>>,
+    waits: RefCell<FxHashMap<Ticket, Outcome>>,
+    releases: RefCell<FxHashMap<LockId, Vec<oneshot::Sender<()>>>>,
+    /// The demoter runs in a task of its own, so that it never runs inside one of its own calls.
+    demotes: RefCell<VecDeque<(LockId, Mode, Mode)>>,
+    demotes_waiting: Notify,
+    alarm: Alarm,
+    leaving: Cell<bool>,
+    /// When the flush began that tests whether the disk is the reason for a late demote.
+    probe_began: Cell<Option<Instant>>,
+}
+
+enum Outcome {
+    Awaited(Option<Waker>),
+    Known(Result<Mode, LockError>),
+}
+
+impl Locks {
+    pub fn new(client: Client) -> Self {
+        Self {
+            client: RefCell::new(client),
+            demoter: RefCell::default(),
+            waits: RefCell::default(),
+            releases: RefCell::default(),
+            demotes: RefCell::default(),
+            demotes_waiting: Notify::new(),
+            alarm: Alarm::default(),
+            leaving: Cell::new(false),
+            probe_began: Cell::default(),
+        }
+    }
+
+    fn settle(&self, ticket: Ticket, outcome: Result<Mode, LockError>) {
+        let before = self.waits.borrow_mut().insert(ticket, Outcome::Known(outcome));
+        if let Some(Outcome::Awaited(Some(waker))) = before {
+            waker.wake();
+        }
+    }
+
+    pub fn fail_all(&self) {
+        for outcome in self.waits.take().into_values() {
+            if let Outcome::Awaited(Some(waker)) = outcome {
+                waker.wake();
+            }
+        }
+        self.releases.take();
+        self.demoter.take();
+    }
+}
+
+/// One local use of a lock. Dropping it leaves the lock cached.
+pub struct Holder {
+    core: Rc<Core>,
+    lock: LockId,
+    mode: Mode,
+}
+
+impl Holder {
+    /// `Deferred` if that is what satisfied a request that accepted it.
+    pub fn mode(&self) -> Mode {
+        self.mode
+    }
+
+    pub fn lock(&self) -> LockId {
+        self.lock
+    }
+}
+
+impl std::fmt::Debug for Holder {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "Holder({} {})", self.lock, self.mode)
+    }
+}
+
+impl Drop for Holder {
+    fn drop(&mut self) {
+        self.core.drive(|client, now| client.unhold(self.lock, now));
+    }
+}
+
+/// A request in the client's queue. Dropping it withdraws the request, or gives back its grant.
+struct Waiter {
+    core: Rc<Core>,
+    lock: LockId,
+    ticket: Option<Ticket>,
+}
+
+impl Future for Waiter {
+    type Output = Result<Holder, LockError>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        let ticket = self.ticket.expect("polled after it was ready");
+        let outcome = {
+            let mut waits = self.core.locks.waits.borrow_mut();
+            match waits.remove(&ticket) {
+                _ if self.core.is_over() => Err(LockError::Fenced),
+                Some(Outcome::Known(outcome)) => outcome,
+                Some(Outcome::Awaited(_)) | None => {
+                    waits.insert(ticket, Outcome::Awaited(Some(context.waker().clone())));
+                    return Poll::Pending;
+                }
+            }
+        };
+        self.ticket = None;
+        Poll::Ready(outcome.map(|mode| self.core.holder(self.lock, mode)))
+    }
+}
+
+impl Drop for Waiter {
+    fn drop(&mut self) {
+        let Some(ticket) = self.ticket else { return };
+        let waits = &self.core.locks.waits;
+        if !matches!(waits.borrow().get(&ticket), Some(Outcome::Known(_))) {
+            self.core.drive(|client, now| client.cancel(self.lock, ticket, now));
+        }
+        let outcome = waits.borrow_mut().remove(&ticket);
+        if let Some(Outcome::Known(Ok(mode))) = outcome {
+            drop(self.core.holder(self.lock, mode));
+        }
+    }
+}
+
+enum Started {
+    Settled(Result<Holder, LockError>),
+    Waiting(Waiter),
+}
+
+impl Core {
+    fn holder(self: &Rc<Self>, lock: LockId, mode: Mode) -> Holder {
+        Holder { core: Rc::clone(self), lock, mode }
+    }
+
+    pub(super) fn acquire(
+        self: &Rc<Self>,
+        lock: LockId,
+        request: Request,
+    ) -> impl Future<Output = Result<Holder, LockError>> + use<> {
+        let started = self.drive(|client, now| (client.acquire(lock, request, now), now));
+        let deadline = match (request.wait, started) {
+            (Wait::Until(deadline), _) => deadline,
+            (_, started) => started.map_or(Instant::ORIGIN, |(_, now)| now + DEFAULT_WAIT),
+        };
+        let started = match started.map(|(acquired, _)| acquired) {
+            None => Started::Settled(Err(LockError::Fenced)),
+            Some(Acquired::Held(mode)) => Started::Settled(Ok(self.holder(lock, mode))),
+            Some(Acquired::Failed(error)) => Started::Settled(Err(error)),
+            Some(Acquired::Waiting(ticket)) => {
+                Started::Waiting(Waiter { core: Rc::clone(self), lock, ticket: Some(ticket) })
+            }
+        };
+        async move {
+            let holder = match started {
+                Started::Settled(outcome) => outcome?,
+                Started::Waiting(waiter) => waiter.await?,
+            };
+            if holder.core.lease.left().is_zero() {
+                // Boxed, so that the rare case does not make every such future large.
+                Box::pin(holder.core.await_lease(deadline)).await?;
+            }
+            Ok(holder)
+        }
+    }
+
+    async fn await_lease(&self, deadline: Instant) -> Result<(), LockError> {
+        let renewed = self.until(|| self.is_over() || !self.lease.left().is_zero());
+        timeout_at(deadline, renewed).await.map_err(|_| LockError::TimedOut)?;
+        if self.is_over() { Err(LockError::Fenced) } else { Ok(()) }
+    }
+
+    pub(super) fn release(&self, lock: LockId) -> impl Future<Output = ()> + use<> {
+        let released = self.drive(|client, now| {
+            (!client.release(lock, now)).then(|| {
+                let (done, released) = oneshot::channel();
+                self.locks.releases.borrow_mut().entry(lock).or_default().push(done);
+                released
+            })
+        });
+        async move {
+            if let Some(Some(released)) = released {
+                // An error means that the incarnation is over, and holds nothing either.
+                let _ = released.await;
+            }
+        }
+    }
+
+    pub(super) async fn release_all(&self) {
+        self.locks.leaving.set(true);
+        self.drive(Client::release_all);
+        self.until(|| self.locks.client.borrow().is_empty()).await;
+    }
+
+    pub(super) fn handle_lock_message(&self, from: MasterId, message: ToClient) {
+        self.drive(|client, now| client.handle(from, message, now));
+    }
+
+    /// Gives the client one event, and does what it asks. `None` once the incarnation is over.
+    fn drive<T>(&self, event: impl FnOnce(&mut Client, Instant) -> T) -> Option<T> {
+        if self.is_over() {
+            return None;
+        }
+        let locks = &self.locks;
+        let client = &mut *locks.client.borrow_mut();
+        let result = event(client, now());
+        while let Some(action) = client.poll_action() {
+            match action {
+                ClientAction::Send { to, message } => {
+                    self.masters.send(to, &ToMaster::Lock(message))
+                }
+                ClientAction::Granted { ticket, mode, .. } => locks.settle(ticket, Ok(mode)),
+                ClientAction::Failed { ticket, error } => locks.settle(ticket, Err(error)),
+                ClientAction::Demote { lock, from, to } => {
+                    let mut demotes = locks.demotes.borrow_mut();
+                    if demotes.is_empty() {
+                        locks.demotes_waiting.notify_one();
+                    }
+                    demotes.push_back((lock, from, to));
+                }
+                ClientAction::Released { lock } => {
+                    for done in locks.releases.borrow_mut().remove(&lock).into_iter().flatten() {
+                        let _ = done.send(());
+                    }
+                }
+                ClientAction::RecordDone { .. } => {}
+                ClientAction::ModeChanged { lock, to, .. } => {
+                    self.trace(TraceEvent::Mode { lock, mode: to });
+                }
+            }
+        }
+        locks.alarm.ring_by(client.next_timeout());
+        if locks.leaving.get() && client.is_empty() {
+            self.announce();
+        }
+        Some(result)
+    }
+
+    pub(super) async fn ring_lock_alarms(self: Rc<Self>) {
+        loop {
+            self.locks.alarm.rung(now).await;
+            self.drive(Client::handle_timeout);
+        }
+    }
+
+    pub(super) async fn run_demotes(self: Rc<Self>) {
+        let next = || self.locks.demotes.borrow_mut().pop_front().filter(|_| !self.is_over());
+        loop {
+            self.locks.demotes_waiting.notified().await;
+            while let Some((lock, from, to)) = next() {
+                let demoter = self.locks.demoter.borrow().clone();
+                let Some(work) = demoter.and_then(|demoter| demoter.demote(lock, from, to)) else {
+                    self.drive(|client, now| client.demoted(lock, now));
+                    continue;
+                };
+                let core = Rc::clone(&self);
+                self.tasks.spawn(async move {
+                    match work.await {
+                        Ok(()) => drop(core.drive(|client, now| client.demoted(lock, now))),
+                        Err(error) => core.give_up(&format!("it could not demote {lock}: {error}")),
+                    }
+                });
+            }
+        }
+    }
+
+    /// Tells the client what, beyond other locks, may be holding its demotes up.
+    pub(super) fn explain_delays(self: &Rc<Self>) {
+        let is_long = |since: Instant| since.elapsed() >= LONG_WAIT;
+        let called_back = self.locks.client.borrow().oldest_callback();
+        if called_back.is_some_and(is_long) {
+            self.probe_disk();
+        }
+        let blocked = if self.lease.left().is_zero()
+            || self.disk.silent_for() >= LONG_WAIT
+            || self.locks.probe_began.get().is_some_and(is_long)
+        {
+            Some(Blocked::Disk)
+        } else if let Some((_, peer)) = self.calls.oldest().filter(|&(since, _)| is_long(since)) {
+            Some(Blocked::Peer(peer))
+        } else {
+            self.view.borrow().dead().next().map(|_| Blocked::Recovery)
+        };
+        self.locks.client.borrow_mut().set_blocked(blocked);
+    }
+
+    /// A disk can answer writes from its cache while every flush hangs.
+    fn probe_disk(self: &Rc<Self>) {
+        if self.locks.probe_began.get().is_none() {
+            self.locks.probe_began.set(Some(now()));
+            let (core, flush) = (Rc::clone(self), self.disk.flush());
+            self.tasks.spawn(async move {
+                // Only the time matters here. The lease's renewal meets any error too.
+                let _ = flush.await;
+                core.locks.probe_began.set(None);
+            });
+        }
+    }
+}

@@ -1,0 +1,298 @@
+//! A member's connections to the masters, and the pulses that it sends on them.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::rc::Rc;
+
+use futures::future::{AbortHandle, abortable};
+use glockworks_lock::{MasterId, ToClient};
+use glockworks_net::{Connection, NetError, Sender, Service};
+use glockworks_runtime::{Instant, sleep, timeout};
+
+use super::Core;
+use crate::clock::AttentiveClock;
+use crate::protocol::{Loss, Opening, Pulse, ToMaster, ToMember, Wish, is_refusal};
+use crate::timing::{ATTEMPT, Backoff, LATE, MASTER_SILENCE, PULSE};
+use crate::view::Kinship;
+use crate::{View, read_view};
+
+pub struct Masters {
+    pub wish: Cell<Wish>,
+    links: RefCell<BTreeMap<MasterId, Link>>,
+    pub clock: AttentiveClock,
+    born_at: Instant,
+}
+
+/// One for each master in the view, connected or not.
+struct Link {
+    sender: Option<Sender>,
+    /// The epoch that the master has, as far as is known. `None` until its first echo.
+    epoch: Option<u64>,
+    /// Only an echo counts, since only that shows both directions to work.
+    heard_at: Instant,
+    refused: bool,
+    task: AbortHandle,
+}
+
+impl Drop for Link {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+impl Link {
+    fn is_in_touch(&self, now: Instant) -> bool {
+        self.epoch.is_some() && now - self.heard_at < LATE
+    }
+}
+
+impl Masters {
+    pub fn new() -> Self {
+        let clock = AttentiveClock::new(PULSE);
+        Self { wish: Cell::default(), links: RefCell::default(), born_at: clock.now(), clock }
+    }
+
+    /// Dropped if that master is not connected.
+    pub fn send(&self, to: MasterId, message: &ToMaster) {
+        if let Some(Link { sender: Some(sender), .. }) = self.links.borrow().get(&to) {
+            sender.send(message);
+        }
+    }
+
+    pub fn broadcast(&self, message: &ToMaster) {
+        for sender in self.links.borrow().values().filter_map(|link| link.sender.as_ref()) {
+            sender.send(message);
+        }
+    }
+
+    pub fn close(&self) {
+        self.links.take();
+    }
+
+    /// The serving masters that it hears.
+    pub fn in_touch(&self, view: &View) -> Vec<MasterId> {
+        let (links, now) = (self.links.borrow(), self.clock.now());
+        view.serving().filter(|id| links.get(id).is_some_and(|it| it.is_in_touch(now))).collect()
+    }
+
+    fn edit(&self, master: MasterId, edit: impl FnOnce(&mut Link)) {
+        self.links.borrow_mut().get_mut(&master).map(edit);
+    }
+
+    fn losses(&self) -> Vec<Loss> {
+        let now = self.clock.now();
+        let loss = |(&master, link): (_, &Link)| Loss {
+            master,
+            silence: now - link.heard_at,
+            refused: link.refused,
+        };
+        self.links.borrow().iter().map(loss).filter(|it| it.refused || it.silence >= LATE).collect()
+    }
+}
+
+impl Core {
+    pub(super) fn follow_masters(self: &Rc<Self>, view: &View) {
+        let mut links = self.masters.links.borrow_mut();
+        links.retain(|master, _| view.masters.contains_key(master));
+        for (&master, entry) in &view.masters {
+            links.entry(master).or_insert_with(|| {
+                let (work, task) = abortable(Rc::clone(self).keep_link(master, entry.address));
+                self.tasks.spawn(async move { work.await.unwrap_or(()) });
+                let heard_at = self.masters.clock.now();
+                Link { sender: None, epoch: None, heard_at, refused: false, task }
+            });
+        }
+        drop(links);
+        self.gossip();
+        if !view.members.contains_key(&self.incarnation) {
+            self.news.notify_one();
+        }
+    }
+
+    /// Passes the view on to the masters that may not have it.
+    pub(super) fn gossip(&self) {
+        let view = self.view.borrow();
+        for link in self.masters.links.borrow_mut().values_mut() {
+            if let (Some(sender), Some(epoch)) = (&link.sender, &mut link.epoch)
+                && let Some(update) = view.update_from(*epoch)
+            {
+                sender.send(&ToMaster::View(update));
+                *epoch = view.epoch;
+            }
+        }
+    }
+
+    async fn keep_link(self: Rc<Self>, master: MasterId, address: SocketAddr) {
+        let mut backoff = Backoff::new();
+        let mut spare = None;
+        loop {
+            let connection = match spare.take() {
+                Some(connection) => Some(connection),
+                None => self.dial_master(master, address).await,
+            };
+            if let Some(connection) = connection {
+                tokio::select! {
+                    biased;
+                    () = self.talk_to_master(master, connection) => {}
+                    fresh = self.redial_when_silent(master, address) => spare = Some(fresh),
+                }
+                self.masters.edit(master, |link| {
+                    link.sender.take().inspect(Sender::close);
+                    if link.epoch.take().is_some() {
+                        backoff = Backoff::new();
+                    }
+                });
+                self.relay_broken(master, None);
+            }
+            if spare.is_none() {
+                backoff.wait().await;
+            }
+        }
+    }
+
+    async fn dial_master(&self, master: MasterId, address: SocketAddr) -> Option<Connection> {
+        let attempt = self.environment.network.connect(address, Service::Locks);
+        match timeout(ATTEMPT, attempt).await.ok()? {
+            Ok(connection) => return Some(connection),
+            Err(error) if is_refusal(&error) => self.note_refusal(master),
+            Err(error @ (NetError::Tls(_) | NetError::WrongCluster { .. })) => {
+                tracing::warn!(%address, %error, "cannot connect to a master");
+            }
+            Err(error) => tracing::debug!(%address, %error, "cannot connect to a master"),
+        }
+        None
+    }
+
+    fn note_refusal(&self, master: MasterId) {
+        self.masters.edit(master, |link| {
+            if !std::mem::replace(&mut link.refused, true) {
+                self.news.notify_one();
+            }
+        });
+    }
+
+    /// After a cut has healed, TCP may stay silent for as long again. A new connection does not.
+    /// The old one is kept meanwhile, since replacing it means reporting every lock again.
+    async fn redial_when_silent(&self, master: MasterId, address: SocketAddr) -> Connection {
+        let silent = || self.masters.losses().iter().any(|loss| loss.master == master);
+        loop {
+            sleep(PULSE).await;
+            if silent()
+                && let Some(connection) = self.dial_master(master, address).await
+                && silent()
+            {
+                return connection;
+            }
+        }
+    }
+
+    async fn talk_to_master(self: &Rc<Self>, master: MasterId, connection: Connection) {
+        let Connection { sender, mut receiver, .. } = connection;
+        let (member, candidate, view) = (self.incarnation, self.candidate.clone(), self.view());
+        sender.send(&Opening::Member { to: master, member, candidate, view: view.mark() });
+        self.masters.edit(master, |link| link.sender = Some(sender));
+        // These wait for the anchor, and only as long as this connection lasts.
+        let held_back = glockworks_runtime::Tasks::default();
+
+        while let Ok(message) = receiver.receive().await {
+            match message {
+                _ if self.is_over() => return,
+                ToMember::Lock(message) => match self.unanchored_move(&message) {
+                    None => self.handle_lock_message(master, message),
+                    Some(epoch) => {
+                        let core = Rc::clone(self);
+                        held_back.spawn(async move {
+                            core.until(|| !core.owes_anchor(epoch)).await;
+                            core.handle_lock_message(master, message);
+                        });
+                    }
+                },
+                ToMember::Echo(epoch) => self.note_echo(master, epoch),
+                ToMember::View(update) => {
+                    let epoch = update.epoch();
+                    self.masters.edit(master, |link| link.epoch = link.epoch.map(|e| e.max(epoch)));
+                    self.learn(update);
+                }
+                ToMember::Confirmed { number, stored } => self.confirmed(number, stored),
+                ToMember::Stranger => return self.note_refusal(master),
+                ToMember::Relayed { from, frame } => self.take_relayed(master, from, frame),
+                ToMember::RelayBroken(peer) => self.relay_broken(master, Some(peer)),
+            }
+        }
+    }
+
+    fn unanchored_move(&self, message: &ToClient) -> Option<u64> {
+        let ToClient::Invite { sessions } = message else { return None };
+        let epoch = sessions.iter().map(|(_, session)| session.epoch.0).max()?;
+        self.owes_anchor(epoch).then_some(epoch)
+    }
+
+    fn note_echo(&self, master: MasterId, epoch: u64) {
+        let now = self.masters.clock.now();
+        self.masters.edit(master, |link| {
+            if !link.is_in_touch(now) {
+                self.news.notify_one();
+            }
+            link.epoch = link.epoch.max(Some(epoch));
+            link.heard_at = now;
+            link.refused = false;
+        });
+        self.gossip();
+    }
+
+    pub(super) async fn send_pulses(self: Rc<Self>) {
+        loop {
+            self.send_pulse();
+            self.explain_delays();
+            self.watch_peers();
+            let _ = timeout(PULSE, self.news.notified()).await;
+        }
+    }
+
+    pub(super) fn send_pulse(&self) {
+        let view = self.view();
+        let wish = match self.masters.wish.get() {
+            Wish::Nothing if self.is_ready_to_join(&view) => Wish::Join,
+            wish => wish,
+        };
+        self.masters.broadcast(&ToMaster::Pulse(Pulse {
+            epoch: view.epoch,
+            wish,
+            renewals: self.lease.renewals(),
+            disk_serial: self.anchor.serial.get(),
+            lost_masters: self.masters.losses(),
+            recovered: self.duties.recovered(),
+            swept: self.duties.swept.get(),
+            saw_fork: self.anchor.saw_fork.get(),
+        }));
+    }
+
+    /// One that joined without reaching most masters would only be fenced, over and over.
+    fn is_ready_to_join(&self, view: &View) -> bool {
+        if view.members.contains_key(&self.incarnation) {
+            return false;
+        }
+        let (reached, serving) = (self.masters.in_touch(view).len(), view.serving().count());
+        let waited = self.masters.clock.now() - self.masters.born_at >= MASTER_SILENCE;
+        reached * 2 > serving && (reached == serving || waited)
+    }
+
+    /// Views normally come from the masters. The store is read only when none of them answers.
+    pub(super) async fn search_for_masters(self: Rc<Self>) {
+        loop {
+            sleep(PULSE).await;
+            if self.masters.in_touch(&self.view()).is_empty()
+                && let Ok(Some(stored)) = read_view(&*self.environment.store).await
+            {
+                match self.view().kinship(&stored) {
+                    Kinship::Same | Kinship::Earlier => {}
+                    Kinship::Later => self.adopt(stored),
+                    Kinship::FarLater | Kinship::Fork | Kinship::OtherEra => {
+                        return self.give_up("the view that it belonged to has been lost");
+                    }
+                }
+            }
+        }
+    }
+}

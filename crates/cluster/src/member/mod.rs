@@ -1,0 +1,310 @@
+//! One life of a node or lock client.
+//!
+//! [`Member`] is the handle that its owner holds. Behind it, one [`Core`] is shared by the tasks
+//! of `masters` (connections and pulses), `lease`, `anchor` (the ledger), `duties` (fencing
+//! others), `locks` and `calls`. They all stop together when the incarnation ends.
+
+mod anchor;
+mod calls;
+mod duties;
+mod join;
+mod lease;
+mod locks;
+mod masters;
+mod peers;
+
+use std::cell::RefCell;
+use std::error::Error;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::LocalBoxFuture;
+use glockworks_disk::{Disk, DiskError};
+use glockworks_lock::{ClientCounters, Incarnation, LockError, LockId, Mode, Request, Tenure};
+use glockworks_runtime::Tasks;
+use tokio::sync::{Notify, watch};
+
+use self::anchor::Anchor;
+use self::calls::Calls;
+pub use self::calls::{CallError, CallHandler};
+use self::duties::Duties;
+pub use self::join::{Environment, JoinError, MemberSettings, OpenDisk};
+use self::lease::Lease;
+pub use self::locks::Holder;
+use self::locks::Locks;
+use self::masters::Masters;
+use crate::protocol::Wish;
+use crate::view::{Candidate, Update};
+use crate::{MemberState, TraceEvent, View};
+
+pub trait Demoter {
+    /// Called for every loss of rights, after local holders have left and before the master is
+    /// told. It is never called from inside another call to the member. `None` means that there is
+    /// nothing to do. The future may take other locks and make calls. If it fails, the member
+    /// gives up and is fenced.
+    fn demote(
+        &self,
+        lock: LockId,
+        from: Mode,
+        to: Mode,
+    ) -> Option<LocalBoxFuture<'static, Result<(), DemoteFailed>>>;
+}
+
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct DemoteFailed(pub String);
+
+pub trait Recovery {
+    /// Replays the journal of a fenced member. It may be cut short, and run again elsewhere.
+    fn replay(
+        &self,
+        disk: Rc<dyn Disk>,
+        slot: u32,
+    ) -> LocalBoxFuture<'static, Result<(), Box<dyn Error>>>;
+}
+
+/// Dropping it without [`leave`](Self::leave) is a crash: the others fence it and replay its slot.
+pub struct Member {
+    core: Rc<Core>,
+    slot: u32,
+}
+
+impl Member {
+    pub fn incarnation(&self) -> Incarnation {
+        self.core.incarnation
+    }
+
+    pub fn slot(&self) -> u32 {
+        self.slot
+    }
+
+    pub fn disk(&self) -> Rc<dyn Disk> {
+        Rc::clone(&self.core.disk)
+    }
+
+    /// For how long it may still answer from its caches. Zero is a pause, not an end.
+    pub fn lease_left(&self) -> Duration {
+        self.core.lease.left()
+    }
+
+    /// Resolves when this incarnation is over, for whatever reason.
+    pub async fn fenced(&self) {
+        self.core.until(|| self.core.is_over()).await;
+    }
+
+    pub fn end_reason(&self) -> Option<String> {
+        self.core.end_reason.borrow().clone()
+    }
+
+    /// Ends this incarnation at once. It keeps its locks until it has been fenced and replayed.
+    pub fn give_up(&self, reason: &str) {
+        self.core.give_up(reason);
+    }
+
+    /// Gives back every lock, the slot and the key, so that nobody waits for a lease or a replay.
+    /// The journal must be empty and every holder dropped. If that takes too long, it gives up.
+    pub async fn leave(&self) {
+        self.core.leave(self.slot).await;
+    }
+
+    pub fn view(&self) -> Rc<View> {
+        self.core.view()
+    }
+
+    /// False once `who` is marked dead. It is true for anyone that a master or a caller has named
+    /// and that is still alive, since views travel ahead of such messages.
+    pub fn is_member(&self, who: Incarnation) -> bool {
+        self.core.view.borrow().is_live(who)
+    }
+
+    /// By live members, or by dead ones that are not yet replayed.
+    pub fn slots_in_use(&self) -> Vec<u32> {
+        self.core.view.borrow().members.values().filter_map(|entry| entry.slot).collect()
+    }
+
+    pub fn set_demoter(&self, demoter: Rc<dyn Demoter>) {
+        if !self.core.is_over() {
+            self.core.locks.demoter.replace(Some(demoter));
+        }
+    }
+
+    /// The request is queued when this is called, and cancelled if the future is dropped. It
+    /// succeeds only within a lease.
+    pub fn acquire(
+        &self,
+        lock: LockId,
+        request: Request,
+    ) -> impl Future<Output = Result<Holder, LockError>> + use<> {
+        self.core.acquire(lock, request)
+    }
+
+    pub fn cached_mode(&self, lock: LockId) -> Mode {
+        if self.core.is_over() {
+            return Mode::Unlocked;
+        }
+        self.core.locks.client.borrow().cached_mode(lock)
+    }
+
+    pub fn tenure(&self, lock: LockId) -> Option<Tenure> {
+        self.core.locks.client.borrow().tenure(lock).filter(|_| !self.core.is_over())
+    }
+
+    /// Gives up a cached lock as if it had been called back. It starts when this is called.
+    pub fn release(&self, lock: LockId) -> impl Future<Output = ()> + use<> {
+        self.core.release(lock)
+    }
+
+    /// Runs `request` through `peer`'s handler, at most once. It is sent when this is called. The
+    /// peer first learns of every departure that this member knows of.
+    pub fn call(
+        &self,
+        peer: Incarnation,
+        request: Bytes,
+    ) -> impl Future<Output = Result<Bytes, CallError>> + use<> {
+        self.core.call(peer, request)
+    }
+
+    /// The handler is called only for live members, in each one's order. Its futures run
+    /// concurrently. Calls that come before this wait for it.
+    pub fn serve(&self, handler: CallHandler) {
+        if !self.core.is_over() {
+            self.core.calls.handler.replace(Some(handler));
+            self.core.announce();
+        }
+    }
+
+    pub fn counters(&self) -> ClientCounters {
+        self.core.locks.client.borrow().counters()
+    }
+
+    /// Every lock that it has in some mode, for checking against the masters.
+    pub fn held(&self) -> Vec<glockworks_lock::message::Held> {
+        self.core.locks.client.borrow().held().collect()
+    }
+}
+
+impl Drop for Member {
+    fn drop(&mut self) {
+        self.core.end("its owner dropped it");
+    }
+}
+
+struct Core {
+    incarnation: Incarnation,
+    candidate: Candidate,
+    environment: Environment,
+    disk: Rc<dyn Disk>,
+    view: RefCell<Rc<View>>,
+    end_reason: RefCell<Option<String>>,
+    /// Signals the rare events: a new view, a lease regained, a confirmation, the end.
+    changed: watch::Sender<()>,
+    /// Asks for a pulse ahead of time.
+    news: Notify,
+    masters: Masters,
+    lease: Lease,
+    anchor: Anchor,
+    duties: Duties,
+    locks: Locks,
+    calls: Calls,
+    tasks: Tasks,
+}
+
+impl Core {
+    fn view(&self) -> Rc<View> {
+        Rc::clone(&self.view.borrow())
+    }
+
+    fn slot(&self) -> Option<u32> {
+        self.view.borrow().members.get(&self.incarnation)?.slot
+    }
+
+    fn is_over(&self) -> bool {
+        self.end_reason.borrow().is_some()
+    }
+
+    fn announce(&self) {
+        self.changed.send_replace(());
+    }
+
+    /// `condition` may depend only on what is [announced](Self::announce).
+    async fn until(&self, mut condition: impl FnMut() -> bool) {
+        if condition() {
+            return;
+        }
+        let mut changes = self.changed.subscribe();
+        while changes.changed().await.is_ok() && !condition() {}
+    }
+
+    fn learn(self: &Rc<Self>, update: Update) {
+        let updated = self.view.borrow().updated(update);
+        match updated {
+            Ok(Some(view)) => self.adopt(view),
+            Ok(None) => {}
+            Err(_) => self.give_up("it has lost track of the view, or the view store went back"),
+        }
+    }
+
+    fn adopt(self: &Rc<Self>, view: View) {
+        let view = Rc::new(view);
+        let before = self.view.replace(Rc::clone(&view));
+        let leaving = matches!(self.masters.wish.get(), Wish::Leave { .. });
+        match view.members.get(&self.incarnation).map(|entry| &entry.state) {
+            _ if leaving => {}
+            Some(MemberState::Dead { cause, .. }) => {
+                return self.end(&format!("it was marked dead, because {cause}"));
+            }
+            None if before.members.contains_key(&self.incarnation) => {
+                return self.end("it was fenced while it was out of touch");
+            }
+            Some(MemberState::Live) | None => {}
+        }
+        self.follow_masters(&view);
+        if view.roster_epoch != before.roster_epoch {
+            self.drop_departed_peers(&view);
+        }
+        self.take_up_duties(&view);
+        self.announce();
+    }
+
+    /// Ends the incarnation if `error` means that its key is of no more use.
+    fn note_disk_error(&self, error: &DiskError) {
+        if matches!(error, DiskError::Fenced | DiskError::Reserved | DiskError::Replaced(_)) {
+            self.give_up(&error.to_string());
+        }
+    }
+
+    fn give_up(&self, reason: &str) {
+        if !self.is_over() {
+            self.masters.wish.set(Wish::Quit);
+            self.send_pulse();
+            self.end(reason);
+        }
+    }
+
+    fn end(&self, reason: &str) {
+        if !self.is_over() {
+            let (node, member) = (&self.candidate.name, self.incarnation.0);
+            tracing::warn!(node, member, reason, "this incarnation is over");
+            self.stop(reason, TraceEvent::Over);
+        }
+    }
+
+    fn stop(&self, reason: &str, event: TraceEvent) {
+        self.end_reason.replace(Some(reason.to_owned()));
+        self.lease.revoke();
+        self.trace(event);
+        self.tasks.stop();
+        self.masters.close();
+        self.locks.fail_all();
+        self.calls.fail_all();
+        self.announce();
+    }
+
+    fn trace(&self, event: TraceEvent) {
+        if let Some(trace) = &self.environment.trace {
+            trace.record(self.incarnation, event);
+            trace.flush();
+        }
+    }
+}

@@ -1,0 +1,222 @@
+//! Routes between members. A call goes straight to its peer if it can, and through a master if it
+//! cannot, so that a bad link between two healthy nodes costs neither of them its life.
+
+use std::net::SocketAddr;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::{AbortHandle, abortable};
+use glockworks_lock::{Incarnation, MasterId};
+use glockworks_net::{Connection, Listener, Receiver, Sender, Service};
+use glockworks_runtime::{Instant, random, timeout};
+
+use super::calls::Unanswered;
+use super::{CallError, Core};
+use crate::View;
+use crate::protocol::{CallFrame, CallOpening, ToMaster};
+use crate::timing::{ABANDONED, ATTEMPT, Backoff, MASTER_SILENCE, PULSE};
+
+/// How long calls wait for a connection before they go through a master.
+const DIAL_PATIENCE: Duration = Duration::from_secs(1);
+/// A route that answers no ping for this long is given up.
+const ROUTE_SILENCE: Duration = MASTER_SILENCE;
+
+#[derive(Clone)]
+pub enum Path {
+    Direct(Sender),
+    Through(MasterId),
+}
+
+impl Path {
+    pub fn send(&self, core: &Core, to: Incarnation, frame: CallFrame) {
+        match self {
+            Self::Direct(sender) => sender.send(&frame),
+            Self::Through(master) => core.masters.send(*master, &ToMaster::Relay { to, frame }),
+        }
+    }
+}
+
+/// The calling side of a pair of members.
+pub struct Peer {
+    pub unanswered: Unanswered,
+    /// The one that every unanswered call has taken, which keeps them in order.
+    route: Option<Path>,
+    /// The frames that wait for a route.
+    backlog: Vec<CallFrame>,
+    /// A connection that will be the route as soon as the relay is idle.
+    direct: Option<Sender>,
+    /// On the attentive clock.
+    pinged_at: Option<Instant>,
+    dialler: AbortHandle,
+}
+
+impl Drop for Peer {
+    fn drop(&mut self) {
+        self.dialler.abort();
+    }
+}
+
+impl Peer {
+    pub fn send(&mut self, core: &Core, to: Incarnation, frame: CallFrame) {
+        match &self.route {
+            Some(path) => path.send(core, to, frame),
+            None => self.backlog.push(frame),
+        }
+    }
+
+    pub fn heard(&mut self) {
+        self.pinged_at = None;
+        self.prefer_direct();
+    }
+
+    fn prefer_direct(&mut self) {
+        if self.unanswered.oldest().is_none()
+            && let Some(direct) = self.direct.take()
+        {
+            self.route = Some(Path::Direct(direct));
+        }
+    }
+
+    fn take_route(&mut self, core: &Core, to: Incarnation, path: Path) {
+        self.backlog.drain(..).for_each(|frame| path.send(core, to, frame));
+        self.route = Some(path);
+    }
+
+    fn break_route(&mut self) {
+        if let Some(Path::Direct(sender)) = self.route.take() {
+            sender.close();
+        }
+        self.pinged_at = None;
+        self.unanswered.fail(CallError::Broken);
+        self.prefer_direct();
+    }
+}
+
+impl Core {
+    pub(super) fn meet(self: &Rc<Self>, to: Incarnation, address: SocketAddr) -> Peer {
+        let (work, dialler) = abortable(Rc::clone(self).keep_dialling(to, address));
+        self.tasks.spawn(async move { work.await.unwrap_or(()) });
+        let (unanswered, backlog) = (Unanswered::default(), Vec::new());
+        Peer { unanswered, route: None, backlog, direct: None, pinged_at: None, dialler }
+    }
+
+    fn edit_peer(&self, peer: Incarnation, edit: impl FnOnce(&mut Peer)) {
+        self.calls.peers.borrow_mut().get_mut(&peer).map(edit);
+    }
+
+    async fn keep_dialling(self: Rc<Self>, to: Incarnation, address: SocketAddr) {
+        let mut backoff = Backoff::new();
+        loop {
+            let Some(Connection { sender, mut receiver, .. }) = self.dial(to, address).await else {
+                backoff.wait().await;
+                continue;
+            };
+            self.edit_peer(to, |peer| match peer.route {
+                None => peer.take_route(&self, to, Path::Direct(sender.clone())),
+                Some(_) => peer.direct = Some(sender.clone()),
+            });
+            self.take_frames(to, &mut receiver, Path::Direct(sender)).await;
+            self.edit_peer(to, |peer| {
+                peer.direct = None;
+                if matches!(peer.route, Some(Path::Direct(_))) {
+                    peer.break_route();
+                }
+            });
+            backoff = Backoff::new();
+            backoff.wait().await;
+        }
+    }
+
+    async fn dial(&self, to: Incarnation, address: SocketAddr) -> Option<Connection> {
+        let attempt = async {
+            let mut connection = self.environment.network.connect(address, Service::Calls).await?;
+            connection.sender.send(&CallOpening { from: self.incarnation, to });
+            // Another process may have the port by now, and must not be taken for a route.
+            connection.receiver.receive::<CallFrame>().await.map(|_| connection)
+        };
+        timeout(ATTEMPT, attempt).await.ok()?.ok()
+    }
+
+    pub(super) async fn accept_peers(self: Rc<Self>, mut listener: Box<dyn Listener>) {
+        loop {
+            let Connection { sender, mut receiver, .. } = listener.accept().await;
+            let core = Rc::clone(&self);
+            self.tasks.spawn(async move {
+                if let Ok(Ok(CallOpening { from, to })) =
+                    timeout(ABANDONED, receiver.receive()).await
+                    && to == core.incarnation
+                {
+                    sender.send(&CallFrame::Pong);
+                    core.take_frames(from, &mut receiver, Path::Direct(sender)).await;
+                }
+            });
+        }
+    }
+
+    async fn take_frames(self: &Rc<Self>, from: Incarnation, receiver: &mut Receiver, path: Path) {
+        while let Ok(frame) = receiver.receive().await {
+            self.until(|| self.is_ready_for(&frame)).await;
+            self.take_frame(from, frame, &path);
+        }
+    }
+
+    /// It cannot wait in the master's connection, which may be the one to bring the view.
+    pub(super) fn take_relayed(self: &Rc<Self>, by: MasterId, from: Incarnation, frame: CallFrame) {
+        let core = Rc::clone(self);
+        self.tasks.spawn(async move {
+            let _in_order = core.calls.relay_order.lock().await;
+            core.until(|| core.is_ready_for(&frame)).await;
+            core.take_frame(from, frame, &Path::Through(by));
+        });
+    }
+
+    /// For one peer, or for all.
+    pub(super) fn relay_broken(&self, master: MasterId, only: Option<Incarnation>) {
+        for (&id, peer) in self.calls.peers.borrow_mut().iter_mut() {
+            if only.is_none_or(|only| only == id)
+                && matches!(peer.route, Some(Path::Through(relay)) if relay == master)
+            {
+                peer.break_route();
+            }
+        }
+    }
+
+    /// Called with each pulse. Calls that are answered promptly cause no pings.
+    pub(super) fn watch_peers(&self) {
+        let now = self.masters.clock.now();
+        let relays = self.masters.in_touch(&self.view());
+        for (&to, peer) in self.calls.peers.borrow_mut().iter_mut() {
+            peer.unanswered.forget_abandoned();
+            peer.prefer_direct();
+            let Some(waited) = peer.unanswered.oldest().map(Instant::elapsed) else {
+                peer.backlog.clear();
+                peer.pinged_at = None;
+                continue;
+            };
+            match (&peer.route, peer.pinged_at) {
+                (None, _) if waited >= DIAL_PATIENCE && !relays.is_empty() => {
+                    let relay = relays[random() as usize % relays.len()];
+                    peer.take_route(self, to, Path::Through(relay));
+                }
+                (Some(path), None) if waited >= PULSE => {
+                    path.send(self, to, CallFrame::Ping);
+                    peer.pinged_at = Some(now);
+                }
+                (Some(_), Some(pinged_at)) if now - pinged_at >= ROUTE_SILENCE => {
+                    tracing::warn!(peer = %to, "a peer does not answer; trying another route");
+                    peer.break_route();
+                }
+                _ => {}
+            }
+        }
+    }
+
+    pub(super) fn drop_departed_peers(&self, view: &View) {
+        self.calls.peers.borrow_mut().retain(|&id, peer| {
+            if !view.is_live(id) {
+                peer.unanswered.fail(CallError::PeerGone);
+            }
+            view.is_live(id)
+        });
+    }
+}

@@ -1,0 +1,131 @@
+//! What members, masters and operators' commands say to each other, around the lock messages.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use glockworks_lock::{Incarnation, MasterId};
+use serde::{Deserialize, Serialize};
+
+use crate::view::{Candidate, Mark, Update};
+
+/// The first message to a master.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Opening {
+    Member {
+        to: MasterId,
+        member: Incarnation,
+        candidate: Candidate,
+        view: Mark,
+    },
+    /// Answered with one `MasterReport`.
+    Inspect {
+        lock_limit: usize,
+    },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum ToMaster {
+    Lock(glockworks_lock::ToMaster),
+    Pulse(Pulse),
+    /// Members carry views between masters, which have no connections to each other.
+    View(Update),
+    /// Asks what the view store holds now. Numbers rise.
+    Confirm(u64),
+    Relay {
+        to: Incarnation,
+        frame: CallFrame,
+    },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum ToMember {
+    Lock(glockworks_lock::ToClient),
+    /// Answers the opening and each pulse, with the epoch of the master's view.
+    Echo(u64),
+    /// Always sent before anything that follows from it.
+    View(Update),
+    /// The store held this view at some time after the `Confirm` was sent.
+    Confirmed {
+        number: u64,
+        stored: Mark,
+    },
+    /// Another master has this address now, or this one is in another era. Closes the connection.
+    Stranger,
+    Relayed {
+        from: Incarnation,
+        frame: CallFrame,
+    },
+    /// Frames to or from this peer may have been lost.
+    RelayBroken(Incarnation),
+}
+
+/// All that a member wants and has seen. It is repeated in full, so a lost one, or a new master,
+/// needs no special care. Sent regularly, and at once when it has news.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pulse {
+    /// Of the member's view.
+    pub epoch: u64,
+    pub wish: Wish,
+    /// Counts the disk's answers to its lease renewals.
+    pub renewals: u64,
+    pub disk_serial: u64,
+    pub lost_masters: Vec<Loss>,
+    /// Dead members that it has fenced and replayed.
+    pub recovered: Vec<Incarnation>,
+    pub swept: bool,
+    /// The ledger shows views that this line of views has forgotten.
+    pub saw_fork: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Wish {
+    #[default]
+    Nothing,
+    Join,
+    /// It has given up its locks, its slot and its key, and wrote this epoch in the ledger.
+    Leave {
+        anchored_epoch: u64,
+    },
+    Quit,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Loss {
+    pub master: MasterId,
+    pub silence: Duration,
+    /// Its machine says that nothing listens there.
+    pub refused: bool,
+}
+
+/// The first message from one member to another.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct CallOpening {
+    pub from: Incarnation,
+    pub to: Incarnation,
+}
+
+/// The receiver acts on a request or reply only once its view has reached `roster_epoch`, and so
+/// knows of every departure that the sender knew of.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum CallFrame {
+    Request {
+        number: u64,
+        roster_epoch: u64,
+        body: Bytes,
+    },
+    /// No body means that it was too large to send.
+    Reply {
+        number: u64,
+        roster_epoch: u64,
+        body: Option<Bytes>,
+    },
+    /// Tells a slow handler from a dead link.
+    Ping,
+    Pong,
+}
+
+/// Whether the address's machine answered that no process is there: quick evidence of a death.
+pub fn is_refusal(error: &glockworks_net::NetError) -> bool {
+    matches!(error, glockworks_net::NetError::Connect { source, .. }
+        if source.kind() == std::io::ErrorKind::ConnectionRefused)
+}

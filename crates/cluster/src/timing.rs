@@ -1,0 +1,64 @@
+//! Every interval that membership depends on, side by side, because they must fit together.
+//!
+//! A silent node costs its waiters `NODE_SILENCE + LEASE` and a replay; that must stay under the
+//! ten seconds that one failure may add. A bad link must be pinned on its master
+//! (`BAD_LINK`) before it can be pinned on its node (`NODE_SILENCE`). docs/failures.md tells
+//! operators the result.
+
+use std::time::Duration;
+
+const fn milliseconds(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+/// How long one successful write to the disk lets a member answer from its caches, by default.
+pub const LEASE: Duration = milliseconds(2_000);
+pub const RENEWALS_PER_LEASE: u32 = 4;
+
+/// How often a member reports to each master.
+pub const PULSE: Duration = milliseconds(500);
+/// How often a master weighs its evidence when nothing urgent has come.
+pub const JUDGEMENT: Duration = milliseconds(250);
+/// Silence that is worth mentioning, though nothing is done about it yet.
+pub const LATE: Duration = milliseconds(1_500);
+
+/// A master loses its shards when most members have not heard it for this long.
+pub const MASTER_SILENCE: Duration = milliseconds(3_000);
+/// Or when even one member, otherwise in touch, has not heard it for this long.
+pub const BAD_LINK: Duration = milliseconds(4_000);
+/// A master that lost its shards asks for them again no sooner than this.
+pub const PROBATION: Duration = milliseconds(3_000);
+/// A standby master that nobody can reach is dropped from the view.
+pub const FORGET_MASTER: Duration = milliseconds(300_000);
+
+/// A master accuses a member that it has not heard for this long.
+pub const NODE_SILENCE: Duration = milliseconds(5_000);
+/// A member is fenced when it has renewed no lease for this long, while most others did.
+pub const DISK_SILENCE: Duration = milliseconds(6_000);
+/// When many members are in the same trouble, the cause is probably not theirs, and both limits
+/// above are multiplied by this.
+pub const CROWD_PATIENCE: u32 = 3;
+
+/// How often the oldest member advances the ledger, which dates the disk and shows a live farm.
+pub const LEDGER_REFRESH: Duration = milliseconds(5_000);
+/// With no such sign of life for this long, silent members no longer count as voters.
+pub const ABANDONED: Duration = milliseconds(15_000);
+
+/// How often a master reads the view store unprompted.
+pub const STORE_POLL: Duration = milliseconds(1_000);
+/// The limit on one request to the view store, or one attempt to connect.
+pub const ATTEMPT: Duration = milliseconds(3_000);
+
+/// Waits between attempts: short at first, since most faults are, and never long.
+pub(crate) struct Backoff(Duration);
+
+impl Backoff {
+    pub fn new() -> Self {
+        Self(milliseconds(10))
+    }
+
+    pub async fn wait(&mut self) {
+        glockworks_runtime::sleep(self.0).await;
+        self.0 = (self.0 * 2).min(PULSE);
+    }
+}

@@ -1,0 +1,181 @@
+//! The view's transitions. Applying the same changes to the same view gives the same result
+//! everywhere, so changes travel in place of whole views.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+
+use glockworks_lock::{Epoch, Incarnation, MasterId};
+use serde::{Deserialize, Serialize};
+
+use super::history::Step;
+use super::{Candidate, Cause, MasterEntry, MemberEntry, MemberState, View, shards};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    /// As a standby.
+    AddMaster {
+        master: MasterId,
+        name: String,
+        address: SocketAddr,
+    },
+    Promote(MasterId),
+    /// Takes its shards away, and makes it a standby.
+    Bench(MasterId),
+    RemoveMaster(MasterId),
+
+    Admit {
+        member: Incarnation,
+        candidate: Candidate,
+    },
+    Accuse {
+        member: Incarnation,
+        by: MasterId,
+    },
+    Retract {
+        member: Incarnation,
+        by: MasterId,
+    },
+    /// The first step of fencing.
+    MarkDead {
+        member: Incarnation,
+        cause: Cause,
+    },
+    AssignRecovery {
+        member: Incarnation,
+        to: Incarnation,
+    },
+    /// The last step of fencing, or a clean leave: its locks and its slot are free.
+    Remove(Incarnation),
+
+    Swept,
+    DiskSerial(u64),
+}
+
+/// The next view, being put together. Each change shows at once, so that later ones can build on it.
+#[derive(Clone)]
+pub struct Draft {
+    view: View,
+    changes: Vec<Change>,
+}
+
+impl Draft {
+    pub fn after(view: &View) -> Self {
+        Self { view: View { epoch: view.epoch + 1, ..view.clone() }, changes: Vec::new() }
+    }
+
+    pub fn view(&self) -> &View {
+        &self.view
+    }
+
+    pub fn changes(&self) -> &[Change] {
+        &self.changes
+    }
+
+    pub fn push(&mut self, change: Change) {
+        self.view.apply(&change);
+        self.changes.push(change);
+    }
+
+    /// `stamp` is random, and tells this view from any other with the same epoch.
+    pub fn finish(self, stamp: u32) -> View {
+        let Self { mut view, changes } = self;
+        view.give_out_slots();
+        let serving: Vec<_> = view.serving().collect();
+        shards::balance(&mut view.shards, &serving, Epoch(view.epoch));
+        view.history.push(Step { stamp, changes });
+        view
+    }
+}
+
+impl View {
+    fn apply(&mut self, change: &Change) {
+        match *change {
+            Change::AddMaster { master, ref name, address } => {
+                let entry = MasterEntry { name: name.clone(), address, serving: false };
+                self.masters.insert(master, entry);
+            }
+            Change::Promote(master) => self.set_serving(master, true),
+            Change::Bench(master) => self.set_serving(master, false),
+            Change::RemoveMaster(master) => {
+                self.set_serving(master, false);
+                self.masters.remove(&master);
+            }
+            Change::Admit { member, ref candidate } => self.admit(member, candidate.clone()),
+            Change::Accuse { member, by } => self.edit(member, |entry| entry.accusers.push(by)),
+            Change::Retract { member, by } => {
+                self.edit(member, |entry| entry.accusers.retain(|&accuser| accuser != by));
+            }
+            Change::MarkDead { member, cause } => {
+                self.roster_epoch = self.epoch;
+                self.edit(member, |entry| {
+                    if entry.is_live() {
+                        entry.accusers.clear();
+                        entry.state =
+                            MemberState::Dead { cause, recoverer: None, displaced: Vec::new() };
+                    }
+                });
+            }
+            Change::AssignRecovery { member, to } => self.edit(member, |entry| {
+                if let MemberState::Dead { recoverer, displaced, .. } = &mut entry.state {
+                    displaced.extend(recoverer.replace(to));
+                }
+            }),
+            Change::Remove(member) => {
+                self.roster_epoch = self.epoch;
+                self.history.last_removal = self.epoch;
+                self.members.remove(&member);
+            }
+            Change::Swept => self.swept = true,
+            Change::DiskSerial(serial) => self.disk_serial = self.disk_serial.max(serial),
+        }
+    }
+
+    fn edit(&mut self, member: Incarnation, edit: impl FnOnce(&mut MemberEntry)) {
+        if let Some(entry) = self.members.get_mut(&member) {
+            edit(entry);
+        }
+    }
+
+    fn set_serving(&mut self, master: MasterId, serving: bool) {
+        if let Some(entry) = self.masters.get_mut(&master) {
+            entry.serving = serving;
+        }
+        for entry in self.members.values_mut() {
+            entry.accusers.retain(|&accuser| accuser != master);
+        }
+    }
+
+    fn admit(&mut self, member: Incarnation, candidate: Candidate) {
+        let Candidate { name, address, lease, volume_slots } = candidate;
+        self.roster_epoch = self.epoch;
+        self.members.entry(member).or_insert(MemberEntry {
+            name,
+            address,
+            lease,
+            volume_slots,
+            joined_epoch: self.epoch,
+            slot: None,
+            state: MemberState::Live,
+            accusers: Vec::new(),
+        });
+    }
+
+    /// Oldest member first, so that nobody older than the elder ever gains a slot.
+    fn give_out_slots(&mut self) {
+        if !self.swept {
+            return;
+        }
+        let taken: BTreeSet<u32> = self.members.values().filter_map(|entry| entry.slot).collect();
+        let free = (0..).filter(|slot| !taken.contains(slot));
+        let mut waiting: Vec<_> = (self.members.values_mut())
+            .filter(|entry| entry.is_live() && entry.slot.is_none())
+            .collect();
+        waiting.sort_by_key(|entry| entry.joined_epoch);
+        for (entry, slot) in waiting.into_iter().zip(free) {
+            if slot >= entry.volume_slots {
+                break;
+            }
+            entry.slot = Some(slot);
+        }
+    }
+}
