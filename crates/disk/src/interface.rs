@@ -25,7 +25,8 @@ impl fmt::Display for Key {
 ///
 /// - A request is **submitted when the method is called**. Dropping its future does not cancel it.
 /// - Offsets and lengths are whole sectors, and only a sector is written atomically.
-/// - Requests that are in flight together may take effect in any order.
+/// - Requests in flight together may take effect in any order, except that none overtakes an
+///   earlier write or discard of the same sectors through the same handle.
 /// - A completed write is seen by every later read, through any handle. But until it is durable a
 ///   power cut may lose it, in any order. So hand no lock on over unflushed writes, and trust
 ///   nothing that another handle has written and may not have flushed.
@@ -53,7 +54,7 @@ pub trait Disk {
     /// The keys that are registered and not preempted, in order.
     fn keys(&self) -> DiskFuture<Vec<Key>>;
 
-    /// How long requests have been waiting without any answer from the disk. Zero when idle.
+    /// How long the disk has left the oldest open request unanswered. Zero when idle.
     fn silent_for(&self) -> Duration;
 }
 

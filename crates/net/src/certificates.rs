@@ -47,7 +47,9 @@ impl Authority {
         let mut parameters = CertificateParams::new([MEMBER_NAME.to_owned()])?;
         parameters.distinguished_name = common_name(name);
         parameters.subject_alt_names.extend(addresses.iter().copied().map(SanType::IpAddress));
-        parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        // TLS 1.3 has no use for the second, but QEMU refuses a certificate without it.
+        parameters.key_usages =
+            vec![KeyUsagePurpose::DigitalSignature, KeyUsagePurpose::KeyEncipherment];
         parameters.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
         parameters.use_authority_key_identifier_extension = true;

@@ -1,0 +1,162 @@
+//! The [`Disk`] that a block store provides.
+
+mod handshake;
+mod requests;
+#[cfg(test)]
+mod requests_tests;
+mod session;
+
+use std::cell::Cell;
+use std::net::SocketAddr;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::{Buf, Bytes};
+use futures::future::{ready, try_join_all};
+use futures::{FutureExt, TryFutureExt};
+use glockworks_net::Transport;
+use glockworks_runtime::Tasks;
+
+use self::requests::Operation;
+use self::session::Session;
+use crate::extents::{Content, split};
+use crate::interface::check_range;
+use crate::nbd::{SECTOR_BYTES, Witness};
+use crate::{Disk, DiskFuture, Key};
+
+/// Longer transfers are cut up, so that small requests can pass between the pieces.
+const TRANSFER_LIMIT_BYTES: u64 = 1 << 20;
+const DISCARD_LIMIT_BYTES: u64 = 1 << 30;
+
+/// Opens handles on one store. It remembers the latest state that any of them has seen, and refuses
+/// a store that is behind it; so keep one (or its clones) for the life of the process.
+#[derive(Clone)]
+pub struct StoreClient {
+    transport: Transport,
+    address: SocketAddr,
+    witness: Rc<Cell<Option<Witness>>>,
+}
+
+impl StoreClient {
+    pub fn new(transport: Transport, address: SocketAddr) -> Self {
+        Self { transport, address, witness: Rc::default() }
+    }
+
+    /// A new handle, without a key. Waits for as long as the store is away, but fails if what
+    /// answers is the wrong store. Dropping the handle abandons its open requests.
+    pub fn open(&self) -> DiskFuture<Rc<dyn Disk>> {
+        let session = Rc::new(Session::new(self.clone()));
+        Box::pin(async move {
+            let (stream, attached) = session.connect().await?;
+            let tasks = Tasks::default();
+            tasks.spawn(Rc::clone(&session).run(stream, attached.witness));
+            let disk = StoreDisk { session, size_bytes: attached.size_bytes, _tasks: tasks };
+            Ok(Rc::new(disk) as Rc<dyn Disk>)
+        })
+    }
+
+    fn observe(&self, seen: Witness) {
+        let age = |witness: Witness| (witness.run_number, witness.position);
+        if self.witness.get().is_none_or(|known| age(known) < age(seen)) {
+            self.witness.set(Some(seen));
+        }
+    }
+}
+
+struct StoreDisk {
+    session: Rc<Session>,
+    size_bytes: u64,
+    _tasks: Tasks,
+}
+
+impl StoreDisk {
+    fn command(&self, operation: Operation) -> DiskFuture<()> {
+        Box::pin(self.session.submit(operation).map_ok(drop))
+    }
+
+    fn change(&self, offset: u64, content: Content, forced: bool) -> DiskFuture<()> {
+        let length = content.length();
+        let limit = match content {
+            Content::Data(_) => TRANSFER_LIMIT_BYTES,
+            Content::Zeros(_) => DISCARD_LIMIT_BYTES,
+        };
+        if let Err(error) = check_range(offset, length, self.size_bytes, SECTOR_BYTES) {
+            return Box::pin(ready(Err(error)));
+        }
+        if (1..=limit).contains(&length) {
+            return self.command(Operation::Change { offset, content, forced });
+        }
+        let pieces = split(offset..offset + length, limit).map(|piece| {
+            let content = content.slice(piece.start - offset..piece.end - offset);
+            self.session.submit(Operation::Change { offset: piece.start, content, forced })
+        });
+        // Every piece is waited for even if one fails, so that none lands after the caller moves on.
+        let pieces = futures::future::join_all(pieces);
+        Box::pin(pieces.map(|results| results.into_iter().try_for_each(|result| result.map(drop))))
+    }
+}
+
+impl Disk for StoreDisk {
+    fn size_bytes(&self) -> u64 {
+        self.size_bytes
+    }
+
+    fn sector_bytes(&self) -> usize {
+        SECTOR_BYTES
+    }
+
+    fn read(&self, offset: u64, length: usize) -> DiskFuture<Bytes> {
+        let length = length as u64;
+        if let Err(error) = check_range(offset, length, self.size_bytes, SECTOR_BYTES) {
+            return Box::pin(ready(Err(error)));
+        }
+        if (1..=TRANSFER_LIMIT_BYTES).contains(&length) {
+            return Box::pin(self.session.submit(Operation::Read { offset, length }));
+        }
+        let pieces = split(offset..offset + length, TRANSFER_LIMIT_BYTES).map(|piece| {
+            let length = piece.end - piece.start;
+            self.session.submit(Operation::Read { offset: piece.start, length })
+        });
+        Box::pin(try_join_all(pieces).map_ok(|pieces| pieces.concat().into()))
+    }
+
+    fn write(&self, offset: u64, data: Bytes) -> DiskFuture<()> {
+        self.change(offset, Content::Data(data), false)
+    }
+
+    fn write_forced(&self, offset: u64, data: Bytes) -> DiskFuture<()> {
+        self.change(offset, Content::Data(data), true)
+    }
+
+    fn flush(&self) -> DiskFuture<()> {
+        self.command(Operation::Flush)
+    }
+
+    fn discard(&self, offset: u64, length: u64) -> DiskFuture<()> {
+        self.change(offset, Content::Zeros(length), false)
+    }
+
+    fn register(&self, key: Key) -> DiskFuture<()> {
+        self.session.adopt(key);
+        self.command(Operation::Register(key))
+    }
+
+    fn preempt(&self, key: Key) -> DiskFuture<()> {
+        self.command(Operation::Preempt(key))
+    }
+
+    fn keys(&self) -> DiskFuture<Vec<Key>> {
+        let decode = |list: Bytes| list.chunks_exact(8).map(|mut key| Key(key.get_u64())).collect();
+        Box::pin(self.session.submit(Operation::ListKeys).map_ok(decode))
+    }
+
+    fn silent_for(&self) -> Duration {
+        self.session.silent_for()
+    }
+}
+
+impl Drop for StoreDisk {
+    fn drop(&mut self) {
+        self.session.close();
+    }
+}

@@ -1,0 +1,228 @@
+//! Drives one handle's [`Requests`] over a series of connections.
+
+use std::cell::{Cell, RefCell};
+use std::io;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::{BufMut, Bytes};
+use futures::FutureExt;
+use glockworks_net::{NetError, Outbox, Stream};
+use glockworks_runtime::{Instant, now, random, sleep, timeout};
+use tokio::io::{AsyncRead, AsyncReadExt};
+use tokio::sync::oneshot;
+
+use super::StoreClient;
+use super::handshake::{self, HandshakeError};
+use super::requests::{Action, Operation, Requests};
+use crate::extents::Content;
+use crate::nbd::{self, Attach, Attached, Reply, Request, Witness, command, command_flag};
+use crate::{DiskError, Key};
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+const FIRST_RETRY_PAUSE: Duration = Duration::from_millis(5);
+const LONGEST_RETRY_PAUSE: Duration = Duration::from_millis(100);
+const COMPLAINT_INTERVAL: Duration = Duration::from_secs(5);
+/// Silence is counted in ticks, not by the clock, so that a pause of our own is not blamed on the
+/// connection.
+const WATCHDOG_TICK: Duration = Duration::from_millis(250);
+const SILENT_TICKS_BEFORE_PING: u32 = 2;
+const SILENT_TICKS_BEFORE_RECONNECTING: u32 = 10;
+/// No real request has it, so the reply is ignored.
+const PING_COOKIE: u64 = 0;
+
+type Caller = oneshot::Sender<Result<Bytes, DiskError>>;
+
+pub struct Session {
+    client: StoreClient,
+    id: u64,
+    connections_made: Cell<u64>,
+    key: Cell<Option<Key>>,
+    requests: RefCell<Requests<Caller>>,
+    outbox: RefCell<Rc<Outbox>>,
+    heard: Cell<bool>,
+}
+
+impl Session {
+    pub fn new(client: StoreClient) -> Self {
+        Self {
+            client,
+            id: random(),
+            connections_made: Cell::new(0),
+            key: Cell::new(None),
+            requests: RefCell::new(Requests::new()),
+            outbox: RefCell::default(),
+            heard: Cell::new(false),
+        }
+    }
+
+    pub fn adopt(&self, key: Key) {
+        assert_eq!(self.key.replace(Some(key)).unwrap_or(key), key, "a handle has one key");
+    }
+
+    pub fn submit(
+        &self,
+        operation: Operation,
+    ) -> impl Future<Output = Result<Bytes, DiskError>> + use<> {
+        let (caller, answer) = oneshot::channel();
+        self.step(|requests| requests.submit(operation, caller, now()));
+        answer.map(|answer| answer.unwrap_or_else(|_| Err(closed())))
+    }
+
+    pub fn silent_for(&self) -> Duration {
+        self.requests.borrow().oldest().map_or(Duration::ZERO, Instant::elapsed)
+    }
+
+    pub fn close(&self) {
+        self.step(|requests| requests.fail(closed()));
+    }
+
+    /// Tries until the store answers.
+    pub async fn connect(&self) -> Result<(Stream, Attached), DiskError> {
+        let StoreClient { transport, address, witness } = &self.client;
+        let mut pause = FIRST_RETRY_PAUSE;
+        let mut next_complaint = now() + COMPLAINT_INTERVAL / 5;
+        loop {
+            self.connections_made.set(self.connections_made.get() + 1);
+            let attach = Attach {
+                cluster_id: transport.cluster_id,
+                session: self.id,
+                connection_number: self.connections_made.get(),
+                key: self.key.get(),
+                witness: witness.get(),
+            };
+            let attempt =
+                timeout(HANDSHAKE_TIMEOUT, handshake::attach(transport, *address, attach));
+            let error = match attempt.await {
+                Ok(Ok((stream, attached))) => {
+                    self.client.observe(attached.witness);
+                    return Ok((stream, attached));
+                }
+                Ok(Err(HandshakeError::Lasting(error))) => return Err(error),
+                Ok(Err(HandshakeError::Passing(error))) => error,
+                Err(_) => NetError::Broken(io::ErrorKind::TimedOut.into()),
+            };
+            if now() >= next_complaint {
+                tracing::warn!(%error, "waiting for the block store");
+                next_complaint = now() + COMPLAINT_INTERVAL;
+            }
+            sleep(pause).await;
+            pause = LONGEST_RETRY_PAUSE.min(pause * 2);
+        }
+    }
+
+    /// Runs until the handle has failed for good.
+    pub async fn run(self: Rc<Self>, mut stream: Stream, mut run: Witness) {
+        loop {
+            let outcome = self.converse(stream, run).await;
+            self.step(Requests::handle_disconnected);
+            let Err(error) = outcome else { return };
+            tracing::warn!(%error, "lost the connection to the block store");
+            match self.connect().await {
+                Ok((next, attached)) => (stream, run) = (next, attached.witness),
+                Err(error) => {
+                    tracing::error!(%error, "giving up on the block store");
+                    return self.step(|requests| requests.fail(error));
+                }
+            }
+        }
+    }
+
+    async fn converse(&self, stream: Stream, run: Witness) -> io::Result<()> {
+        let (reader, writer) = tokio::io::split(stream);
+        let outbox = Rc::new(Outbox::default());
+        self.outbox.replace(Rc::clone(&outbox));
+        self.step(|requests| requests.handle_connected(now()));
+        let outcome = tokio::select! {
+            biased;
+            outcome = outbox.write_to(writer, || ()) => outcome,
+            outcome = self.receive(reader, run) => outcome,
+            outcome = self.watch(&outbox) => outcome,
+        };
+        self.outbox.take();
+        outcome
+    }
+
+    async fn receive(&self, mut stream: impl AsyncRead + Unpin, run: Witness) -> io::Result<()> {
+        while self.requests.borrow().failure().is_none() {
+            let reply = Reply::read_attached(&mut stream).await?;
+            self.heard.set(true);
+            let length = reply.payload_bytes as usize;
+            let mut payload = Vec::with_capacity(length).limit(length);
+            while payload.has_remaining_mut() {
+                if stream.read_buf(&mut payload).await? == 0 {
+                    return Err(io::ErrorKind::UnexpectedEof.into());
+                }
+                self.heard.set(true);
+            }
+            let result = match reply.error {
+                0 => Ok(Bytes::from(payload.into_inner())),
+                nbd::error::FENCED => Err(DiskError::Fenced),
+                nbd::error::RESERVED => Err(DiskError::Reserved),
+                nbd::error::NO_SPACE => Err(DiskError::NoSpace),
+                code => Err(DiskError::Failed(format!("error {code}; see the block store's log"))),
+            };
+            let expected = self.requests.borrow().expected_bytes(reply.cookie);
+            let whole = result.is_err() || expected.is_none_or(|bytes| bytes == length as u64);
+            nbd::require(whole, "a read came back with the wrong length")?;
+            self.client.observe(Witness { position: reply.position, ..run });
+            self.step(|requests| requests.handle_reply(reply.cookie, result, now()));
+        }
+        Ok(())
+    }
+
+    /// Fails if the connection has died without a word. The store answers a ping without touching
+    /// its disk, so a slow flush is not mistaken for that.
+    async fn watch(&self, outbox: &Outbox) -> io::Result<()> {
+        let mut silent_ticks = 0;
+        while silent_ticks < SILENT_TICKS_BEFORE_RECONNECTING {
+            sleep(WATCHDOG_TICK).await;
+            let idle = self.requests.borrow().oldest().is_none();
+            silent_ticks = if self.heard.replace(false) || idle { 0 } else { silent_ticks + 1 };
+            if silent_ticks == SILENT_TICKS_BEFORE_PING {
+                let ping =
+                    Request { command: command::PING, cookie: PING_COOKIE, ..Default::default() };
+                outbox.append(|buffer| ping.encode(buffer));
+            }
+        }
+        Err(io::Error::new(io::ErrorKind::TimedOut, "it has stopped answering"))
+    }
+
+    fn step(&self, event: impl FnOnce(&mut Requests<Caller>)) {
+        let mut requests = self.requests.borrow_mut();
+        event(&mut requests);
+        while let Some(action) = requests.poll_action() {
+            match action {
+                Action::Send { cookie, operation } => {
+                    send(&self.outbox.borrow(), cookie, operation)
+                }
+                Action::Answer { caller, result } => drop(caller.send(result)),
+            }
+        }
+    }
+}
+
+fn send(outbox: &Outbox, cookie: u64, operation: Operation) {
+    let (command, offset, length) = match &operation {
+        Operation::Read { offset, length } => (command::READ, *offset, *length),
+        Operation::Change { offset, content, .. } => match content {
+            Content::Data(_) => (command::WRITE, *offset, content.length()),
+            Content::Zeros(length) => (command::TRIM, *offset, *length),
+        },
+        Operation::Flush => (command::FLUSH, 0, 0),
+        Operation::Register(key) => (command::REGISTER, key.0, 0),
+        Operation::Preempt(key) => (command::PREEMPT, key.0, 0),
+        Operation::ListKeys => (command::LIST_KEYS, 0, 0),
+    };
+    let forced = matches!(operation, Operation::Change { forced: true, .. });
+    let flags = if forced { command_flag::FORCE } else { 0 };
+    let request = Request { flags, command, cookie, offset, length: length as u32 };
+    outbox.append(|buffer| request.encode(buffer));
+    if let Operation::Change { content: Content::Data(data), .. } = operation {
+        outbox.push(data);
+    }
+}
+
+fn closed() -> DiskError {
+    DiskError::Failed("the handle was closed".to_owned())
+}

@@ -1,0 +1,44 @@
+//! Why a store cannot start, or cannot go on.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+#[derive(Debug, thiserror::Error)]
+pub enum StoreError {
+    #[error("{0} holds no disk; check the path, or give a size to create a new one")]
+    NoDisk(PathBuf),
+    #[error("another block store is running on {0}")]
+    InUse(PathBuf),
+    #[error("a disk cannot have {0} bytes; give a positive multiple of 512")]
+    BadSize(u64),
+    #[error("{0} is damaged, or does not belong with the files beside it; restore all of them")]
+    Damaged(PathBuf),
+    #[error(
+        "a client has seen a later state of this disk, so this is an old copy; start the store on \
+         the current one, or to accept the loss, stop every node, remove {0} and run fsck"
+    )]
+    OldCopy(PathBuf),
+    #[error("cannot use {path}: {source}")]
+    File { path: PathBuf, source: io::Error },
+    #[error("cannot start a thread: {0}")]
+    Thread(io::Error),
+    #[error(transparent)]
+    Network(#[from] glockworks_net::NetError),
+}
+
+pub trait AtPath<T> {
+    fn at(self, path: &Path) -> Result<T, StoreError>;
+}
+
+impl<T> AtPath<T> for io::Result<T> {
+    fn at(self, path: &Path) -> Result<T, StoreError> {
+        self.map_err(|source| StoreError::File { path: path.to_owned(), source })
+    }
+}
+
+/// After a failed sync the kernel may have dropped the data and will report success next time. The
+/// only honest way on is a restart, which replays the log while clients resend the rest.
+pub fn crash(doing: &str, error: &io::Error) -> ! {
+    tracing::error!(%error, "the block store failed while {doing}; check its disk and restart it");
+    std::process::abort()
+}

@@ -1,0 +1,82 @@
+//! What the store needs from its host's kernel beyond plain reads and writes.
+
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+use std::thread::{self, JoinHandle};
+
+use crc_fast::CrcAlgorithm;
+use rustix::fs::OFlags;
+use rustix::process::{self, Resource, Rlimit};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::error::{AtPath, StoreError};
+
+/// Every node's lease depends on the store, so it must get a core when they are all busy.
+const NICENESS: i32 = -10;
+
+/// Threads that this one starts inherit its priority.
+pub fn spawn_thread(
+    name: &str,
+    work: impl FnOnce() + Send + 'static,
+) -> Result<JoinHandle<()>, StoreError> {
+    let prioritised = || {
+        if let Err(error) = process::setpriority_process(None, NICENESS) {
+            tracing::debug!(%error, "running at normal priority");
+        }
+        work();
+    };
+    thread::Builder::new().name(name.to_owned()).spawn(prioritised).map_err(StoreError::Thread)
+}
+
+/// The usual soft limit of 1,024 is too few for a large farm's connections.
+pub fn allow_many_files() {
+    let maximum = process::getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+}
+
+/// Writes through the result are durable on return. They also skip the page cache, if the file
+/// system allows that.
+pub fn open_direct(path: &Path) -> io::Result<File> {
+    let open = |flags: OFlags| {
+        OpenOptions::new().read(true).write(true).custom_flags(flags.bits() as i32).open(path)
+    };
+    open(OFlags::DSYNC | OFlags::DIRECT).or_else(|error| match error.kind() {
+        io::ErrorKind::InvalidInput => open(OFlags::DSYNC),
+        _ => Err(error),
+    })
+}
+
+/// Runs `work` off the event loop.
+pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    tokio::task::spawn_blocking(work).await.expect("a worker thread panicked")
+}
+
+pub fn checksum(bytes: &[u8]) -> u32 {
+    crc_fast::checksum(CrcAlgorithm::Crc32Iscsi, bytes) as u32
+}
+
+/// Replaces a small file, durably and all at once.
+pub fn save(path: &Path, value: &impl Serialize) -> Result<(), StoreError> {
+    let mut bytes = postcard::to_stdvec(value).expect("plain data can be encoded");
+    bytes.extend(checksum(&bytes).to_le_bytes());
+    let draft = path.with_extension("new");
+    let mut file = File::create(&draft).at(&draft)?;
+    file.write_all(&bytes).and_then(|()| file.sync_all()).at(&draft)?;
+    fs::rename(&draft, path).at(path)?;
+    let directory = path.parent().expect("the store's files are in its directory");
+    File::open(directory).and_then(|directory| directory.sync_all()).at(directory)
+}
+
+pub fn load<T: DeserializeOwned>(path: &Path) -> Result<T, StoreError> {
+    let bytes = fs::read(path).at(path)?;
+    bytes
+        .split_last_chunk()
+        .filter(|(body, sum)| checksum(body).to_le_bytes() == **sum)
+        .and_then(|(body, _)| postcard::from_bytes(body).ok())
+        .ok_or_else(|| StoreError::Damaged(path.to_owned()))
+}

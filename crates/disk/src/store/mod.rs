@@ -1,0 +1,147 @@
+//! The block store: a process that plays the shared disk. See `docs/block-store.md`.
+//!
+//! A few event loops share the clients. A request goes from its [`connection`] to the [`export`],
+//! which asks [`access`] whether it may, and has the [`volume`] do it. There is no clean shutdown:
+//! every start is a recovery, so that path is the well-trodden one.
+
+mod access;
+mod buffer;
+mod connection;
+mod error;
+mod export;
+mod host;
+mod negotiation;
+mod volatile;
+mod volume;
+
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+
+use glockworks_net::{NetError, Transport};
+use glockworks_runtime::{block_on, spawn};
+use tokio::sync::{mpsc, oneshot};
+
+pub use self::error::StoreError;
+use self::export::Export;
+
+const MOST_EVENT_LOOPS: usize = 8;
+
+#[derive(Clone, Debug)]
+pub struct StoreSettings {
+    pub directory: PathBuf,
+    /// Port 0 picks a free port; see [`Store::address`].
+    pub address: SocketAddr,
+    pub transport: Transport,
+    /// The size of the disk to create if the directory holds none. With `None` that is an error.
+    pub create_bytes: Option<u64>,
+    /// For tests: keep unflushed writes in memory, so that they die with the store.
+    pub lose_unflushed_writes: bool,
+    /// A file to append a line to whenever a fence comes into force.
+    pub trace: Option<PathBuf>,
+}
+
+/// A running store, on threads of its own. Dropping it is as abrupt as killing the process.
+pub struct Store {
+    address: SocketAddr,
+    export: Arc<Export>,
+    keep_accepting: Option<oneshot::Sender<()>>,
+    network_threads: Vec<JoinHandle<()>>,
+    volume_threads: Vec<JoinHandle<()>>,
+}
+
+type Accepted = (TcpStream, SocketAddr);
+
+impl Store {
+    /// Returns once the disk is recovered and clients can connect.
+    pub fn start(settings: StoreSettings) -> Result<Self, StoreError> {
+        host::allow_many_files();
+        let wanted_address = settings.address;
+        let export = Arc::new(Export::open(settings)?);
+        let listener = Transport::bind(wanted_address)?;
+        let (keep_accepting, stopped) = oneshot::channel();
+        let mut store = Self {
+            address: listener.local_addr().map_err(NetError::from)?,
+            export: Arc::clone(&export),
+            keep_accepting: Some(keep_accepting),
+            network_threads: Vec::new(),
+            volume_threads: Vec::new(),
+        };
+
+        let volume = Arc::clone(&export.volume);
+        store
+            .volume_threads
+            .push(host::spawn_thread("store-log", move || volume.run_log_writer())?);
+        let volume = Arc::clone(&export.volume);
+        store
+            .volume_threads
+            .push(host::spawn_thread("store-sync", move || volume.run_checkpointer())?);
+
+        let cores = thread::available_parallelism().map_or(1, usize::from);
+        let mut loops = Vec::new();
+        for _ in 0..cores.min(MOST_EVENT_LOOPS) {
+            let (sender, accepted) = mpsc::unbounded_channel();
+            let export = Arc::clone(&export);
+            let event_loop = move || block_on(serve(export, accepted));
+            store.network_threads.push(host::spawn_thread("store-loop", event_loop)?);
+            loops.push(sender);
+        }
+        let acceptor = move || block_on(accept(listener, &loops, stopped));
+        store.network_threads.push(host::spawn_thread("store-accept", acceptor)?);
+        tracing::info!(address = %store.address, "the block store is ready");
+        Ok(store)
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Serves until the process is killed.
+    pub fn run(self) -> ! {
+        loop {
+            thread::park();
+        }
+    }
+}
+
+impl Drop for Store {
+    fn drop(&mut self) {
+        // A thread that panicked has already said so.
+        self.keep_accepting = None;
+        self.network_threads.drain(..).for_each(|thread| drop(thread.join()));
+        self.export.volume.stop();
+        self.volume_threads.drain(..).for_each(|thread| drop(thread.join()));
+    }
+}
+
+async fn accept(
+    listener: TcpListener,
+    loops: &[mpsc::UnboundedSender<Accepted>],
+    mut stopped: oneshot::Receiver<()>,
+) {
+    let listener = tokio::net::TcpListener::from_std(listener)
+        .unwrap_or_else(|error| error::crash("starting to listen", &error));
+    for event_loop in loops.iter().cycle() {
+        let (socket, peer) = tokio::select! {
+            biased;
+            _ = &mut stopped => return,
+            accepted = Transport::accept(&listener) => accepted,
+        };
+        match socket.into_std() {
+            Ok(socket) => {
+                event_loop.send((socket, peer)).expect("event loops outlive the acceptor")
+            }
+            Err(error) => tracing::warn!(%peer, %error, "cannot accept a connection"),
+        }
+    }
+}
+
+async fn serve(export: Arc<Export>, mut accepted: mpsc::UnboundedReceiver<Accepted>) {
+    while let Some((socket, peer)) = accepted.recv().await {
+        match tokio::net::TcpStream::from_std(socket) {
+            Ok(socket) => spawn(connection::serve(Arc::clone(&export), socket, peer)),
+            Err(error) => tracing::warn!(%peer, %error, "cannot accept a connection"),
+        }
+    }
+}

@@ -1,0 +1,136 @@
+//! The sparse files, and where in them each byte of the disk lives.
+
+use std::fs::{File, OpenOptions};
+use std::io::{self, IoSliceMut};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
+use rustix::io::{ReadWriteFlags, preadv2};
+
+use super::manifest::Manifest;
+use crate::extents::split;
+use crate::store::error::{AtPath, StoreError};
+use crate::store::host;
+
+pub const STRIPE_BYTES: u64 = 1 << 20;
+
+/// Where a stripe, or a part of one, starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Place {
+    pub file: usize,
+    pub offset: u64,
+}
+
+pub struct Stripes {
+    files: Vec<Backing>,
+}
+
+struct Backing {
+    cached: File,
+    direct: File,
+    dirty: AtomicBool,
+}
+
+impl Stripes {
+    pub fn create(directory: &Path, manifest: &Manifest) -> Result<(), StoreError> {
+        for path in paths(directory, manifest) {
+            let file = File::create_new(&path).at(&path)?;
+            file.set_len(file_bytes(manifest)).and_then(|()| file.sync_all()).at(&path)?;
+        }
+        Ok(())
+    }
+
+    pub fn open(directory: &Path, manifest: &Manifest) -> Result<Self, StoreError> {
+        let open = |path: PathBuf| {
+            let cached = OpenOptions::new().read(true).write(true).open(&path).at(&path)?;
+            if cached.metadata().at(&path)?.len() != file_bytes(manifest) {
+                return Err(StoreError::Damaged(path));
+            }
+            // Clients do their own reading ahead, and a file's next stripe is not the disk's.
+            fadvise(&cached, 0, None, Advice::Random).map_err(io::Error::from).at(&path)?;
+            let direct = host::open_direct(&path).at(&path)?;
+            // A store that was killed may have left dirty pages.
+            Ok(Backing { cached, direct, dirty: AtomicBool::new(true) })
+        };
+        Ok(Self { files: paths(directory, manifest).map(open).collect::<Result<_, _>>()? })
+    }
+
+    /// Each row of stripes starts in a different file. Otherwise things that lie a power of two
+    /// apart, such as journals and allocation groups, would all share one.
+    pub fn place(&self, offset: u64) -> Place {
+        let count = self.files.len() as u64;
+        let (stripe, row) = (offset / STRIPE_BYTES, offset / STRIPE_BYTES / count);
+        let rotation = row.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 40;
+        let file = ((stripe + rotation) % count) as usize;
+        Place { file, offset: row * STRIPE_BYTES + offset % STRIPE_BYTES }
+    }
+
+    /// Each part of a transfer: its place, and its range within the buffer.
+    pub fn parts(&self, offset: u64, length: usize) -> impl Iterator<Item = (Place, Range<usize>)> {
+        split(offset..offset + length as u64, STRIPE_BYTES).map(move |part| {
+            (self.place(part.start), (part.start - offset) as usize..(part.end - offset) as usize)
+        })
+    }
+
+    /// Fails, rather than waiting, unless all of it is in the page cache.
+    pub fn try_read(&self, offset: u64, buffer: &mut [u8]) -> bool {
+        self.parts(offset, buffer.len()).all(|(place, range)| {
+            let slices = &mut [IoSliceMut::new(&mut buffer[range.clone()])];
+            let file = &self.files[place.file].cached;
+            preadv2(file, slices, place.offset, ReadWriteFlags::NOWAIT) == Ok(range.len())
+        })
+    }
+
+    pub fn read(&self, offset: u64, buffer: &mut [u8], direct: bool) -> io::Result<()> {
+        self.parts(offset, buffer.len()).try_for_each(|(place, range)| {
+            let backing = &self.files[place.file];
+            let file = if direct { &backing.direct } else { &backing.cached };
+            file.read_exact_at(&mut buffer[range], place.offset)
+        })
+    }
+
+    pub fn write_cached(&self, place: Place, data: &[u8]) -> io::Result<()> {
+        let backing = &self.files[place.file];
+        let result = backing.cached.write_all_at(data, place.offset);
+        backing.dirty.store(true, Ordering::SeqCst);
+        result
+    }
+
+    /// Durable on return.
+    pub fn write_direct(&self, place: Place, data: &[u8]) -> io::Result<()> {
+        self.files[place.file].direct.write_all_at(data, place.offset)
+    }
+
+    pub fn punch(&self, range: Range<u64>) -> io::Result<()> {
+        // One file's share of any range of the disk is contiguous.
+        let mut holes: Vec<Option<Range<u64>>> = vec![None; self.files.len()];
+        for part in split(range, STRIPE_BYTES) {
+            let Place { file, offset } = self.place(part.start);
+            holes[file].get_or_insert(offset..offset).end = offset + (part.end - part.start);
+        }
+        for (backing, hole) in self.files.iter().zip(holes) {
+            let Some(hole) = hole else { continue };
+            let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+            fallocate(&backing.cached, flags, hole.start, hole.end - hole.start)?;
+            backing.dirty.store(true, Ordering::SeqCst);
+        }
+        Ok(())
+    }
+
+    /// One file at a time, so that the log's writes never queue behind much.
+    pub fn sync(&self) -> io::Result<()> {
+        let mut dirty = self.files.iter().filter(|file| file.dirty.swap(false, Ordering::SeqCst));
+        dirty.try_for_each(|file| file.cached.sync_data())
+    }
+}
+
+fn paths(directory: &Path, manifest: &Manifest) -> impl Iterator<Item = PathBuf> {
+    (0..manifest.file_count).map(move |index| directory.join(format!("stripes-{index:03}")))
+}
+
+fn file_bytes(manifest: &Manifest) -> u64 {
+    manifest.size_bytes.div_ceil(STRIPE_BYTES * manifest.file_count) * STRIPE_BYTES
+}
