@@ -215,7 +215,9 @@ impl Client {
                 }
             }
             ToClient::Shed { count } => {
-                self.shed_where(count.try_into().unwrap_or(usize::MAX), Some(from), now);
+                // The master asks again and again while our demotes run. Those count already.
+                let count = usize::try_from(count).unwrap_or(usize::MAX);
+                self.shed_where(count.saturating_sub(self.context.departing), Some(from), now);
             }
         }
         if self.next_excuse.is_none() && !self.context.called_back.is_empty() {

@@ -1,0 +1,84 @@
+//! Who is reported for fencing, and above all who is not.
+
+use glockworks_lock::{Blocked, Fault};
+
+use crate::rig::*;
+
+#[test]
+fn a_holder_that_ignores_a_callback_is_fenced_in_time_for_the_waiter() {
+    let mut rig = Rig::new(2);
+    rig.hold(A, EX);
+    rig.ask(B, EX);
+    rig.pass(seconds(11));
+    assert_eq!(rig.blamed, []);
+    rig.pass(seconds(2));
+    assert_eq!(rig.blamed, [(A, Fault::IgnoredCallback(LOCK))]);
+    rig.declare(A, Life::Condemned);
+    rig.pass(seconds(10));
+    rig.declare(A, Life::Gone);
+    rig.run();
+    assert_eq!(rig.holders(B), [EX]);
+}
+
+#[test]
+fn blame_follows_the_chain_to_its_end() {
+    let mut rig = Rig::new(4);
+    rig.hold(B, EX);
+    rig.request(C, page(1), rig.waiting_for(EX));
+    rig.request(D, page(2), rig.waiting_for(EX));
+    rig.ask(A, EX);
+    rig.pass(seconds(3)); // The innocent have been called back for longer than the culprit.
+    rig.request(B, page(1), rig.waiting_for(EX));
+    rig.pass(seconds(3));
+    rig.request(C, page(2), rig.waiting_for(EX));
+    rig.pass(seconds(13));
+    assert_eq!(rig.blamed, [(D, Fault::IgnoredCallback(page(2)))]);
+}
+
+#[test]
+fn waiting_for_a_lock_is_no_excuse_for_keeping_that_lock() {
+    let mut rig = Rig::new(2);
+    rig.cache(A, LOCK, SH);
+    rig.cache(B, LOCK, SH);
+    rig.ask(A, EX);
+    rig.ask(B, EX);
+    rig.pass(seconds(13));
+    assert_eq!(rig.blamed, [(B, Fault::IgnoredCallback(LOCK))]);
+}
+
+#[test]
+fn excuses_are_bounded() {
+    let peer = Blocked::Peer(incarnation(B));
+    for (blocked, limit) in [(peer, 60), (Blocked::Recovery, 60), (Blocked::Disk, 600)] {
+        let mut rig = Rig::new(2);
+        rig.hold(A, EX);
+        rig.on_node(A, |node| node.client.set_blocked(Some(blocked)));
+        rig.ask(B, EX);
+        rig.pass(seconds(limit));
+        assert_eq!(rig.blamed, []);
+        assert_eq!(rig.master().dump(rig.now, 1)[0].callbacks[0].excuse, Some(blocked));
+        rig.pass(seconds(13));
+        assert_eq!(rig.blamed[0], (A, Fault::IgnoredCallback(LOCK)));
+    }
+}
+
+#[test]
+fn a_master_that_was_paused_blames_nobody_on_waking() {
+    let mut rig = Rig::new(2);
+    rig.cache(A, LOCK, EX);
+    rig.ask(B, EX);
+    rig.deliver_all();
+    rig.finish_demote(A);
+    rig.jump(seconds(20)); // Its timer fires before it reads the answer.
+    rig.finish();
+    assert_eq!(rig.blamed, []);
+}
+
+#[test]
+fn a_member_that_holds_up_a_rebuild_is_blamed() {
+    let mut rig = Rig::new(2);
+    rig.replace_master();
+    rig.wires.remove(&(1, B));
+    rig.pass(seconds(13));
+    assert_eq!(rig.blamed, [(B, Fault::NoReport(LOCK.shard()))]);
+}

@@ -1,0 +1,193 @@
+//! `fcntl` and `flock` locks.
+
+use glockworks_lock::records::RecordMode::{Read, Write};
+use glockworks_lock::records::{
+    Conflict, Family, Operation, Owner, Range, RecordError, RecordMode, RecordResult, Target,
+};
+use proptest::prelude::*;
+
+use crate::rig::*;
+
+pub const FCNTL: Target = Target { file: LOCK.object, family: Family::Fcntl };
+const FLOCK: Target = Target { file: LOCK.object, family: Family::Flock };
+pub const OWNER: Owner = Owner { id: 1, pid: 100 };
+pub const UNLOCK_ALL: Operation = Operation::Unlock { range: Range::WHOLE };
+
+pub const fn bytes(first: u64, last: u64) -> Range {
+    Range { first, last }
+}
+
+pub const fn set(mode: RecordMode, range: Range) -> Operation {
+    Operation::Set { mode, range, wait: false }
+}
+
+pub const fn wait(mode: RecordMode, range: Range) -> Operation {
+    Operation::Set { mode, range, wait: true }
+}
+
+impl Rig {
+    fn start(&mut self, node: usize, operation: Operation) {
+        self.on_node(node, |node| node.record(FCNTL, OWNER, operation));
+    }
+
+    /// `None` if the call is still waiting.
+    fn call_on(&mut self, node: usize, target: Target, call: Operation) -> Option<RecordResult> {
+        self.on_node(node, |node| node.record(target, OWNER, call));
+        self.outcome(node)
+    }
+
+    fn call(&mut self, node: usize, operation: Operation) -> Option<RecordResult> {
+        self.call_on(node, FCNTL, operation)
+    }
+
+    fn outcome(&mut self, node: usize) -> Option<RecordResult> {
+        self.run();
+        let mut outcome = None;
+        self.on_node(node, |node| outcome = node.record_results.drain(..).next_back());
+        outcome
+    }
+}
+
+const DONE: Option<RecordResult> = Some(Ok(None));
+
+#[test]
+fn a_test_names_the_merged_range_and_its_process() {
+    let mut rig = Rig::new(2);
+    rig.call(A, set(Write, bytes(0, 9)));
+    rig.call(A, set(Write, bytes(10, 29)));
+    rig.call(A, Operation::Unlock { range: bytes(20, 24) });
+    let conflict = Conflict { member: incarnation(A), pid: 100, mode: Write, range: bytes(0, 19) };
+    let test = |range| Operation::Test { mode: Read, range };
+    assert_eq!(rig.call(B, test(bytes(15, 15))), Some(Ok(Some(conflict))));
+    assert_eq!(rig.call(B, test(bytes(20, 24))), DONE);
+    assert_eq!(rig.call_on(B, FLOCK, set(Write, Range::WHOLE)), DONE, "another family");
+    rig.finish();
+}
+
+#[test]
+fn closing_a_file_that_was_never_locked_costs_no_message() {
+    let mut rig = Rig::new(1);
+    rig.start(A, UNLOCK_ALL);
+    assert!(rig.wires.is_empty() && rig.nodes[A].record_calls.is_empty());
+}
+
+#[test]
+fn a_wait_has_no_deadline_and_outlives_its_master() {
+    let mut rig = Rig::new(2);
+    rig.call(A, set(Write, Range::WHOLE));
+    assert_eq!(rig.call(B, wait(Read, bytes(5, 5))), None);
+    rig.pass(seconds(100));
+    rig.replace_master();
+    assert_eq!(rig.outcome(B), None);
+    assert_eq!(rig.call(A, set(Read, bytes(0, 9))), DONE);
+    assert_eq!((rig.outcome(B), &rig.blamed), (DONE, &vec![]));
+    rig.finish();
+}
+
+#[test]
+fn other_calls_time_out_and_leave_nothing_behind() {
+    let mut rig = Rig::new(1);
+    rig.start(A, set(Write, Range::WHOLE));
+    rig.jump(seconds(25));
+    assert_eq!(rig.outcome(A), Some(Err(RecordError::TimedOut)));
+    assert_eq!(rig.master().record_holdings().count(), 0);
+}
+
+#[test]
+fn an_interrupt_that_crosses_the_grant_undoes_it() {
+    let mut rig = Rig::new(2);
+    rig.call(A, set(Read, bytes(0, 4)));
+    rig.start(A, wait(Write, bytes(0, 9)));
+    rig.master_hears(A);
+    rig.on_node(A, |node| node.client.interrupt_record(node.record_calls[0]));
+    assert_eq!(rig.outcome(A), Some(Err(RecordError::Interrupted)));
+    assert_eq!(rig.call(B, set(Read, bytes(0, 9))), DONE);
+    assert_eq!(rig.call(B, set(Write, bytes(4, 4))), Some(Err(RecordError::WouldBlock)));
+    rig.finish();
+}
+
+#[test]
+fn an_unlock_by_another_thread_crosses_the_grant() {
+    let mut rig = Rig::new(2);
+    rig.call(A, set(Write, bytes(0, 0)));
+    rig.start(A, wait(Write, bytes(0, 9)));
+    rig.master_hears(A);
+    rig.start(A, UNLOCK_ALL);
+    rig.master_hears(A);
+    rig.start(B, set(Write, bytes(5, 5)));
+    rig.master_hears(B);
+    assert_eq!(rig.outcome(B), DONE);
+    assert_eq!(rig.nodes[A].record_calls.len(), 1, "A's grant was void, so it waits again");
+    rig.call(B, UNLOCK_ALL);
+    rig.finish();
+}
+
+#[test]
+fn a_cycle_of_waits_is_refused() {
+    let mut rig = Rig::new(3);
+    for node in [A, B, C] {
+        rig.call(node, set(Write, bytes(node as u64, node as u64)));
+    }
+    assert_eq!(rig.call(A, wait(Write, bytes(1, 1))), None);
+    assert_eq!(rig.call(B, wait(Write, bytes(2, 2))), None);
+    assert_eq!(rig.call(C, wait(Write, bytes(0, 0))), Some(Err(RecordError::Deadlock)));
+}
+
+#[test]
+fn two_flock_upgrades_do_not_deadlock() {
+    let mut rig = Rig::new(2);
+    rig.call_on(A, FLOCK, set(Read, Range::WHOLE));
+    rig.call_on(B, FLOCK, set(Read, Range::WHOLE));
+    assert_eq!(rig.call_on(A, FLOCK, wait(Write, Range::WHOLE)), None);
+    assert_eq!(rig.call_on(B, FLOCK, wait(Write, Range::WHOLE)), None);
+    assert_eq!(rig.outcome(A), DONE);
+}
+
+#[test]
+fn a_dead_nodes_locks_are_freed_by_its_replay() {
+    let mut rig = Rig::new(2);
+    rig.call(A, set(Write, Range::WHOLE));
+    rig.declare(A, Life::Condemned);
+    assert_eq!(rig.call(B, wait(Write, Range::WHOLE)), None);
+    rig.declare(A, Life::Gone);
+    assert_eq!(rig.outcome(B), DONE);
+    rig.finish();
+}
+
+proptest! {
+    /// The reference keeps a mode for each byte, so it has no splitting or merging to get wrong.
+    #[test]
+    fn ranges_behave_like_a_table_of_bytes(
+        steps in prop::collection::vec((0..3usize, 0..3usize, 0..12u64, 0..6u64, 0..8), 1..60),
+    ) {
+        let mut rig = Rig::new(3);
+        let mut table = [[None; 18]; 3];
+        for (node, kind, first, extra, fault) in steps {
+            let (mode, range) = ([None, Some(Read), Some(Write)][kind], bytes(first, first + extra));
+            let span = first as usize..=range.last as usize;
+            let clash = |theirs: &Option<RecordMode>| {
+                mode.zip(*theirs).is_some_and(|modes| modes != (Read, Read))
+            };
+            let blocked =
+                (0..3).any(|other| other != node && table[other][span.clone()].iter().any(clash));
+            rig.start(node, mode.map_or(Operation::Unlock { range }, |mode| set(mode, range)));
+            rig.master_hears(node);
+            match fault {
+                0 => rig.replace_master(),
+                1 => rig.reset(node),
+                _ => {}
+            }
+            let expected = if blocked { Some(Err(RecordError::WouldBlock)) } else { DONE };
+            prop_assert_eq!(rig.outcome(node), expected);
+            if !blocked {
+                table[node][span].fill(mode);
+            }
+            let mut held = [None; 18];
+            for record in rig.nodes[node].client.held_records() {
+                held[record.range.first as usize..=record.range.last as usize].fill(Some(record.mode));
+            }
+            prop_assert_eq!(held, table[node]);
+            rig.check_at_rest();
+        }
+    }
+}
