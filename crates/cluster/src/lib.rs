@@ -26,12 +26,12 @@ mod view;
 
 pub use agent::{CommandAgent, FenceAgent};
 pub use glockworks_lock::{
-    Deferral, Incarnation, Kind, LockError, LockId, MasterId, Mode, Request, Tenure, Wait,
+    Deferral, Incarnation, Kind, LockError, LockId, MasterId, Mode, Request, Tenure, Wait, records,
 };
 pub use master::{MasterSettings, run_master};
 pub use member::{
     CallError, CallHandler, DemoteFailed, Demoter, Environment, Holder, JoinError, Member,
-    MemberSettings, OpenDisk, Recovery,
+    MemberSettings, OpenDisk, RecordCall, RecordLocks, Recovery,
 };
 pub use status::{ClusterStatus, MasterReport, survey};
 pub use store::{

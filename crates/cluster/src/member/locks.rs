@@ -15,6 +15,7 @@ use glockworks_runtime::{Instant, now, timeout_at};
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, oneshot};
 
+use super::records::RecordCallers;
 use super::{Core, Demoter};
 use crate::TraceEvent;
 use crate::clock::Alarm;
@@ -26,6 +27,7 @@ const LONG_WAIT: Duration = Duration::from_secs(1);
 pub struct Locks {
     pub client: RefCell<Client>,
     pub demoter: RefCell<Option<Rc<dyn Demoter>>>,
+    pub(super) record_callers: RecordCallers,
     waits: RefCell<FxHashMap<Ticket, Outcome>>,
     releases: RefCell<FxHashMap<LockId, Vec<oneshot::Sender<()>>>>,
     /// The demoter runs in a task of its own, so that it never runs inside one of its own calls.
@@ -47,6 +49,7 @@ impl Locks {
         Self {
             client: RefCell::new(client),
             demoter: RefCell::default(),
+            record_callers: RecordCallers::default(),
             waits: RefCell::default(),
             releases: RefCell::default(),
             demotes: RefCell::default(),
@@ -71,6 +74,7 @@ impl Locks {
             }
         }
         self.releases.take();
+        self.record_callers.fail_all();
         self.demoter.take();
     }
 }
@@ -188,7 +192,7 @@ impl Core {
         }
     }
 
-    async fn await_lease(&self, deadline: Instant) -> Result<(), LockError> {
+    pub(super) async fn await_lease(&self, deadline: Instant) -> Result<(), LockError> {
         let renewed = self.until(|| self.is_over() || !self.lease.left().is_zero());
         timeout_at(deadline, renewed).await.map_err(|_| LockError::TimedOut)?;
         if self.is_over() { Err(LockError::Fenced) } else { Ok(()) }
@@ -221,7 +225,7 @@ impl Core {
     }
 
     /// Gives the client one event, and does what it asks. `None` once the incarnation is over.
-    fn drive<T>(&self, event: impl FnOnce(&mut Client, Instant) -> T) -> Option<T> {
+    pub(super) fn drive<T>(&self, event: impl FnOnce(&mut Client, Instant) -> T) -> Option<T> {
         if self.is_over() {
             return None;
         }
@@ -247,7 +251,9 @@ impl Core {
                         let _ = done.send(());
                     }
                 }
-                ClientAction::RecordDone { .. } => {}
+                ClientAction::RecordDone { ticket, result } => {
+                    locks.record_callers.settle(ticket, result)
+                }
                 ClientAction::ModeChanged { lock, to, .. } => {
                     self.trace(TraceEvent::Mode { lock, mode: to });
                 }

@@ -12,6 +12,7 @@ mod lease;
 mod locks;
 mod masters;
 mod peers;
+mod records;
 
 use std::cell::RefCell;
 use std::error::Error;
@@ -34,6 +35,7 @@ use self::lease::Lease;
 pub use self::locks::Holder;
 use self::locks::Locks;
 use self::masters::Masters;
+pub use self::records::{RecordCall, RecordLocks};
 use crate::protocol::Wish;
 use crate::view::{Candidate, Update};
 use crate::{MemberState, TraceEvent, View};

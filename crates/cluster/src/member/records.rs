@@ -1,0 +1,129 @@
+//! Applications' `fcntl` and `flock` locks, as futures.
+
+use std::cell::RefCell;
+use std::pin::Pin;
+use std::rc::Rc;
+use std::task::{Context, Poll};
+
+use futures::future::LocalBoxFuture;
+use glockworks_lock::records::{
+    Operation, Owner, Range, RecordError, RecordMode, RecordResult, Target,
+};
+use glockworks_lock::{DEFAULT_WAIT, LockError, Ticket};
+use glockworks_runtime::now;
+use rustc_hash::FxHashMap;
+use tokio::sync::oneshot;
+
+use super::{Core, Member};
+
+/// The calls that await an outcome.
+#[derive(Default)]
+pub(super) struct RecordCallers(RefCell<FxHashMap<Ticket, oneshot::Sender<RecordResult>>>);
+
+impl RecordCallers {
+    pub fn settle(&self, ticket: Ticket, result: RecordResult) {
+        if let Some(caller) = self.0.borrow_mut().remove(&ticket) {
+            let _ = caller.send(result);
+        }
+    }
+
+    pub fn fail_all(&self) {
+        self.0.take();
+    }
+}
+
+/// One incarnation's record locks. They all end with it. Each call starts when it is made.
+#[derive(Clone)]
+pub struct RecordLocks {
+    core: Rc<Core>,
+}
+
+impl Member {
+    pub fn records(&self) -> RecordLocks {
+        RecordLocks { core: Rc::clone(&self.core) }
+    }
+}
+
+impl RecordLocks {
+    pub fn set(
+        &self,
+        target: Target,
+        owner: Owner,
+        mode: RecordMode,
+        range: Range,
+        wait: bool,
+    ) -> RecordCall {
+        self.start(target, owner, Operation::Set { mode, range, wait })
+    }
+
+    /// Costs no message if the owner holds nothing in the range.
+    pub fn unlock(&self, target: Target, owner: Owner, range: Range) -> RecordCall {
+        self.start(target, owner, Operation::Unlock { range })
+    }
+
+    /// Yields a lock of another owner that would keep this one from being set, if there is one.
+    pub fn test(&self, target: Target, owner: Owner, mode: RecordMode, range: Range) -> RecordCall {
+        self.start(target, owner, Operation::Test { mode, range })
+    }
+
+    pub fn holds_any(&self, target: Target, owner: u64) -> bool {
+        !self.core.is_over() && self.core.locks.client.borrow().holds_records(target, owner)
+    }
+
+    fn start(&self, target: Target, owner: Owner, operation: Operation) -> RecordCall {
+        let core = Rc::clone(&self.core);
+        let (caller, outcome) = oneshot::channel();
+        let ticket = core.drive(|client, now| {
+            let ticket = client.request_record(target, owner, operation, now);
+            core.locks.record_callers.0.borrow_mut().insert(ticket, caller);
+            ticket
+        });
+        let deadline = now() + DEFAULT_WAIT;
+        let outcome = Box::pin(async move {
+            let found = outcome.await.unwrap_or(Err(RecordError::Fenced))?;
+            // After a pause, the grant may be of a lock that has since gone to someone else.
+            if let Operation::Set { wait, .. } = operation {
+                let deadline = if wait { now() + DEFAULT_WAIT } else { deadline };
+                core.await_lease(deadline).await.map_err(|error| match error {
+                    LockError::Fenced => RecordError::Fenced,
+                    LockError::TimedOut | LockError::WouldBlock { .. } => RecordError::TimedOut,
+                })?;
+            }
+            Ok(found)
+        });
+        RecordCall { core: Rc::clone(&self.core), ticket, outcome }
+    }
+}
+
+/// Dropping it is an interrupt whose outcome nobody sees. A set that had taken effect stays until
+/// it is unlocked, as does one that failed only for want of a lease.
+#[must_use]
+pub struct RecordCall {
+    core: Rc<Core>,
+    ticket: Option<Ticket>,
+    outcome: LocalBoxFuture<'static, RecordResult>,
+}
+
+impl RecordCall {
+    /// Awaiting the call afterwards gives `Interrupted` if nothing changed, and otherwise the
+    /// outcome that came first.
+    pub fn interrupt(&self) {
+        if let Some(ticket) = self.ticket {
+            self.core.drive(|client, _| client.interrupt_record(ticket));
+        }
+    }
+}
+
+impl Future for RecordCall {
+    type Output = RecordResult;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<RecordResult> {
+        self.outcome.as_mut().poll(context)
+    }
+}
+
+impl Drop for RecordCall {
+    fn drop(&mut self) {
+        self.interrupt();
+    }
+}
