@@ -9,6 +9,8 @@ mod evidence;
 mod judge;
 mod keeper;
 mod links;
+#[cfg(test)]
+mod tests;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;

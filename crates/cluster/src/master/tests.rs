@@ -1,0 +1,185 @@
+//! Who is blamed for what: real evidence and judges, with scripted pulses and no I/O.
+
+use std::time::Duration;
+
+use glockworks_lock::{Incarnation, MasterId};
+use glockworks_runtime::Instant;
+
+use super::evidence::Evidence;
+use super::judge::Judge;
+use crate::protocol::{Loss, Pulse, Wish};
+use crate::timing::{JUDGEMENT, LATE, LEASE, LEDGER_REFRESH};
+use crate::view::Candidate;
+use crate::{Cause, Era, MemberState, View};
+
+const MASTERS: u64 = 3;
+
+/// Members and masters are numbered from zero.
+struct Farm {
+    view: View,
+    now: Instant,
+    masters: Vec<(Judge, Evidence)>,
+    /// For each member: its renewals, and when it last heard each master.
+    members: Vec<(u64, [Instant; MASTERS as usize])>,
+}
+
+fn no_link(_member: u64, _master: u64) -> bool {
+    false
+}
+
+fn nobody(_member: u64) -> bool {
+    false
+}
+
+impl Farm {
+    fn of(members: u64) -> Self {
+        let (view, now) = (View::dawn(Era(1), 0), Instant::ORIGIN);
+        let master = |number| {
+            let (id, address) = (MasterId(number), ([10, 0, 0, number as u8], 1).into());
+            let mut evidence = Evidence::new(id, &view, now);
+            for member in 0..members {
+                let candidate =
+                    Candidate { name: "n".into(), address, lease: LEASE, volume_slots: 99 };
+                evidence.linked(Incarnation(member), candidate);
+            }
+            (Judge { id, name: "m".into(), address }, evidence)
+        };
+        let masters = (0..MASTERS).map(master).collect();
+        let members = vec![(0, [now; MASTERS as usize]); members as usize];
+        let mut farm = Self { view, now, masters, members };
+        farm.pass(5.0, no_link, nobody);
+        assert_eq!(farm.serving(), [0, 1, 2]);
+        assert_eq!(farm.view.live().count(), farm.members.len());
+        farm
+    }
+
+    fn pass(&mut self, seconds: f64, cut: fn(u64, u64) -> bool, diskless: fn(u64) -> bool) {
+        let end = self.now + Duration::from_secs_f64(seconds);
+        while self.now < end {
+            self.now = self.now + JUDGEMENT;
+            (0..self.members.len() as u64).for_each(|member| self.pulse(member, cut, diskless));
+            for (judge, evidence) in &mut self.masters {
+                evidence.follow(&self.view, self.now);
+                evidence.tick(&self.view, self.now);
+                if let Some(draft) = judge.decide(&self.view, evidence, self.now) {
+                    self.view = draft.finish(0);
+                }
+            }
+        }
+    }
+
+    fn pulse(&mut self, member: u64, cut: fn(u64, u64) -> bool, diskless: fn(u64) -> bool) {
+        let (renewals, heard_at) = &mut self.members[member as usize];
+        *renewals += u64::from(!diskless(member));
+        let reached = || (0..MASTERS).filter(move |&master| !cut(member, master));
+        reached().for_each(|master| heard_at[master as usize] = self.now);
+        let loss = |(master, &at)| Loss {
+            master: MasterId(master),
+            silence: self.now - at,
+            refused: false,
+        };
+        let pulse = Pulse {
+            epoch: self.view.epoch,
+            wish: Wish::Join,
+            renewals: *renewals,
+            disk_serial: (self.now - Instant::ORIGIN).as_secs() / LEDGER_REFRESH.as_secs(),
+            lost_masters: (0..).zip(&*heard_at).map(loss).filter(|it| it.silence >= LATE).collect(),
+            ..Pulse::default()
+        };
+        for master in reached() {
+            self.masters[master as usize].1.pulse(Incarnation(member), pulse.clone(), self.now);
+        }
+    }
+
+    fn serving(&self) -> Vec<u64> {
+        self.view.serving().map(|master| master.0).collect()
+    }
+
+    fn dead(&self) -> Vec<(u64, Cause)> {
+        let dead = self.view.members.iter().filter_map(|(id, entry)| match entry.state {
+            MemberState::Dead { cause, .. } => Some((id.0, cause)),
+            MemberState::Live => None,
+        });
+        dead.collect()
+    }
+}
+
+#[test]
+fn a_silent_member_is_marked_dead_after_five_seconds_and_not_before() {
+    let mut farm = Farm::of(8);
+    farm.pass(4.5, |member, _| member == 3, nobody);
+    farm.pass(1.0, no_link, nobody);
+    farm.pass(4.5, |member, _| member == 3, nobody);
+    assert_eq!(farm.dead(), []);
+    farm.pass(0.75, |member, _| member == 3, nobody);
+    assert_eq!(farm.dead(), [(3, Cause::Silent)]);
+    assert_eq!(farm.serving(), [0, 1, 2]);
+}
+
+#[test]
+fn one_bad_link_benches_its_master_until_it_heals() {
+    let mut farm = Farm::of(8);
+    farm.pass(4.25, |member, master| (member, master) == (3, 1), nobody);
+    assert_eq!(farm.serving(), [0, 2]);
+    farm.pass(60.0, |member, master| (member, master) == (3, 1), nobody);
+    assert_eq!((farm.serving(), farm.dead()), (vec![0, 2], vec![]));
+    farm.pass(0.5, no_link, nobody);
+    assert_eq!(farm.serving(), [0, 1, 2]);
+    assert!(farm.view.members.values().all(|entry| entry.accusers.is_empty()));
+}
+
+#[test]
+fn a_member_that_has_lost_most_masters_is_the_one_to_go() {
+    let mut farm = Farm::of(8);
+    farm.pass(6.0, |member, master| member == 3 && master != 0, nobody);
+    assert_eq!((farm.serving(), farm.dead()), (vec![0, 1, 2], vec![(3, Cause::Silent)]));
+}
+
+#[test]
+fn masters_that_reach_only_the_store_fence_nobody() {
+    let mut farm = Farm::of(8);
+    farm.pass(60.0, |_, master| master != 2, nobody);
+    assert_eq!((farm.serving(), farm.dead()), (vec![2], vec![]));
+    farm.pass(60.0, |_, _| true, nobody);
+    farm.pass(1.0, no_link, nobody);
+    assert_eq!((farm.serving(), farm.dead()), (vec![0, 1, 2], vec![]));
+}
+
+#[test]
+fn the_small_side_of_a_partition_does_not_take_over() {
+    let mut farm = Farm::of(8);
+    farm.pass(60.0, |member, master| (member == 3) != (master == 1), nobody);
+    assert_eq!((farm.serving(), farm.dead()), (vec![0, 2], vec![(3, Cause::Silent)]));
+}
+
+#[test]
+fn a_crowd_of_late_members_gets_longer() {
+    let mut farm = Farm::of(8);
+    farm.pass(11.0, |member, _| member < 4, nobody);
+    assert_eq!(farm.dead(), []);
+    farm.pass(2.0, |member, _| member < 4, nobody);
+    assert_eq!(farm.dead().len(), 4);
+}
+
+#[test]
+fn a_disk_that_answers_nobody_is_nobodys_fault() {
+    let mut farm = Farm::of(8);
+    farm.pass(120.0, no_link, |_| true);
+    farm.pass(5.0, no_link, |member| member == 3);
+    assert_eq!(farm.dead(), []);
+    farm.pass(1.5, no_link, |member| member == 3);
+    assert_eq!(farm.dead(), [(3, Cause::LostDisk)]);
+}
+
+#[test]
+fn a_second_survivor_is_told_to_stop_the_first() {
+    let mut farm = Farm::of(8);
+    farm.pass(6.0, |member, _| member == 3, nobody);
+    farm.pass(6.0, |member, _| member == 3 || member == 0, nobody);
+    let MemberState::Dead { displaced, recoverer, .. } = &farm.view.members[&Incarnation(3)].state
+    else {
+        panic!("it is alive")
+    };
+    assert_eq!(displaced, &[Incarnation(0)]);
+    assert!(farm.view.is_live(recoverer.unwrap()));
+}

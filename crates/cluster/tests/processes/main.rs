@@ -1,0 +1,8 @@
+//! Real masters and members on real sockets, with the disk and the view store in memory. Faults
+//! that need a network of their own, and the timings, are the simulator's to check.
+
+mod calls;
+mod etcd;
+mod membership;
+mod rig;
+mod the_past;

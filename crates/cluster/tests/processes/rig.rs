@@ -1,0 +1,136 @@
+use std::cell::RefCell;
+use std::error::Error;
+use std::future::ready;
+use std::net::{IpAddr, Ipv4Addr};
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::{LocalBoxFuture, join_all};
+use glockworks_cluster::*;
+use glockworks_disk::{Disk, MemoryMedium};
+use glockworks_net::{Network, TcpNetwork, Transport};
+use glockworks_runtime::{Tasks, block_on, now, random, sleep, timeout};
+
+pub const LOOPBACK: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
+const PROMISE: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub struct Replays(pub RefCell<Vec<u32>>);
+
+impl Recovery for Replays {
+    fn replay(
+        &self,
+        _: Rc<dyn Disk>,
+        slot: u32,
+    ) -> LocalBoxFuture<'static, Result<(), Box<dyn Error>>> {
+        self.0.borrow_mut().push(slot);
+        Box::pin(ready(Ok(())))
+    }
+}
+
+pub struct Rig {
+    pub network: Rc<dyn Network>,
+    pub store: MemoryStore,
+    pub medium: MemoryMedium,
+    pub replays: Rc<Replays>,
+    pub slots: u32,
+    /// Dropping one is a crash.
+    pub masters: Vec<Tasks>,
+}
+
+pub fn run(test: impl AsyncFnOnce(Rig)) {
+    block_on(async {
+        let transport = Transport { cluster_id: random().into(), source: None, tls: None };
+        let mut rig = Rig {
+            network: Rc::new(TcpNetwork::new(transport)),
+            store: MemoryStore::default(),
+            medium: MemoryMedium::new(32 << 20, 512),
+            replays: Rc::default(),
+            slots: 128,
+            masters: Vec::new(),
+        };
+        rig.start_masters(3).await;
+        timeout(3 * PROMISE, test(rig)).await.expect("the test hung");
+    });
+}
+
+impl Rig {
+    pub fn start_master(&mut self) {
+        let settings = MasterSettings {
+            name: format!("master-{}", self.masters.len()),
+            address: (LOOPBACK, 0).into(),
+            locks: glockworks_lock::MasterSettings {
+                patience: Duration::from_secs(4),
+                ..Default::default()
+            },
+        };
+        let master = run_master(Rc::clone(&self.network), Rc::new(self.store.clone()), settings);
+        let process = Tasks::default();
+        process.spawn(async { panic!("{:?}", master.await) });
+        self.masters.push(process);
+    }
+
+    pub async fn start_masters(&mut self, count: usize) {
+        let before = self.view().await.map_or(0, |view| view.masters.len());
+        (0..count).for_each(|_| self.start_master());
+        self.until_view(|view| view.masters.len() == before + count).await;
+    }
+
+    pub async fn view(&self) -> Option<View> {
+        read_view(&self.store).await.unwrap()
+    }
+
+    pub async fn until_view(&self, condition: impl Fn(&View) -> bool) {
+        let deadline = now() + PROMISE;
+        while !self.view().await.is_some_and(|view| condition(&view)) {
+            assert!(now() < deadline, "the view is stuck at {:#?}", self.view().await);
+            sleep(Duration::from_millis(10)).await;
+        }
+    }
+
+    pub fn environment(&self) -> Environment {
+        let medium = self.medium.clone();
+        Environment::new(
+            Rc::clone(&self.network),
+            Rc::new(self.store.clone()),
+            Rc::new(move || Box::pin(ready(Ok(medium.open() as Rc<dyn Disk>)))),
+            self.replays.clone(),
+        )
+    }
+
+    pub async fn join_with(&self, environment: Environment) -> Result<Rc<Member>, JoinError> {
+        Member::join(&environment, MemberSettings::new("node", LOOPBACK, self.slots)).await
+    }
+
+    pub async fn join(&self) -> Rc<Member> {
+        self.join_with(self.environment()).await.unwrap()
+    }
+
+    pub async fn join_all(&self, count: usize) -> Vec<Rc<Member>> {
+        join_all((0..count).map(|_| self.join())).await
+    }
+
+    pub fn replayed(&self) -> Vec<u32> {
+        let mut slots = self.replays.0.borrow().clone();
+        slots.sort();
+        slots
+    }
+}
+
+pub fn inode(number: u64) -> LockId {
+    LockId::new(Kind::Inode, number, 0)
+}
+
+pub async fn take(member: &Member, number: u64) -> Holder {
+    let request = Request::new(Mode::Exclusive, Wait::Until(now() + PROMISE));
+    member.acquire(inode(number), request).await.expect("the lock must be granted")
+}
+
+/// The member that is in the way, if any.
+pub async fn obstacle(member: &Member, number: u64) -> Option<Incarnation> {
+    match member.acquire(inode(number), Request::new(Mode::Exclusive, Wait::Try)).await {
+        Ok(_) => None,
+        Err(LockError::WouldBlock { holder }) => Some(holder.expect("it is another member").0),
+        Err(error) => panic!("{error}"),
+    }
+}
