@@ -1,0 +1,67 @@
+//! Benchmarks that check their own answers.
+
+pub mod locks;
+mod measure;
+mod populate;
+mod render;
+
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use anyhow::{Context, Result, ensure};
+
+#[derive(clap::Subcommand)]
+pub enum Bench {
+    /// Drive the masters with real lock clients, and check that no two ever conflict
+    Locks(locks::Arguments),
+    /// Create many files
+    Populate(populate::Arguments),
+    /// Do the I/O of a farm night on several mounts, and check every answer
+    Render(render::Arguments),
+    #[command(hide = true)]
+    RenderWorker(render::WorkerArguments),
+}
+
+pub fn run(bench: &Bench) -> Result<()> {
+    match bench {
+        Bench::Locks(arguments) => locks::run(arguments),
+        Bench::Populate(arguments) => populate::run(arguments),
+        Bench::Render(arguments) => render::run(arguments),
+        Bench::RenderWorker(arguments) => render::work(arguments),
+    }
+}
+
+fn require_directories(paths: &[PathBuf]) -> Result<()> {
+    for path in paths {
+        let found = path.metadata().with_context(|| format!("cannot use {}", path.display()))?;
+        ensure!(found.is_dir(), "{} is not a directory", path.display());
+    }
+    Ok(())
+}
+
+/// Calls `work(thread, item)` once for each item, and stops early if one fails.
+fn in_parallel(
+    threads: usize,
+    items: u64,
+    work: impl Fn(usize, u64) -> Result<()> + Sync,
+) -> Result<()> {
+    let next = AtomicU64::new(0);
+    let drain = |thread| {
+        std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed))
+            .take_while(|&item| item < items)
+            .try_for_each(|item| work(thread, item))
+            .inspect_err(|_| next.store(items, Ordering::Relaxed))
+    };
+    std::thread::scope(|scope| {
+        let running: Vec<_> = (0..threads).map(|at| scope.spawn(move || drain(at))).collect();
+        running.into_iter().try_for_each(|thread| thread.join().expect("a worker panicked"))
+    })
+}
+
+/// Nothing is printed after the JSON, so that a script finds it on the last line.
+fn conclude(report: &impl serde::Serialize, json: bool, passed: bool) -> Result<()> {
+    if json {
+        println!("{}", serde_json::to_string(report)?);
+    }
+    if passed { Ok(()) } else { Err(crate::AlreadyReported.into()) }
+}

@@ -1,0 +1,240 @@
+//! `cluster.toml`: the one file that every process and command of a cluster reads.
+
+use std::fs;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use serde::Deserialize;
+
+use crate::size::Size;
+
+pub const FILE_NAME: &str = "cluster.toml";
+
+// Below the range that the kernel hands out, and not the ports of a system's own etcd or NBD.
+pub const STORE_PORT: u16 = 7400;
+pub const MASTER_PORT: u16 = 7401;
+pub const ETCD_PORT: u16 = 7402;
+pub const ETCD_PEER_PORT: u16 = 7403;
+
+#[derive(Clone, clap::Args)]
+pub struct ConfigArgument {
+    /// The cluster's configuration, or the folder that holds it
+    #[arg(long, env = "GLOCKWORKS_CONFIG", default_value = FILE_NAME, value_name = "FILE")]
+    config: PathBuf,
+}
+
+impl ConfigArgument {
+    pub fn load(&self) -> Result<Config> {
+        let folder = self.config.is_dir();
+        Config::load(&if folder { self.config.join(FILE_NAME) } else { self.config.clone() })
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// Where the file is. The certificates and the store's data are beside it.
+    #[serde(skip)]
+    pub folder: PathBuf,
+    #[serde(deserialize_with = "from_hexadecimal")]
+    pub cluster_id: u128,
+    pub tls: bool,
+    pub etcd: Etcd,
+    pub store: Store,
+    pub masters: Masters,
+    pub nodes: Nodes,
+    pub local: Option<Local>,
+}
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Etcd {
+    pub addresses: Vec<SocketAddr>,
+}
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Store {
+    pub address: SocketAddr,
+    pub size: Size,
+    pub lose_unflushed: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Masters {
+    pub addresses: Vec<SocketAddr>,
+    pub memory: Size,
+    pub hot_policy: HotPolicy,
+}
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Nodes {
+    pub memory: Size,
+    pub fence_agent: String,
+    pub trace: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Local {
+    pub nodes: u16,
+    pub addresses: Ipv4Addr,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum HotPolicy {
+    Defer,
+    Bounce,
+}
+
+fn from_hexadecimal<'a, D: serde::Deserializer<'a>>(deserializer: D) -> Result<u128, D::Error> {
+    u128::from_str_radix(&String::deserialize(deserializer)?, 16)
+        .map_err(|_| serde::de::Error::custom("expected 32 hexadecimal digits"))
+}
+
+impl Config {
+    /// A new cluster, with the default for everything but its addresses.
+    pub fn new(
+        folder: &Path,
+        etcd: Vec<SocketAddr>,
+        store: SocketAddr,
+        masters: Vec<SocketAddr>,
+    ) -> Self {
+        Self {
+            folder: folder.to_owned(),
+            cluster_id: rand::random(),
+            tls: true,
+            etcd: Etcd { addresses: etcd },
+            store: Store { address: store, size: Size(1 << 40), lose_unflushed: false },
+            masters: Masters {
+                addresses: masters,
+                memory: Size(2 << 30),
+                hot_policy: HotPolicy::Defer,
+            },
+            nodes: Nodes { memory: Size(256 << 20), fence_agent: String::new(), trace: false },
+            local: None,
+        }
+    }
+
+    pub fn load(path: &Path) -> Result<Self> {
+        let name = path.display();
+        let text = fs::read_to_string(path).map_err(|error| {
+            anyhow!("cannot read {name}: {error}; pass --config DIR/{FILE_NAME}")
+        })?;
+        let mut config: Self = toml::from_str(&text).map_err(|error| {
+            let before = &text[..error.span().map_or(0, |span| span.start)];
+            anyhow!("{name}, line {}: {}", before.matches('\n').count() + 1, error.message())
+        })?;
+        config.folder = path.canonicalize()?.parent().context("no folder")?.to_owned();
+        config.validate().with_context(|| name.to_string())?;
+        Ok(config)
+    }
+
+    pub fn validate(&self) -> Result<()> {
+        ensure!(!self.etcd.addresses.is_empty(), "list at least one etcd member");
+        ensure!(!self.masters.addresses.is_empty(), "list at least one master");
+        ensure!(self.store.size.0 >= 1 << 30, "a volume needs a size of at least 1G");
+        ensure!(self.store.size.0.is_multiple_of(1 << 20), "give the volume's size in whole M");
+        ensure!(self.nodes.memory.0 >= 16 << 20, "a node needs at least 16M of memory");
+        ensure!(self.masters.memory.0 >= 1 << 20, "a master needs at least 1M of memory");
+        Ok(())
+    }
+
+    pub fn path(&self) -> PathBuf {
+        self.folder.join(FILE_NAME)
+    }
+
+    pub fn tls_folder(&self) -> PathBuf {
+        self.folder.join("tls")
+    }
+
+    pub fn store_folder(&self) -> PathBuf {
+        self.folder.join("store")
+    }
+
+    /// `None` unless tracing is on.
+    pub fn trace_file(&self, name: &str) -> Result<Option<PathBuf>> {
+        if !self.nodes.trace {
+            return Ok(None);
+        }
+        let folder = self.folder.join("trace");
+        fs::create_dir_all(&folder)
+            .with_context(|| format!("cannot create {}", folder.display()))?;
+        Ok(Some(folder.join(format!("{name}.jsonl"))))
+    }
+
+    /// Processes may be reading the file, so it is replaced in one step.
+    pub fn save(&self) -> Result<()> {
+        let draft = self.path().with_extension("new");
+        fs::write(&draft, self.commented())
+            .and_then(|()| fs::File::open(&draft)?.sync_all())
+            .and_then(|()| fs::rename(&draft, self.path()))
+            .with_context(|| format!("cannot write {}", self.path().display()))
+    }
+
+    fn commented(&self) -> String {
+        let list = |addresses: &[SocketAddr]| {
+            toml::Value::from(addresses.iter().map(ToString::to_string).collect::<Vec<_>>())
+        };
+        let mut text = format!(
+            include_str!("cluster.toml.template"),
+            cluster_id = self.cluster_id,
+            tls = self.tls,
+            etcd = list(&self.etcd.addresses),
+            store = self.store.address,
+            size = self.store.size,
+            lose_unflushed = self.store.lose_unflushed,
+            masters = list(&self.masters.addresses),
+            master_memory = self.masters.memory,
+            hot_policy = format!("{:?}", self.masters.hot_policy).to_lowercase(),
+            node_memory = self.nodes.memory,
+            fence_agent = toml::Value::from(self.nodes.fence_agent.as_str()),
+            trace = self.nodes.trace,
+        );
+        if let Some(Local { nodes, addresses }) = &self.local {
+            text += &format!(
+                "\n# `glockworks up` runs the whole cluster on this machine.\n[local]\n\
+                 nodes = {nodes}\n\
+                 # Each process has a loopback address of its own, from the 4,096 that start here.\n\
+                 addresses = \"{addresses}\"\n"
+            );
+        }
+        text
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn saved(folder: &Path) -> Config {
+        let address = "127.0.16.1:7400".parse().unwrap();
+        let mut config = Config::new(folder, vec![address], address, vec![address; 3]);
+        config.nodes.fence_agent = r#"power-off "$NAME" \ now"#.to_owned();
+        config.local = Some(Local { nodes: 96, addresses: Ipv4Addr::new(127, 0, 16, 0) });
+        config.save().unwrap();
+        config
+    }
+
+    #[test]
+    fn a_saved_configuration_loads_unchanged() {
+        let folder = tempfile::tempdir().unwrap();
+        let config = saved(&folder.path().canonicalize().unwrap());
+        assert_eq!(Config::load(&config.path()).unwrap(), config);
+    }
+
+    #[test]
+    fn a_misspelt_setting_is_refused_with_its_line() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = saved(folder.path()).path();
+        let text = fs::read_to_string(&path).unwrap().replace("hot_policy =", "hot_polcy =");
+        let line = text.lines().position(|line| line.starts_with("hot_polcy")).unwrap() + 1;
+        fs::write(&path, text).unwrap();
+        let error = Config::load(&path).unwrap_err().to_string();
+        assert!(error.contains(&format!("line {line}: unknown field `hot_polcy`")), "{error}");
+    }
+}

@@ -1,0 +1,89 @@
+//! `glockworks`: every role of a cluster, the operator's commands and the benchmarks.
+
+mod bench;
+mod config;
+mod init;
+mod inspect;
+mod local;
+mod progress;
+mod roles;
+mod size;
+mod system;
+mod volume;
+mod wiring;
+mod wording;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::Parser;
+
+pub use config::Config;
+pub use wiring::Wiring;
+
+/// A cluster file system: many machines mount one shared disk, and agree through cached locks.
+#[derive(Parser)]
+#[command(name = "glockworks", version)]
+enum Command {
+    /// Start a whole cluster on this machine, or whatever of it is not running
+    Up(local::up::Arguments),
+    /// Stop a cluster that `up` started, and keep its volume
+    Down(local::down::Arguments),
+    /// Show who is in the cluster, and whether anything is wrong
+    Status(inspect::status::Arguments),
+    /// Show the locks that someone is waiting for, and who holds them
+    Locks(inspect::locks::Arguments),
+    /// Check the volume, changing nothing; exit with 0 only if it is clean
+    Fsck(volume::FsckArguments),
+    /// Write the configuration and certificates for a cluster of separate machines
+    Init(init::Arguments),
+    /// Make an empty volume on the shared disk
+    Format(volume::FormatArguments),
+    /// Serve the shared disk
+    Store(roles::store::Arguments),
+    /// Run a lock master
+    Master(roles::master::Arguments),
+    /// Measure the cluster, and check its answers
+    #[command(subcommand)]
+    Bench(bench::Bench),
+}
+
+/// A failure that the command has explained in its own output.
+#[derive(Debug, thiserror::Error)]
+#[error("failed")]
+struct AlreadyReported;
+
+pub fn main() -> ExitCode {
+    match run(&Command::parse()) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) if error.is::<AlreadyReported>() => ExitCode::FAILURE,
+        Err(error) => {
+            eprintln!("glockworks: {}", one_line(&error));
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn run(command: &Command) -> Result<()> {
+    system::raise_open_file_limit()?;
+    system::end_quietly_when_output_closes();
+    match command {
+        Command::Up(arguments) => local::up::run(arguments),
+        Command::Down(arguments) => local::down::run(arguments),
+        Command::Status(arguments) => inspect::status::run(arguments),
+        Command::Locks(arguments) => inspect::locks::run(arguments),
+        Command::Fsck(arguments) => volume::fsck(arguments),
+        Command::Init(arguments) => init::run(arguments),
+        Command::Format(arguments) => volume::format(arguments),
+        Command::Store(arguments) => roles::store::run(arguments),
+        Command::Master(arguments) => roles::master::run(arguments),
+        Command::Bench(bench) => bench::run(bench),
+    }
+}
+
+/// The error and its causes, leaving out those that it has already quoted.
+fn one_line(error: &anyhow::Error) -> String {
+    error.chain().skip(1).map(ToString::to_string).fold(error.to_string(), |line, cause| {
+        if line.contains(&cause) { line } else { format!("{line}: {cause}") }
+    })
+}

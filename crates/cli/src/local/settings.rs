@@ -1,0 +1,92 @@
+//! The flags of `up`, and how they become a new `cluster.toml` or change the one that is there.
+
+use std::net::SocketAddr;
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+
+use super::Service;
+use super::addresses::{Block, MAX_MASTERS, MAX_NODES};
+use crate::config::{Config, ETCD_PORT, HotPolicy, Local, MASTER_PORT, STORE_PORT};
+use crate::size::Size;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Settings, which are remembered in DIR/cluster.toml")]
+pub struct Settings {
+    /// Mounts, as DIR/mnt/0 and up [default: 4]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(..=i64::from(MAX_NODES)))]
+    nodes: Option<u16>,
+    /// Lock masters [default: 3]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=i64::from(MAX_MASTERS)))]
+    masters: Option<u16>,
+    /// Members of etcd [default: 1]
+    #[arg(long, value_name = "COUNT")]
+    #[arg(value_parser = PossibleValuesParser::new(["1", "3", "5"]).try_map(|n| n.parse::<u16>()))]
+    etcd_members: Option<u16>,
+    /// The volume's size; only what is written takes space [default: 1T]
+    #[arg(long)]
+    size: Option<Size>,
+    /// For each node's caches [default: 256M]
+    #[arg(long, value_name = "SIZE")]
+    node_memory: Option<Size>,
+    /// For each master's locks [default: 2G]
+    #[arg(long, value_name = "SIZE")]
+    master_memory: Option<Size>,
+    /// What to do with an inode that many nodes write at once [default: defer]
+    #[arg(long)]
+    hot_policy: Option<HotPolicy>,
+    /// Neither encrypt nor authenticate connections
+    #[arg(long)]
+    no_tls: bool,
+    /// For tests: killing the store loses unflushed writes, as a power cut would
+    #[arg(long)]
+    lose_unflushed: bool,
+    /// Record every change of a lock's mode in DIR/trace
+    #[arg(long)]
+    trace: bool,
+}
+
+impl Settings {
+    pub fn new_cluster(&self, folder: &Path) -> Result<Config> {
+        let block = Block::pick()?;
+        let etcd = addresses(block, Service::Etcd, self.etcd_members.unwrap_or(1), ETCD_PORT);
+        let store = SocketAddr::new(block.of(Service::Store), STORE_PORT);
+        let masters = addresses(block, Service::Master, 3, MASTER_PORT);
+        let mut config = Config::new(folder, etcd, store, masters);
+        config.local = Some(Local { nodes: 4, addresses: block.0 });
+        config.tls = !self.no_tls;
+        config.store.size = self.size.unwrap_or(config.store.size);
+        self.apply(config)
+    }
+
+    /// Processes that are running keep the settings that they started with.
+    pub fn apply(&self, mut config: Config) -> Result<Config> {
+        let (size, members) = (config.store.size, config.etcd.addresses.len());
+        let fixed = "which cannot be changed; use a new folder";
+        ensure!(self.size.is_none_or(|new| new == size), "this volume's size is {size}, {fixed}");
+        ensure!(!(self.no_tls && config.tls), "this cluster uses TLS, {fixed}");
+        let same = self.etcd_members.is_none_or(|new| usize::from(new) == members);
+        ensure!(same, "this cluster's number of etcd members is {members}, {fixed}");
+
+        let mut local = super::local(&config)?.clone();
+        local.nodes = self.nodes.unwrap_or(local.nodes);
+        ensure!(local.nodes <= MAX_NODES, "one machine can run {MAX_NODES} nodes at most");
+        if let Some(count) = self.masters {
+            let block = Block(local.addresses);
+            config.masters.addresses = addresses(block, Service::Master, count, MASTER_PORT);
+        }
+        config.local = Some(local);
+        config.masters.memory = self.master_memory.unwrap_or(config.masters.memory);
+        config.masters.hot_policy = self.hot_policy.unwrap_or(config.masters.hot_policy);
+        config.nodes.memory = self.node_memory.unwrap_or(config.nodes.memory);
+        config.nodes.trace |= self.trace;
+        config.store.lose_unflushed |= self.lose_unflushed;
+        config.validate()?;
+        Ok(config)
+    }
+}
+
+fn addresses(block: Block, role: fn(u16) -> Service, count: u16, port: u16) -> Vec<SocketAddr> {
+    (0..count).map(|index| SocketAddr::new(block.of(role(index)), port)).collect()
+}

@@ -1,0 +1,46 @@
+//! `master`. It keeps nothing, so any signal is a fine way to stop it.
+
+use std::rc::Rc;
+
+use anyhow::{Context, Result};
+use glockworks_cluster::{MasterSettings, run_master};
+use glockworks_runtime::block_on;
+
+use crate::config::{ConfigArgument, HotPolicy};
+use crate::wiring::Wiring;
+
+/// What a master needs, at most, to remember that one node holds one lock.
+const BYTES_PER_LOCK: u64 = 300;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    config: ConfigArgument,
+    /// Which of the configured masters this is, counting from 0
+    #[arg(long)]
+    index: usize,
+}
+
+pub fn run(arguments: &Arguments) -> Result<()> {
+    let config = arguments.config.load()?;
+    let addresses = &config.masters.addresses;
+    let address = *addresses.get(arguments.index).with_context(|| {
+        format!("{} lists only {} masters", config.path().display(), addresses.len())
+    })?;
+    let locks = glockworks_lock::MasterSettings {
+        policy: match config.masters.hot_policy {
+            HotPolicy::Defer => glockworks_lock::HotPolicy::Defer,
+            HotPolicy::Bounce => glockworks_lock::HotPolicy::Bounce,
+        },
+        max_locks: (config.masters.memory.0 / BYTES_PER_LOCK) as usize,
+        ..Default::default()
+    };
+    let name = format!("master-{}", arguments.index);
+    let wiring = Wiring::new(&config, Some(address.ip()))?;
+    super::check_free(address)?;
+    super::become_daemon(&name);
+    block_on(async {
+        let store = Rc::new(wiring.view_store()?);
+        match run_master(wiring.network(), store, MasterSettings { name, address, locks }).await? {}
+    })
+}

@@ -1,0 +1,50 @@
+//! `store`. Every start is a recovery, so any signal is a fine way to stop it.
+
+use anyhow::{Result, bail};
+use glockworks_disk::{Store, StoreError, StoreSettings};
+
+use crate::config::{Config, ConfigArgument};
+use crate::wiring::Wiring;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    config: ConfigArgument,
+    /// Make a blank disk if the store's folder holds none
+    #[arg(long)]
+    create: bool,
+}
+
+pub fn run(arguments: &Arguments) -> Result<()> {
+    let config = arguments.config.load()?;
+    super::check_free(config.store.address)?;
+    super::become_daemon("the store");
+    start(StoreSettings {
+        create_bytes: arguments.create.then_some(config.store.size.0),
+        lose_unflushed_writes: config.store.lose_unflushed,
+        trace: config.trace_file("store")?,
+        ..settings(&config)?
+    })?
+    .run()
+}
+
+pub fn settings(config: &Config) -> Result<StoreSettings> {
+    Ok(StoreSettings {
+        directory: config.store_folder(),
+        address: config.store.address,
+        transport: Wiring::new(config, None)?.transport,
+        create_bytes: None,
+        lose_unflushed_writes: false,
+        trace: None,
+    })
+}
+
+pub fn start(settings: StoreSettings) -> Result<Store> {
+    match Store::start(settings) {
+        Err(StoreError::NoDisk(folder)) => bail!(
+            "{} holds no disk; restore it, or make a blank one with `glockworks store --create`",
+            folder.display()
+        ),
+        started => Ok(started?),
+    }
+}

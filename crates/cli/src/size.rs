@@ -1,0 +1,74 @@
+//! Numbers of bytes as people write them: `256M`, `1T`.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::Deserialize;
+
+const UNITS: [char; 5] = ['K', 'M', 'G', 'T', 'P'];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(try_from = "String")]
+pub struct Size(pub u64);
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("write a size as a whole number and a unit, such as 256M, 40G or 1T")]
+pub struct BadSize;
+
+fn unit_bytes(position: usize) -> u64 {
+    1024 << (10 * position)
+}
+
+impl FromStr for Size {
+    type Err = BadSize;
+
+    fn from_str(text: &str) -> Result<Self, BadSize> {
+        let text = text.to_ascii_uppercase();
+        let text = text.strip_suffix("IB").or_else(|| text.strip_suffix('B')).unwrap_or(&text);
+        let (digits, unit) = match UNITS.iter().position(|&unit| text.ends_with(unit)) {
+            Some(position) => (&text[..text.len() - 1], unit_bytes(position)),
+            None => (text, 1),
+        };
+        let count: u64 = digits.parse().map_err(|_| BadSize)?;
+        count.checked_mul(unit).map(Self).ok_or(BadSize)
+    }
+}
+
+impl TryFrom<String> for Size {
+    type Error = BadSize;
+
+    fn try_from(text: String) -> Result<Self, BadSize> {
+        text.parse()
+    }
+}
+
+/// Exact, so that it reads back as the same size.
+impl fmt::Display for Size {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let fits = |&position: &usize| self.0 > 0 && self.0.is_multiple_of(unit_bytes(position));
+        match (0..UNITS.len()).rev().find(fits) {
+            Some(at) => write!(formatter, "{}{}", self.0 / unit_bytes(at), UNITS[at]),
+            None => write!(formatter, "{}", self.0),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sizes_read_back_as_they_were_written() {
+        for text in ["0", "1000", "1536K", "256M", "40T", "1P"] {
+            assert_eq!(text.parse::<Size>().unwrap().to_string(), text);
+        }
+        assert_eq!("2gib".parse(), Ok(Size(2 << 30)));
+    }
+
+    #[test]
+    fn nonsense_and_overflow_are_refused() {
+        for text in ["", "T", "-1G", "1.5T", "12Q", "99999999P", "1é"] {
+            assert_eq!(text.parse::<Size>(), Err(BadSize), "{text}");
+        }
+    }
+}

@@ -1,0 +1,39 @@
+//! What a long-running process asks of the machine.
+
+use std::io;
+
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use tracing_subscriber::EnvFilter;
+
+/// Renderers keep every core busy. A daemon that waited its turn among them would hold up all
+/// other nodes, and could be taken for dead.
+pub const DAEMON_NICENESS: i32 = -10;
+
+/// For this thread and those that it starts. Without the privilege, the priority stays as it is.
+#[allow(unsafe_code)]
+pub fn raise_priority() {
+    // SAFETY: the call takes no pointers.
+    unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, DAEMON_NICENESS) };
+}
+
+/// A node may have a connection to every other, and a benchmark holds those of many clients.
+pub fn raise_open_file_limit() -> io::Result<()> {
+    let (_, hard) = getrlimit(Resource::RLIMIT_NOFILE)?;
+    Ok(setrlimit(Resource::RLIMIT_NOFILE, hard, hard)?)
+}
+
+/// Logs to standard error. `GLOCKWORKS_LOG` overrides `level`.
+pub fn start_logging(level: &str) {
+    let filter = EnvFilter::try_from_env("GLOCKWORKS_LOG").unwrap_or_else(|_| level.into());
+    tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr).init();
+}
+
+/// `glockworks locks | head` is not a bug, but `println!` panics when its reader has gone. Dying
+/// of `SIGPIPE` instead would also kill the process whenever a peer closed a socket.
+pub fn end_quietly_when_output_closes() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| match panic.payload_as_str() {
+        Some(message) if message.starts_with("failed printing to stdout") => std::process::exit(1),
+        _ => report(panic),
+    }));
+}

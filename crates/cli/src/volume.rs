@@ -1,0 +1,113 @@
+//! `format` and `fsck`.
+
+use std::net::Ipv4Addr;
+use std::rc::Rc;
+
+use anyhow::{Context, Result, ensure};
+use glockworks_disk::{Disk, StoreClient, StoreSettings};
+use glockworks_format::{Layout, MkfsError, MkfsOptions, Progress, Report, mkfs};
+use glockworks_runtime::block_on;
+use serde::Serialize;
+
+use crate::config::{Config, ConfigArgument};
+use crate::roles::store;
+use crate::wiring::Wiring;
+
+#[derive(clap::Args)]
+pub struct FormatArguments {
+    #[command(flatten)]
+    config: ConfigArgument,
+    /// Destroy what the disk holds
+    #[arg(long)]
+    force: bool,
+    /// How many nodes can have the volume mounted at once [default: 128 to 1,024, by its size]
+    #[arg(long)]
+    slots: Option<u32>,
+}
+
+#[derive(clap::Args)]
+pub struct FsckArguments {
+    #[command(flatten)]
+    config: ConfigArgument,
+    /// Print the report as one line of JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn format(arguments: &FormatArguments) -> Result<()> {
+    let config = arguments.config.load()?;
+    let layout = Layout { slots: arguments.slots, ..Layout::default() };
+    let geometry = block_on(async {
+        let disk = Wiring::new(&config, None)?.reach_disk().await?;
+        let users = disk.keys().await?.len();
+        ensure!(users == 0, "{users} nodes are using the disk; unmount it everywhere first");
+        anyhow::Ok(mkfs(&*disk, MkfsOptions { force: arguments.force, layout }).await?)
+    })?;
+    let size = indicatif::HumanBytes(geometry.volume_bytes());
+    println!("Formatted {size}, for up to {} nodes.", geometry.slots());
+    Ok(())
+}
+
+pub async fn format_if_blank(disk: &dyn Disk) -> Result<()> {
+    match mkfs(disk, MkfsOptions::default()).await {
+        Ok(_) | Err(MkfsError::HoldsVolume) => Ok(()),
+        Err(error) => Err(error).context("cannot format the volume"),
+    }
+}
+
+#[derive(Serialize)]
+struct Verdict {
+    clean: bool,
+    /// Nodes that may be writing, or that crashed and are not yet fenced.
+    in_use_by: usize,
+    #[serde(flatten)]
+    report: Report,
+}
+
+pub fn fsck(arguments: &FsckArguments) -> Result<()> {
+    let config = arguments.config.load()?;
+    let verdict = block_on(check(&config))?;
+    if arguments.json {
+        println!("{}", serde_json::to_string(&verdict)?);
+    } else {
+        println!("{}", verdict.report);
+        if !verdict.clean && verdict.in_use_by > 0 {
+            println!("These may only be changes in progress. Stop the nodes, and check again.");
+        }
+    }
+    if verdict.clean { Ok(()) } else { Err(crate::AlreadyReported.into()) }
+}
+
+async fn check(config: &Config) -> Result<Verdict> {
+    let (disk, in_use_by, _own_store) = match Wiring::new(config, None)?.reach_disk().await {
+        Ok(disk) => (Rc::clone(&disk), disk.keys().await?.len(), None),
+        Err(error) if !config.store_folder().exists() => return Err(error),
+        Err(_) => {
+            // On a port that no node knows, so that nothing can write meanwhile.
+            let address = (Ipv4Addr::LOCALHOST, 0).into();
+            let settings = StoreSettings { address, ..store::settings(config)? };
+            let transport = settings.transport.clone();
+            let store = store::start(settings)?;
+            (StoreClient::new(transport, store.address()).open().await?, 0, Some(store))
+        }
+    };
+    if in_use_by > 0 {
+        eprintln!(
+            "The volume is in use by {in_use_by} nodes. The check takes no locks and changes \
+             nothing, so it can be trusted only while they write nothing."
+        );
+    }
+    let bar = crate::progress::bar("", 0);
+    let show = |Progress { stage, done, total }| {
+        if done == 0 {
+            bar.set_message(stage);
+            bar.set_length(total);
+            bar.reset();
+        }
+        bar.set_position(done);
+    };
+    let report = glockworks_format::fsck(&*disk, show).await;
+    bar.finish_and_clear();
+    let report = report?;
+    Ok(Verdict { clean: report.is_clean(), in_use_by, report })
+}

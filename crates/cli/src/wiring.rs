@@ -1,0 +1,119 @@
+//! From a configuration to the real network, disk and etcd that the other crates are given.
+
+use std::error::Error;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures::future::LocalBoxFuture;
+use glockworks_cluster::{
+    ClusterStatus, CommandAgent, Environment, EtcdSettings, EtcdStore, EtcdTls, MemberSettings,
+    Recovery, survey,
+};
+use glockworks_disk::{Disk, StoreClient};
+use glockworks_net::{Credentials, Network, TcpNetwork, Tls, Transport};
+use glockworks_runtime::timeout;
+
+use crate::config::Config;
+
+const STORE_PATIENCE: Duration = Duration::from_secs(10);
+
+pub struct Wiring {
+    config: Config,
+    credentials: Option<Credentials>,
+    store: StoreClient,
+    pub transport: Transport,
+}
+
+impl Wiring {
+    /// Every connection will come from `source`.
+    pub fn new(config: &Config, source: Option<IpAddr>) -> Result<Self> {
+        let credentials = credentials(config)?;
+        let tls = credentials.as_ref().map(Tls::new).transpose()?;
+        let transport = Transport { cluster_id: config.cluster_id, source, tls };
+        let store = StoreClient::new(transport.clone(), config.store.address);
+        Ok(Self { config: config.clone(), credentials, store, transport })
+    }
+
+    pub fn network(&self) -> Rc<dyn Network> {
+        Rc::new(TcpNetwork::new(self.transport.clone()))
+    }
+
+    pub fn view_store(&self) -> Result<EtcdStore> {
+        self.view_store_at(&self.config.etcd.addresses)
+    }
+
+    pub fn view_store_at(&self, endpoints: &[SocketAddr]) -> Result<EtcdStore> {
+        let tls = self.credentials.clone().map(|credentials| {
+            let Credentials { authority_pem, certificate_pem, key_pem } = credentials;
+            EtcdTls { authority_pem, certificate_pem, key_pem, server_name: None }
+        });
+        Ok(EtcdStore::new(EtcdSettings {
+            endpoints: endpoints.to_vec(),
+            key: format!("glockworks/{:032x}/view", self.config.cluster_id),
+            source: self.transport.source,
+            tls,
+        })?)
+    }
+
+    /// For commands, which should not wait for a store that is away.
+    pub async fn reach_disk(&self) -> Result<Rc<dyn Disk>> {
+        let address = self.config.store.address;
+        self.transport.dial(address).await.context("the store is not running")?;
+        let opened = timeout(STORE_PATIENCE, self.store.open()).await.ok();
+        Ok(opened.with_context(|| format!("the store at {address} does not answer"))??)
+    }
+
+    pub async fn survey(&self, lock_limit: usize) -> Result<ClusterStatus> {
+        let masters = &self.config.masters.addresses;
+        Ok(survey(&*self.network(), &self.view_store()?, masters, lock_limit).await)
+    }
+
+    /// What `Member::join` needs. It waits for the store, to learn how many may join.
+    pub async fn membership(&self, name: &str) -> Result<(Environment, MemberSettings)> {
+        let slots = glockworks_format::read_geometry(&*self.store.open().await?).await?.slots();
+        let ip = self.transport.source.map_or_else(|| own_address(&self.config), Ok)?;
+
+        let store = self.store.clone();
+        let mut environment = Environment::new(
+            self.network(),
+            Rc::new(self.view_store()?),
+            Rc::new(move || store.open()),
+            Rc::new(JournalRecovery),
+        );
+        if !self.config.nodes.fence_agent.is_empty() {
+            let agent = CommandAgent::new(&self.config.nodes.fence_agent);
+            environment.fence_agent = Some(Rc::new(agent));
+        }
+        Ok((environment, MemberSettings::new(name, ip, slots)))
+    }
+}
+
+struct JournalRecovery;
+
+impl Recovery for JournalRecovery {
+    fn replay(
+        &self,
+        disk: Rc<dyn Disk>,
+        slot: u32,
+    ) -> LocalBoxFuture<'static, Result<(), Box<dyn Error>>> {
+        Box::pin(async move { Ok(glockworks_format::replay(&*disk, slot).await.map(drop)?) })
+    }
+}
+
+pub fn credentials(config: &Config) -> Result<Option<Credentials>> {
+    let loaded = config.tls.then(|| Credentials::load(&config.tls_folder())).transpose();
+    loaded.context("cannot load the cluster's certificates")
+}
+
+/// The address by which this machine reaches the store, and so most likely the other nodes.
+pub fn own_address(config: &Config) -> Result<IpAddr> {
+    let store = config.store.address;
+    let any: IpAddr =
+        if store.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+    let socket = UdpSocket::bind((any, 0))?;
+    // This sends nothing; it only has the kernel choose a route.
+    socket.connect(store).with_context(|| format!("this machine has no route to {store}"))?;
+    Ok(socket.local_addr()?.ip())
+}
