@@ -1,0 +1,232 @@
+//! The shared disk, as unkind as its contract allows.
+//!
+//! Requests overtake each other. A long write lands in pieces. What a paused process had in flight
+//! may land when it wakes, and what a dead one had may land much later, or never.
+
+use std::cell::{Cell, RefCell};
+use std::hash::BuildHasher;
+use std::net::IpAddr;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::channel::oneshot;
+use futures::future::try_join;
+use glockworks_disk::{Disk, DiskError, DiskFuture, Key, MemoryDisk, MemoryMedium};
+use rustc_hash::{FxBuildHasher, FxHashSet};
+
+use super::links::{Host, Links};
+use crate::world::{ProcessId, detail, world};
+
+const LATEST_WRITE_OF_THE_DEAD: Duration = Duration::from_secs(20);
+const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Told which process made the write that set it off.
+type Tripwire = Box<dyn FnOnce(ProcessId)>;
+
+pub struct SharedDisk {
+    medium: MemoryMedium,
+    links: Rc<Links>,
+    longest_service: Duration,
+    stalls: Cell<u32>,
+    /// With the number of writes still to let by.
+    tripwire: RefCell<Option<(u64, Tripwire)>>,
+    /// Keys that were preempted by others, as opposed to given up on leaving.
+    fenced: RefCell<FxHashSet<Key>>,
+}
+
+impl SharedDisk {
+    pub fn new(medium: MemoryMedium, links: Rc<Links>, longest_service: Duration) -> Rc<Self> {
+        let (stalls, tripwire, fenced) = Default::default();
+        Rc::new(Self { medium, links, longest_service, stalls, tripwire, fenced })
+    }
+
+    pub fn medium(&self) -> &MemoryMedium {
+        &self.medium
+    }
+
+    pub fn open(self: &Rc<Self>, host: Host, process: ProcessId) -> Rc<dyn Disk> {
+        Rc::new(Handle(Rc::new(Client {
+            disk: Rc::clone(self),
+            session: self.medium.open(),
+            address: host.address(),
+            process,
+            key: Cell::new(None),
+            in_flight: Cell::new(0),
+            last_progress: Cell::default(),
+        })))
+    }
+
+    /// Nothing is answered until the matching [`SharedDisk::resume`], as when the store restarts.
+    pub fn stall(&self) {
+        self.stalls.set(self.stalls.get() + 1);
+    }
+
+    pub fn resume(&self) {
+        self.stalls.set(self.stalls.get() - 1);
+    }
+
+    /// Calls `tripwire` as soon as `writes` more writes have landed, before they are answered.
+    pub fn after_writes(&self, writes: u64, tripwire: impl FnOnce(ProcessId) + 'static) {
+        self.tripwire.replace(Some((writes, Box::new(tripwire))));
+    }
+
+    pub fn disarm(&self) {
+        self.tripwire.take();
+    }
+
+    pub fn is_fenced(&self, key: Key) -> bool {
+        self.fenced.borrow().contains(&key)
+    }
+
+    fn count_write(&self, process: ProcessId) {
+        match self.tripwire.take() {
+            Some((0, tripwire)) => tripwire(process),
+            other => *self.tripwire.borrow_mut() = other.map(|(left, wire)| (left - 1, wire)),
+        }
+    }
+}
+
+struct Client {
+    disk: Rc<SharedDisk>,
+    session: Rc<MemoryDisk>,
+    address: IpAddr,
+    process: ProcessId,
+    key: Cell<Option<Key>>,
+    in_flight: Cell<usize>,
+    last_progress: Cell<Duration>,
+}
+
+impl Client {
+    fn submit<T: 'static>(
+        self: &Rc<Self>,
+        perform: impl FnOnce(&Self) -> DiskFuture<T> + 'static,
+    ) -> DiskFuture<T> {
+        let world = world();
+        if !world.is_alive(self.process) {
+            return Box::pin(futures::future::pending());
+        }
+        if self.in_flight.replace(self.in_flight.get() + 1) == 0 {
+            self.last_progress.set(world.now());
+        }
+        let (answer, answered) = oneshot::channel();
+        let serve = Box::new(move |client: Rc<Self>| {
+            let result = perform(&client).now_or_never().expect("memory answers at once");
+            let links = Rc::clone(&client.disk.links);
+            links.carry((Host::Disk.address(), client.address), move || {
+                client.in_flight.set(client.in_flight.get() - 1);
+                client.last_progress.set(crate::world::world().now());
+                drop(answer.send(result));
+            });
+        });
+        let client = Rc::clone(self);
+        self.disk.links.carry((self.address, Host::Disk.address()), move || {
+            let service = crate::world::world().dice.delay(client.disk.longest_service);
+            client.serve_after(service, serve);
+        });
+        Box::pin(answered.map(|answer| answer.unwrap_or(Err(DiskError::Fenced))))
+    }
+
+    fn serve_after(self: Rc<Self>, wait: Duration, serve: Box<dyn FnOnce(Rc<Self>)>) {
+        world().after(wait, move || {
+            let world = world();
+            let dice = &world.dice;
+            if !world.is_alive(self.process) {
+                match dice.below(4) {
+                    0 => {}
+                    1 => self.serve_after(dice.delay(LATEST_WRITE_OF_THE_DEAD), serve),
+                    _ => serve(self),
+                }
+            } else if self.disk.stalls.get() > 0 || world.is_paused(self.process) {
+                self.serve_after(dice.duration(Duration::ZERO..RETRY_INTERVAL), serve);
+            } else {
+                serve(self);
+            }
+        });
+    }
+
+    fn write(self: &Rc<Self>, offset: u64, data: Bytes, forced: bool) -> DiskFuture<()> {
+        let (world, sector_bytes) = (world(), self.session.sector_bytes());
+        let sectors = data.len() / sector_bytes;
+        if sectors > 1 && world.dice.one_in(4) {
+            let split = (1 + world.dice.index(sectors - 1)) * sector_bytes;
+            let first = self.write(offset, data.slice(..split), forced);
+            let second = self.write(offset + split as u64, data.slice(split..), forced);
+            return Box::pin(try_join(first, second).map(|both| both.map(drop)));
+        }
+        world.trace(FxBuildHasher.hash_one((offset, &data)));
+        detail(format_args!("disk: write {offset:#x}+{:#x}, forced: {forced}", data.len()));
+        self.submit(move |client| {
+            let written = match forced {
+                true => client.session.write_forced(offset, data),
+                false => client.session.write(offset, data),
+            };
+            client.disk.count_write(client.process);
+            written
+        })
+    }
+}
+
+struct Handle(Rc<Client>);
+
+impl Disk for Handle {
+    fn size_bytes(&self) -> u64 {
+        self.0.session.size_bytes()
+    }
+
+    fn sector_bytes(&self) -> usize {
+        self.0.session.sector_bytes()
+    }
+
+    fn read(&self, offset: u64, length: usize) -> DiskFuture<Bytes> {
+        detail(format_args!("disk: read {offset:#x}+{length:#x}"));
+        self.0.submit(move |client| client.session.read(offset, length))
+    }
+
+    fn write(&self, offset: u64, data: Bytes) -> DiskFuture<()> {
+        self.0.write(offset, data, false)
+    }
+
+    fn write_forced(&self, offset: u64, data: Bytes) -> DiskFuture<()> {
+        self.0.write(offset, data, true)
+    }
+
+    fn flush(&self) -> DiskFuture<()> {
+        detail(format_args!("disk: flush"));
+        self.0.submit(|client| client.session.flush())
+    }
+
+    fn discard(&self, offset: u64, length: u64) -> DiskFuture<()> {
+        detail(format_args!("disk: discard {offset:#x}+{length:#x}"));
+        self.0.submit(move |client| client.session.discard(offset, length))
+    }
+
+    fn register(&self, key: Key) -> DiskFuture<()> {
+        self.0.key.set(Some(key));
+        self.0.submit(move |client| client.session.register(key))
+    }
+
+    fn preempt(&self, key: Key) -> DiskFuture<()> {
+        self.0.submit(move |client| {
+            let world = world();
+            // As if the store had lost power just before, too late for that key to resend.
+            client.disk.medium.power_cut_for(key, world.dice.roll());
+            if client.key.get() != Some(key) {
+                client.disk.fenced.borrow_mut().insert(key);
+            }
+            client.session.preempt(key)
+        })
+    }
+
+    fn keys(&self) -> DiskFuture<Vec<Key>> {
+        self.0.submit(|client| client.session.keys())
+    }
+
+    fn silent_for(&self) -> Duration {
+        match self.0.in_flight.get() {
+            0 => Duration::ZERO,
+            _ => world().now() - self.0.last_progress.get(),
+        }
+    }
+}

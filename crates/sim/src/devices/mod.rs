@@ -1,0 +1,11 @@
+//! What the farm's processes talk to, and through.
+
+mod disk;
+mod links;
+mod network;
+mod view_store;
+
+pub use disk::SharedDisk;
+pub use links::{Host, Links, Route};
+pub use network::Switch;
+pub use view_store::SharedViewStore;

@@ -1,0 +1,226 @@
+//! Everything that can go wrong, and how each thing is put right again.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use super::{Farm, eventually};
+use crate::devices::{Host, Route};
+use crate::world::{fault, world};
+
+/// How long the workers hurry before a fault, and after it begins or ends.
+const LONGEST_RUN_UP: Duration = Duration::from_millis(200);
+pub(super) const AFTERMATH: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    /// The process dies, and its peers' connections are reset.
+    Kill(Host),
+    /// The machine vanishes without a word.
+    PowerOff(Host),
+    Pause(Host),
+    Isolate(Host),
+    /// The host hears everyone, and nobody hears it.
+    Mute(Host),
+    /// Everyone hears the host, and it hears nobody.
+    Deafen(Host),
+    CutLink(Host, Host),
+    CutOneWay(Host, Host),
+    /// The machines are split in two at random.
+    Partition,
+    ResetConnections(Host),
+    Congestion,
+    JumpWallClock(Host),
+    /// The node leaves cleanly and joins again.
+    Remount(Host),
+    /// Whichever node makes one of the next few writes dies before it hears the answer.
+    KillAtWrite,
+    /// The node dies, and so does the survivor that is replaying its journal.
+    KillWithReplayer(Host),
+    /// Every process dies, and the disk loses what was not flushed.
+    PowerCut,
+    StallDisk,
+    LoseQuorum,
+    EraseView,
+    RestoreOldView,
+}
+
+impl Fault {
+    pub fn draw(farm: &Farm) -> Self {
+        let world = world();
+        let dice = &world.dice;
+        let node = || Host::Node(dice.below(farm.plan.nodes.into()) as u8);
+        let master = || Host::Master(dice.below(farm.plan.masters.into()) as u8);
+        let process = || if dice.percent(55) { node() } else { master() };
+        let machine = || dice.pick(&[node(), master(), master(), Host::Disk, Host::ViewStore]);
+        match dice.below(32) {
+            0..4 => Self::Kill(process()),
+            4 => Self::PowerOff(process()),
+            5..8 => Self::Pause(process()),
+            8..10 => Self::Isolate(process()),
+            10 => Self::Mute(process()),
+            11 => Self::Deafen(process()),
+            12..14 => Self::CutLink(process(), machine()),
+            14 => Self::CutOneWay(process(), machine()),
+            15 => Self::CutOneWay(machine(), process()),
+            16 => Self::Partition,
+            17..20 => Self::ResetConnections(process()),
+            20 => dice.pick(&[Self::Congestion, Self::JumpWallClock(process())]),
+            21..23 => Self::Remount(node()),
+            23..26 => Self::KillAtWrite,
+            26 => Self::KillWithReplayer(node()),
+            27 => Self::PowerCut,
+            28 => Self::StallDisk,
+            29 => Self::LoseQuorum,
+            30 => Self::EraseView,
+            _ => Self::RestoreOldView,
+        }
+    }
+
+    /// Makes the fault happen, and mends it after `duration`.
+    pub async fn inflict(self, farm: &Rc<Farm>, duration: Duration) {
+        let world = world();
+        let run_up = world.dice.duration(Duration::ZERO..LONGEST_RUN_UP);
+        farm.tempo.hurry_for(run_up + AFTERMATH);
+        world.sleep(run_up).await;
+        fault(format_args!("{self:?}, for {duration:?}"));
+        world.count("faults", 1);
+        let routes = self.routes_cut(farm);
+        routes.iter().for_each(|&route| farm.links.cut(route));
+        let wait = world.sleep(duration);
+        match self {
+            Self::Kill(host) | Self::PowerOff(host) => kill_for(farm, host, duration).await,
+            Self::Pause(host) => {
+                let process = farm.process(host).inspect(|&process| world.pause(process));
+                wait.await;
+                process.inspect(|&process| world.resume(process));
+            }
+            Self::Isolate(_) | Self::Mute(_) | Self::Deafen(_) => wait.await,
+            Self::CutLink(..) | Self::CutOneWay(..) | Self::Partition => wait.await,
+            Self::ResetConnections(host) => {
+                for _ in 0..world.dice.within(1..6) {
+                    farm.switch.reset_connections(host, world.dice.pick(&[30, 100]));
+                    world.sleep(world.dice.delay(duration / 5)).await;
+                }
+            }
+            Self::Congestion => {
+                farm.links.congest();
+                wait.await;
+                farm.links.decongest();
+            }
+            Self::JumpWallClock(host) => {
+                farm.process(host).inspect(|&process| world.jump_wall_clock(process));
+            }
+            Self::Remount(host) => {
+                let lives = farm.lives.unfinished();
+                lives.iter().filter(|life| life.host == host).for_each(|life| life.ask_to_leave());
+            }
+            Self::KillAtWrite => kill_at_write(farm, duration).await,
+            Self::KillWithReplayer(host) => kill_with_replayer(farm, host, duration).await,
+            Self::PowerCut => power_cut(farm, duration).await,
+            Self::StallDisk => {
+                farm.disk.stall();
+                wait.await;
+                farm.disk.resume();
+            }
+            Self::LoseQuorum | Self::EraseView | Self::RestoreOldView => {
+                farm.view_store.lose_quorum();
+                wait.await;
+                match self {
+                    Self::EraseView => farm.view_store.erase(),
+                    Self::RestoreOldView => farm.view_store.restore_backup(),
+                    _ => {}
+                }
+                farm.view_store.regain_quorum();
+            }
+        }
+        routes.iter().for_each(|&route| farm.links.mend(route));
+        farm.tempo.hurry_for(AFTERMATH);
+        fault(format_args!("{self:?} is over"));
+    }
+
+    fn routes_cut(self, farm: &Farm) -> Vec<Route> {
+        let machines: Vec<Host> =
+            farm.nodes().chain(farm.masters()).chain([Host::Disk, Host::ViewStore]).collect();
+        let mut side = machines.clone();
+        if self == Self::Partition {
+            side.retain(|_| world().dice.one_in(2));
+            fault(format_args!("one side is {side:?}"));
+        }
+        let is_cut = |from: Host, to: Host| match self {
+            Self::PowerOff(host) | Self::Isolate(host) => from == host || to == host,
+            Self::Mute(host) => from == host,
+            Self::Deafen(host) => to == host,
+            Self::CutLink(one, other) => [(one, other), (other, one)].contains(&(from, to)),
+            Self::CutOneWay(one, other) => (one, other) == (from, to),
+            Self::Partition => side.contains(&from) != side.contains(&to),
+            _ => false,
+        };
+        let pairs = machines.iter().flat_map(|&from| machines.iter().map(move |&to| (from, to)));
+        let cut = pairs.filter(|&(from, to)| from != to && is_cut(from, to));
+        cut.map(|(from, to)| (from.address(), to.address())).collect()
+    }
+}
+
+async fn kill_for(farm: &Rc<Farm>, host: Host, duration: Duration) {
+    farm.kill(host);
+    world().sleep(duration).await;
+    farm.start(host);
+}
+
+async fn kill_at_write(farm: &Rc<Farm>, duration: Duration) {
+    let world = world();
+    let (killed, victim) = futures::channel::oneshot::channel();
+    let wired = Rc::clone(farm);
+    farm.disk.after_writes(world.dice.magnitude(0..40), move |process| {
+        if let Some(host) = wired.nodes().find(|&host| wired.process(host) == Some(process)) {
+            fault(format_args!("{host} dies at a write"));
+            wired.alibis.suspect(host);
+            wired.kill(host);
+            _ = killed.send(host);
+        }
+    });
+    match glockworks_runtime::timeout(Duration::from_secs(5), victim).await {
+        Ok(Ok(host)) => {
+            world.sleep(duration).await;
+            farm.start(host);
+        }
+        // Another fault has taken the wire over.
+        Ok(Err(_)) => {}
+        Err(_) => farm.disk.disarm(),
+    }
+}
+
+async fn kill_with_replayer(farm: &Rc<Farm>, host: Host, duration: Duration) {
+    let world = world();
+    let (started, replayer) = futures::channel::oneshot::channel();
+    farm.on_replay.set(Some(started));
+    let strike_replayer = async {
+        let replayer = glockworks_runtime::timeout(Duration::from_secs(15), replayer).await;
+        if let Ok(Ok(replayer)) = replayer {
+            world.sleep(world.dice.delay(Duration::from_millis(30))).await;
+            let second = world.dice.pick(&[Fault::Kill, Fault::Kill, Fault::Pause, Fault::Isolate]);
+            Box::pin(second(replayer).inflict(farm, duration)).await;
+        }
+    };
+    futures::join!(kill_for(farm, host, duration), strike_replayer);
+}
+
+async fn power_cut(farm: &Rc<Farm>, duration: Duration) {
+    let world = world();
+    let hosts = || farm.nodes().chain(farm.masters());
+    let cut = Rc::new(std::cell::Cell::new(false));
+    let struck = Rc::clone(&cut);
+    let wired = Rc::clone(farm);
+    let strike = move || {
+        if !struck.replace(true) {
+            fault(format_args!("the power fails"));
+            wired.nodes().chain(wired.masters()).for_each(|host| wired.kill(host));
+            wired.plan.medium.power_cut(crate::world::world().dice.roll());
+        }
+    };
+    world.after(Duration::from_secs(1), strike.clone());
+    farm.disk.after_writes(world.dice.magnitude(0..40), move |_| strike());
+    eventually("the power has failed", Duration::from_secs(2), || cut.get()).await;
+    world.sleep(duration).await;
+    hosts().for_each(|host| farm.start(host));
+}

@@ -1,0 +1,134 @@
+//! Chooses faults, and knows what each one excuses.
+//!
+//! Trouble comes in episodes: one fault alone, or a storm of overlapping ones. The four promises
+//! hold throughout. Beyond them, a lone fault may get only its own victim fenced, and the failure
+//! of one node or one master may cause no error anywhere else.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::join_all;
+
+use super::{Farm, Fault};
+use crate::devices::Host;
+use crate::world::{fault, world};
+
+/// How long the farm must stay whole before an episode counts as over. A fencing that an episode
+/// has set off may take this long to show.
+const SETTLING: Duration = Duration::from_secs(8);
+
+/// A store that is back within this time has been "restarted at once".
+const BRIEF_STALL: Duration = Duration::from_secs(5);
+
+/// What the present episode excuses.
+#[derive(Default)]
+pub struct Alibis {
+    suspects: RefCell<BTreeSet<Host>>,
+    excuses_errors: Cell<bool>,
+    /// When an episode last ended that excused errors on a host.
+    excused_until: RefCell<std::collections::BTreeMap<Host, Duration>>,
+    is_fault_active: Cell<bool>,
+}
+
+impl Alibis {
+    pub(super) fn suspect(&self, host: Host) {
+        self.suspects.borrow_mut().insert(host);
+    }
+
+    pub fn may_be_fenced(&self, host: Host) -> bool {
+        self.suspects.borrow().contains(&host)
+    }
+
+    /// Whether a call that began on `host` at `start` is allowed to time out.
+    pub fn may_fail(&self, host: Host, start: Duration) -> bool {
+        self.excuses_errors.get()
+            || self.may_be_fenced(host)
+            || self.excused_until.borrow().get(&host).is_some_and(|&until| start < until)
+    }
+
+    /// Whether a message sent now might be held up for long.
+    pub fn is_fault_active(&self) -> bool {
+        self.is_fault_active.get()
+    }
+}
+
+impl Farm {
+    /// Inflicts `episodes` of trouble, and returns with the farm whole.
+    pub async fn torment(self: &Rc<Self>, episodes: u64) {
+        let world = world();
+        let storms_percent = world.dice.pick(&[0, 30, 100]);
+        for _ in 0..episodes {
+            world.sleep(world.dice.duration(Duration::ZERO..Duration::from_secs(3))).await;
+            if world.dice.percent(storms_percent) {
+                self.storm().await;
+            } else {
+                self.suffer(Fault::draw(self), draw_duration()).await;
+            }
+        }
+    }
+
+    /// One episode of one fault.
+    pub async fn suffer(self: &Rc<Self>, fault: Fault, duration: Duration) {
+        let (suspects, excuses_errors) = match fault {
+            Fault::Kill(host) | Fault::PowerOff(host) | Fault::Pause(host) => (vec![host], false),
+            Fault::Isolate(host) => (vec![host], false),
+            Fault::Mute(host) | Fault::Deafen(host) => (vec![host], true),
+            Fault::CutLink(one, other) | Fault::CutOneWay(one, other) => (vec![one, other], true),
+            Fault::ResetConnections(_) | Fault::Congestion | Fault::JumpWallClock(_) => {
+                (vec![], false)
+            }
+            Fault::Remount(_) | Fault::KillAtWrite | Fault::LoseQuorum => (vec![], false),
+            Fault::StallDisk => (vec![], duration > BRIEF_STALL),
+            Fault::Partition | Fault::KillWithReplayer(_) | Fault::PowerCut => {
+                (self.nodes().collect(), true)
+            }
+            Fault::EraseView | Fault::RestoreOldView => (self.nodes().collect(), true),
+        };
+        self.episode(suspects, excuses_errors, fault.inflict(self, duration)).await;
+    }
+
+    async fn storm(self: &Rc<Self>) {
+        let world = world();
+        let spread = Duration::from_secs(world.dice.pick(&[1, 5, 15]));
+        let faults = (0..world.dice.within(2..8)).map(|_| async {
+            world.sleep(world.dice.duration(Duration::ZERO..spread)).await;
+            Fault::draw(self).inflict(self, draw_duration()).await;
+        });
+        self.episode(self.nodes().collect(), true, join_all(faults)).await;
+    }
+
+    async fn episode(&self, suspects: Vec<Host>, excuses_errors: bool, trouble: impl Future) {
+        let (world, alibis) = (world(), &self.alibis);
+        alibis.suspects.replace(suspects.into_iter().collect());
+        alibis.excuses_errors.set(excuses_errors);
+        alibis.is_fault_active.set(true);
+        trouble.await;
+        alibis.is_fault_active.set(false);
+        loop {
+            self.until_whole().await;
+            let before = self.lives.unfinished();
+            world.sleep(SETTLING).await;
+            if before.iter().all(|life| !life.is_lost()) && self.is_whole() {
+                break;
+            }
+        }
+        for host in self.nodes().filter(|&host| excuses_errors || alibis.may_be_fenced(host)) {
+            alibis.excused_until.borrow_mut().insert(host, world.now());
+        }
+        alibis.suspects.take();
+        alibis.excuses_errors.set(false);
+        fault(format_args!("the farm is whole"));
+    }
+}
+
+/// Too short to be noticed, about as long as it takes to be noticed, or past every deadline.
+fn draw_duration() -> Duration {
+    let world = world();
+    let longest = Duration::from_secs(world.dice.pick(&[1, 4, 4, 10, 10, 40]));
+    match longest.as_secs() {
+        1 => world.dice.delay(longest),
+        _ => world.dice.duration(Duration::ZERO..longest),
+    }
+}

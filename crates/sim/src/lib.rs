@@ -1,0 +1,43 @@
+//! Runs everything below the mount, unchanged, in a world that a seed decides.
+//!
+//! - [`world`] is the executor: virtual time, and processes that pause and die.
+//! - [`devices`] are the network, the shared disk and the view store.
+//! - [`farm`] puts real masters and members on them, and inflicts faults.
+//! - [`locks`] and [`files`] are the two simulations, with their workloads and their checks.
+//!
+//! `docs/simulator.md` says how to run seeds and how to read a failure.
+
+pub mod devices;
+pub mod farm;
+pub mod locks;
+mod report;
+pub mod world;
+
+pub use report::Tally;
+use world::Detail;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Subject {
+    /// Lock clients and masters.
+    Locks,
+}
+
+impl Subject {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Locks => "locks",
+        }
+    }
+
+    /// # Panics
+    /// If a check fails.
+    pub fn simulate(self, seed: u64, detail: Detail) -> Tally {
+        let replay = format!(
+            "cargo run --release -p glockworks-sim -- replay {} {seed} --verbose",
+            self.name()
+        );
+        match self {
+            Self::Locks => world::run(seed, replay, detail, locks::simulate()),
+        }
+    }
+}

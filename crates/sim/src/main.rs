@@ -1,0 +1,133 @@
+//! Runs ranges of seeds on several cores, or replays one.
+
+use std::io::Write;
+use std::ops::Range;
+use std::process::{Command, ExitCode, Output};
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use clap::Parser;
+use glockworks_sim::world::Detail;
+use glockworks_sim::{Subject, Tally};
+
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(60);
+
+/// Runs Glockworks on a simulated clock, network and disk, under faults that a seed decides.
+#[derive(Parser)]
+enum Arguments {
+    /// Runs many seeds, and lists those that fail.
+    Run {
+        subject: Subject,
+        /// FIRST..END
+        #[arg(value_parser = parse_seeds)]
+        seeds: Range<u64>,
+        /// How many seeds to run at a time [default: one for each core].
+        #[arg(long)]
+        jobs: Option<usize>,
+        /// Start no more seeds after this many have failed.
+        #[arg(long, default_value_t = 10)]
+        most_failures: usize,
+    },
+    /// Runs one seed. If it fails, prints its faults and its last moments.
+    Replay {
+        subject: Subject,
+        seed: u64,
+        /// Print every request, call and write.
+        #[arg(long)]
+        verbose: bool,
+        /// Print the totals as JSON.
+        #[arg(long)]
+        json: bool,
+    },
+}
+
+fn parse_seeds(text: &str) -> anyhow::Result<Range<u64>> {
+    let (first, end) = text.split_once("..").context("write a range, such as 0..100")?;
+    Ok(first.parse()?..end.parse()?)
+}
+
+fn main() -> anyhow::Result<ExitCode> {
+    match Arguments::parse() {
+        Arguments::Run { subject, seeds, jobs, most_failures } => {
+            let jobs =
+                jobs.map_or_else(|| std::thread::available_parallelism().map(Into::into), Ok)?;
+            run(subject, seeds, jobs, most_failures)
+        }
+        Arguments::Replay { subject, seed, verbose, json } => {
+            let detail = if verbose { Detail::Everything } else { Detail::OnFailure };
+            let tally = subject.simulate(seed, detail);
+            let totals = if json { serde_json::to_string(&tally)? } else { tally.to_string() };
+            writeln!(std::io::stdout(), "{totals}")?;
+            Ok(ExitCode::SUCCESS)
+        }
+    }
+}
+
+struct Progress {
+    seeds_left: Range<u64>,
+    passed: u64,
+    failed: Vec<u64>,
+    tally: Tally,
+    last_shown: Instant,
+}
+
+impl Progress {
+    fn record(&mut self, seed: u64, output: &Output) -> anyhow::Result<()> {
+        if output.status.success() {
+            self.passed += 1;
+            self.tally.merge(serde_json::from_slice(&output.stdout)?);
+        } else {
+            let timeline = String::from_utf8_lossy(&output.stderr);
+            let mut reason = timeline.lines().skip_while(|line| !line.contains("panicked at"));
+            let (place, message) = (reason.next().unwrap_or(""), reason.next().unwrap_or(""));
+            let place = place.rsplit(' ').next().unwrap_or(place);
+            println!("seed {seed} failed ({}): {place} {message:.300}", output.status);
+            self.failed.push(seed);
+        }
+        if self.last_shown.elapsed() > PROGRESS_INTERVAL {
+            self.last_shown = Instant::now();
+            println!("{} seeds have passed, and {} failed", self.passed, self.failed.len());
+        }
+        Ok(())
+    }
+}
+
+/// Each seed gets a process, because a broken invariant aborts the one that it happens in.
+fn run(
+    subject: Subject,
+    seeds: Range<u64>,
+    jobs: usize,
+    most_failures: usize,
+) -> anyhow::Result<ExitCode> {
+    let start = Instant::now();
+    let (failed, tally) = Default::default();
+    let progress =
+        Mutex::new(Progress { seeds_left: seeds, passed: 0, failed, tally, last_shown: start });
+    let progress = || progress.lock().expect("no job panics");
+    let next_seed = || {
+        let mut progress = progress();
+        progress.seeds_left.next().filter(|_| progress.failed.len() < most_failures)
+    };
+    let job = || -> anyhow::Result<()> {
+        while let Some(seed) = next_seed() {
+            // This path still leads to the running program after a rebuild has replaced it.
+            let output = Command::new("/proc/self/exe")
+                .args(["replay", subject.name(), &seed.to_string(), "--json"])
+                .output()?;
+            progress().record(seed, &output)?;
+        }
+        Ok(())
+    };
+    std::thread::scope(|scope| {
+        let jobs: Vec<_> = (0..jobs).map(|_| scope.spawn(job)).collect();
+        jobs.into_iter().try_for_each(|job| job.join().expect("no job panics"))
+    })?;
+
+    let Progress { passed, failed, tally, .. } = &*progress();
+    println!("{tally}\n{passed} seeds passed in {:.0?}", start.elapsed());
+    let Some(first) = failed.first() else { return Ok(ExitCode::SUCCESS) };
+    println!("{} failed: {failed:?}", failed.len());
+    println!("To see why: glockworks-sim replay {} {first}", subject.name());
+    Ok(ExitCode::FAILURE)
+}
