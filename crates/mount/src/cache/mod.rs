@@ -1,0 +1,151 @@
+//! What the kernel has been given, and how it is taken back.
+
+mod barrier;
+mod callers;
+mod familiarity;
+mod metadata;
+mod pages;
+mod size;
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::rc::{Rc, Weak};
+use std::time::Duration;
+
+use futures::future::LocalBoxFuture;
+use glockworks_fs::interface::{InodeId, UpperCache};
+use glockworks_runtime::{Instant, now};
+use nix::errno::Errno;
+use rustc_hash::FxHashMap;
+
+pub use self::barrier::Barrier;
+use self::familiarity::Familiarity;
+use self::metadata::Metadata;
+use self::pages::Pages;
+use self::size::Size;
+use crate::kernel::handshake::Kernel;
+use crate::kernel::{Device, abi};
+use crate::supervisor::Link;
+
+/// How long the record of an inode outlives its last use.
+const LINGER: Duration = Duration::from_secs(4);
+
+/// One mount's record of the kernel's caches. It outlives the node's incarnations.
+///
+/// It may list more than the kernel has, never less. It does not follow the kernel's inode cache,
+/// which is bounded only by the machine's memory: timeouts and recalls bound this one.
+pub struct KernelCache {
+    this: Weak<Self>,
+    pub device: Device,
+    pub link: Link,
+    pub kernel: Cell<Kernel>,
+    pub root: Cell<InodeId>,
+    pub barrier: Barrier,
+    inodes: RefCell<FxHashMap<InodeId, Cached>>,
+    /// Every key of `inodes` that has no pages, with the time to see whether it can go.
+    reviews: RefCell<VecDeque<(Instant, InodeId)>>,
+    familiarity: RefCell<Familiarity>,
+    next_number: Cell<u64>,
+}
+
+#[derive(Default)]
+struct Cached {
+    metadata: Metadata,
+    size: Size,
+    pages: Option<Box<Pages>>,
+    last_used: Instant,
+    awaits_review: bool,
+}
+
+impl KernelCache {
+    pub fn new(device: Device, link: Link, barrier: Barrier) -> Rc<Self> {
+        Rc::new_cyclic(|this| Self {
+            this: Weak::clone(this),
+            device,
+            link,
+            kernel: Cell::default(),
+            root: Cell::new(InodeId(abi::ROOT_NODE)),
+            barrier,
+            inodes: RefCell::default(),
+            reviews: RefCell::default(),
+            familiarity: RefCell::default(),
+            next_number: Cell::new(0),
+        })
+    }
+
+    pub fn node_of(&self, inode: InodeId) -> u64 {
+        if inode == self.root.get() { abi::ROOT_NODE } else { inode.0 }
+    }
+
+    pub fn inode_of(&self, node: u64) -> InodeId {
+        if node == abi::ROOT_NODE { self.root.get() } else { InodeId(node) }
+    }
+
+    /// The kernel has dropped this inode, though it may have looked it up again since.
+    pub fn forgotten(&self, inode: InodeId) {
+        let has_pages = self.existing(inode, |cached| cached.pages.is_some()) == Some(true);
+        if has_pages && self.device.invalidate_attributes(self.node_of(inode)) == Err(Errno::ENOENT)
+        {
+            self.change_pages(inode, Pages::clear);
+        }
+    }
+
+    /// Drops the records that have run out.
+    pub fn sweep(&self) {
+        let now = now();
+        let (mut inodes, mut reviews) = (self.inodes.borrow_mut(), self.reviews.borrow_mut());
+        while let Some((_, inode)) = reviews.pop_front_if(|(due, _)| *due <= now) {
+            let cached = inodes.get_mut(&inode).expect("only a review removes a record");
+            if cached.metadata.prune(now) || now - cached.last_used < LINGER {
+                reviews.push_back((now + LINGER, inode));
+            } else if cached.pages.is_some() {
+                cached.awaits_review = false;
+            } else {
+                inodes.remove(&inode);
+            }
+        }
+        if inodes.capacity() > 8 * inodes.len().max(1024) {
+            inodes.shrink_to_fit();
+            reviews.shrink_to_fit();
+        }
+    }
+
+    fn record<T>(&self, inode: InodeId, now: Instant, change: impl FnOnce(&mut Cached) -> T) -> T {
+        let mut inodes = self.inodes.borrow_mut();
+        let cached = inodes.entry(inode).or_default();
+        cached.last_used = now;
+        if !std::mem::replace(&mut cached.awaits_review, true) {
+            self.reviews.borrow_mut().push_back((now + LINGER, inode));
+        }
+        change(cached)
+    }
+
+    fn existing<T>(&self, inode: InodeId, change: impl FnOnce(&mut Cached) -> T) -> Option<T> {
+        self.inodes.borrow_mut().get_mut(&inode).map(change)
+    }
+
+    fn shared(&self) -> Rc<Self> {
+        self.this.upgrade().expect("the cache is only ever reached through an Rc")
+    }
+
+    fn number(&self) -> u64 {
+        self.next_number.replace(self.next_number.get() + 1)
+    }
+}
+
+impl UpperCache for KernelCache {
+    fn recall_metadata(&self, inode: InodeId) -> LocalBoxFuture<'static, ()> {
+        self.take_back_metadata(inode)
+    }
+
+    fn recall_pages(
+        &self,
+        inode: InodeId,
+        pages: Range<u64>,
+        writable_only: bool,
+    ) -> LocalBoxFuture<'static, ()> {
+        let which = if writable_only { pages::Which::Writable } else { pages::Which::All };
+        self.take_back_pages(inode, pages, which)
+    }
+}

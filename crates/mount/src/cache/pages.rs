@@ -1,0 +1,263 @@
+//! Pages: handed out by fills, and recalled by notifications from other threads.
+//!
+//! A notification blocks on any page whose read we have not answered, and that read may be waiting
+//! for the very glock that is being given up. But such a read also proves that the kernel has no
+//! copy of its pages. So a recall is a set of *pieces*, each a run with one notification on its
+//! way. A piece ends when its notification returns; a read that lands in it cuts it in two.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{LocalBoxFuture, join_all, ready};
+use glockworks_fs::interface::InodeId;
+use glockworks_runtime::{Instant, now, spawn};
+use rangemap::RangeSet;
+use tokio::sync::oneshot;
+
+use super::KernelCache;
+use crate::blocking;
+use crate::runs::{overlap, without};
+use crate::supervisor::Listing;
+
+/// Lets the process that faulted on a writable page use it before it goes again.
+const MINIMUM_HOLD: Duration = Duration::from_millis(1);
+/// Beyond this many runs, one run that covers them all is remembered instead.
+const MOST_RUNS: usize = 1024;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Which {
+    All,
+    Writable,
+    ReadOnly,
+}
+
+#[derive(Default)]
+pub struct Pages {
+    read_only: RangeSet<u64>,
+    writable: RangeSet<u64>,
+    /// Writable fills that are still within their minimum hold, and when it ends.
+    held: VecDeque<(Range<u64>, Instant)>,
+    unanswered_reads: Vec<Range<u64>>,
+    pieces: Vec<Piece>,
+    waiters: Vec<Waiter>,
+    listing: Option<Listing>,
+}
+
+#[derive(Clone)]
+struct Piece {
+    number: u64,
+    recall: u64,
+    pages: Range<u64>,
+    may_be_dirty: bool,
+    not_before: Instant,
+}
+
+/// Waits for the pieces of its own and of earlier recalls, and is woken by being dropped.
+struct Waiter {
+    recall: u64,
+    pages: Range<u64>,
+    _wake: oneshot::Sender<()>,
+}
+
+impl Pages {
+    /// The kernel has none of the file's pages.
+    pub fn clear(&mut self) {
+        *self = Self {
+            unanswered_reads: std::mem::take(&mut self.unanswered_reads),
+            ..Self::default()
+        };
+    }
+
+    fn is_empty(&self) -> bool {
+        self.read_only.is_empty()
+            && self.writable.is_empty()
+            && self.unanswered_reads.is_empty()
+            && self.pieces.is_empty()
+    }
+
+    fn wake_finished(&mut self) {
+        self.waiters.retain(|waiter| {
+            let awaited = |piece: &Piece| {
+                piece.recall <= waiter.recall && overlap(&piece.pages, &waiter.pages)
+            };
+            self.pieces.iter().any(awaited)
+        });
+    }
+
+    /// Unmarks the pages of a recall, and returns one piece that spans them. Notifying the gaps
+    /// as well is harmless, and far cheaper than a notification for each run.
+    fn take(&mut self, recall: u64, range: &Range<u64>, which: Which) -> Option<Piece> {
+        let take_span = |runs: &mut RangeSet<u64>| {
+            let start = runs.overlapping(range).next()?.start.max(range.start);
+            let end = runs.overlapping(range).next_back()?.end.min(range.end);
+            runs.remove(start..end);
+            Some(start..end)
+        };
+        let writable = (which != Which::ReadOnly).then(|| take_span(&mut self.writable)).flatten();
+        let read_only =
+            (which != Which::Writable).then(|| take_span(&mut self.read_only)).flatten();
+        let may_be_dirty = writable.is_some();
+        let spans = writable.into_iter().chain(read_only);
+        let pages =
+            spans.reduce(|one, other| one.start.min(other.start)..one.end.max(other.end))?;
+        let hold = self.held.iter().rfind(|(held, _)| overlap(held, &pages));
+        let not_before = hold.map_or(Instant::ORIGIN, |(_, end)| *end);
+        Some(Piece { number: recall, recall, pages, may_be_dirty, not_before })
+    }
+}
+
+/// A page-cache read that has not been answered. It must end in the same poll as the reply.
+pub struct UnansweredRead {
+    cache: Rc<KernelCache>,
+    inode: InodeId,
+    pages: Range<u64>,
+    _listing: Listing,
+}
+
+impl UnansweredRead {
+    /// The reply will give the kernel all of the pages: it fills those past the end with zeros.
+    pub fn hand_out(self, writable: bool) {
+        let cache = &self.cache;
+        cache.change_pages(self.inode, |pages| {
+            let runs = if writable { &mut pages.writable } else { &mut pages.read_only };
+            runs.insert(self.pages.clone());
+            if runs.len() > MOST_RUNS
+                && let (Some(first), Some(last)) = (runs.first(), runs.last())
+            {
+                runs.insert(first.start..last.end);
+            }
+            if writable {
+                let now = now();
+                while pages.held.pop_front_if(|(_, end)| *end <= now).is_some() {}
+                pages.held.push_back((self.pages.clone(), now + MINIMUM_HOLD));
+            }
+            let listing = pages.listing.get_or_insert_with(|| cache.link.list_file(self.inode.0));
+            listing.extend_to(self.pages.end);
+        });
+    }
+}
+
+impl Drop for UnansweredRead {
+    fn drop(&mut self) {
+        self.cache.change_pages(self.inode, |pages| {
+            let reads = &mut pages.unanswered_reads;
+            if let Some(index) = reads.iter().position(|read| *read == self.pages) {
+                reads.swap_remove(index);
+            }
+        });
+    }
+}
+
+impl KernelCache {
+    pub fn read_arrived(&self, inode: InodeId, read: Range<u64>) -> UnansweredRead {
+        self.change_pages(inode, |pages| {
+            pages.read_only.remove(read.clone());
+            pages.writable.remove(read.clone());
+            pages.unanswered_reads.push(read.clone());
+            let cut = pages.pieces.extract_if(.., |piece| overlap(&piece.pages, &read));
+            for piece in cut.collect::<Vec<_>>() {
+                self.notify(inode, pages, &piece);
+            }
+            pages.wake_finished();
+        });
+        let listing = self.link.list_read(inode.0, &read);
+        UnansweredRead { cache: self.shared(), inode, pages: read, _listing: listing }
+    }
+
+    /// Whether this incarnation can have handed out such a page to be changed.
+    pub fn may_be_dirty(&self, inode: InodeId, page: u64) -> bool {
+        let dirty = self.existing(inode, |cached| {
+            let pages = cached.pages.as_ref()?;
+            let in_piece = |piece: &Piece| piece.may_be_dirty && piece.pages.contains(&page);
+            Some(pages.writable.contains(&page) || pages.pieces.iter().any(in_piece))
+        });
+        dirty.flatten().unwrap_or(false)
+    }
+
+    /// Any page in the kernel can be changed through a mapping, however it was filled.
+    pub fn recall_read_only_pages(&self, inode: InodeId) -> LocalBoxFuture<'static, ()> {
+        self.take_back_pages(inode, 0..u64::MAX, Which::ReadOnly)
+    }
+
+    pub async fn recall_all_pages(&self) {
+        let inodes: Vec<_> = self.inodes.borrow().keys().copied().collect();
+        for some in inodes.chunks(16) {
+            let recall = |&inode| self.take_back_pages(inode, 0..u64::MAX, Which::All);
+            join_all(some.iter().map(recall)).await;
+        }
+    }
+
+    /// The supervisor has emptied the kernel's cache.
+    pub fn all_pages_gone(&self) {
+        let inodes: Vec<_> = self.inodes.borrow().keys().copied().collect();
+        for inode in inodes {
+            self.change_pages(inode, Pages::clear);
+        }
+    }
+
+    pub(super) fn take_back_pages(
+        &self,
+        inode: InodeId,
+        range: Range<u64>,
+        which: Which,
+    ) -> LocalBoxFuture<'static, ()> {
+        let waiting = self.existing(inode, |cached| {
+            let pages = cached.pages.as_mut().filter(|_| !range.is_empty())?;
+            let recall = self.number();
+            if let Some(span) = pages.take(recall, &range, which) {
+                self.notify(inode, pages, &span);
+            }
+            pages.pieces.iter().any(|piece| overlap(&piece.pages, &range)).then(|| {
+                let (wake, woken) = oneshot::channel();
+                pages.waiters.push(Waiter { recall, pages: range, _wake: wake });
+                woken
+            })
+        });
+        match waiting.flatten() {
+            Some(woken) => woken.map(drop).boxed_local(),
+            None => ready(()).boxed_local(),
+        }
+    }
+
+    /// Starts a piece for each part of `span` that has no unanswered read.
+    fn notify(&self, inode: InodeId, pages: &mut Pages, span: &Piece) {
+        for run in without(span.pages.clone(), &pages.unanswered_reads) {
+            let piece = Piece { number: self.number(), pages: run.clone(), ..*span };
+            let Piece { number, not_before, .. } = piece;
+            let needs_barrier =
+                piece.may_be_dirty && !self.kernel.get().invalidation_awaits_writeback;
+            let barrier = needs_barrier.then(|| self.barrier.clone());
+            pages.pieces.push(piece);
+
+            let (device, node) = (self.device.clone(), self.node_of(inode));
+            let notified = blocking::start(move || {
+                std::thread::sleep(not_before - now());
+                if device.invalidate_pages(node, run.clone()).is_ok()
+                    && let Some(barrier) = barrier
+                {
+                    barrier.await_writeback(node, run);
+                }
+            });
+            let cache = self.shared();
+            spawn(async move {
+                notified.await;
+                // The supervisor may have taken the dirty pages in our place.
+                cache.link.caught_up().await;
+                cache.change_pages(inode, |pages| {
+                    pages.pieces.retain(|piece| piece.number != number);
+                    pages.wake_finished();
+                });
+            });
+        }
+    }
+
+    pub(super) fn change_pages(&self, inode: InodeId, change: impl FnOnce(&mut Pages)) {
+        self.record(inode, now(), |cached| {
+            change(cached.pages.get_or_insert_default());
+            cached.pages.take_if(|pages| pages.is_empty());
+        });
+    }
+}

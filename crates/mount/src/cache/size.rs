@@ -1,0 +1,65 @@
+//! Keeping the kernel's idea of a file's size from falling behind.
+//!
+//! The kernel drops the attributes in a reply if anything touched the inode since it asked, but
+//! still shows them to the caller. A program could thus learn from `fstat` that a file has grown,
+//! and then read it short or get `SIGBUS` from its mapping.
+
+use glockworks_fs::interface::InodeId;
+use glockworks_runtime::now;
+
+use super::KernelCache;
+use crate::blocking;
+
+#[derive(Default)]
+pub struct Size {
+    /// The size in the newest reply.
+    reported: u64,
+    /// The kernel's size is at least this. Its first sight of an inode it always believes.
+    certain: Option<u64>,
+}
+
+impl Size {
+    pub fn doubt(&mut self) {
+        self.certain = Some(0);
+    }
+}
+
+impl KernelCache {
+    /// Call for every reply that shows the size of a regular file.
+    pub fn report_size(&self, inode: InodeId, size: u64) {
+        self.record(inode, now(), |cached| {
+            let certain = cached.size.certain.unwrap_or(size).min(size);
+            cached.size = Size { reported: size, certain: Some(certain) };
+        });
+    }
+
+    /// A short read makes the kernel shrink the file.
+    pub fn report_end_before(&self, inode: InodeId, end: u64) {
+        self.existing(inode, |cached| {
+            let Size { reported, certain } = &mut cached.size;
+            (*reported, *certain) = (end.min(*reported), certain.map(|certain| certain.min(end)));
+        });
+    }
+
+    /// The kernel extends a file by itself to the end of each write.
+    pub fn written_up_to(&self, inode: InodeId, end: u64) {
+        self.existing(inode, |cached| {
+            cached.size.certain = cached.size.certain.map(|certain| certain.max(end));
+        });
+    }
+
+    /// Ends when the kernel's size is at least the last one reported.
+    pub async fn enforce_size(&self, inode: InodeId) {
+        let behind = self.existing(inode, |cached| {
+            let Size { reported, certain } = cached.size;
+            (certain? < reported).then_some(reported)
+        });
+        let Some(size) = behind.flatten() else { return };
+        let (device, node) = (self.device.clone(), self.node_of(inode));
+        if blocking::start(move || device.raise_size(node, size)).await.is_ok() {
+            self.existing(inode, |cached| {
+                cached.size.certain = Some(size.min(cached.size.reported));
+            });
+        }
+    }
+}

@@ -1,0 +1,171 @@
+//! The messages of FUSE 7.40 that we use. Those that we only read end at the last field we need.
+
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
+
+pub const MAJOR_VERSION: u32 = 7;
+pub const MINOR_VERSION: u32 = 40;
+pub const ROOT_NODE: u64 = 1;
+pub const LARGEST_WRITE_BYTES: usize = 1 << 20;
+
+pub mod opcode {
+    pub const LOOKUP: u32 = 1;
+    pub const FORGET: u32 = 2;
+    pub const GETATTR: u32 = 3;
+    pub const SETATTR: u32 = 4;
+    pub const READLINK: u32 = 5;
+    pub const SYMLINK: u32 = 6;
+    pub const MKNOD: u32 = 8;
+    pub const MKDIR: u32 = 9;
+    pub const UNLINK: u32 = 10;
+    pub const RMDIR: u32 = 11;
+    pub const RENAME: u32 = 12;
+    pub const LINK: u32 = 13;
+    pub const OPEN: u32 = 14;
+    pub const READ: u32 = 15;
+    pub const WRITE: u32 = 16;
+    pub const STATFS: u32 = 17;
+    pub const RELEASE: u32 = 18;
+    pub const FSYNC: u32 = 20;
+    pub const SETXATTR: u32 = 21;
+    pub const GETXATTR: u32 = 22;
+    pub const LISTXATTR: u32 = 23;
+    pub const REMOVEXATTR: u32 = 24;
+    pub const FLUSH: u32 = 25;
+    pub const INIT: u32 = 26;
+    pub const OPENDIR: u32 = 27;
+    pub const READDIR: u32 = 28;
+    pub const RELEASEDIR: u32 = 29;
+    pub const FSYNCDIR: u32 = 30;
+    pub const CREATE: u32 = 35;
+    pub const INTERRUPT: u32 = 36;
+    pub const BATCH_FORGET: u32 = 42;
+    pub const FALLOCATE: u32 = 43;
+    pub const RENAME2: u32 = 45;
+    pub const LSEEK: u32 = 46;
+}
+
+pub mod notification {
+    pub const INVALIDATE_INODE: i32 = 2;
+    pub const INVALIDATE_ENTRY: i32 = 3;
+    pub const STORE: i32 = 4;
+    pub const RESEND: i32 = 7;
+}
+
+pub mod capability {
+    pub const ASYNC_READ: u64 = 1 << 0;
+    pub const POSIX_LOCKS: u64 = 1 << 1;
+    pub const ATOMIC_TRUNCATE: u64 = 1 << 3;
+    pub const BIG_WRITES: u64 = 1 << 5;
+    pub const FLOCK_LOCKS: u64 = 1 << 10;
+    pub const AUTO_INVALIDATE_DATA: u64 = 1 << 12;
+    pub const PARALLEL_DIRECTORY_OPERATIONS: u64 = 1 << 18;
+    pub const MAX_PAGES: u64 = 1 << 22;
+    pub const CACHE_SYMLINKS: u64 = 1 << 23;
+    pub const DROP_PRIVILEGES: u64 = 1 << 28;
+    pub const EXTENDED_INIT: u64 = 1 << 30;
+    pub const EXPIRE_ONLY: u64 = 1 << 35;
+    pub const MAP_DIRECT_HANDLES: u64 = 1 << 36;
+}
+
+/// Bits of [`OpenOut::flags`].
+pub mod opened {
+    pub const DIRECT: u32 = 1 << 0;
+    pub const KEEP_CACHE: u32 = 1 << 1;
+    pub const NO_FLUSH: u32 = 1 << 5;
+    pub const PARALLEL_WRITES: u32 = 1 << 6;
+}
+
+/// Bits of [`SetAttributesIn::valid`].
+pub mod change {
+    pub const MODE: u32 = 1 << 0;
+    pub const USER: u32 = 1 << 1;
+    pub const GROUP: u32 = 1 << 2;
+    pub const SIZE: u32 = 1 << 3;
+    pub const ACCESSED: u32 = 1 << 4;
+    pub const MODIFIED: u32 = 1 << 5;
+    pub const HANDLE: u32 = 1 << 6;
+    pub const ACCESSED_NOW: u32 = 1 << 7;
+    pub const MODIFIED_NOW: u32 = 1 << 8;
+    pub const DROP_PRIVILEGES: u32 = 1 << 11;
+}
+
+pub const OPEN_DROPS_PRIVILEGES: u32 = 1 << 0;
+pub const READ_HAS_OWNER: u32 = 1 << 1;
+pub const WRITE_FROM_CACHE: u32 = 1 << 0;
+pub const WRITE_DROPS_PRIVILEGES: u32 = 1 << 2;
+pub const ENTRY_EXPIRE_ONLY: u32 = 1 << 0;
+
+macro_rules! messages {
+    ($($name:ident { $($field:ident: $type:ty),* $(,)? })*) => {$(
+        #[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes, Immutable, KnownLayout)]
+        #[repr(C)]
+        pub struct $name { $(pub $field: $type),* }
+    )*};
+}
+
+messages! {
+    InHeader {
+        length: u32, opcode: u32, unique: u64, node: u64,
+        user: u32, group: u32, thread: u32, padding: u32,
+    }
+    OutHeader { length: u32, error: i32, unique: u64 }
+
+    InitIn { major: u32, minor: u32, readahead_bytes: u32, capabilities: u32 }
+    InitOut {
+        major: u32, minor: u32, readahead_bytes: u32, capabilities: u32,
+        background_limit: u16, congestion_threshold: u16, largest_write: u32,
+        time_granularity: u32, most_pages: u16, map_alignment: u16,
+        more_capabilities: u32, padding: [u32; 7],
+    }
+
+    Stat {
+        inode: u64, size: u64, sectors: u64,
+        accessed: i64, modified: i64, changed: i64,
+        accessed_nanoseconds: u32, modified_nanoseconds: u32, changed_nanoseconds: u32,
+        mode: u32, links: u32, user: u32, group: u32, device: u32, block_bytes: u32, flags: u32,
+    }
+    AttributesOut { keep_seconds: u64, keep_nanoseconds: u32, padding: u32, stat: Stat }
+    EntryOut {
+        node: u64, generation: u64,
+        name_seconds: u64, attributes_seconds: u64,
+        name_nanoseconds: u32, attributes_nanoseconds: u32,
+        stat: Stat,
+    }
+    SetAttributesIn {
+        valid: u32, padding: u32, handle: u64, size: u64, owner: u64,
+        accessed: i64, modified: i64, changed: i64,
+        accessed_nanoseconds: u32, modified_nanoseconds: u32, changed_nanoseconds: u32,
+        mode: u32, unused: u32, user: u32, group: u32, more_padding: u32,
+    }
+
+    MakeNodeIn { mode: u32, device: u32, umask: u32, padding: u32 }
+    MakeDirectoryIn { mode: u32, umask: u32 }
+    CreateIn { flags: u32, mode: u32, umask: u32, open_flags: u32 }
+    RenameFlagsIn { flags: u32, padding: u32 }
+    BatchForgetIn { count: u32, padding: u32 }
+    Forgotten { node: u64, lookups: u64 }
+    DirectoryEntryOut { inode: u64, next_position: u64, name_length: u32, file_type: u32 }
+
+    OpenIn { flags: u32, open_flags: u32 }
+    OpenOut { handle: u64, flags: u32, padding: u32 }
+    TransferIn {
+        handle: u64, offset: u64, length: u32, transfer_flags: u32,
+        owner: u64, flags: u32, padding: u32,
+    }
+    FlushIn { handle: u64, padding: u64, owner: u64 }
+    AllocateIn { handle: u64, offset: u64, length: u64, mode: u32, padding: u32 }
+    SeekIn { handle: u64, offset: u64, whence: u32, padding: u32 }
+    LengthOut { length: u32, padding: u32 }
+
+    SetExtendedAttributeIn { length: u32, flags: u32 }
+    GetExtendedAttributeIn { room: u32, padding: u32 }
+    UsageOut {
+        blocks: u64, free_blocks: u64, available_blocks: u64, inodes: u64, free_inodes: u64,
+        block_bytes: u32, longest_name: u32, fragment_bytes: u32, padding: [u32; 7],
+    }
+
+
+    InvalidateInode { node: u64, offset: i64, length: i64 }
+    InvalidateEntry { directory: u64, name_length: u32, flags: u32 }
+    Store { node: u64, offset: u64, length: u32, padding: u32 }
+}

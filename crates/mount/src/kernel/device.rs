@@ -1,0 +1,164 @@
+//! `/dev/fuse`: requests in, replies and notifications out.
+
+use std::fs::File;
+use std::io::{self, IoSlice};
+use std::ops::Range;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
+use std::os::unix::fs::OpenOptionsExt;
+use std::sync::Arc;
+
+use bytes::{Bytes, BytesMut};
+use glockworks_fs::interface::PAGE_BYTES;
+use nix::errno::Errno;
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+use zerocopy::IntoBytes;
+
+use super::Request;
+use super::abi::{self, InvalidateEntry, InvalidateInode, OutHeader, Store, notification};
+
+const BUFFER_BYTES: usize = abi::LARGEST_WRITE_BYTES + 4096;
+
+/// Notifications fail with `ENOENT` when the kernel has nothing of the kind cached.
+#[derive(Clone)]
+pub struct Device(Arc<OwnedFd>);
+
+impl Device {
+    pub fn open() -> io::Result<Self> {
+        let mut options = File::options();
+        options.read(true).write(true).custom_flags(libc::O_NONBLOCK);
+        Ok(OwnedFd::from(options.open("/dev/fuse")?).into())
+    }
+
+    /// Never blocks. Fails if nobody waits for the reply any more.
+    pub fn reply(&self, unique: u64, first: &[u8], second: &[u8]) -> Result<(), Errno> {
+        self.send(unique, 0, [first, second, &[]])
+    }
+
+    pub fn fail(&self, unique: u64, error: Errno) {
+        let _nobody_waits = self.send(unique, -(error as i32), [&[]; 3]);
+    }
+
+    /// Takes no lock that a waiting request can hold. The kernel also ignores the attributes in
+    /// replies to lookups and `stat`s of this inode that it has already sent.
+    pub fn invalidate_attributes(&self, node: u64) -> Result<(), Errno> {
+        let message = InvalidateInode { node, offset: -1, length: 0 };
+        self.send(0, notification::INVALIDATE_INODE, [message.as_bytes(), &[], &[]])
+    }
+
+    /// Blocks on each page that has an unanswered read, and until dirty pages are written back.
+    pub fn invalidate_pages(&self, node: u64, pages: Range<u64>) -> Result<(), Errno> {
+        let byte = |page: u64| page.saturating_mul(PAGE_BYTES).min(i64::MAX as u64) as i64;
+        let offset = byte(pages.start);
+        let message = InvalidateInode { node, offset, length: byte(pages.end) - offset };
+        self.send(0, notification::INVALIDATE_INODE, [message.as_bytes(), &[], &[]])
+    }
+
+    /// Blocks while any request that locks the directory is unanswered.
+    pub fn invalidate_name(&self, directory: u64, name: &[u8], flags: u32) -> Result<(), Errno> {
+        let message = InvalidateEntry { directory, name_length: name.len() as u32, flags };
+        self.send(0, notification::INVALIDATE_ENTRY, [message.as_bytes(), name, &[0]])
+    }
+
+    /// Makes the kernel believe that the file has at least `size` bytes, which is not zero.
+    /// Blocks while the last page has an unanswered read.
+    ///
+    /// Only a store does that unconditionally. We want no byte stored, so we offer one that
+    /// cannot be read: the kernel raises the size first, and then gives up on the page.
+    #[expect(unsafe_code, reason = "no slice can point at unreadable memory")]
+    pub fn raise_size(&self, node: u64, size: u64) -> Result<(), Errno> {
+        let store = Store { node, offset: size - 1, length: 1, padding: 0 };
+        let length = (size_of::<OutHeader>() + size_of::<Store>() + 1) as u32;
+        let header = OutHeader { length, error: notification::STORE, unique: 0 };
+        let mut message = [header.as_bytes(), store.as_bytes()].concat();
+        let parts = [
+            libc::iovec { iov_base: message.as_mut_ptr().cast(), iov_len: message.len() },
+            libc::iovec { iov_base: std::ptr::null_mut(), iov_len: 1 },
+        ];
+        // SAFETY: `writev` only reads our memory, and reports a bad address as an error.
+        match Errno::result(unsafe { libc::writev(self.as_raw_fd(), parts.as_ptr(), 2) }) {
+            Ok(_) | Err(Errno::EFAULT) => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Has every request that was read but not answered sent again. Needs Linux 6.9.
+    pub fn resend(&self) -> Result<(), Errno> {
+        self.send(0, notification::RESEND, [&[]; 3])
+    }
+
+    fn send(&self, unique: u64, error: i32, parts: [&[u8]; 3]) -> Result<(), Errno> {
+        let length = size_of::<OutHeader>() + parts.iter().map(|part| part.len()).sum::<usize>();
+        let header = OutHeader { length: length as u32, error, unique };
+        let slices = [header.as_bytes(), parts[0], parts[1], parts[2]].map(IoSlice::new);
+        nix::sys::uio::writev(self, &slices).map(drop)
+    }
+}
+
+impl From<OwnedFd> for Device {
+    fn from(descriptor: OwnedFd) -> Self {
+        Self(Arc::new(descriptor))
+    }
+}
+
+impl AsFd for Device {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}
+
+impl AsRawFd for Device {
+    fn as_raw_fd(&self) -> RawFd {
+        self.0.as_raw_fd()
+    }
+}
+
+/// Takes requests from a device that is mounted.
+pub struct Reader {
+    device: AsyncFd<Device>,
+    buffer: BytesMut,
+}
+
+impl Reader {
+    /// The kernel reports an unmount as an error event.
+    const EVENTS: Interest = Interest::READABLE.add(Interest::ERROR);
+
+    #[expect(unsafe_code, reason = "the event loop cannot know that a descriptor stays open")]
+    pub fn new(device: Device) -> io::Result<Self> {
+        // SAFETY: a `Device` keeps one and the same descriptor open for as long as it lives.
+        let device = unsafe { AsyncFd::register_with_interest(device, Self::EVENTS) }?;
+        Ok(Self { device, buffer: BytesMut::with_capacity(BUFFER_BYTES) })
+    }
+
+    /// Cancel-safe. Fails with `ENODEV` once the file system is unmounted.
+    pub async fn next(&mut self) -> Result<Request, Errno> {
+        loop {
+            let mut ready = self.device.ready(Self::EVENTS).await.map_err(|_| Errno::EIO)?;
+            match read_into(ready.get_inner(), &mut self.buffer) {
+                Ok(()) => break,
+                Err(Errno::EAGAIN) => ready.clear_ready(),
+                // The caller was killed while we read its request.
+                Err(Errno::ENOENT | Errno::EINTR) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        // A request that nearly fills the buffer takes it along, which saves copying it.
+        Request::parse(if self.buffer.len() > BUFFER_BYTES / 4 * 3 {
+            std::mem::replace(&mut self.buffer, BytesMut::with_capacity(BUFFER_BYTES)).freeze()
+        } else {
+            Bytes::copy_from_slice(&self.buffer)
+        })
+    }
+}
+
+#[expect(unsafe_code, reason = "zeroing a megabyte for each large write would be wasted work")]
+fn read_into(device: &Device, buffer: &mut BytesMut) -> Result<(), Errno> {
+    buffer.clear();
+    let room = buffer.spare_capacity_mut();
+    // SAFETY: the kernel writes at most `room.len()` bytes, into memory that we own.
+    let length = unsafe { libc::read(device.as_raw_fd(), room.as_mut_ptr().cast(), room.len()) };
+    let length = Errno::result(length)? as usize;
+    // SAFETY: the kernel has just initialised that many bytes.
+    unsafe { buffer.set_len(length) };
+    Ok(())
+}

@@ -1,0 +1,72 @@
+//! Agreeing with the kernel on what each side will do.
+
+use glockworks_fs::interface::PAGE_BYTES;
+use nix::errno::Errno;
+use zerocopy::IntoBytes;
+
+use super::abi::{self, InitIn, InitOut, capability};
+use super::{Device, Request};
+
+const WANTED: u64 = capability::ASYNC_READ
+    | capability::POSIX_LOCKS
+    | capability::FLOCK_LOCKS
+    | capability::ATOMIC_TRUNCATE
+    | capability::BIG_WRITES
+    | capability::MAX_PAGES
+    | capability::PARALLEL_DIRECTORY_OPERATIONS
+    | capability::CACHE_SYMLINKS
+    | capability::DROP_PRIVILEGES
+    | capability::EXTENDED_INIT
+    | capability::MAP_DIRECT_HANDLES
+    // Makes a cached `read` check the attributes' timeout, which ends with the lease.
+    | capability::AUTO_INVALIDATE_DATA;
+
+/// What differs between the kernels that we run on.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Kernel {
+    /// Since Linux 6.6. Without it there are no shared writable mappings.
+    pub maps_direct_handles: bool,
+    /// Since Linux 6.5: a name can be made to expire without being detached.
+    pub expires_names: bool,
+    /// Since Linux 6.16: invalidating a page waits for writeback that is already under way.
+    pub invalidation_awaits_writeback: bool,
+}
+
+/// Answers the first request of a mount.
+pub fn answer(device: &Device, mut request: Request) -> Result<Kernel, Errno> {
+    let init: InitIn = request.take()?;
+    if request.header.opcode != abi::opcode::INIT || init.major != abi::MAJOR_VERSION {
+        return Err(Errno::EPROTO);
+    }
+    let mut offered = u64::from(init.capabilities);
+    if offered & capability::EXTENDED_INIT != 0 {
+        offered |= u64::from(request.take::<u32>()?) << 32;
+    }
+    let agreed = offered & WANTED;
+    let reply = InitOut {
+        major: abi::MAJOR_VERSION,
+        minor: abi::MINOR_VERSION,
+        readahead_bytes: init.readahead_bytes,
+        capabilities: agreed as u32,
+        more_capabilities: (agreed >> 32) as u32,
+        // Reads that wait for locks must never use up the room that writeback needs.
+        background_limit: u16::MAX,
+        congestion_threshold: u16::MAX,
+        largest_write: abi::LARGEST_WRITE_BYTES as u32,
+        most_pages: (abi::LARGEST_WRITE_BYTES as u64 / PAGE_BYTES) as u16,
+        time_granularity: 1,
+        ..InitOut::default()
+    };
+    device.reply(request.header.unique, reply.as_bytes(), &[])?;
+    Ok(Kernel {
+        maps_direct_handles: offered & capability::MAP_DIRECT_HANDLES != 0,
+        expires_names: offered & capability::EXPIRE_ONLY != 0,
+        invalidation_awaits_writeback: release().is_some_and(|release| release >= (6, 16)),
+    })
+}
+
+fn release() -> Option<(u32, u32)> {
+    let system = nix::sys::utsname::uname().ok()?;
+    let mut numbers = system.release().to_str()?.split(['.', '-']).map(str::parse);
+    Some((numbers.next()?.ok()?, numbers.next()?.ok()?))
+}

@@ -1,0 +1,10 @@
+//! The FUSE protocol, with no policy: its messages, its device, and mounting.
+
+pub mod abi;
+mod device;
+pub mod handshake;
+pub mod mount_table;
+mod request;
+
+pub use device::{Device, Reader};
+pub use request::Request;

@@ -1,0 +1,65 @@
+//! Mounting and unmounting, without ever sending a request to the mount itself.
+
+use std::io;
+use std::os::fd::AsRawFd;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+
+use nix::mount::{MntFlags, MsFlags};
+use nix::unistd::{getegid, geteuid};
+
+use super::Device;
+
+const TYPE: &str = "fuse.glockworks";
+
+pub fn mount(device: &Device, source: &str, path: &Path) -> io::Result<u64> {
+    let options = format!(
+        "fd={},rootmode={:o},user_id={},group_id={},default_permissions,allow_other",
+        device.as_raw_fd(),
+        libc::S_IFDIR,
+        geteuid(),
+        getegid(),
+    );
+    let flags = MsFlags::MS_NOSUID | MsFlags::MS_NODEV | MsFlags::MS_NOATIME;
+    nix::mount::mount(Some(source), path, Some(TYPE), flags, Some(options.as_str()))?;
+    connection_at(path)?.ok_or_else(|| io::Error::other("the mount is not in the mount table"))
+}
+
+/// The number of the FUSE connection at `path`, if the topmost mount there is one of ours.
+pub fn connection_at(path: &Path) -> io::Result<Option<u64>> {
+    let table = std::fs::read("/proc/self/mountinfo")?;
+    let wanted = escape(path);
+    let mounts = table.rsplit(|&byte| byte == b'\n');
+    let topmost = mounts
+        .map(|line| line.split(|&byte| byte == b' ').collect::<Vec<_>>())
+        .find(|fields| fields.get(4) == Some(&wanted.as_slice()));
+    Ok(topmost
+        .filter(|fields| fields.contains(&TYPE.as_bytes()))
+        .and_then(|fields| std::str::from_utf8(fields[2]).ok()?.strip_prefix("0:")?.parse().ok()))
+}
+
+/// Takes the mount out of the tree, unless another has taken its place. Files that are open keep
+/// it alive, and the last of them may wait for the daemon.
+pub fn detach(path: &Path, connection: u64) -> io::Result<()> {
+    unmount(path, connection, MntFlags::MNT_DETACH)
+}
+
+/// As [`detach`], and ends every call on the mount with an error, now and later.
+pub fn abort(path: &Path, connection: u64) -> io::Result<()> {
+    unmount(path, connection, MntFlags::MNT_DETACH | MntFlags::MNT_FORCE)
+}
+
+fn unmount(path: &Path, connection: u64, flags: MntFlags) -> io::Result<()> {
+    if connection_at(path)? == Some(connection) {
+        nix::mount::umount2(path, flags)?;
+    }
+    Ok(())
+}
+
+fn escape(path: &Path) -> Vec<u8> {
+    let escape_byte = |&byte: &u8| match byte {
+        b' ' | b'\t' | b'\n' | b'\\' => format!("\\{byte:03o}").into_bytes(),
+        _ => vec![byte],
+    };
+    path.as_os_str().as_bytes().iter().flat_map(escape_byte).collect()
+}

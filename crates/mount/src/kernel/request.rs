@@ -1,0 +1,67 @@
+//! One request from the kernel, taken apart from front to back.
+
+use std::ops::Range;
+
+use bytes::{Buf, Bytes};
+use glockworks_fs::interface::PAGE_BYTES;
+use nix::errno::Errno;
+use zerocopy::{FromBytes, IntoBytes};
+
+use super::abi::{self, InHeader, TransferIn, opcode};
+
+#[derive(Clone)]
+pub struct Request {
+    pub header: InHeader,
+    pub body: Bytes,
+}
+
+impl Request {
+    pub fn parse(message: Bytes) -> Result<Self, Errno> {
+        let mut request = Self { header: InHeader::default(), body: message };
+        request.header = request.take()?;
+        Ok(request)
+    }
+
+    pub fn to_message(&self) -> Vec<u8> {
+        [self.header.as_bytes(), &self.body].concat()
+    }
+
+    pub fn peek<T: FromBytes>(&self) -> Result<T, Errno> {
+        T::read_from_prefix(&self.body).map(|(value, _)| value).map_err(|_| Errno::EPROTO)
+    }
+
+    pub fn take<T: FromBytes>(&mut self) -> Result<T, Errno> {
+        let value = self.peek()?;
+        self.body.advance(size_of::<T>());
+        Ok(value)
+    }
+
+    pub fn take_name(&mut self) -> Result<Bytes, Errno> {
+        let length = self.body.iter().position(|&byte| byte == 0).ok_or(Errno::EPROTO)?;
+        let name = self.body.split_to(length);
+        self.body.advance(1);
+        Ok(name)
+    }
+
+    /// The pages that this asks for, if it is a read into the page cache. The kernel keeps them
+    /// locked until the answer, which proves that it has no other copy of them, clean or dirty.
+    pub fn pages_to_fill(&self) -> Option<Range<u64>> {
+        let read = self.transfer(opcode::READ)?;
+        (read.transfer_flags & abi::READ_HAS_OWNER == 0)
+            .then(|| pages_under(read.offset, read.length.into()))
+    }
+
+    /// Whether this carries pages that were changed through a mapping.
+    pub fn is_write_back(&self) -> bool {
+        self.transfer(opcode::WRITE)
+            .is_some_and(|write| write.transfer_flags & abi::WRITE_FROM_CACHE != 0)
+    }
+
+    fn transfer(&self, opcode: u32) -> Option<TransferIn> {
+        (self.header.opcode == opcode).then(|| self.peek().ok())?
+    }
+}
+
+fn pages_under(offset: u64, length: u64) -> Range<u64> {
+    offset / PAGE_BYTES..(offset + length).div_ceil(PAGE_BYTES)
+}

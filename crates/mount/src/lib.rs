@@ -1,0 +1,39 @@
+//! A node's FUSE mount, and the recall of what the kernel caches from it.
+//!
+//! - `kernel` speaks the protocol, and has no policy.
+//! - `session` answers requests from one incarnation of the file system.
+//! - `cache` remembers the names, attributes and pages that the kernel was given, and takes them
+//!   back before a glock is demoted.
+//! - `supervisor` is a second process, which covers for a daemon that is frozen, cut off or dead.
+//! - [`Mount`] ties these together across incarnations.
+//!
+//! Requests are read and answered on the node's one thread, which never makes a call that can wait
+//! for a kernel lock. Those that can go to the threads in `blocking`.
+
+mod blocking;
+mod cache;
+mod kernel;
+mod mount;
+mod runs;
+mod session;
+mod supervisor;
+
+use std::io;
+use std::path::PathBuf;
+
+pub use mount::{Ended, Membership, Mount, MountSettings};
+pub use supervisor::supervise;
+
+#[derive(Debug, thiserror::Error)]
+pub enum MountError {
+    #[error("cannot open /dev/fuse: {0}; run as root, with the fuse module loaded")]
+    Device(io::Error),
+    #[error("cannot mount on {path}: {source}")]
+    Mount { path: PathBuf, source: io::Error },
+    #[error("the supervisor cannot work: {0}")]
+    Supervisor(io::Error),
+    #[error("the supervisor has died, and the node is not safe without it; mount again")]
+    SupervisorGone,
+    #[error("could not write everything back in time; the other nodes will replay the journal")]
+    StopTimedOut,
+}

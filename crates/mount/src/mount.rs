@@ -1,0 +1,285 @@
+//! One mount, from before the node's first incarnation until after its last.
+
+use std::cell::RefCell;
+use std::convert::Infallible;
+use std::ffi::OsString;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::pin::pin;
+use std::process::Child;
+use std::rc::Rc;
+use std::time::Duration;
+
+use glockworks_fs::interface::{Operations, UpperCache};
+use glockworks_runtime::{now, sleep, timeout};
+use nix::errno::Errno;
+
+use crate::cache::{Barrier, KernelCache};
+use crate::kernel::{Device, Reader, handshake, mount_table};
+use crate::session::{Handles, Session};
+use crate::supervisor::{self, LEASE_MARGIN, Link};
+use crate::{MountError, blocking};
+
+/// The sockets and the lease get a turn after this many requests.
+const REQUESTS_PER_TURN: usize = 32;
+const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
+/// How often to look at a lease that is short or has lapsed.
+const ANXIOUS_INTERVAL: Duration = Duration::from_millis(20);
+/// Time for the supervisor of a daemon that has just died to free its mount.
+const PREDECESSOR_PATIENCE: Duration = Duration::from_secs(3);
+const WIND_DOWN_LIMIT: Duration = Duration::from_secs(60);
+
+/// What the mount needs of one incarnation of a node, besides its file system.
+#[expect(async_fn_in_trait, reason = "a node is one thread, so no future needs to be Send")]
+pub trait Membership {
+    fn lease_left(&self) -> Duration;
+
+    /// Ends when this incarnation is over.
+    async fn fenced(&self);
+
+    /// Writes everything back and leaves the cluster.
+    async fn leave(&self) -> Result<(), MountError>;
+
+    /// Drops everything, after fencing.
+    fn abandon(&self);
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ended {
+    /// The kernel's caches are empty, and its calls are held for the next incarnation.
+    Fenced,
+    /// The incarnation has left cleanly, and the file system is unmounted.
+    Stopped,
+}
+
+#[derive(Clone, Debug)]
+pub struct MountSettings {
+    pub mount_point: PathBuf,
+    /// What the mount table shows as the device.
+    pub source: String,
+    /// The arguments with which this program calls [`crate::supervise`].
+    pub supervisor_arguments: Vec<OsString>,
+}
+
+pub struct Mount {
+    mount_point: PathBuf,
+    source: String,
+    supervisor: Child,
+    cache: Rc<KernelCache>,
+    handles: Rc<RefCell<Handles>>,
+    mounted: Option<Mounted>,
+}
+
+struct Mounted {
+    connection: u64,
+    reader: Reader,
+}
+
+impl Mount {
+    /// Starts the supervisor, but mounts nothing yet. Call on a thread that lives as long as the
+    /// process: the supervisor takes that thread's end for the daemon's.
+    pub async fn prepare(settings: MountSettings) -> Result<Self, MountError> {
+        let MountSettings { mount_point, source, supervisor_arguments } = settings;
+        let mount_point = mount_point.as_path();
+        let failed = |source| MountError::Mount { path: mount_point.into(), source };
+        let mount_point = resolve(mount_point).map_err(failed)?;
+        clear_predecessor(&mount_point).await.map_err(failed)?;
+        let device = Device::open().map_err(MountError::Device)?;
+        let (supervisor, socket) =
+            supervisor::start(&supervisor_arguments).map_err(MountError::Supervisor)?;
+        let link = Link::new(&device, socket).map_err(MountError::Supervisor)?;
+        let cache = KernelCache::new(device, link, Barrier::new(mount_point.clone()));
+        Ok(Self { mount_point, source, supervisor, cache, handles: Rc::default(), mounted: None })
+    }
+
+    pub fn upper_cache(&self) -> Rc<dyn UpperCache> {
+        self.cache.clone()
+    }
+
+    /// Serves one incarnation, until it is fenced, or `stop` ends, or somebody unmounts.
+    pub async fn serve(
+        &mut self,
+        filesystem: impl Operations,
+        membership: &impl Membership,
+        stop: impl Future<Output = ()>,
+    ) -> Result<Ended, MountError> {
+        let session = Session::new(filesystem, Rc::clone(&self.cache), Rc::clone(&self.handles));
+        let link = self.cache.link.clone();
+        if self.mounted.is_none() {
+            link.publish_lease(|| membership.lease_left());
+            let mounted = self.mount().await;
+            let path = self.mount_point.clone();
+            self.mounted = Some(mounted.map_err(|source| MountError::Mount { path, source })?);
+        }
+        let outcome = tokio::select! {
+            biased;
+            () = membership.fenced() => Ok(Ended::Fenced),
+            never = keep_house(&session, &link, membership) => match never {},
+            outcome = self.serve_until(&session, membership, stop) => outcome.map(|()| Ended::Stopped),
+        };
+        session.abandon();
+        if let Ok(Ended::Fenced) = outcome {
+            membership.abandon();
+            tokio::select! {
+                biased;
+                () = link.purge() => self.cache.all_pages_gone(),
+                () = link.gone() => return Err(MountError::SupervisorGone),
+            }
+        }
+        outcome
+    }
+
+    /// Frees whatever is left of the mount. Calls on files that are still open fail from now on.
+    pub async fn close(mut self) {
+        self.cache.link.dismiss();
+        let _abort_regardless = timeout(PREDECESSOR_PATIENCE, self.cache.link.gone()).await;
+        if let Some(Mounted { connection, .. }) = self.mounted.take() {
+            let _already_gone = mount_table::abort(&self.mount_point, connection);
+        }
+        let _stuck_or_reaped =
+            timeout(PREDECESSOR_PATIENCE, blocking::start(move || self.supervisor.wait())).await;
+    }
+
+    async fn mount(&self) -> io::Result<Mounted> {
+        let device = &self.cache.device;
+        let connection = mount_table::mount(device, &self.source, &self.mount_point)?;
+        self.cache.link.watch(&self.mount_point, connection);
+        let mut reader = Reader::new(device.clone())?;
+        let kernel = handshake::answer(device, reader.next().await?)?;
+        if !kernel.maps_direct_handles {
+            tracing::warn!(
+                "shared writable mappings will be refused; they need Linux 6.6 or newer"
+            );
+        }
+        self.cache.kernel.set(kernel);
+        Ok(Mounted { connection, reader })
+    }
+
+    async fn serve_until<F: Operations>(
+        &mut self,
+        session: &Rc<Session<F>>,
+        membership: &impl Membership,
+        stop: impl Future<Output = ()>,
+    ) -> Result<(), MountError> {
+        let Mounted { connection, reader } = self.mounted.as_mut().expect("`serve` has mounted");
+        let link = &self.cache.link;
+        let mut serving = pin!(serve_requests(reader, session, link, membership));
+        let (mut unmounted, mut outcome) = (false, Ok(()));
+        tokio::select! {
+            biased;
+            () = stop => {}
+            () = link.gone() => outcome = Err(MountError::SupervisorGone),
+            () = &mut serving => unmounted = true,
+        }
+
+        tracing::info!("unmounting");
+        let (mount_point, connection) = (self.mount_point.clone(), *connection);
+        let leave = async {
+            let _already_gone =
+                blocking::start(move || mount_table::detach(&mount_point, connection)).await;
+            session.wind_down().await;
+            membership.leave().await
+        };
+        let mut leave = pin!(timeout(WIND_DOWN_LIMIT, leave));
+        loop {
+            tokio::select! {
+                biased;
+                left = &mut leave => return left.or(Err(MountError::StopTimedOut))?.and(outcome),
+                () = &mut serving, if !unmounted => unmounted = true,
+            }
+        }
+    }
+}
+
+/// Ends when the file system has been unmounted.
+async fn serve_requests<F: Operations>(
+    reader: &mut Reader,
+    session: &Rc<Session<F>>,
+    link: &Link,
+    membership: &impl Membership,
+) {
+    session.reopen_files().await;
+    loop {
+        tokio::select! {
+            biased;
+            () = link.covering() => {}
+            outcome = dispatch_requests(reader, session, link) => if outcome.is_err() { return },
+        }
+        while membership.lease_left() < 2 * LEASE_MARGIN {
+            sleep(ANXIOUS_INTERVAL).await;
+        }
+        link.publish_lease(|| membership.lease_left());
+        link.take_back().await;
+        while let Some(request) = link.next_kept() {
+            let _shows_at_the_next_sync = session.store_pages(request).await;
+        }
+        link.resume().into_iter().for_each(|request| session.dispatch(request));
+        tracing::info!("serving calls again");
+    }
+}
+
+/// Ends well when the supervisor has taken over.
+async fn dispatch_requests<F: Operations>(
+    reader: &mut Reader,
+    session: &Rc<Session<F>>,
+    link: &Link,
+) -> Result<(), Errno> {
+    loop {
+        for _ in 0..REQUESTS_PER_TURN {
+            let request = reader.next().await?;
+            // The supervisor may have taken earlier requests, which this one must not overtake.
+            if link.is_covering() {
+                link.pass_on(&request);
+                return Ok(());
+            }
+            session.dispatch(request);
+        }
+        tokio::task::yield_now().await;
+    }
+}
+
+async fn keep_house<F: Operations>(
+    session: &Session<F>,
+    link: &Link,
+    membership: &impl Membership,
+) -> Infallible {
+    let mut swept = now();
+    loop {
+        link.publish_lease(|| membership.lease_left());
+        let calm = membership.lease_left().saturating_sub(LEASE_MARGIN);
+        if !calm.is_zero() && swept.elapsed() >= SWEEP_INTERVAL {
+            swept = now();
+            session.sweep();
+        }
+        sleep((calm / 4).clamp(ANXIOUS_INTERVAL, SWEEP_INTERVAL)).await;
+    }
+}
+
+/// The path as the mount table spells it, found without touching what may be mounted there.
+fn resolve(path: &Path) -> io::Result<PathBuf> {
+    let path = std::path::absolute(path)?;
+    if let (Some(parent), Some(name)) = (path.parent(), path.file_name()) {
+        let path = parent.canonicalize()?.join(name);
+        if mount_table::connection_at(&path)?.is_some() {
+            return Ok(path);
+        }
+    }
+    path.canonicalize()
+}
+
+/// Unmounts what is left when a daemon and its supervisor die together, and refuses a live mount.
+async fn clear_predecessor(mount_point: &Path) -> io::Result<()> {
+    let started = now();
+    while let Some(connection) = mount_table::connection_at(mount_point)? {
+        if started.elapsed() > PREDECESSOR_PATIENCE {
+            return Err(io::Error::other("a node is already mounted there; stop it first"));
+        }
+        let path = mount_point.to_owned();
+        let probe = blocking::start(move || nix::sys::statvfs::statvfs(&path));
+        match timeout(PREDECESSOR_PATIENCE, probe).await {
+            Ok(Err(Errno::ENOTCONN)) => drop(mount_table::abort(mount_point, connection)),
+            _ => sleep(ANXIOUS_INTERVAL).await,
+        }
+    }
+    Ok(())
+}

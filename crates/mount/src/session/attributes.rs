@@ -1,0 +1,108 @@
+//! `stat`, `chmod`, `truncate` and their kin.
+
+use std::time::Duration;
+
+use glockworks_fs::interface::{
+    AttributeChanges, Attributes, NewTime, Operations, PAGE_BYTES, Timestamp,
+};
+
+use super::Session;
+use super::call::{Call, Outcome};
+use crate::kernel::abi::{AttributesOut, SetAttributesIn, Stat, UsageOut, change};
+
+/// Each write through a direct handle is a request, so programs should make them large.
+const PREFERRED_TRANSFER_BYTES: u32 = 64 << 10;
+const LONGEST_NAME: u32 = 255;
+
+pub fn has_type(attributes: &Attributes, file_type: u32) -> bool {
+    attributes.mode & libc::S_IFMT == file_type
+}
+
+fn attributes_out(stat: Stat, timeout: Duration) -> AttributesOut {
+    let (keep_seconds, keep_nanoseconds) = (timeout.as_secs(), timeout.subsec_nanos());
+    AttributesOut { keep_seconds, keep_nanoseconds, padding: 0, stat }
+}
+
+impl<F: Operations> Session<F> {
+    /// Prepares attributes to be shown to the kernel.
+    pub(super) fn show(&self, attributes: &Attributes) -> Stat {
+        if has_type(attributes, libc::S_IFREG) {
+            self.cache.report_size(attributes.inode, attributes.size);
+        }
+        let Attributes { accessed, modified, changed, .. } = attributes;
+        Stat {
+            inode: attributes.inode.0,
+            size: attributes.size,
+            sectors: attributes.allocated_bytes.div_ceil(512),
+            accessed: accessed.seconds,
+            modified: modified.seconds,
+            changed: changed.seconds,
+            accessed_nanoseconds: accessed.nanoseconds,
+            modified_nanoseconds: modified.nanoseconds,
+            changed_nanoseconds: changed.nanoseconds,
+            mode: attributes.mode,
+            links: attributes.links,
+            user: attributes.user,
+            group: attributes.group,
+            device: attributes.device,
+            block_bytes: PREFERRED_TRANSFER_BYTES,
+            flags: 0,
+        }
+    }
+
+    pub(super) async fn get_attributes(&self, call: &mut Call) -> Outcome {
+        let attributes = self.filesystem.attributes(call.inode).await?;
+        let timeout = self.cache.give_attributes(call.inode, attributes.keep_for, call.thread());
+        let stat = self.show(&attributes.value);
+        if self.handles.borrow().is_open(call.inode) {
+            self.cache.enforce_size(call.inode).await;
+        }
+        call.reply(&attributes_out(stat, timeout))
+    }
+
+    pub(super) async fn set_attributes(&self, call: &mut Call) -> Outcome {
+        let wanted: SetAttributesIn = call.request.take()?;
+        let has = |bit| wanted.valid & bit != 0;
+        let time = |set, now, seconds, nanoseconds| {
+            let at = NewTime::At(Timestamp { seconds, nanoseconds });
+            has(set).then_some(if has(now) { NewTime::Now } else { at })
+        };
+        let SetAttributesIn { accessed, accessed_nanoseconds, .. } = wanted;
+        let SetAttributesIn { modified, modified_nanoseconds, .. } = wanted;
+        let changes = AttributeChanges {
+            permissions: has(change::MODE).then_some(wanted.mode & !libc::S_IFMT),
+            user: has(change::USER).then_some(wanted.user),
+            group: has(change::GROUP).then_some(wanted.group),
+            size: has(change::SIZE).then_some(wanted.size),
+            accessed: time(change::ACCESSED, change::ACCESSED_NOW, accessed, accessed_nanoseconds),
+            // The kernel leaves it to us to stamp a truncate.
+            modified: time(change::MODIFIED, change::MODIFIED_NOW, modified, modified_nanoseconds)
+                .or(has(change::SIZE).then_some(NewTime::Now)),
+            drop_privileges: has(change::DROP_PRIVILEGES),
+        };
+        if has(change::HANDLE) {
+            self.handles.borrow().check(wanted.handle)?;
+        }
+        let attributes = self.filesystem.set_attributes(call.inode, changes).await?;
+        if has(change::SIZE) {
+            self.handles.borrow_mut().changed(call.inode);
+        }
+        // The kernel would install these even after a recall, so it may not keep them.
+        call.reply(&attributes_out(self.show(&attributes.value), Duration::ZERO))
+    }
+
+    pub(super) async fn usage(&self, call: &mut Call) -> Outcome {
+        let usage = self.filesystem.usage().await?;
+        call.reply(&UsageOut {
+            blocks: usage.total_bytes / PAGE_BYTES,
+            free_blocks: usage.free_bytes / PAGE_BYTES,
+            available_blocks: usage.free_bytes / PAGE_BYTES,
+            inodes: usage.total_inodes,
+            free_inodes: usage.free_inodes,
+            block_bytes: PAGE_BYTES as u32,
+            fragment_bytes: PAGE_BYTES as u32,
+            longest_name: LONGEST_NAME,
+            ..UsageOut::default()
+        })
+    }
+}

@@ -1,0 +1,72 @@
+//! A request that is owed exactly one reply.
+
+use glockworks_fs::interface::{Error, InodeId};
+use nix::errno::Errno;
+use zerocopy::{Immutable, IntoBytes};
+
+use crate::kernel::{Device, Request};
+
+/// Fails with `EIO` if it is dropped unanswered, as all are when the node is fenced.
+pub struct Call {
+    pub request: Request,
+    pub inode: InodeId,
+    device: Option<Device>,
+}
+
+pub enum Failure {
+    Filesystem(Error),
+    Errno(Errno),
+}
+
+/// A handler replies by itself when it succeeds.
+pub type Outcome<T = ()> = Result<T, Failure>;
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        Self::Filesystem(error)
+    }
+}
+
+impl From<Errno> for Failure {
+    fn from(errno: Errno) -> Self {
+        Self::Errno(errno)
+    }
+}
+
+impl Call {
+    pub fn new(request: Request, inode: InodeId, device: Device) -> Self {
+        Self { request, inode, device: Some(device) }
+    }
+
+    pub fn thread(&self) -> u32 {
+        self.request.header.thread
+    }
+
+    pub fn reply(&mut self, message: &(impl IntoBytes + Immutable + ?Sized)) -> Outcome {
+        self.deliver(message.as_bytes(), &[]);
+        Ok(())
+    }
+
+    /// Returns false if the caller has gone, or the supervisor has answered in our place.
+    pub fn deliver(&mut self, first: &[u8], second: &[u8]) -> bool {
+        let unique = self.request.header.unique;
+        self.device.take().is_some_and(|device| device.reply(unique, first, second).is_ok())
+    }
+
+    pub fn fail(&mut self, error: Errno) {
+        if let Some(device) = self.device.take() {
+            device.fail(self.request.header.unique, error);
+        }
+    }
+
+    /// Somebody else will reply.
+    pub fn leave_unanswered(&mut self) {
+        self.device = None;
+    }
+}
+
+impl Drop for Call {
+    fn drop(&mut self) {
+        self.fail(Errno::EIO);
+    }
+}

@@ -1,0 +1,140 @@
+//! Reads and writes, direct and through the page cache.
+
+use glockworks_fs::interface::{
+    Error, InodeId, Operations, PAGE_BYTES, Seek, SpaceChange, UpperCache, WriteAt,
+};
+use glockworks_runtime::now;
+use nix::errno::Errno;
+
+use super::Session;
+use super::call::{Call, Outcome};
+use crate::kernel::Request;
+use crate::kernel::abi::{self, AllocateIn, LengthOut, SeekIn, TransferIn};
+
+impl<F: Operations> Session<F> {
+    pub(super) async fn fill(&self, call: &mut Call) -> Outcome {
+        let inode = call.inode;
+        let pages = call.request.pages_to_fill().ok_or(Errno::EPROTO)?;
+        let TransferIn { handle, offset, length, .. } = call.request.peek()?;
+        let read = self.cache.read_arrived(inode, pages.clone());
+        self.handles.borrow().check(handle)?;
+        let can_be_changed = || {
+            self.cache.kernel.get().maps_direct_handles && self.handles.borrow().is_mappable(inode)
+        };
+        let (data, writable) = loop {
+            let writable = can_be_changed();
+            // Failing a read of several pages makes the kernel ask for just the one that it needs.
+            let data = self.filesystem.fill(inode, pages.clone(), writable).await?;
+            if writable || !can_be_changed() {
+                break (data, writable);
+            }
+        };
+        read.hand_out(writable);
+        // Checked last: either the supervisor has seen these pages listed, or we see it covering.
+        if self.cache.link.is_covering() {
+            self.cache.link.pass_on(&call.request);
+            call.leave_unanswered();
+            return Ok(());
+        }
+        if data.len() < length as usize {
+            self.cache.report_end_before(inode, offset + data.len() as u64);
+        }
+        call.reply(&data[..data.len().min(length as usize)])
+    }
+
+    pub(super) async fn write_back(&self, call: &mut Call) -> Outcome {
+        let length = self.store_pages(call.request.clone()).await?;
+        call.reply(&LengthOut { length, padding: 0 })
+    }
+
+    /// Applies a write from the page cache. A failure also shows at the next sync or close.
+    pub async fn store_pages(&self, mut request: Request) -> Result<u32, Errno> {
+        let inode = self.cache.inode_of(request.header.node);
+        let TransferIn { offset, length, .. } = request.take()?;
+        self.handles.borrow_mut().changed(inode);
+        let stored = if self.cache.may_be_dirty(inode, offset / PAGE_BYTES) {
+            self.filesystem.write_back(inode, offset, request.body).await
+        } else {
+            Err(Error::Fenced)
+        };
+        let mut handles = self.handles.borrow_mut();
+        handles.changed(inode);
+        stored.map(|()| length).map_err(|error| {
+            tracing::warn!(inode = inode.0, offset, %error, "stores to a mapping are lost");
+            let errno = Errno::from_raw(error.errno());
+            handles.write_back_failed(inode, errno);
+            errno
+        })
+    }
+
+    pub(super) async fn read(&self, call: &mut Call) -> Outcome {
+        let TransferIn { handle, offset, length, .. } = call.request.take()?;
+        self.handles.borrow().check(handle)?;
+        let data = self.filesystem.read(call.inode, offset, length).await?;
+        call.reply(&*data)
+    }
+
+    pub(super) async fn write(&self, call: &mut Call) -> Outcome {
+        let TransferIn { handle, offset, length, transfer_flags, flags, .. } =
+            call.request.take()?;
+        self.handles.borrow().check(handle)?;
+        let appends = flags & libc::O_APPEND as u32 != 0;
+        let at = if appends { WriteAt::End } else { WriteAt::Offset(offset) };
+        let drop_privileges = transfer_flags & abi::WRITE_DROPS_PRIVILEGES != 0;
+        let data = std::mem::take(&mut call.request.body);
+        self.filesystem.write(call.inode, at, data, drop_privileges).await?;
+        self.handles.borrow_mut().changed(call.inode);
+        if drop_privileges {
+            self.cache.attributes_changed(call.inode);
+        }
+        if flags & libc::O_DSYNC as u32 != 0 {
+            self.make_durable(call.inode).await?;
+        }
+        self.cache.written_up_to(call.inode, offset + u64::from(length));
+        call.reply(&LengthOut { length, padding: 0 })
+    }
+
+    pub(super) async fn sync(&self, call: &mut Call) -> Outcome {
+        let handle = call.request.take()?;
+        self.handles.borrow_mut().check_writes(handle)?;
+        self.handles.borrow_mut().report_loss(call.inode)?;
+        self.make_durable(call.inode).await?;
+        call.reply(&())
+    }
+
+    async fn make_durable(&self, inode: InodeId) -> Outcome {
+        let started = now();
+        self.filesystem.sync(inode).await?;
+        self.handles.borrow_mut().synced(inode, started);
+        Ok(())
+    }
+
+    pub(super) async fn change_space(&self, call: &mut Call) -> Outcome {
+        let AllocateIn { handle, offset, length, mode, .. } = call.request.take()?;
+        self.handles.borrow().check(handle)?;
+        let keep_size = mode as i32 & libc::FALLOC_FL_KEEP_SIZE != 0;
+        let change = match mode as i32 & !libc::FALLOC_FL_KEEP_SIZE {
+            0 => SpaceChange::Allocate { keep_size },
+            libc::FALLOC_FL_PUNCH_HOLE => SpaceChange::PunchHole,
+            libc::FALLOC_FL_ZERO_RANGE => SpaceChange::Zero { keep_size },
+            _ => return Err(Errno::EOPNOTSUPP.into()),
+        };
+        self.filesystem.change_space(call.inode, offset..offset + length, change).await?;
+        self.handles.borrow_mut().changed(call.inode);
+        call.reply(&())
+    }
+
+    pub(super) async fn seek(&self, call: &mut Call) -> Outcome {
+        let SeekIn { handle, offset, whence, .. } = call.request.take()?;
+        self.handles.borrow().check(handle)?;
+        let to = match whence as i32 {
+            libc::SEEK_DATA => Seek::Data,
+            libc::SEEK_HOLE => Seek::Hole,
+            _ => return Err(Errno::EINVAL.into()),
+        };
+        // Stores to a mapping are data too, and the file system has not seen them yet.
+        self.cache.recall_pages(call.inode, offset / PAGE_BYTES..u64::MAX, true).await;
+        let position = self.filesystem.seek(call.inode, offset, to).await?;
+        call.reply(&position)
+    }
+}

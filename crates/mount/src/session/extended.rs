@@ -1,0 +1,68 @@
+//! Extended attributes.
+
+use bytes::Bytes;
+use glockworks_fs::interface::{ExtendedAttributeMode, Operations};
+use nix::errno::Errno;
+
+use super::Session;
+use super::call::{Call, Outcome};
+use crate::kernel::abi::{GetExtendedAttributeIn, LengthOut, SetExtendedAttributeIn};
+
+/// Access control lists and file capabilities would be stored but not enforced. The kernel asks for
+/// the latter before it changes a file, and this way that costs no lock.
+fn take_supported_name(call: &mut Call, otherwise: Errno) -> Result<Bytes, Errno> {
+    let name = call.request.take_name()?;
+    let namespaces: [&[u8]; 3] = [b"user.", b"trusted.", b"security."];
+    if !namespaces.iter().any(|namespace| name.starts_with(namespace)) {
+        return Err(Errno::EOPNOTSUPP);
+    }
+    if name == b"security.capability"[..] { Err(otherwise) } else { Ok(name) }
+}
+
+fn reply_within(call: &mut Call, room: u32, value: &[u8]) -> Outcome {
+    match room {
+        0 => call.reply(&LengthOut { length: value.len() as u32, padding: 0 }),
+        _ if value.len() > room as usize => Err(Errno::ERANGE.into()),
+        _ => call.reply(value),
+    }
+}
+
+impl<F: Operations> Session<F> {
+    pub(super) async fn get_extended(&self, call: &mut Call) -> Outcome {
+        let GetExtendedAttributeIn { room, .. } = call.request.take()?;
+        let name = take_supported_name(call, Errno::ENODATA)?;
+        let value = self.filesystem.extended_attribute(call.inode, &name).await?;
+        reply_within(call, room, &value)
+    }
+
+    pub(super) async fn list_extended(&self, call: &mut Call) -> Outcome {
+        let GetExtendedAttributeIn { room, .. } = call.request.take()?;
+        let mut list = Vec::new();
+        for name in self.filesystem.extended_attribute_names(call.inode).await? {
+            if call.request.header.user == 0 || !name.starts_with(b"trusted.") {
+                list.extend_from_slice(&name);
+                list.push(0);
+            }
+        }
+        reply_within(call, room, &list)
+    }
+
+    pub(super) async fn set_extended(&self, call: &mut Call) -> Outcome {
+        let SetExtendedAttributeIn { flags, .. } = call.request.take()?;
+        let name = take_supported_name(call, Errno::EOPNOTSUPP)?;
+        let mode = match flags as i32 {
+            0 => ExtendedAttributeMode::Set,
+            libc::XATTR_CREATE => ExtendedAttributeMode::CreateOnly,
+            libc::XATTR_REPLACE => ExtendedAttributeMode::ReplaceOnly,
+            _ => return Err(Errno::EINVAL.into()),
+        };
+        self.filesystem.set_extended_attribute(call.inode, &name, &call.request.body, mode).await?;
+        call.reply(&())
+    }
+
+    pub(super) async fn remove_extended(&self, call: &mut Call) -> Outcome {
+        let name = take_supported_name(call, Errno::ENODATA)?;
+        self.filesystem.remove_extended_attribute(call.inode, &name).await?;
+        call.reply(&())
+    }
+}

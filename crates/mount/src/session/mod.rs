@@ -1,0 +1,186 @@
+//! Serving the kernel's requests from one incarnation of the file system.
+
+mod attributes;
+mod call;
+mod data;
+mod extended;
+mod handles;
+mod names;
+mod opening;
+mod stale;
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::task::{Context, Waker};
+use std::time::Duration;
+
+use glockworks_fs::interface::{Error, Operations};
+use glockworks_runtime::{Tasks, sleep};
+use nix::errno::Errno;
+
+use self::call::{Call, Failure};
+pub use self::handles::Handles;
+use self::stale::Retries;
+use crate::cache::KernelCache;
+use crate::kernel::Request;
+use crate::kernel::abi::{BatchForgetIn, Forgotten, opcode};
+
+pub struct Session<F> {
+    filesystem: F,
+    cache: Rc<KernelCache>,
+    handles: Rc<RefCell<Handles>>,
+    retries: RefCell<Retries>,
+    /// The calls that could not be answered at once.
+    parked: Tasks,
+    parked_count: Cell<usize>,
+    closing: Cell<bool>,
+}
+
+impl<F: Operations> Session<F> {
+    pub fn new(filesystem: F, cache: Rc<KernelCache>, handles: Rc<RefCell<Handles>>) -> Rc<Self> {
+        cache.root.set(filesystem.root());
+        Rc::new(Self {
+            filesystem,
+            cache,
+            handles,
+            retries: RefCell::default(),
+            parked: Tasks::default(),
+            parked_count: Cell::new(0),
+            closing: Cell::new(false),
+        })
+    }
+
+    pub fn dispatch(self: &Rc<Self>, request: Request) {
+        let code = request.header.opcode;
+        match code {
+            opcode::FORGET => {
+                return self.cache.forgotten(self.cache.inode_of(request.header.node));
+            }
+            opcode::BATCH_FORGET => return self.forget_many(request),
+            opcode::INTERRUPT => return,
+            _ => {}
+        }
+        let inode = self.cache.inode_of(request.header.node);
+        let mut call = Call::new(request, inode, self.cache.device.clone());
+        if !self.cache.kernel.get().invalidation_awaits_writeback
+            && self.cache.barrier.is_caller(call.thread())
+            && self.answer_barrier(&mut call)
+        {
+            return;
+        }
+        let winds_down = matches!(code, opcode::FLUSH | opcode::RELEASE);
+        if self.closing.get() && !winds_down && !call.request.is_write_back() {
+            return call.fail(Errno::ENOTCONN);
+        }
+
+        // One future for each kind, so that a cheap call does not pay for the largest.
+        macro_rules! start {
+            ($handler:ident) => {{
+                let session = Rc::clone(self);
+                self.start(async move {
+                    if let Err(failure) = session.$handler(&mut call).await {
+                        session.fail(&mut call, failure);
+                    }
+                });
+            }};
+        }
+        match code {
+            opcode::LOOKUP => start!(look_up),
+            opcode::MKNOD | opcode::MKDIR | opcode::SYMLINK => start!(make_node),
+            opcode::LINK => start!(link),
+            opcode::UNLINK => start!(unlink),
+            opcode::RMDIR => start!(remove_directory),
+            opcode::RENAME | opcode::RENAME2 => start!(rename),
+            opcode::READDIR => start!(list),
+            opcode::READLINK => start!(read_link),
+
+            opcode::GETATTR => start!(get_attributes),
+            opcode::SETATTR => start!(set_attributes),
+            opcode::STATFS => start!(usage),
+            opcode::GETXATTR => start!(get_extended),
+            opcode::LISTXATTR => start!(list_extended),
+            opcode::SETXATTR => start!(set_extended),
+            opcode::REMOVEXATTR => start!(remove_extended),
+
+            opcode::OPEN => start!(open),
+            opcode::CREATE => start!(create),
+            opcode::FLUSH => start!(flush),
+            opcode::RELEASE => start!(release),
+            opcode::OPENDIR => start!(open_directory),
+            opcode::RELEASEDIR => drop(call.deliver(&[], &[])),
+
+            opcode::READ if call.request.pages_to_fill().is_some() => start!(fill),
+            opcode::READ => start!(read),
+            opcode::WRITE if call.request.is_write_back() => start!(write_back),
+            opcode::WRITE => start!(write),
+            opcode::FSYNC | opcode::FSYNCDIR => start!(sync),
+            opcode::FALLOCATE => start!(change_space),
+            opcode::LSEEK => start!(seek),
+
+            // The kernel remembers this, and falls back to its own means.
+            _ => call.fail(Errno::ENOSYS),
+        }
+    }
+
+    /// Drops what has run out. Call about once a second, and only within the lease.
+    pub fn sweep(&self) {
+        self.cache.sweep();
+        self.handles.borrow_mut().sweep();
+        let unpinned = self.retries.borrow_mut().sweep();
+        unpinned.into_iter().for_each(|inode| self.filesystem.close(inode));
+    }
+
+    /// Refuses new calls, lets the others end, takes back all pages and closes all files.
+    /// Requests must still be dispatched meanwhile.
+    pub async fn wind_down(&self) {
+        self.closing.set(true);
+        while self.parked_count.get() > 0 {
+            sleep(Duration::from_millis(2)).await;
+        }
+        self.cache.recall_all_pages().await;
+        let open = self.handles.borrow_mut().close_all();
+        let pinned = self.retries.take().into_pinned();
+        open.into_iter().chain(pinned).for_each(|inode| self.filesystem.close(inode));
+    }
+
+    /// Fails every call in progress.
+    pub fn abandon(&self) {
+        self.parked.stop();
+    }
+
+    /// Most calls are answered from the node's caches, and never become a task.
+    fn start(self: &Rc<Self>, work: impl Future<Output = ()> + 'static) {
+        let mut work = Box::pin(work);
+        if work.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending() {
+            let session = Rc::clone(self);
+            self.parked_count.update(|count| count + 1);
+            self.parked.spawn(async move {
+                work.await;
+                session.parked_count.update(|count| count - 1);
+            });
+        }
+    }
+
+    fn fail(&self, call: &mut Call, failure: Failure) {
+        let errno = match failure {
+            Failure::Errno(errno) => errno,
+            Failure::Filesystem(Error::Stale) => self.explain_stale(call),
+            Failure::Filesystem(error) => {
+                if let Error::Unavailable(_) | Error::Busy = error {
+                    let opcode = call.request.header.opcode;
+                    tracing::warn!(inode = call.inode.0, opcode, %error, "a call has failed");
+                }
+                Errno::from_raw(error.errno())
+            }
+        };
+        call.fail(errno);
+    }
+
+    fn forget_many(&self, mut request: Request) {
+        if request.take::<BatchForgetIn>().is_ok() {
+            while let Ok(Forgotten { node, .. }) = request.take() {
+                self.cache.forgotten(self.cache.inode_of(node));
+            }
+        }
+    }
+}

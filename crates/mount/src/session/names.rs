@@ -1,0 +1,167 @@
+//! Lookups, listings and changes to directories.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use glockworks_fs::interface::{Attributes, Entry, NewInode, Operations, RenameMode};
+use nix::errno::Errno;
+use zerocopy::IntoBytes;
+
+use super::Session;
+use super::attributes::has_type;
+use super::call::{Call, Outcome};
+use crate::kernel::abi::{
+    DirectoryEntryOut, EntryOut, MakeDirectoryIn, MakeNodeIn, RenameFlagsIn, TransferIn, opcode,
+};
+
+/// A listed entry with a short name.
+const SMALLEST_LISTED_BYTES: usize = size_of::<DirectoryEntryOut>() + 8;
+
+pub fn new_inode(call: &Call, mode: u32) -> NewInode {
+    let header = &call.request.header;
+    NewInode { mode, user: header.user, group: header.group, device: 0, link_target: Bytes::new() }
+}
+
+fn missing_entry(timeout: Duration) -> EntryOut {
+    let (name_seconds, name_nanoseconds) = (timeout.as_secs(), timeout.subsec_nanos());
+    EntryOut { name_seconds, name_nanoseconds, ..EntryOut::default() }
+}
+
+impl<F: Operations> Session<F> {
+    /// An entry whose attributes the kernel may not keep.
+    pub(super) fn entry(&self, attributes: &Attributes, name_timeout: Duration) -> EntryOut {
+        let (node, stat) = (self.cache.node_of(attributes.inode), self.show(attributes));
+        EntryOut { node, stat, ..missing_entry(name_timeout) }
+    }
+
+    /// The kernel would install a new name's attributes even after a recall, so it may keep only
+    /// the name.
+    pub(super) fn new_entry(&self, call: &Call, name: &Bytes, entry: &Entry) -> EntryOut {
+        self.cache.attributes_changed(call.inode);
+        let timeout = self.cache.give_name(call.inode, name, entry.keep_for, call.thread());
+        self.entry(&entry.value.value, timeout)
+    }
+
+    pub(super) async fn look_up(&self, call: &mut Call) -> Outcome {
+        let name = call.request.take_name()?;
+        let thread = call.thread();
+        loop {
+            let found = self.filesystem.lookup(call.inode, &name).await?;
+            let attributes = match found.value {
+                Some(attributes) => attributes,
+                None => {
+                    let timeout = self.cache.give_name(call.inode, &name, found.keep_for, thread);
+                    return call.reply(&missing_entry(timeout));
+                }
+            };
+            let inode = attributes.value.inode;
+            if self.retries.borrow().expects(thread) && !has_type(&attributes.value, libc::S_IFDIR)
+            {
+                if !self.pin(thread, inode).await? {
+                    continue;
+                }
+                // We have yielded, so the size may be old by now, and an old size costs pages.
+                let attributes = self.filesystem.attributes(inode).await?;
+                return call.reply(&self.entry(&attributes.value, Duration::ZERO));
+            }
+            let name_timeout = self.cache.give_name(call.inode, &name, found.keep_for, thread);
+            let timeout = self.cache.give_attributes(inode, attributes.keep_for, thread);
+            return call.reply(&EntryOut {
+                attributes_seconds: timeout.as_secs(),
+                attributes_nanoseconds: timeout.subsec_nanos(),
+                ..self.entry(&attributes.value, name_timeout)
+            });
+        }
+    }
+
+    pub(super) async fn make_node(&self, call: &mut Call) -> Outcome {
+        let (mode, device) = match call.request.header.opcode {
+            opcode::MKNOD => call.request.take().map(|it: MakeNodeIn| (it.mode, it.device))?,
+            opcode::MKDIR => (call.request.take::<MakeDirectoryIn>()?.mode | libc::S_IFDIR, 0),
+            _ => (libc::S_IFLNK | 0o777, 0),
+        };
+        let name = call.request.take_name()?;
+        let mut new = NewInode { device, ..new_inode(call, mode) };
+        if call.request.header.opcode == opcode::SYMLINK {
+            new.link_target = call.request.take_name()?;
+        }
+        let entry = self.filesystem.create(call.inode, &name, new, false).await?;
+        let entry = self.new_entry(call, &name, &entry);
+        call.reply(&entry)
+    }
+
+    pub(super) async fn link(&self, call: &mut Call) -> Outcome {
+        let inode = self.cache.inode_of(call.request.take()?);
+        let name = call.request.take_name()?;
+        let entry = self.filesystem.link(inode, call.inode, &name).await?;
+        let entry = self.new_entry(call, &name, &entry);
+        call.reply(&entry)
+    }
+
+    pub(super) async fn unlink(&self, call: &mut Call) -> Outcome {
+        self.filesystem.unlink(call.inode, &call.request.take_name()?).await?;
+        self.cache.attributes_changed(call.inode);
+        call.reply(&())
+    }
+
+    pub(super) async fn remove_directory(&self, call: &mut Call) -> Outcome {
+        self.filesystem.remove_directory(call.inode, &call.request.take_name()?).await?;
+        self.cache.attributes_changed(call.inode);
+        call.reply(&())
+    }
+
+    pub(super) async fn rename(&self, call: &mut Call) -> Outcome {
+        let new_directory = self.cache.inode_of(call.request.take()?);
+        let flags = match call.request.header.opcode {
+            opcode::RENAME2 => call.request.take::<RenameFlagsIn>()?.flags,
+            _ => 0,
+        };
+        let mode = match flags {
+            0 => RenameMode::Replace,
+            libc::RENAME_NOREPLACE => RenameMode::NoReplace,
+            libc::RENAME_EXCHANGE => RenameMode::Exchange,
+            _ => return Err(Errno::EINVAL.into()),
+        };
+        let from = (call.inode, &call.request.take_name()?);
+        let to = (new_directory, &call.request.take_name()?);
+        self.filesystem.rename((from.0, from.1), (to.0, to.1), mode).await?;
+        self.cache.name_moves(from, to);
+        if mode == RenameMode::Exchange {
+            self.cache.name_moves(to, from);
+        }
+        self.cache.attributes_changed(from.0);
+        if to.0 != from.0 {
+            self.cache.attributes_changed(to.0);
+        }
+        call.reply(&())
+    }
+
+    pub(super) async fn list(&self, call: &mut Call) -> Outcome {
+        let TransferIn { offset, length, .. } = call.request.take()?;
+        let room = length as usize;
+        let entries =
+            self.filesystem.list(call.inode, offset, room / SMALLEST_LISTED_BYTES).await?;
+        let mut listing = Vec::new();
+        for entry in entries {
+            let header = DirectoryEntryOut {
+                inode: entry.inode.0,
+                next_position: entry.next_position,
+                name_length: entry.name.len() as u32,
+                file_type: entry.file_type >> 12,
+            };
+            let end = (listing.len() + size_of_val(&header) + entry.name.len()).next_multiple_of(8);
+            if end > room {
+                break;
+            }
+            listing.extend_from_slice(header.as_bytes());
+            listing.extend_from_slice(&entry.name);
+            listing.resize(end, 0);
+        }
+        call.reply(listing.as_slice())
+    }
+
+    pub(super) async fn read_link(&self, call: &mut Call) -> Outcome {
+        let target = self.filesystem.read_link(call.inode).await?;
+        call.reply(&*target)
+    }
+}

@@ -1,0 +1,200 @@
+//! Opening and closing files, and deciding which handles use the page cache.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use glockworks_fs::interface::{
+    AttributeChanges, Attributes, Error, InodeId, NewTime, Opened, Operations,
+};
+use nix::errno::Errno;
+use zerocopy::IntoBytes;
+
+use super::Session;
+use super::attributes::has_type;
+use super::call::{Call, Outcome};
+use super::handles::Access;
+use super::names::new_inode;
+use crate::kernel::abi::{
+    self, AttributesOut, CreateIn, EntryOut, FlushIn, InHeader, OpenIn, OpenOut, Stat, opcode,
+    opened,
+};
+
+const REOPENED_AT_ONCE: usize = 256;
+
+fn has_flag(flags: u32, flag: i32) -> bool {
+    flags & flag as u32 != 0
+}
+
+/// Whether the caller may open the file whatever its supplementary groups are, which we are not told.
+fn is_plainly_permitted(caller: &InHeader, file: &Attributes, flags: u32) -> bool {
+    let access = Access::of(flags);
+    let writes = access != Access::Read || has_flag(flags, libc::O_TRUNC);
+    let needed = u32::from(access != Access::Write) << 2 | u32::from(writes) << 1;
+    let granted = match file.mode {
+        mode if caller.user == file.user => mode >> 6,
+        mode if caller.group == file.group => mode >> 3,
+        mode => mode >> 3 & mode,
+    };
+    caller.user == 0 || granted & needed == needed
+}
+
+impl<F: Operations> Session<F> {
+    pub(super) async fn open(&self, call: &mut Call) -> Outcome {
+        let how: OpenIn = call.request.take()?;
+        let opened = self.open_existing(call.inode, how).await?;
+        let handle = self.make_handle(call.inode, how.flags, opened).await;
+        if !call.deliver(handle.as_bytes(), &[]) {
+            self.drop_handle(handle.handle);
+        }
+        Ok(())
+    }
+
+    pub(super) async fn create(&self, call: &mut Call) -> Outcome {
+        let CreateIn { flags, mode, open_flags, .. } = call.request.take()?;
+        let name = call.request.take_name()?;
+        let (entry, opened) = loop {
+            match self.filesystem.create(call.inode, &name, new_inode(call, mode), true).await {
+                Ok(entry) => {
+                    break (self.new_entry(call, &name, &entry), Opened { contended: false });
+                }
+                Err(Error::Exists) if !has_flag(flags, libc::O_EXCL) => {}
+                Err(error) => return Err(error.into()),
+            }
+            if let Some(found) = self.open_rival(call, &name, OpenIn { flags, open_flags }).await? {
+                break found;
+            }
+        };
+        let handle = self.make_handle(InodeId(entry.stat.inode), flags, opened).await;
+        if !call.deliver(entry.as_bytes(), handle.as_bytes()) {
+            self.drop_handle(handle.handle);
+        }
+        Ok(())
+    }
+
+    /// Opens what another node has created since the kernel's lookup, unless that has gone again.
+    async fn open_rival(
+        &self,
+        call: &Call,
+        name: &Bytes,
+        how: OpenIn,
+    ) -> Outcome<Option<(EntryOut, Opened)>> {
+        let Some(found) = self.filesystem.lookup(call.inode, name).await?.value else {
+            return Ok(None);
+        };
+        let mut file = found.value;
+        // The kernel checks nothing about a file that it believes to be new, and takes its size on
+        // trust, dropping dirty pages beyond it. So it must take any harder case from the top.
+        if !has_type(&file, libc::S_IFREG)
+            || !is_plainly_permitted(&call.request.header, &file, how.flags)
+            || self.handles.borrow().is_open(file.inode)
+        {
+            return Err(self.start_over(call.thread(), None).into());
+        }
+        let opened = match self.open_existing(file.inode, how).await {
+            Err(Error::Stale) => return Ok(None),
+            opened => opened?,
+        };
+        if has_flag(how.flags, libc::O_TRUNC) {
+            file.size = 0;
+        }
+        Ok(Some((self.entry(&file, Duration::ZERO), opened)))
+    }
+
+    async fn open_existing(&self, inode: InodeId, how: OpenIn) -> Result<Opened, Error> {
+        let opened = self.filesystem.open(inode).await?;
+        if has_flag(how.flags, libc::O_TRUNC) {
+            let changes = AttributeChanges {
+                size: Some(0),
+                modified: Some(NewTime::Now),
+                drop_privileges: how.open_flags & abi::OPEN_DROPS_PRIVILEGES != 0,
+                ..AttributeChanges::default()
+            };
+            let truncated = self.filesystem.set_attributes(inode, changes).await;
+            truncated.inspect_err(|_| self.filesystem.close(inode))?;
+            self.handles.borrow_mut().changed(inode);
+            self.cache.report_size(inode, 0);
+            self.cache.attributes_changed(inode);
+        }
+        Ok(opened)
+    }
+
+    /// Writes bypass the page cache: there, a write holds its page locked while it waits, and an
+    /// append goes where the kernel believes the end to be.
+    async fn make_handle(&self, inode: InodeId, flags: u32, file: Opened) -> OpenOut {
+        let access = Access::of(flags);
+        let handle = self.handles.borrow_mut().add(inode, access);
+        let can_map_direct = self.cache.kernel.get().maps_direct_handles;
+        if access == Access::Both && can_map_direct {
+            self.cache.recall_read_only_pages(inode).await;
+        }
+        if access != Access::Write {
+            self.cache.enforce_size(inode).await;
+        }
+        let bypass = has_flag(flags, libc::O_DIRECT) || file.contended && can_map_direct;
+        let kind = match access {
+            Access::Read if bypass => opened::NO_FLUSH | opened::DIRECT,
+            Access::Read => opened::NO_FLUSH,
+            Access::Write | Access::Both => opened::DIRECT | opened::PARALLEL_WRITES,
+        };
+        OpenOut { handle, flags: kind | opened::KEEP_CACHE, padding: 0 }
+    }
+
+    /// Declining this request would save it, but would make the kernel cache listings for as long
+    /// as the directory's modification time stays the same, and programs can set that time.
+    pub(super) async fn open_directory(&self, call: &mut Call) -> Outcome {
+        call.reply(&OpenOut::default())
+    }
+
+    pub(super) async fn flush(&self, call: &mut Call) -> Outcome {
+        let FlushIn { handle, .. } = call.request.take()?;
+        self.handles.borrow_mut().check_writes(handle)?;
+        call.reply(&())
+    }
+
+    pub(super) async fn release(&self, call: &mut Call) -> Outcome {
+        self.drop_handle(call.request.take()?);
+        call.reply(&())
+    }
+
+    fn drop_handle(&self, handle: u64) {
+        let inode = self.handles.borrow_mut().remove(handle);
+        if let Some(inode) = inode {
+            self.filesystem.close(inode);
+        }
+    }
+
+    /// Carries the handles of a fenced incarnation over to this one.
+    pub async fn reopen_files(&self) {
+        let survivors = self.handles.borrow_mut().survivors();
+        for some in survivors.chunks(REOPENED_AT_ONCE) {
+            let reopen = async |&(handle, inode): &(u64, InodeId)| {
+                if self.filesystem.open(inode).await.is_err() {
+                    self.handles.borrow_mut().break_handle(handle);
+                }
+            };
+            join_all(some.iter().map(reopen)).await;
+        }
+    }
+
+    /// Lets the writeback barrier open a file without any lock. Returns whether it has answered.
+    pub(super) fn answer_barrier(&self, call: &mut Call) -> bool {
+        let InHeader { opcode, node, .. } = call.request.header;
+        match opcode {
+            opcode::GETATTR => {
+                // This makes the kernel disregard the reply, except for the file's type.
+                let _not_cached = self.cache.device.invalidate_attributes(node);
+                let mode = if node == abi::ROOT_NODE { libc::S_IFDIR } else { libc::S_IFREG };
+                let stat = Stat { mode, ..Stat::default() };
+                call.deliver(AttributesOut { stat, ..AttributesOut::default() }.as_bytes(), &[]);
+            }
+            opcode::OPEN => {
+                let flags = opened::KEEP_CACHE | opened::NO_FLUSH;
+                call.deliver(OpenOut { flags, ..OpenOut::default() }.as_bytes(), &[]);
+            }
+            opcode::READ => call.fail(Errno::EIO),
+            _ => return false,
+        }
+        true
+    }
+}

@@ -1,0 +1,111 @@
+//! The memory that the daemon shares with its supervisor, which can read it when the daemon cannot
+//! be asked: when the lease ends, and which pages the kernel may have.
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use memmap2::MmapRaw;
+use nix::sys::memfd::{MFdFlags, memfd_create};
+use nix::time::ClockId;
+
+const LEASE_END: usize = 0;
+const COVERING: usize = 1;
+const ROWS_USED: usize = 2;
+const HEADER_WORDS: usize = 3;
+/// A node, or zero; then what [`Row`] has.
+const ROW_WORDS: usize = 3;
+/// Only the rows in use take memory.
+const ROWS: usize = 1 << 26;
+const WORDS: usize = HEADER_WORDS + ROWS * ROW_WORDS;
+const WHOLE_FILE: u64 = u64::MAX;
+
+pub struct Board(MmapRaw);
+
+pub enum Row {
+    /// The kernel may have any page of the file before `end`.
+    File { end: u64 },
+    /// The daemon has yet to answer a read of these pages.
+    Read(Range<u64>),
+}
+
+impl Board {
+    pub fn create() -> io::Result<(Self, File)> {
+        let file = File::from(memfd_create("glockworks-board", MFdFlags::MFD_CLOEXEC)?);
+        file.set_len((WORDS * size_of::<u64>()) as u64)?;
+        Ok((Self::open(&file)?, file))
+    }
+
+    pub fn open(file: &File) -> io::Result<Self> {
+        MmapRaw::map_raw(file).map(Self)
+    }
+
+    pub fn lease_left(&self) -> Duration {
+        Duration::from_nanos(self.words()[LEASE_END].load(SeqCst)).saturating_sub(machine_clock())
+    }
+
+    /// Reads the clock first, so that a pause in between can only shorten the lease.
+    pub fn publish_lease(&self, lease_left: impl FnOnce() -> Duration) {
+        let end = machine_clock() + lease_left();
+        self.words()[LEASE_END].store(end.as_nanos() as u64, SeqCst);
+    }
+
+    /// The supervisor sets this before it takes a request or reads the rows.
+    pub fn is_covering(&self) -> bool {
+        self.words()[COVERING].load(SeqCst) != 0
+    }
+
+    pub fn set_covering(&self, covering: bool) {
+        self.words()[COVERING].store(covering.into(), SeqCst);
+    }
+
+    pub fn set_row(&self, index: usize, node: u64, row: &Row) {
+        let (start, end) = match row {
+            Row::File { end } => (WHOLE_FILE, *end),
+            Row::Read(pages) => (pages.start, pages.end),
+        };
+        self.words()[ROWS_USED].fetch_max(index as u64 + 1, SeqCst);
+        let words = self.row(index);
+        words[1].store(start, SeqCst);
+        words[2].store(end, SeqCst);
+        words[0].store(node, SeqCst);
+    }
+
+    pub fn clear_row(&self, index: usize) {
+        self.row(index)[0].store(0, SeqCst);
+    }
+
+    pub fn rows(&self) -> impl Iterator<Item = (u64, Row)> {
+        (0..self.words()[ROWS_USED].load(SeqCst) as usize).filter_map(|index| {
+            let load = || [0, 1, 2].map(|word| self.row(index)[word].load(SeqCst));
+            // A running daemon may be giving the row to another use.
+            let (mut before, mut row) = (load(), load());
+            while before != row {
+                (before, row) = (row, load());
+            }
+            match row {
+                [0, ..] => None,
+                [node, WHOLE_FILE, end] => Some((node, Row::File { end })),
+                [node, start, end] => Some((node, Row::Read(start..end))),
+            }
+        })
+    }
+
+    fn row(&self, index: usize) -> &[AtomicU64] {
+        &self.words()[HEADER_WORDS + index * ROW_WORDS..][..ROW_WORDS]
+    }
+
+    #[expect(unsafe_code, reason = "shared memory has no safe interface")]
+    fn words(&self) -> &[AtomicU64] {
+        // SAFETY: the mapping is page-aligned and lives as long as `self`; its file is never
+        // resized, and both processes touch it only through these atomics.
+        unsafe { std::slice::from_raw_parts(self.0.as_ptr().cast(), self.0.len() / 8) }
+    }
+}
+
+fn machine_clock() -> Duration {
+    ClockId::CLOCK_BOOTTIME.now().expect("Linux always has this clock").into()
+}

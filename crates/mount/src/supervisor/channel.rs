@@ -1,0 +1,96 @@
+//! What the daemon and its supervisor say to each other.
+
+use std::io::{self, IoSlice, IoSliceMut};
+use std::os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd};
+use std::os::unix::net::UnixStream;
+use std::path::PathBuf;
+
+use bytes::Bytes;
+use glockworks_runtime::spawn;
+use nix::sys::socket::{ControlMessage, ControlMessageOwned, MsgFlags, recvmsg, sendmsg};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+
+#[derive(Serialize, Deserialize)]
+pub enum Order {
+    Watch {
+        mount_point: PathBuf,
+        connection: u64,
+    },
+    /// Treat this request as if you had read it yourself.
+    Take(Bytes),
+    /// Cover for the daemon, empty the kernel's cache afresh, and say [`Report::Purged`].
+    Purge,
+    /// Stop covering, send what you hold, and say [`Report::HandedBack`].
+    HandBack,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Report {
+    Covering,
+    Purged,
+    /// A request that has not been answered.
+    Held(Bytes),
+    /// A write of dirty pages that the kernel believes to be done.
+    Kept(Bytes),
+    HandedBack,
+}
+
+/// The receiver ends when the other process does. Dropping the sender ends the other's receiver.
+pub fn open<Out, In>(
+    socket: UnixStream,
+) -> io::Result<(UnboundedSender<Out>, UnboundedReceiver<In>)>
+where
+    Out: Serialize + 'static,
+    In: DeserializeOwned + 'static,
+{
+    socket.set_nonblocking(true)?;
+    let (reader, mut writer) = tokio::net::UnixStream::from_std(socket)?.into_split();
+    let (sender, mut outgoing) = unbounded_channel::<Out>();
+    let (incoming, receiver) = unbounded_channel();
+    spawn(async move {
+        while let Some(message) = outgoing.recv().await {
+            let frame = postcard::to_stdvec(&message).expect("these messages always encode");
+            let frame = [&(frame.len() as u32).to_le_bytes(), frame.as_slice()].concat();
+            if writer.write_all(&frame).await.is_err() {
+                break;
+            }
+        }
+    });
+    spawn(async move {
+        let mut reader = BufReader::new(reader);
+        while let Ok(length) = reader.read_u32_le().await {
+            let mut frame = vec![0; length as usize];
+            if reader.read_exact(&mut frame).await.is_err() {
+                break;
+            }
+            let message = postcard::from_bytes(&frame).expect("both ends are the same program");
+            if incoming.send(message).is_err() {
+                break;
+            }
+        }
+    });
+    Ok((sender, receiver))
+}
+
+pub fn send_descriptors(socket: &UnixStream, descriptors: [RawFd; 2]) -> io::Result<()> {
+    let rights = [ControlMessage::ScmRights(&descriptors)];
+    sendmsg::<()>(socket.as_raw_fd(), &[IoSlice::new(&[0])], &rights, MsgFlags::empty(), None)?;
+    Ok(())
+}
+
+#[expect(unsafe_code, reason = "descriptors arrive as plain numbers")]
+pub fn receive_descriptors(socket: &UnixStream) -> io::Result<[OwnedFd; 2]> {
+    let (mut byte, mut room) = ([0], nix::cmsg_space!([RawFd; 2]));
+    let mut parts = [IoSliceMut::new(&mut byte)];
+    let flags = MsgFlags::MSG_CMSG_CLOEXEC;
+    let message = recvmsg::<()>(socket.as_raw_fd(), &mut parts, Some(&mut room), flags)?;
+    let Some(ControlMessageOwned::ScmRights(descriptors)) = message.cmsgs()?.next() else {
+        return Err(io::ErrorKind::InvalidData.into());
+    };
+    let descriptors = <[RawFd; 2]>::try_from(descriptors).or(Err(io::ErrorKind::InvalidData))?;
+    // SAFETY: the kernel has just made these descriptors for us, so nothing else owns them.
+    Ok(descriptors.map(|descriptor| unsafe { OwnedFd::from_raw_fd(descriptor) }))
+}

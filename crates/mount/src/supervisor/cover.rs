@@ -1,0 +1,100 @@
+//! The supervisor standing in for a daemon that has no lease.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use nix::errno::Errno;
+use zerocopy::IntoBytes;
+
+use super::board::Board;
+use super::channel::Report;
+use super::purge::Purge;
+use crate::kernel::abi::{self, LengthOut, SetAttributesIn, TransferIn, opcode};
+use crate::kernel::{Device, Request};
+
+/// How long a truncate may hold up the writeback, and so the purge, of its file.
+const TRUNCATE_PATIENCE: Duration = Duration::from_millis(100);
+
+pub struct Cover {
+    device: Device,
+    pub purge: Purge,
+    held: Vec<Request>,
+    kept: Vec<Request>,
+    /// Once set, calls fail at once, so that those queued behind them in the kernel end too.
+    refusal: Option<Errno>,
+}
+
+impl Cover {
+    pub fn begin(device: Device, board: &Board) -> Self {
+        board.set_covering(true);
+        let purge = Purge::new(device.clone(), board);
+        Self { device, purge, held: Vec::new(), kept: Vec::new(), refusal: None }
+    }
+
+    pub fn purge_afresh(&mut self, board: &Board) {
+        self.purge = Purge::new(self.device.clone(), board);
+        for request in &self.held {
+            if let Some(pages) = request.pages_to_fill() {
+                self.purge.read_arrived(request.header.node, pages);
+            }
+        }
+    }
+
+    pub fn take(&mut self, request: Request) {
+        let abi::InHeader { opcode, unique, node, .. } = request.header;
+        if request.is_write_back() {
+            let length = request.peek::<TransferIn>().map_or(0, |write| write.length);
+            let written = LengthOut { length, padding: 0 };
+            // The daemon may have passed on a write that was also resent.
+            if self.device.reply(unique, written.as_bytes(), &[]).is_ok() {
+                self.kept.push(request);
+            }
+            return;
+        }
+        match (opcode, self.refusal) {
+            (opcode::FORGET | opcode::BATCH_FORGET, _) | (opcode::INTERRUPT, Some(_)) => {}
+            (opcode::RELEASE, _) | (_, None) => {
+                if let Some(pages) = request.pages_to_fill() {
+                    self.purge.read_arrived(node, pages);
+                }
+                self.held.push(request);
+            }
+            (_, Some(error)) => self.device.fail(unique, error),
+        }
+    }
+
+    pub fn fail_truncates_in_the_way(&mut self) {
+        let in_the_way = |request: &mut Request| {
+            request.header.opcode == opcode::SETATTR
+                && request
+                    .peek()
+                    .is_ok_and(|set: SetAttributesIn| set.valid & abi::change::SIZE != 0)
+                && self.purge.is_stuck_on(request.header.node, TRUNCATE_PATIENCE)
+        };
+        for request in self.held.extract_if(.., in_the_way) {
+            self.device.fail(request.header.unique, Errno::EIO);
+        }
+    }
+
+    pub fn is_refusing(&self) -> bool {
+        self.refusal.is_some()
+    }
+
+    /// Ends all calls, even those that the daemon has already read.
+    pub fn refuse(&mut self, error: Errno) {
+        self.refusal = Some(error);
+        // Resending renames the requests, which makes the daemon's late replies miss.
+        if self.device.resend().is_ok() {
+            self.held.clear();
+        }
+        for request in std::mem::take(&mut self.held) {
+            self.take(request);
+        }
+    }
+
+    pub fn into_reports(self) -> impl Iterator<Item = Report> {
+        let message = |request: Request| Bytes::from(request.to_message());
+        let kept = self.kept.into_iter().map(message).map(Report::Kept);
+        kept.chain(self.held.into_iter().map(message).map(Report::Held))
+    }
+}

@@ -1,0 +1,193 @@
+//! The daemon's end of its bond with the supervisor.
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::io;
+use std::ops::Range;
+use std::os::fd::AsRawFd;
+use std::os::unix::net::UnixStream;
+use std::path::Path;
+use std::rc::Rc;
+use std::time::Duration;
+
+use glockworks_runtime::spawn;
+use slab::Slab;
+use tokio::sync::Notify;
+use tokio::sync::mpsc::UnboundedSender;
+
+use super::board::{Board, Row};
+use super::channel::{self, Order, Report};
+use crate::kernel::{Device, Request};
+
+#[derive(Clone)]
+pub struct Link(Rc<State>);
+
+struct State {
+    board: Board,
+    rows: RefCell<Slab<()>>,
+    orders: RefCell<Option<UnboundedSender<Order>>>,
+    reports_awaited: Cell<usize>,
+    /// From asking for the mount back until the kept pages are in the file system.
+    catching_up: Cell<bool>,
+    held: RefCell<VecDeque<Request>>,
+    kept: RefCell<VecDeque<Request>>,
+    gone: Cell<bool>,
+    changed: Notify,
+}
+
+impl Link {
+    /// The other end of `socket` is the supervisor's standard input.
+    pub fn new(device: &Device, socket: UnixStream) -> io::Result<Self> {
+        let (board, file) = Board::create()?;
+        channel::send_descriptors(&socket, [device.as_raw_fd(), file.as_raw_fd()])?;
+        let (orders, mut reports) = channel::open(socket)?;
+        let link = Self(Rc::new(State {
+            board,
+            rows: RefCell::default(),
+            orders: RefCell::new(Some(orders)),
+            reports_awaited: Cell::new(0),
+            catching_up: Cell::new(false),
+            held: RefCell::default(),
+            kept: RefCell::default(),
+            gone: Cell::new(false),
+            changed: Notify::new(),
+        }));
+        let state = Rc::clone(&link.0);
+        spawn(async move {
+            while let Some(report) = reports.recv().await {
+                match report {
+                    Report::Covering => {}
+                    Report::Held(message) => {
+                        state.held.borrow_mut().extend(Request::parse(message))
+                    }
+                    Report::Kept(message) => {
+                        state.kept.borrow_mut().extend(Request::parse(message))
+                    }
+                    Report::Purged | Report::HandedBack => state.reports_awaited.update(|n| n - 1),
+                }
+                state.changed.notify_waiters();
+            }
+            state.gone.set(true);
+            state.changed.notify_waiters();
+        });
+        Ok(link)
+    }
+
+    pub fn watch(&self, mount_point: &Path, connection: u64) {
+        self.order(Order::Watch { mount_point: mount_point.into(), connection });
+    }
+
+    pub fn publish_lease(&self, lease_left: impl FnOnce() -> Duration) {
+        self.0.board.publish_lease(lease_left);
+    }
+
+    pub fn list_file(&self, node: u64) -> Listing {
+        self.list(node, &Row::File { end: 0 })
+    }
+
+    pub fn list_read(&self, node: u64, pages: &Range<u64>) -> Listing {
+        self.list(node, &Row::Read(pages.clone()))
+    }
+
+    /// While this is true, the daemon must give the kernel no page and start no request.
+    pub fn is_covering(&self) -> bool {
+        self.0.board.is_covering()
+    }
+
+    pub async fn covering(&self) {
+        self.until(|| self.is_covering()).await;
+    }
+
+    /// Passes on a request that the daemon may not answer now.
+    pub fn pass_on(&self, request: &Request) {
+        self.order(Order::Take(request.to_message().into()));
+    }
+
+    /// Ends when the supervisor covers and the kernel has no pages.
+    pub async fn purge(&self) {
+        self.publish_lease(|| Duration::ZERO);
+        self.ask(Order::Purge).await;
+        for request in self.0.held.take() {
+            self.pass_on(&request);
+        }
+    }
+
+    /// Then come [`Self::next_kept`] until it runs dry, and [`Self::resume`].
+    pub async fn take_back(&self) {
+        self.0.catching_up.set(true);
+        self.ask(Order::HandBack).await;
+    }
+
+    pub fn next_kept(&self) -> Option<Request> {
+        self.0.kept.borrow_mut().pop_front()
+    }
+
+    /// Returns the requests that the supervisor held.
+    pub fn resume(&self) -> VecDeque<Request> {
+        self.0.catching_up.set(false);
+        self.0.changed.notify_waiters();
+        self.0.held.take()
+    }
+
+    /// Ends when every page that the kernel has written back has reached the file system.
+    pub async fn caught_up(&self) {
+        self.until(|| !self.is_covering() && !self.0.catching_up.get()).await;
+    }
+
+    pub async fn gone(&self) {
+        self.until(|| self.0.gone.get()).await;
+    }
+
+    /// Has the supervisor free what is left of the mount, and end.
+    pub fn dismiss(&self) {
+        self.0.orders.take();
+    }
+
+    async fn ask(&self, order: Order) {
+        self.0.reports_awaited.update(|count| count + 1);
+        self.order(order);
+        self.until(|| self.0.reports_awaited.get() == 0).await;
+    }
+
+    fn order(&self, order: Order) {
+        if let Some(orders) = &*self.0.orders.borrow() {
+            let _noticed_by_gone = orders.send(order);
+        }
+    }
+
+    async fn until(&self, condition: impl Fn() -> bool) {
+        while !condition() {
+            self.0.changed.notified().await;
+        }
+    }
+
+    fn list(&self, node: u64, row: &Row) -> Listing {
+        let index = self.0.rows.borrow_mut().insert(());
+        self.0.board.set_row(index, node, row);
+        Listing { link: self.clone(), index, node, end: 0 }
+    }
+}
+
+/// A row of the board, for as long as this lives.
+pub struct Listing {
+    link: Link,
+    index: usize,
+    node: u64,
+    end: u64,
+}
+
+impl Listing {
+    pub fn extend_to(&mut self, end: u64) {
+        if end > self.end {
+            self.end = end;
+            self.link.0.board.set_row(self.index, self.node, &Row::File { end });
+        }
+    }
+}
+
+impl Drop for Listing {
+    fn drop(&mut self) {
+        self.link.0.board.clear_row(self.index);
+        self.link.0.rows.borrow_mut().remove(self.index);
+    }
+}

@@ -1,0 +1,190 @@
+//! A small second process that looks after the kernel when the daemon cannot.
+//!
+//! Mappings and `sendfile` use cached pages without asking, so those must be gone before the lease
+//! is. When the lease is about to end, because the daemon is frozen or cut off, the supervisor
+//! *covers*: it takes the kernel's requests and empties its cache. It keeps the dirty pages and
+//! holds the calls for the daemon, which may yet wake unfenced. When the daemon dies, it frees the
+//! mount.
+
+mod board;
+mod channel;
+mod cover;
+mod link;
+mod purge;
+
+use std::ffi::OsString;
+use std::future::pending;
+use std::io;
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::os::unix::process::CommandExt;
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+
+use glockworks_runtime::{block_on, now, sleep, sleep_until, timeout};
+use nix::errno::Errno;
+use nix::sys::signal::Signal;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
+
+use self::board::Board;
+use self::channel::{Order, Report};
+use self::cover::Cover;
+pub use self::link::{Link, Listing};
+use crate::MountError;
+use crate::kernel::{Device, Reader, Request, mount_table};
+
+/// Covering begins when this much of the lease is left.
+pub const LEASE_MARGIN: Duration = Duration::from_millis(250);
+/// Calls are held this long for the daemon, which leaves them time to end within 30 seconds.
+const LONGEST_HOLD: Duration = Duration::from_secs(20);
+const LAST_PURGE_LIMIT: Duration = Duration::from_secs(2);
+
+/// Runs this program again with `arguments`, which must lead it to [`supervise`].
+pub fn start(arguments: &[OsString]) -> io::Result<(Child, UnixStream)> {
+    let (ours, theirs) = UnixStream::pair()?;
+    // Still this very program after an upgrade has replaced its file.
+    let child = Command::new("/proc/self/exe")
+        .arg0(std::env::args_os().next().unwrap_or_default())
+        .args(arguments)
+        .stdin(OwnedFd::from(theirs))
+        .stdout(Stdio::null())
+        .spawn()?;
+    Ok((child, ours))
+}
+
+/// The whole life of the supervisor process. The daemon starts it, and talks over standard input.
+pub fn supervise() -> Result<(), MountError> {
+    let run = async {
+        let socket = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
+        nix::sys::prctl::set_name(c"glock-supervise")?;
+        // Signals for the daemon's terminal or service must not end us before the daemon.
+        let _already_a_leader = nix::unistd::setsid();
+        let _ignored = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
+        // A killed daemon can stay stuck in a notification, with its socket open, until we free it.
+        // This signal comes as soon as its main thread has gone.
+        let mut orphaned = signal(SignalKind::user_defined1())?;
+        nix::sys::prctl::set_pdeathsig(Signal::SIGUSR1)?;
+        supervise_over(socket, async { orphaned.recv().await.unwrap_or(()) }).await
+    };
+    block_on(run).map_err(MountError::Supervisor)
+}
+
+/// Supervises the daemon at the other end of `socket`, until that closes or `died` ends.
+async fn supervise_over(socket: UnixStream, died: impl Future<Output = ()>) -> io::Result<()> {
+    let [device, board] = channel::receive_descriptors(&socket)?;
+    let (reports, mut orders) = channel::open(socket)?;
+    let Some(Order::Watch { mount_point, connection }) = orders.recv().await else { return Ok(()) };
+    let board = Board::open(&board.into())?;
+    let mut supervisor = Supervisor { device: device.into(), board, orders, reports };
+    tokio::select! {
+        biased;
+        () = died => {}
+        outcome = supervisor.watch() => outcome?,
+    }
+    // After an abort no notification works, and mappings would stay readable for good.
+    let _abort_regardless = timeout(LAST_PURGE_LIMIT, supervisor.purge_for_the_last_time()).await;
+    mount_table::abort(&mount_point, connection)
+}
+
+struct Supervisor {
+    device: Device,
+    board: Board,
+    orders: UnboundedReceiver<Order>,
+    reports: UnboundedSender<Report>,
+}
+
+impl Supervisor {
+    /// Ends when the daemon has gone.
+    async fn watch(&mut self) -> io::Result<()> {
+        loop {
+            let calm = self.board.lease_left().saturating_sub(LEASE_MARGIN);
+            let first_order = tokio::select! {
+                biased;
+                order = self.orders.recv() => match order {
+                    None => return Ok(()),
+                    order => order,
+                },
+                () = sleep(calm) => None,
+            };
+            if let Some(Order::HandBack) = first_order {
+                self.report(Report::HandedBack);
+            } else if first_order.is_some() || self.board.lease_left() <= LEASE_MARGIN {
+                self.cover(first_order).await?;
+            }
+        }
+    }
+
+    /// Ends when the daemon has its mount back, or has gone.
+    async fn cover(&mut self, mut order: Option<Order>) -> io::Result<()> {
+        tracing::warn!("the node has no lease; emptying the kernel's cache and holding calls");
+        let mut cover = Cover::begin(self.device.clone(), &self.board);
+        let mut reader = Some(Reader::new(self.device.clone())?);
+        let refuse_at = now() + LONGEST_HOLD;
+        let mut purges_owed = 0;
+        self.report(Report::Covering);
+        loop {
+            match order.take() {
+                None | Some(Order::Watch { .. }) => {}
+                Some(Order::Take(message)) => cover.take(Request::parse(message)?),
+                Some(Order::Purge) => {
+                    cover.purge_afresh(&self.board);
+                    purges_owed += 1;
+                }
+                Some(Order::HandBack) => {
+                    self.board.set_covering(false);
+                    cover.into_reports().for_each(|report| self.report(report));
+                    self.report(Report::HandedBack);
+                    return Ok(());
+                }
+            }
+            if cover.purge.is_done() {
+                (0..std::mem::take(&mut purges_owed)).for_each(|_| self.report(Report::Purged));
+            }
+            tokio::select! {
+                biased;
+                next = self.orders.recv() => match next {
+                    None => return Ok(()),
+                    next => order = next,
+                },
+                () = sleep_until(refuse_at), if !cover.is_refusing() => {
+                    tracing::error!("the node still has no lease; failing calls until it has");
+                    cover.refuse(Errno::EIO);
+                }
+                () = cover.purge.advance(), if !cover.purge.is_done() => {
+                    cover.fail_truncates_in_the_way();
+                }
+                request = next_request(&mut reader) => cover.take(request),
+            }
+        }
+    }
+
+    async fn purge_for_the_last_time(&self) -> io::Result<()> {
+        let mut cover = Cover::begin(self.device.clone(), &self.board);
+        let mut reader = Some(Reader::new(self.device.clone())?);
+        cover.refuse(Errno::ENOTCONN);
+        while !cover.purge.is_done() {
+            tokio::select! {
+                biased;
+                () = cover.purge.advance() => {}
+                request = next_request(&mut reader) => cover.take(request),
+            }
+        }
+        Ok(())
+    }
+
+    fn report(&self, report: Report) {
+        let _noticed_by_orders = self.reports.send(report);
+    }
+}
+
+/// Never ends once the file system is unmounted.
+async fn next_request(reader: &mut Option<Reader>) -> Request {
+    if let Some(open) = reader
+        && let Ok(request) = open.next().await
+    {
+        return request;
+    }
+    *reader = None;
+    pending().await
+}

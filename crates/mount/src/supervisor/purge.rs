@@ -1,0 +1,109 @@
+//! Emptying the kernel's page cache without the daemon's help.
+//!
+//! As in a recall, notifications go around the pages that have an unanswered read. But a frozen
+//! daemon may hold a request that is on no list, so a notification that takes long is also cut into
+//! smaller ones, until only the pages that really block are left.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use futures::future::LocalBoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use glockworks_runtime::{Instant, now, timeout};
+use rustc_hash::FxHashMap;
+
+use super::board::{Board, Row};
+use crate::blocking;
+use crate::kernel::Device;
+use crate::runs::{overlap, without};
+
+const PATIENCE: Duration = Duration::from_millis(20);
+const PARTS: u64 = 8;
+/// Notifications that have outlasted our patience do not count.
+const MOST_AT_ONCE: usize = 16;
+
+pub struct Purge {
+    device: Device,
+    reads: FxHashMap<u64, Vec<Range<u64>>>,
+    waiting: VecDeque<(u64, Range<u64>)>,
+    running: Vec<Piece>,
+    returns: FuturesUnordered<LocalBoxFuture<'static, u64>>,
+    next_number: u64,
+}
+
+struct Piece {
+    number: u64,
+    node: u64,
+    pages: Range<u64>,
+    started: Instant,
+}
+
+impl Purge {
+    pub fn new(device: Device, board: &Board) -> Self {
+        let mut purge = Self {
+            device,
+            reads: FxHashMap::default(),
+            waiting: VecDeque::new(),
+            running: Vec::new(),
+            returns: FuturesUnordered::new(),
+            next_number: 0,
+        };
+        for (node, row) in board.rows() {
+            match row {
+                Row::File { end } => purge.waiting.push_back((node, 0..end)),
+                Row::Read(pages) => purge.read_arrived(node, pages),
+            }
+        }
+        purge
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.waiting.is_empty() && self.running.is_empty()
+    }
+
+    pub fn is_stuck_on(&self, node: u64, longer_than: Duration) -> bool {
+        self.running.iter().any(|piece| piece.node == node && piece.started.elapsed() > longer_than)
+    }
+
+    /// No read that is reported here may be given data while the purge lasts.
+    pub fn read_arrived(&mut self, node: u64, read: Range<u64>) {
+        let hit = |piece: &mut Piece| piece.node == node && overlap(&piece.pages, &read);
+        self.waiting.extend(self.running.extract_if(.., hit).map(|piece| (node, piece.pages)));
+        self.reads.entry(node).or_default().push(read);
+    }
+
+    /// Makes some progress. Cancel-safe.
+    pub async fn advance(&mut self) {
+        let now = now();
+        let is_late = |piece: &Piece| now - piece.started >= PATIENCE;
+        let divisible =
+            |piece: &mut Piece| is_late(piece) && piece.pages.end - piece.pages.start > 1;
+        for Piece { node, pages, .. } in self.running.extract_if(.., divisible) {
+            let step = (pages.end - pages.start).div_ceil(PARTS);
+            let starts = pages.clone().step_by(step as usize);
+            self.waiting.extend(starts.map(|start| (node, start..pages.end.min(start + step))));
+        }
+        while self.running.iter().filter(|piece| !is_late(piece)).count() < MOST_AT_ONCE
+            && let Some((node, pages)) = self.waiting.pop_front()
+        {
+            for run in without(pages, self.reads.get(&node).map_or(&[], Vec::as_slice)) {
+                self.notify(node, run, now);
+            }
+        }
+        if !self.running.is_empty()
+            && let Ok(Some(number)) = timeout(PATIENCE, self.returns.next()).await
+        {
+            self.running.retain(|piece| piece.number != number);
+        }
+    }
+
+    fn notify(&mut self, node: u64, pages: Range<u64>, started: Instant) {
+        let (number, device) = (self.next_number, self.device.clone());
+        self.next_number += 1;
+        self.running.push(Piece { number, node, pages: pages.clone(), started });
+        let notified = blocking::start(move || device.invalidate_pages(node, pages));
+        self.returns.push(notified.map(move |_| number).boxed_local());
+    }
+}

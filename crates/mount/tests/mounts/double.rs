@@ -1,0 +1,314 @@
+//! A volume in memory, shared by several nodes, with one bouncing lock for each inode.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use glockworks_fs::interface::*;
+use glockworks_mount::{Membership, MountError};
+use glockworks_runtime::{Instant, now, sleep};
+use tokio::sync::{Mutex, OwnedMutexGuard};
+
+const ROOT: InodeId = InodeId(2);
+const LEASE: Duration = Duration::from_secs(2);
+
+pub struct Volume(RefCell<BTreeMap<InodeId, Inode>>);
+
+struct Inode {
+    attributes: Attributes,
+    data: Vec<u8>,
+    names: BTreeMap<Bytes, InodeId>,
+    opens: usize,
+    /// The nodes that hold the lock, and whether exclusively.
+    holders: Arc<Mutex<Vec<(Node, bool)>>>,
+}
+
+impl Volume {
+    pub fn new() -> Rc<Self> {
+        let volume = Self(RefCell::default());
+        volume.add(libc::S_IFDIR | 0o777, 0, 0);
+        Rc::new(volume)
+    }
+
+    fn add(&self, mode: u32, user: u32, group: u32) -> InodeId {
+        let inode = InodeId(ROOT.0 + self.0.borrow().len() as u64);
+        let time = Timestamp::default();
+        let attributes = Attributes {
+            inode,
+            mode,
+            links: 1,
+            user,
+            group,
+            device: 0,
+            size: 0,
+            allocated_bytes: 0,
+            accessed: time,
+            modified: time,
+            changed: time,
+        };
+        let (data, names, holders) = Default::default();
+        self.0.borrow_mut().insert(inode, Inode { attributes, data, names, opens: 0, holders });
+        inode
+    }
+
+    fn with<T>(&self, inode: InodeId, change: impl FnOnce(&mut Inode) -> T) -> T {
+        change(self.0.borrow_mut().get_mut(&inode).unwrap())
+    }
+}
+
+#[derive(Clone)]
+pub struct Node(Rc<State>);
+
+struct State {
+    volume: Rc<Volume>,
+    upper: Rc<dyn UpperCache>,
+    frozen_since: Rc<Cell<Option<Instant>>>,
+    fenced: Cell<bool>,
+}
+
+type Held = OwnedMutexGuard<Vec<(Node, bool)>>;
+
+impl Node {
+    pub fn join(
+        volume: Rc<Volume>,
+        upper: Rc<dyn UpperCache>,
+        frozen_since: Rc<Cell<Option<Instant>>>,
+    ) -> Self {
+        Self(Rc::new(State { volume, upper, frozen_since, fenced: Cell::new(false) }))
+    }
+
+    async fn lock(&self, inode: InodeId, exclusive: bool) -> Result<Held> {
+        let volume = &self.0.volume;
+        let mut holders = volume.with(inode, |it| Arc::clone(&it.holders)).lock_owned().await;
+        let mut mine = exclusive;
+        for (holder, held_exclusive) in std::mem::take(&mut *holders) {
+            if Rc::ptr_eq(&holder.0, &self.0) {
+                mine |= held_exclusive;
+            } else if exclusive || held_exclusive {
+                holder.demote(inode).await;
+            } else {
+                holders.push((holder, false));
+            }
+        }
+        holders.push((self.clone(), mine));
+        match volume.with(inode, |it| it.attributes.links == 0 && it.opens == 0) {
+            _ if self.0.fenced.get() => Err(Error::Fenced),
+            true => Err(Error::Stale),
+            false => Ok(holders),
+        }
+    }
+
+    async fn demote(&self, inode: InodeId) {
+        while self.0.frozen_since.get().is_some() && !self.0.fenced.get() {
+            self.0.fenced.set(self.lease_left().is_zero());
+            sleep(Duration::from_millis(1)).await;
+        }
+        if !self.0.fenced.get() {
+            self.0.upper.recall_pages(inode, 0..u64::MAX, false).await;
+            self.0.upper.recall_metadata(inode).await;
+        }
+    }
+
+    fn stat(&self, inode: InodeId) -> Cacheable<Attributes> {
+        let size = self.0.volume.with(inode, |it| it.data.len() as u64);
+        self.keep(Attributes { size, ..self.0.volume.with(inode, |it| it.attributes) })
+    }
+
+    fn keep<T>(&self, value: T) -> Cacheable<T> {
+        Cacheable { value, keep_for: self.lease_left().min(Duration::from_millis(300)) }
+    }
+
+    fn bytes(&self, inode: InodeId, range: Range<u64>) -> Bytes {
+        self.0.volume.with(inode, |it| {
+            let within = |offset: u64| it.data.len().min(offset as usize);
+            Bytes::copy_from_slice(&it.data[within(range.start)..within(range.end)])
+        })
+    }
+
+    async fn drop_link(&self, inode: Option<InodeId>) -> Result<()> {
+        let inode = inode.ok_or(Error::NotFound)?;
+        let _held = self.lock(inode, true).await?;
+        self.0.volume.with(inode, |it| it.attributes.links -= 1);
+        Ok(())
+    }
+}
+
+impl Membership for Node {
+    fn lease_left(&self) -> Duration {
+        let frozen_for = self.0.frozen_since.get().map_or(Duration::ZERO, |since| now() - since);
+        if self.0.fenced.get() { Duration::ZERO } else { LEASE.saturating_sub(frozen_for) }
+    }
+
+    async fn fenced(&self) {
+        while !self.0.fenced.get() {
+            sleep(Duration::from_millis(20)).await;
+        }
+    }
+
+    async fn leave(&self) -> std::result::Result<(), MountError> {
+        Ok(())
+    }
+
+    fn abandon(&self) {}
+}
+
+impl Operations for Node {
+    fn root(&self) -> InodeId {
+        ROOT
+    }
+
+    async fn lookup(
+        &self,
+        directory: InodeId,
+        name: &[u8],
+    ) -> Result<Cacheable<Option<Cacheable<Attributes>>>> {
+        let _held = self.lock(directory, false).await?;
+        Ok(match self.0.volume.with(directory, |it| it.names.get(name).copied()) {
+            Some(inode) => self.keep(Some(self.attributes(inode).await?)),
+            None => self.keep(None),
+        })
+    }
+
+    async fn attributes(&self, inode: InodeId) -> Result<Cacheable<Attributes>> {
+        self.lock(inode, false).await.map(|_held| self.stat(inode))
+    }
+
+    async fn set_attributes(
+        &self,
+        inode: InodeId,
+        changes: AttributeChanges,
+    ) -> Result<Cacheable<Attributes>> {
+        let _held = self.lock(inode, true).await?;
+        self.0.volume.with(inode, |it| changes.size.map(|size| it.data.resize(size as usize, 0)));
+        Ok(self.stat(inode))
+    }
+
+    async fn create(
+        &self,
+        directory: InodeId,
+        name: &[u8],
+        new: NewInode,
+        open: bool,
+    ) -> Result<Entry> {
+        let _held = self.lock(directory, true).await?;
+        let volume = &self.0.volume;
+        if volume.with(directory, |it| it.names.contains_key(name)) {
+            return Err(Error::Exists);
+        }
+        let inode = volume.add(new.mode, new.user, new.group);
+        volume.with(inode, |it| it.opens = open.into());
+        volume.with(directory, |it| it.names.insert(Bytes::copy_from_slice(name), inode));
+        Ok(self.keep(self.attributes(inode).await?))
+    }
+
+    async fn unlink(&self, directory: InodeId, name: &[u8]) -> Result<()> {
+        let _held = self.lock(directory, true).await?;
+        self.drop_link(self.0.volume.with(directory, |it| it.names.remove(name))).await
+    }
+
+    async fn rename(
+        &self,
+        from: (InodeId, &[u8]),
+        to: (InodeId, &[u8]),
+        _: RenameMode,
+    ) -> Result<()> {
+        let _first = self.lock(from.0.min(to.0), true).await?;
+        let _second =
+            if from.0 == to.0 { None } else { Some(self.lock(from.0.max(to.0), true).await?) };
+        let volume = &self.0.volume;
+        let inode = volume.with(from.0, |it| it.names.remove(from.1)).ok_or(Error::NotFound)?;
+        match volume.with(to.0, |it| it.names.insert(Bytes::copy_from_slice(to.1), inode)) {
+            None => Ok(()),
+            replaced => self.drop_link(replaced).await,
+        }
+    }
+
+    async fn open(&self, inode: InodeId) -> Result<Opened> {
+        let _held = self.lock(inode, false).await?;
+        self.0.volume.with(inode, |it| it.opens += 1);
+        Ok(Opened { contended: false })
+    }
+
+    fn close(&self, inode: InodeId) {
+        self.0.volume.with(inode, |it| it.opens -= 1);
+    }
+
+    async fn read(&self, inode: InodeId, offset: u64, length: u32) -> Result<Bytes> {
+        self.lock(inode, false)
+            .await
+            .map(|_held| self.bytes(inode, offset..offset + u64::from(length)))
+    }
+
+    async fn write(&self, inode: InodeId, at: WriteAt, data: Bytes, _: bool) -> Result<u64> {
+        let _held = self.lock(inode, true).await?;
+        let start =
+            if let WriteAt::Offset(offset) = at { offset } else { self.stat(inode).value.size };
+        let end = start + data.len() as u64;
+        self.0.upper.recall_pages(inode, start / PAGE_BYTES..end.div_ceil(PAGE_BYTES), false).await;
+        self.0.volume.with(inode, |it| it.data.resize(it.data.len().max(end as usize), 0));
+        self.write_back(inode, start, data).await.map(|()| start)
+    }
+
+    async fn fill(&self, inode: InodeId, pages: Range<u64>, writable: bool) -> Result<Bytes> {
+        if writable && pages.end - pages.start > 1 && pages.start % 2 == 1 {
+            return Err(Error::OnePageAtATime);
+        }
+        let _held = self.lock(inode, writable).await?;
+        Ok(self.bytes(inode, pages.start * PAGE_BYTES..pages.end * PAGE_BYTES))
+    }
+
+    async fn write_back(&self, inode: InodeId, offset: u64, data: Bytes) -> Result<()> {
+        self.0.volume.with(inode, |it| {
+            it.data.iter_mut().skip(offset as usize).zip(data).for_each(|(to, from)| *to = from);
+        });
+        Ok(())
+    }
+
+    async fn sync(&self, _: InodeId) -> Result<()> {
+        Ok(())
+    }
+
+    async fn link(&self, _: InodeId, _: InodeId, _: &[u8]) -> Result<Entry> {
+        Err(Error::NotPermitted)
+    }
+    async fn remove_directory(&self, _: InodeId, _: &[u8]) -> Result<()> {
+        Err(Error::NotPermitted)
+    }
+    async fn list(&self, _: InodeId, _: u64, _: usize) -> Result<Vec<Listed>> {
+        Err(Error::NotPermitted)
+    }
+    async fn read_link(&self, _: InodeId) -> Result<Bytes> {
+        Err(Error::NotPermitted)
+    }
+    async fn change_space(&self, _: InodeId, _: Range<u64>, _: SpaceChange) -> Result<()> {
+        Err(Error::NotPermitted)
+    }
+    async fn seek(&self, _: InodeId, _: u64, _: Seek) -> Result<u64> {
+        Err(Error::NotPermitted)
+    }
+    async fn extended_attribute(&self, _: InodeId, _: &[u8]) -> Result<Bytes> {
+        Err(Error::NoSuchAttribute)
+    }
+    async fn extended_attribute_names(&self, _: InodeId) -> Result<Vec<Bytes>> {
+        Ok(Vec::new())
+    }
+    async fn set_extended_attribute(
+        &self,
+        _: InodeId,
+        _: &[u8],
+        _: &[u8],
+        _: ExtendedAttributeMode,
+    ) -> Result<()> {
+        Err(Error::NotPermitted)
+    }
+    async fn remove_extended_attribute(&self, _: InodeId, _: &[u8]) -> Result<()> {
+        Err(Error::NoSuchAttribute)
+    }
+    async fn usage(&self) -> Result<Usage> {
+        Err(Error::NotPermitted)
+    }
+}

@@ -1,0 +1,85 @@
+//! Daemons that freeze, are fenced or die.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::sync::atomic::Ordering::SeqCst;
+use std::thread::{scope, sleep};
+use std::time::{Duration, Instant};
+
+use nix::sys::sendfile::sendfile;
+use nix::sys::signal::Signal;
+
+use crate::farm::Farm;
+use crate::tools::{Mapping, PAGE, eventually, is_mounted, open_both, together};
+
+const PAST_THE_LEASE: Duration = Duration::from_millis(2500);
+
+pub fn stores_survive_a_freeze_that_is_not_fenced() {
+    let farm = Farm::start(2);
+    fs::write(farm.path(0, "file"), vec![0; 64 * PAGE]).unwrap();
+    let mapping = Mapping::of(&open_both(farm.path(0, "file")));
+    (0..64).for_each(|page| mapping.word(page * PAGE).store(7, SeqCst));
+    farm.signal_all(Signal::SIGSTOP);
+    sleep(PAST_THE_LEASE);
+    scope(|scope| {
+        let load = scope.spawn(|| mapping.word(63 * PAGE).load(SeqCst));
+        sleep(Duration::from_millis(200));
+        let answered_without_a_lease = load.is_finished();
+        farm.signal_all(Signal::SIGCONT);
+        assert!(!answered_without_a_lease);
+        assert_eq!(load.join().unwrap(), 7);
+    });
+    mapping.sync().unwrap();
+    let seen = fs::read(farm.path(1, "file")).unwrap();
+    assert!(seen.chunks(PAGE).all(|page| page[..8] == 7u64.to_ne_bytes()));
+}
+
+pub fn a_fenced_node_shows_nothing_old_and_writes_nothing_late() {
+    let farm = Farm::start(2);
+    for name in ["clean", "dirty"] {
+        fs::write(farm.path(1, name), [0; PAGE]).unwrap();
+    }
+    let [clean, dirty] = ["clean", "dirty"].map(|name| Mapping::of(&open_both(farm.path(0, name))));
+    assert_eq!(clean.word(0).load(SeqCst), 0);
+    dirty.word(0).store(1, SeqCst);
+
+    farm.set_frozen(0, true);
+    sleep(PAST_THE_LEASE);
+    for name in ["clean", "dirty"] {
+        open_both(farm.path(1, name)).write_all_at(&2u64.to_ne_bytes(), 0).unwrap();
+    }
+    scope(|scope| {
+        let load = scope.spawn(|| clean.word(0).load(SeqCst));
+        sleep(Duration::from_millis(200));
+        farm.set_frozen(0, false);
+        assert_eq!(load.join().unwrap(), 2);
+    });
+    clean.sync().unwrap();
+    assert_eq!(dirty.sync().unwrap_err().raw_os_error(), Some(libc::EIO));
+    for node in [0, 1] {
+        assert_eq!(fs::read(farm.path(node, "dirty")).unwrap()[..8], 2u64.to_ne_bytes());
+    }
+}
+
+pub fn calls_on_a_frozen_daemon_end_in_time_even_when_queued_behind_each_other() {
+    let farm = Farm::start(1);
+    fs::create_dir(farm.path(0, "folder")).unwrap();
+    farm.signal_all(Signal::SIGSTOP);
+    let started = Instant::now();
+    let outcomes = together(4, |index| File::create(farm.path(0, &format!("folder/{index}"))));
+    assert!(started.elapsed() < Duration::from_secs(30));
+    assert!(outcomes.iter().all(Result::is_err));
+    farm.signal_all(Signal::SIGCONT);
+    eventually("the mount works again", || File::create(farm.path(0, "folder/later")).is_ok());
+}
+
+pub fn a_dead_daemon_leaves_no_mount_and_no_cached_page() {
+    let farm = Farm::start(1);
+    fs::write(farm.path(0, "file"), [1; PAGE]).unwrap();
+    let (file, sink) =
+        (File::open(farm.path(0, "file")).unwrap(), File::create("/dev/null").unwrap());
+    assert_eq!(sendfile(&sink, &file, Some(&mut 0), 1), Ok(1));
+    farm.signal_all(Signal::SIGKILL);
+    eventually("the mount is freed", || !is_mounted(&farm.root(0)));
+    assert!(sendfile(&sink, &file, Some(&mut 0), 1).is_err());
+}

@@ -1,0 +1,44 @@
+//! The kernel's side of coherence, on real mounts. Needs root.
+
+mod double;
+mod failures;
+mod farm;
+mod names;
+mod pages;
+mod tools;
+
+use libtest_mimic::{Arguments, Trial};
+
+macro_rules! trials {
+    ($($test:path,)*) => {
+        vec![$(Trial::test(stringify!($test), || { $test(); Ok(()) })),*]
+    };
+}
+
+fn main() {
+    let mut arguments = std::env::args().skip(1);
+    match arguments.next().as_deref() {
+        Some("supervise") => return glockworks_mount::supervise().unwrap(),
+        Some("daemons") => return farm::run_daemons(arguments.map(Into::into).collect()),
+        _ => {}
+    }
+    let trials = trials![
+        pages::a_mapped_counter_is_exact,
+        pages::mappings_writes_and_cached_reads_agree,
+        pages::a_page_filled_for_a_reader_can_be_changed_through_a_later_mapping,
+        pages::appends_are_whole_and_in_order,
+        pages::a_size_that_stat_has_shown_can_be_read,
+        names::cached_names_and_their_absence_are_recalled,
+        names::a_file_that_is_being_replaced_is_never_missing_or_old,
+        names::racing_creates_all_open_the_file_and_exclusive_ones_have_one_winner,
+        names::a_renamed_entry_is_recalled_with_its_new_directory,
+        names::a_recall_leaves_a_directory_in_use_attached,
+        failures::stores_survive_a_freeze_that_is_not_fenced,
+        failures::a_fenced_node_shows_nothing_old_and_writes_nothing_late,
+        failures::calls_on_a_frozen_daemon_end_in_time_even_when_queued_behind_each_other,
+        failures::a_dead_daemon_leaves_no_mount_and_no_cached_page,
+    ];
+    let mut arguments = Arguments::from_args();
+    arguments.test_threads.get_or_insert(2);
+    libtest_mimic::run(&arguments, trials).exit();
+}

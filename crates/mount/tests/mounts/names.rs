@@ -1,0 +1,92 @@
+//! Names and attributes, seen from several mounts at once.
+
+use std::fs::{self, File};
+use std::io::ErrorKind;
+use std::os::fd::AsRawFd;
+use std::path::Path;
+use std::sync::Barrier;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use crate::farm::Farm;
+use crate::tools::{rounds, together};
+
+/// Asks for a name until it has earned a long timeout.
+fn make_familiar(path: &Path) -> bool {
+    let _first_sighting = path.exists();
+    std::thread::sleep(Duration::from_millis(200));
+    path.exists()
+}
+
+pub fn cached_names_and_their_absence_are_recalled() {
+    let farm = Farm::start(2);
+    assert!(!make_familiar(&farm.path(1, "name")));
+    fs::write(farm.path(0, "name"), "one").unwrap();
+    assert!(make_familiar(&farm.path(1, "name")));
+    fs::write(farm.path(0, "name"), "three").unwrap();
+    assert_eq!(fs::metadata(farm.path(1, "name")).unwrap().len(), 5);
+    fs::remove_file(farm.path(0, "name")).unwrap();
+    assert!(!farm.path(1, "name").exists());
+}
+
+pub fn a_file_that_is_being_replaced_is_never_missing_or_old() {
+    let farm = Farm::start(3);
+    fs::write(farm.path(0, "current"), "0").unwrap();
+    let published = AtomicU64::new(0);
+    together(5, |worker| {
+        for round in rounds(4) {
+            if worker == 0 {
+                fs::write(farm.path(0, "next"), (round + 1).to_string()).unwrap();
+                fs::rename(farm.path(0, "next"), farm.path(0, "current")).unwrap();
+                published.store(round + 1, SeqCst);
+            } else {
+                let least = published.load(SeqCst);
+                let seen = fs::read_to_string(farm.path(1 + worker % 2, "current")).unwrap();
+                assert!(seen.parse::<u64>().unwrap() >= least, "read {seen} after {least}");
+            }
+        }
+    });
+    assert!(published.into_inner() > 3);
+}
+
+pub fn racing_creates_all_open_the_file_and_exclusive_ones_have_one_winner() {
+    let farm = Farm::start(4);
+    let start = Barrier::new(4);
+    let outcomes = together(4, |node| {
+        let race = |round| {
+            start.wait();
+            let shared = File::create(farm.path(node, &format!("shared-{round}"))).map(drop);
+            let exclusive =
+                File::create_new(farm.path(node, &format!("exclusive-{round}"))).map(drop);
+            (shared.map_err(|error| error.kind()), exclusive.map_err(|error| error.kind()))
+        };
+        (0..100).map(race).collect::<Vec<_>>()
+    });
+    for round in 0..100 {
+        let (shared, mut exclusive): (Vec<_>, Vec<_>) = outcomes.iter().map(|it| it[round]).unzip();
+        exclusive.retain(|outcome| *outcome != Err(ErrorKind::AlreadyExists));
+        assert_eq!((shared, exclusive), (vec![Ok(()); 4], vec![Ok(())]));
+    }
+}
+
+pub fn a_renamed_entry_is_recalled_with_its_new_directory() {
+    let farm = Farm::start(2);
+    fs::create_dir(farm.path(0, "from")).unwrap();
+    fs::create_dir(farm.path(0, "to")).unwrap();
+    let _kept_alive = File::create(farm.path(0, "from/file")).unwrap();
+    assert!(make_familiar(&farm.path(0, "from/file")));
+    fs::rename(farm.path(0, "from/file"), farm.path(0, "to/file")).unwrap();
+    fs::remove_file(farm.path(1, "to/file")).unwrap();
+    assert!(!farm.path(0, "to/file").exists());
+}
+
+pub fn a_recall_leaves_a_directory_in_use_attached() {
+    let farm = Farm::start(2);
+    fs::create_dir(farm.path(0, "home")).unwrap();
+    assert!(make_familiar(&farm.path(1, "home")));
+    let home = File::open(farm.path(1, "home")).unwrap();
+    fs::write(farm.path(0, "neighbour"), "").unwrap();
+    let shown = fs::read_link(format!("/proc/self/fd/{}", home.as_raw_fd())).unwrap();
+    assert_eq!(shown, farm.path(1, "home"));
+}

@@ -1,0 +1,116 @@
+//! File data, seen from several mounts at once.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::FileExt;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+
+use crate::farm::Farm;
+use crate::tools::{Mapping, PAGE, open_both, rounds, together};
+
+fn word_at(file: &File, offset: usize) -> u64 {
+    let mut bytes = [0; 8];
+    file.read_exact_at(&mut bytes, offset as u64).unwrap();
+    u64::from_ne_bytes(bytes)
+}
+
+pub fn a_mapped_counter_is_exact() {
+    let farm = Farm::start(4);
+    fs::write(farm.path(0, "counter"), [0; PAGE]).unwrap();
+    let counts = together(8, |worker| {
+        let mapping = Mapping::of(&open_both(farm.path(worker % 4, "counter")));
+        rounds(2).inspect(|_| _ = mapping.word(0).fetch_add(1, SeqCst)).count() as u64
+    });
+    assert!(counts.iter().all(|&count| count > 100), "a worker starved: {counts:?}");
+    assert_eq!(word_at(&File::open(farm.path(0, "counter")).unwrap(), 0), counts.iter().sum());
+}
+
+/// Each worker owns one word of every page. Some store, some `pwrite`, and all read the others'.
+pub fn mappings_writes_and_cached_reads_agree() {
+    const WORKERS: usize = 9;
+    const PAGES: usize = 80;
+    let farm = Farm::start(3);
+    fs::write(farm.path(0, "mixed"), vec![0; PAGES * PAGE]).unwrap();
+    let confirmed: Vec<_> = (0..PAGES * WORKERS).map(|_| AtomicU64::new(0)).collect();
+    let offset = |slot: usize| slot / WORKERS * PAGE + slot % WORKERS * 8;
+    together(WORKERS, |worker| {
+        let path = farm.path(worker % 3, "mixed");
+        let reader = File::open(&path).unwrap();
+        for _ in rounds(4) {
+            let writer = open_both(&path);
+            let mapping = Mapping::of(&writer);
+            for _ in 0..20 {
+                let random = glockworks_runtime::random() as usize;
+                let (mine, other) =
+                    (random % PAGES * WORKERS + worker, (random >> 16) % confirmed.len());
+                let value = confirmed[mine].load(SeqCst) + 1;
+                match worker / 3 {
+                    0 => writer.write_all_at(&value.to_ne_bytes(), offset(mine) as u64).unwrap(),
+                    _ => mapping.word(offset(mine)).store(value, SeqCst),
+                }
+                confirmed[mine].store(value, SeqCst);
+                let least = confirmed[other].load(SeqCst);
+                let seen = match (random >> 40) % 3 {
+                    0 => word_at(&reader, offset(other)),
+                    1 => word_at(&writer, offset(other)),
+                    _ => mapping.word(offset(other)).load(SeqCst),
+                };
+                assert!(seen >= least, "read {seen} after {least} was written");
+            }
+        }
+    });
+    let file = File::open(farm.path(1, "mixed")).unwrap();
+    for (slot, value) in confirmed.iter().enumerate() {
+        assert_eq!(word_at(&file, offset(slot)), value.load(SeqCst));
+    }
+}
+
+pub fn a_page_filled_for_a_reader_can_be_changed_through_a_later_mapping() {
+    let farm = Farm::start(2);
+    fs::write(farm.path(0, "file"), [0; PAGE]).unwrap();
+    let readers = [0, 1].map(|node| File::open(farm.path(node, "file")).unwrap());
+    assert_eq!(readers.each_ref().map(|reader| word_at(reader, 0)), [0, 0]);
+    let mapping = Mapping::of(&open_both(farm.path(0, "file")));
+    assert_eq!(word_at(&readers[0], 0), 0);
+    mapping.word(0).store(7, SeqCst);
+    assert_eq!(word_at(&readers[1], 0), 7);
+}
+
+pub fn appends_are_whole_and_in_order() {
+    let farm = Farm::start(4);
+    let counts = together(8, |worker| {
+        let path = farm.path(worker % 4, "log");
+        let mut log = File::options().append(true).create(true).open(path).unwrap();
+        let mut append = |line: u64| log.write_all(format!("{worker} {line}\n").as_bytes());
+        rounds(1).map(|line| append(line).unwrap()).count()
+    });
+    let mut seen = vec![0; 8];
+    for line in fs::read_to_string(farm.path(0, "log")).unwrap().lines() {
+        let (worker, number) = line.split_once(' ').unwrap();
+        let expected = &mut seen[worker.parse::<usize>().unwrap()];
+        assert_eq!(number, expected.to_string());
+        *expected += 1;
+    }
+    assert_eq!(seen, counts);
+}
+
+/// Replies that race make the kernel drop some, and with them the size that the caller was shown.
+pub fn a_size_that_stat_has_shown_can_be_read() {
+    let farm = Farm::start(2);
+    let mut log = File::options().append(true).create(true).open(farm.path(0, "log")).unwrap();
+    log.write_all(&[1; 8]).unwrap();
+    together(5, |worker| {
+        if worker == 0 {
+            return rounds(2).for_each(|_| (&log).write_all(&[1; 8]).unwrap());
+        }
+        let reader = File::open(farm.path(1, "log")).unwrap();
+        let sink = File::create("/dev/null").unwrap();
+        for _ in rounds(2) {
+            // Like a mapping, `sendfile` goes by the kernel's size without asking.
+            let mut last = reader.metadata().unwrap().len() as i64 - 1;
+            assert_eq!(nix::sys::sendfile::sendfile(&sink, &reader, Some(&mut last), 1), Ok(1));
+        }
+    });
+    assert!(fs::read(farm.path(1, "log")).unwrap().iter().all(|&byte| byte == 1));
+}
