@@ -1,0 +1,145 @@
+//! Carries out runs and judges them: one, the short fixed set, or a soak of fresh seeds.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+use std::thread;
+
+use anyhow::{Context, Result};
+use rand::seq::IndexedRandom;
+
+use crate::judge::judge;
+use crate::record::{Record, files_in};
+use crate::run::Plan;
+use crate::scenario::{self, Scenario};
+use crate::time::{SECOND, interrupted, now};
+use crate::timeline::Timeline;
+
+pub const HOT_POLICIES: [&str; 2] = ["defer", "bounce"];
+
+#[derive(clap::Args)]
+pub struct Campaign {
+    /// The program to audit [default: the `glockworks` beside this one]
+    #[arg(long, global = true)]
+    glockworks: Option<PathBuf>,
+    /// Where runs keep their clusters and records [default: $TMPDIR, or /var/tmp]
+    #[arg(long, global = true)]
+    out: Option<PathBuf>,
+    /// Keep the records of runs that pass, too
+    #[arg(long, global = true)]
+    keep: bool,
+}
+
+#[derive(Default)]
+pub struct Tally {
+    pub runs: usize,
+    pub faults: usize,
+    pub failures: Vec<PathBuf>,
+}
+
+/// Judges the record in `folder`, and writes its timeline there.
+pub fn judge_folder(folder: &Path) -> Result<Tally> {
+    let record = Record::load(folder)?;
+    let verdict = judge(&record)?;
+    let timeline = Timeline { record: &record, verdict: &verdict };
+    let path = folder.join("timeline.txt");
+    fs::write(&path, timeline.in_full())?;
+    println!("{}", timeline.summary());
+    let failures = if verdict.violations.is_empty() { vec![] } else { vec![path] };
+    Ok(Tally { runs: 1, faults: record.faults.len(), failures })
+}
+
+impl Campaign {
+    pub fn plan(&self, scenario: Scenario, seed: u64, hot_policy: &str) -> Result<Plan> {
+        let beside = std::env::current_exe()?.with_file_name("glockworks");
+        let program = std::path::absolute(self.glockworks.as_ref().unwrap_or(&beside))?;
+        Ok(Plan { scenario, seed, hot_policy: hot_policy.into(), program })
+    }
+
+    pub fn run(&self, plan: &Plan) -> Result<Tally> {
+        let temporary = std::env::var_os("TMPDIR").unwrap_or("/var/tmp".into());
+        let out = self.out.clone().unwrap_or(temporary.into());
+        fs::create_dir_all(&out)?;
+        let name = format!("audit-{}-{}-{}", plan.scenario.name, plan.hot_policy, plan.seed);
+        let out = out.canonicalize()?;
+        let mut folders = (1..1000).map(|attempt| out.join(format!("{name}.{attempt}")));
+        let folder =
+            folders.find(|it| fs::create_dir(it).is_ok()).context("cannot make a folder")?;
+
+        println!("{} in {}", plan.command(), folder.display());
+        plan.carry_out(&folder)?;
+        let tally = judge_folder(&folder)?;
+        if tally.failures.is_empty() && !self.keep {
+            fs::remove_dir_all(&folder)?;
+        } else {
+            drop_disks(&folder)?;
+        }
+        Ok(tally)
+    }
+
+    /// Takes plans from `next` until it has none, with several clusters side by side.
+    fn run_all(
+        &self,
+        clusters: usize,
+        next: impl FnMut() -> Option<Result<Plan>> + Send,
+    ) -> Result<Tally> {
+        let (next, total) = (Mutex::new(next), Mutex::new(Tally::default()));
+        let work = || {
+            while let Some(plan) = { next.lock().expect("not poisoned")() }
+                && !interrupted()
+            {
+                let tally = self.run(&plan?)?;
+                let mut total = total.lock().expect("not poisoned");
+                total.runs += tally.runs;
+                total.faults += tally.faults;
+                total.failures.extend(tally.failures);
+            }
+            anyhow::Ok(())
+        };
+        thread::scope(|scope| {
+            let threads: Vec<_> = (0..clusters).map(|_| scope.spawn(work)).collect();
+            threads.into_iter().try_for_each(|thread| thread.join().expect("a run panicked"))
+        })?;
+        Ok(total.into_inner()?)
+    }
+
+    /// The fixed set of `make test`. A small machine runs it with fewer nodes, one run at a time.
+    pub fn short(&self) -> Result<Tally> {
+        let (clusters, nodes) =
+            if thread::available_parallelism()?.get() >= 8 { (3, 4) } else { (1, 3) };
+        let named = |name| scenario::named(name).map_err(anyhow::Error::msg);
+        let mut plans = Vec::new();
+        for (seed, hot_policy) in (1..).zip(HOT_POLICIES) {
+            plans.push(self.plan(Scenario { nodes, ..named("short")? }, seed, hot_policy));
+        }
+        plans.push(self.plan(Scenario { seconds: 15, ..named("lock-faults")? }, 3, "defer"));
+        let mut plans = plans.into_iter();
+        self.run_all(clusters, || plans.next())
+    }
+
+    /// Starts runs with fresh seeds until the time is up.
+    pub fn soak(&self, minutes: u64, clusters: usize, nodes: &[u16]) -> Result<Tally> {
+        let deadline = now() + minutes * 60 * SECOND;
+        let mut turns = ["any", "overlapping"].into_iter().cycle();
+        self.run_all(clusters, || {
+            let mut scenario = scenario::named(turns.next()?).ok().filter(|_| now() < deadline)?;
+            scenario.nodes = *nodes.choose(&mut rand::rng())?;
+            let hot_policy = HOT_POLICIES.choose(&mut rand::rng())?;
+            Some(self.plan(scenario, rand::random::<u32>().into(), hot_policy))
+        })
+    }
+}
+
+/// Disks are large, and worth keeping only when `fsck` found fault with them.
+fn drop_disks(folder: &Path) -> Result<()> {
+    if fs::read_to_string(folder.join("timeline.txt"))?.contains("the volume is not clean") {
+        return Ok(());
+    }
+    for path in [files_in(folder), files_in(&folder.join("cluster"))].concat() {
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        if name.starts_with("store") || name.starts_with("etcd-") {
+            fs::remove_dir_all(&path)?;
+        }
+    }
+    Ok(())
+}

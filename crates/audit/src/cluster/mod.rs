@@ -1,0 +1,202 @@
+//! A local cluster, driven only through the `glockworks` command line and the files it documents.
+
+mod cgroup;
+mod firewall;
+pub mod process;
+
+use std::fs::{self, File};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::sync::Mutex;
+
+use anyhow::{Context, Result, bail};
+pub use cgroup::MemoryLimit;
+pub use firewall::Cut;
+use nix::mount::{MntFlags, umount2};
+use nix::sys::signal::Signal;
+pub use process::Process;
+
+use crate::record::{Node, files_in};
+use crate::time::{SECOND, wait_until};
+
+pub const MASTERS: u16 = 3;
+const COMMAND_LIMIT_SECONDS: u64 = 180;
+
+pub struct Cluster {
+    program: PathBuf,
+    pub folder: PathBuf,
+    pub nodes: Node,
+    pub etcd_members: u16,
+    /// libfaketime, if each process is to have a wall clock of its own.
+    clock_library: Option<PathBuf>,
+    commanding: Mutex<()>,
+}
+
+impl Cluster {
+    pub fn new(program: &Path, folder: PathBuf, nodes: Node, etcd_members: u16) -> Self {
+        let (program, commanding) = (program.into(), Mutex::default());
+        Self { program, folder, nodes, etcd_members, clock_library: None, commanding }
+    }
+
+    pub fn etcd(&self) -> Vec<Process> {
+        (0..self.etcd_members).map(Process::Etcd).collect()
+    }
+
+    pub fn masters(&self) -> Vec<Process> {
+        (0..MASTERS).map(Process::Master).collect()
+    }
+
+    /// In the order in which they are started.
+    pub fn processes(&self) -> Vec<Process> {
+        let nodes = (0..self.nodes).map(Process::Node).collect();
+        [self.etcd(), vec![Process::Store], self.masters(), nodes].concat()
+    }
+
+    pub fn command(&self, words: &[&str]) -> Command {
+        let mut command = Command::new(&self.program);
+        command.args(words).stdin(Stdio::null()).process_group(0);
+        match words[0] {
+            "up" | "down" => command.arg(&self.folder),
+            _ => command.arg("--config").arg(self.folder.join("cluster.toml")),
+        };
+        command
+    }
+
+    /// Output goes to a file, since daemons that inherited a pipe would keep it open.
+    fn run(&self, mut command: Command) -> Result<String> {
+        let _one_at_a_time = self.commanding.lock();
+        let path = self.folder.with_file_name("last-command.txt");
+        let output = File::create(&path)?;
+        let mut child = (command.stdout(output.try_clone()?).stderr(output).spawn())
+            .with_context(|| format!("cannot run {}; build it first", self.program.display()))?;
+        let ended =
+            wait_until(COMMAND_LIMIT_SECONDS * SECOND, || !matches!(child.try_wait(), Ok(None)));
+        child.kill()?;
+        let text = fs::read_to_string(path)?;
+        match (ended?, child.try_wait()?) {
+            (true, Some(status)) if status.success() => Ok(text),
+            (true, Some(status)) => bail!("{command:?} ended with {status}: {}", text.trim()),
+            _ => bail!("{command:?} took over {COMMAND_LIMIT_SECONDS} s: {}", text.trim()),
+        }
+    }
+
+    pub fn up(&self, flags: &[String]) -> Result<()> {
+        let mut command = self.command(&["up"]);
+        command.args(flags);
+        self.run(command).map(drop)
+    }
+
+    pub fn down(&self) -> Result<()> {
+        self.run(self.command(&["down"])).map(drop)
+    }
+
+    pub fn fsck(&self) -> Result<String> {
+        self.run(self.command(&["fsck"]))
+    }
+
+    /// Saves what the cluster says of itself, for whoever looks into a failure.
+    pub fn save_status(&self) {
+        for report in ["status", "locks"] {
+            let text = self.run(self.command(&[report])).unwrap_or_else(|error| error.to_string());
+            let _ = fs::write(self.folder.with_file_name(format!("{report}.txt")), text);
+        }
+    }
+
+    /// Starts those of these that are not running, and does not wait for them to work.
+    pub fn start(&self, processes: &[Process]) -> Result<()> {
+        let Some(library) = &self.clock_library else {
+            return self.run(self.command(&["up", "--only", &process::names(processes)])).map(drop);
+        };
+        for process in processes {
+            let mut command = self.command(&["up", "--only", &process.to_string()]);
+            command.env("LD_PRELOAD", library);
+            command.env("FAKETIME_TIMESTAMP_FILE", self.clock_file(*process));
+            command.envs([("FAKETIME_CACHE_DURATION", "1"), ("FAKETIME_DONT_FAKE_MONOTONIC", "1")]);
+            self.run(command)?;
+        }
+        Ok(())
+    }
+
+    /// Restarts the cluster so that [`Self::shift_clock`] works. The machine's clock is never set.
+    pub fn give_each_process_a_clock(&mut self) -> Result<()> {
+        let folders = files_in("/usr/lib".as_ref()).into_iter();
+        let mut libraries = folders.map(|folder| folder.join("faketime/libfaketimeMT.so.1"));
+        self.clock_library = Some(libraries.find(|it| it.exists()).context("install faketime")?);
+        self.down()?;
+        self.processes().into_iter().try_for_each(|process| self.shift_clock(process, 0))?;
+        self.start(&self.processes())?;
+        self.up(&[])
+    }
+
+    fn clock_file(&self, process: Process) -> PathBuf {
+        self.folder.with_file_name(format!("clock-{process}"))
+    }
+
+    pub fn shift_clock(&self, process: Process, seconds: i64) -> Result<()> {
+        let _one_at_a_time = self.commanding.lock();
+        let draft = self.clock_file(process).with_extension("new");
+        fs::write(&draft, format!("{seconds:+}\n"))?;
+        Ok(fs::rename(draft, self.clock_file(process))?)
+    }
+
+    fn run_file(&self, process: Process, kind: &str) -> Option<String> {
+        let text = fs::read_to_string(self.folder.join(format!("run/{process}.{kind}"))).ok()?;
+        Some(text.trim().to_owned())
+    }
+
+    /// Pids are reused, so only a process whose command line names this cluster counts.
+    pub fn pid(&self, process: Process) -> Option<u32> {
+        let pid = self.run_file(process, "pid")?.parse().ok()?;
+        process::command_line(pid).contains(&*self.folder.to_string_lossy()).then_some(pid)
+    }
+
+    pub fn pids(&self, processes: &[Process]) -> Vec<u32> {
+        processes.iter().filter_map(|&process| self.pid(process)).collect()
+    }
+
+    /// A node's supervisor, which is its daemon's child, and then that daemon.
+    pub fn node_pids(&self, node: Node) -> Vec<u32> {
+        let daemon = self.pid(Process::Node(node));
+        daemon.into_iter().flat_map(process::children).chain(daemon).collect()
+    }
+
+    /// Every process, supervisors included.
+    pub fn all_pids(&self) -> Vec<u32> {
+        let pids = self.pids(&self.processes());
+        pids.iter().flat_map(|&pid| process::children(pid)).chain(pids.iter().copied()).collect()
+    }
+
+    pub fn addresses(&self, processes: &[Process]) -> Result<Vec<String>> {
+        let address = |&it| self.run_file(it, "ip").with_context(|| format!("{it} has no address"));
+        processes.iter().map(address).collect()
+    }
+
+    pub fn log_path(&self, process: Process) -> PathBuf {
+        self.folder.join(format!("log/{process}.log"))
+    }
+
+    /// Where the store or an etcd member keeps its data.
+    pub fn disk(&self, process: Process) -> PathBuf {
+        self.folder.join(process.to_string())
+    }
+
+    pub fn mounts(&self) -> PathBuf {
+        self.folder.join("mnt")
+    }
+
+    pub fn force_unmount(&self, node: Node) {
+        let flags = MntFlags::MNT_FORCE | MntFlags::MNT_DETACH;
+        while umount2(&self.mounts().join(node.to_string()), flags).is_ok() {}
+    }
+}
+
+impl Drop for Cluster {
+    /// Leaves nothing running or mounted, in whatever state the cluster is.
+    fn drop(&mut self) {
+        let pids = self.all_pids();
+        process::signal(&pids, Signal::SIGKILL);
+        (0..self.nodes).for_each(|node| self.force_unmount(node));
+        let _ = wait_until(5 * SECOND, || !pids.iter().any(|&pid| process::is_alive(pid)));
+    }
+}

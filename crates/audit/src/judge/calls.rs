@@ -1,0 +1,175 @@
+//! How long calls took, and which of them failed.
+
+use super::contention::{Hold, holds};
+use super::{Promise, Verdict};
+use crate::record::{Call, Chore, Fault, Reach, Record, Reply, Request};
+use crate::time::{Nanos, SECOND, Span, seconds};
+
+const LONGEST_CALL: Nanos = 30 * SECOND;
+const LONGEST_ADDED_WAIT: Nanos = 10 * SECOND;
+
+pub fn judge(record: &Record, verdict: &mut Verdict) {
+    let holds = holds(record);
+    let mut calm = 0;
+    let mut disturbed = Vec::new();
+    for call in &record.calls {
+        verdict.count("calls");
+        if call.reply.is_failure() {
+            verdict.count("failed calls");
+            judge_failure(record, call, verdict);
+        }
+        let waits = waits(call, &holds);
+        if let Some(wait) = waits.iter().map(|&wait| counted(record, call, wait)).max()
+            && wait > LONGEST_CALL
+        {
+            let text = format!("a call waited {:.1} s", seconds(wait));
+            verdict.blame(Promise::Timeliness, text, &[call]);
+        }
+        for wait in waits {
+            let mut faults = record.faults_during(wait).peekable();
+            if faults.peek().is_none() {
+                calm = calm.max(wait.length());
+            } else if wait.length() > SECOND / 10 && faults.all(|fault| spares(fault, call)) {
+                disturbed.push((call, wait));
+            }
+        }
+    }
+
+    if !record.calls.is_empty() {
+        verdict.remarks.push(format!("longest wait without a fault: {:.2} s", seconds(calm)));
+    }
+    for fault in record.faults.iter().filter(|fault| fault.reach == Reach::Unnoticed) {
+        let during = disturbed.iter().filter(|(_, wait)| fault.aftermath().overlaps(*wait));
+        let Some((call, wait)) = during.max_by_key(|(_, wait)| wait.length()) else { continue };
+        let text = format!("{}: another node waited {:.2} s", fault.kind, seconds(wait.length()));
+        if wait.length() > calm + LONGEST_ADDED_WAIT && !record.header.overloaded {
+            verdict.blame(Promise::Containment, text, &[call]);
+        } else {
+            verdict.remarks.push(text);
+        }
+    }
+}
+
+/// Lock clients report only their longest wait, so it is held to the run's loosest limit.
+pub fn limit_for_lock_clients(record: &Record) -> (Nanos, Promise) {
+    if record.faults.iter().all(|fault| fault.reach == Reach::Unnoticed) {
+        (LONGEST_ADDED_WAIT, Promise::Containment)
+    } else {
+        (LONGEST_CALL, Promise::Timeliness)
+    }
+}
+
+fn spares(fault: &Fault, call: &Call) -> bool {
+    fault.reach == Reach::Unnoticed && !fault.strikes(call.node)
+}
+
+/// A wait for a file lock counts only while no other application holds that lock.
+fn waits(call: &Call, holds: &[Hold]) -> Vec<Span> {
+    match call.request {
+        Request::Lock(_) if call.span.length() > SECOND / 10 => {
+            let rivals = holds.iter().filter(|hold| hold.lock.request == call.request);
+            call.span.without(rivals.map(|hold| hold.possible))
+        }
+        _ => call.waits().collect(),
+    }
+}
+
+/// Leaves out the time for which the caller's own machine stood still, and the brief's exception:
+/// another node, which may hold the lock, is out of reach and cannot be fenced.
+fn counted(record: &Record, call: &Call, wait: Span) -> Nanos {
+    if wait.length() <= LONGEST_CALL {
+        return wait.length();
+    }
+    let mut excused = Vec::new();
+    for fault in &record.faults {
+        excused.extend(fault.frozen.filter(|(node, _)| *node == call.node).map(|(_, span)| span));
+        if fault.victims.iter().any(|&victim| victim != call.node) {
+            let outages = record.faults.iter().filter(|outage| outage.prevents_fencing);
+            excused.extend(outages.filter_map(|outage| outage.active.common(fault.active)));
+        }
+    }
+    wait.without(excused).iter().map(|part| part.length()).sum()
+}
+
+fn judge_failure(record: &Record, call: &Call, verdict: &mut Verdict) {
+    let reached = record.faults_during(call.span).any(|fault| !spares(fault, call));
+    // A descriptor that lost data in a fence reports it when it is next used, however late.
+    let attached = Span::new(call.attached, call.span.to);
+    let struck = record.is_struck(call.node, attached);
+    let expected = match call.reply {
+        Reply::Hung => return verdict.blame(Promise::Timeliness, "a call never returned", &[call]),
+        Reply::Error(libc::ENOSPC) => record.faults_during(attached).any(|it| it.fills_volume),
+        Reply::Error(libc::EIO) | Reply::Signal(libc::SIGBUS) => {
+            record.header.overloaded || reached || struck
+        }
+        // What a mount gives once its daemon has gone.
+        Reply::Error(libc::ENOTCONN | libc::ECONNABORTED) | Reply::Signal(libc::SIGKILL) => struck,
+        Reply::Error(libc::ENOENT) if call.request == Request::Chore(Chore::Attach) => struck,
+        Reply::Error(libc::ESTALE | libc::ENOLCK | libc::ETIMEDOUT) => reached,
+        _ => return verdict.blame(Promise::Freshness, "an error that no fault explains", &[call]),
+    };
+    if !expected {
+        verdict.blame(Promise::Containment, "a call failed on a node that nothing struck", &[call]);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::judge::story::{Story, time};
+    use crate::record::{Guard, Object};
+
+    const SYNC: Request = Request::Sync(Object::Log(0));
+    const COUNTER: Object = Object::Counter(Guard::Flock);
+
+    fn store_outage(from: f64, to: f64) -> Fault {
+        let (active, recovered) = (Span::new(time(from), time(to)), time(to));
+        Fault {
+            active,
+            recovered,
+            reach: Reach::Everyone,
+            prevents_fencing: true,
+            ..Fault::default()
+        }
+    }
+
+    #[test]
+    fn a_call_must_end_in_thirty_seconds() {
+        Story::new().slow(0, 1.0, 30.0, SYNC).passes();
+        Story::new().slow(0, 1.0, 32.0, SYNC).breaks(Promise::Timeliness);
+        Story::new().call(0, 1.0, SYNC, Reply::Hung).breaks(Promise::Timeliness);
+    }
+
+    #[test]
+    fn an_outage_excuses_a_long_wait_only_while_a_holder_cannot_be_fenced() {
+        let outage = || Story::new().fault(store_outage(1.0, 41.0)).slow(0, 1.0, 42.0, SYNC);
+        outage().breaks(Promise::Timeliness);
+        outage().freeze(1, 1.0, 41.0).passes();
+    }
+
+    #[test]
+    fn a_wait_for_a_file_lock_counts_only_while_it_is_free() {
+        let held_until = |to| {
+            let story = Story::new().done(1, 0.5, Request::Lock(COUNTER));
+            story.done(1, to, Request::Unlock(COUNTER)).slow(0, 1.0, 50.0, Request::Lock(COUNTER))
+        };
+        held_until(49.0).passes();
+        held_until(2.0).breaks(Promise::Timeliness);
+    }
+
+    #[test]
+    fn one_failure_may_add_ten_seconds_to_a_wait_elsewhere() {
+        Story::new().crash(1, 1.0).slow(0, 1.0, 10.0, SYNC).passes();
+        Story::new().crash(1, 1.0).slow(0, 1.0, 12.0, SYNC).breaks(Promise::Containment);
+    }
+
+    #[test]
+    fn only_the_victim_may_see_errors() {
+        let fails =
+            |node, error| Story::new().crash(1, 1.0).call(node, 2.0, SYNC, Reply::Error(error));
+        fails(1, libc::EIO).passes();
+        fails(0, libc::EIO).breaks(Promise::Containment);
+        fails(1, libc::ENOSPC).breaks(Promise::Containment);
+        fails(1, libc::EEXIST).breaks(Promise::Freshness);
+    }
+}

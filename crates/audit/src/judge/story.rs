@@ -1,0 +1,98 @@
+//! Writes small records by hand, to show what each judge accepts and rejects. Times are seconds.
+
+use std::io::Write;
+
+use super::{Promise, judge};
+use crate::record::*;
+use crate::time::{Nanos, SECOND, Span};
+
+pub struct Story {
+    record: Record,
+    traces: tempfile::TempDir,
+}
+
+pub fn time(seconds: f64) -> Nanos {
+    (seconds * SECOND as f64) as Nanos
+}
+
+impl Story {
+    pub fn new() -> Self {
+        let header = Header { nodes: 3, ..Header::default() };
+        Self {
+            record: Record { header, ..Record::default() },
+            traces: tempfile::tempdir().unwrap(),
+        }
+    }
+
+    /// A call of 10 ms, by the node's only client.
+    pub fn call(mut self, node: Node, at: f64, request: Request, reply: Reply) -> Self {
+        let (span, laps) = (Span::new(time(at), time(at + 0.01)), Vec::new());
+        let call = Call { client: node.into(), node, request, reply, span, laps, attached: 0 };
+        self.record.calls.push(call);
+        self
+    }
+
+    pub fn done(self, node: Node, at: f64, request: Request) -> Self {
+        self.call(node, at, request, Reply::Done)
+    }
+
+    pub fn slow(self, node: Node, from: f64, to: f64, request: Request) -> Self {
+        let mut story = self.done(node, from, request);
+        story.record.calls.last_mut().unwrap().span.to = time(to);
+        story
+    }
+
+    pub fn event(mut self, event: Event) -> Self {
+        self.record.events.push((0, event));
+        self
+    }
+
+    pub fn fault(mut self, fault: Fault) -> Self {
+        self.record.faults.push(fault);
+        self
+    }
+
+    pub fn crash(self, node: Node, at: f64) -> Self {
+        let (active, recovered) = (Span::new(time(at), time(at + 1.0)), time(at + 2.0));
+        self.fault(Fault { active, recovered, victims: vec![node], ..Fault::default() })
+    }
+
+    pub fn freeze(self, node: Node, from: f64, to: f64) -> Self {
+        let (active, victims) = (Span::new(time(from), time(to)), vec![node]);
+        let frozen = Some((node, active));
+        self.fault(Fault { active, recovered: active.to, victims, frozen, ..Fault::default() })
+    }
+
+    pub fn mode(self, node: Node, at: f64, mode: &str) -> Self {
+        let rest = format!(r#""event":"mode","lock":"Inode/5/0","mode":"{mode}""#);
+        self.trace(&format!("node-{node}"), node, at, &rest)
+    }
+
+    pub fn fence(self, node: Node, at: f64) -> Self {
+        self.trace("store", node, at, r#""event":"fence""#)
+    }
+
+    fn trace(self, name: &str, node: Node, at: f64, rest: &str) -> Self {
+        let path = self.traces.path().join(format!("{name}.jsonl"));
+        let mut file = std::fs::File::options().create(true).append(true).open(path).unwrap();
+        writeln!(file, r#"{{"ns":{},"incarnation":{node},{rest}}}"#, time(at)).unwrap();
+        self
+    }
+
+    fn broken(mut self) -> Vec<Promise> {
+        self.record.calls.sort_by_key(|call| call.span.from);
+        self.record.traces = files_in(self.traces.path());
+        judge(&self.record).unwrap().violations.iter().map(|it| it.promise).collect()
+    }
+
+    #[track_caller]
+    pub fn passes(self) {
+        assert_eq!(self.broken(), []);
+    }
+
+    #[track_caller]
+    pub fn breaks(self, promise: Promise) {
+        let broken = self.broken();
+        assert!(broken.contains(&promise), "expected {promise:?}, found {broken:?}");
+    }
+}

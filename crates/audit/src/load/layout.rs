@@ -1,0 +1,103 @@
+//! Where each object lives, relative to the clients' working directory, and how it is first made.
+
+use std::fs::{self, File};
+use std::io;
+
+use super::client::{Client, Step};
+use super::stamp;
+use crate::record::{Chore, Guard, Object, SHADER_HOME};
+
+/// The one directory in which every node creates, renames and deletes.
+pub const SHARED: &str = "out";
+/// Names in the shared directory that never change, so every listing must show each once.
+pub const ANCHORS: u32 = 200;
+pub const TEXTURES: u16 = 64;
+pub const SHADERS: u8 = 16;
+pub const LOGS: u8 = 3;
+pub const GUARDS: [Guard; 4] = [Guard::Atomic, Guard::Flock, Guard::Fcntl, Guard::OpenFile];
+
+const TILES_PER_FRAME: u32 = 64;
+pub const FRAME_LENGTH: u64 = TILES_PER_FRAME as u64 * (112 << 10);
+
+pub fn path(object: Object) -> String {
+    match object {
+        Object::Pages(node) => format!("probes/pages-{node}"),
+        Object::Word(_) => "probes/words".into(),
+        Object::Size(node) => format!("probes/size-{node}"),
+        Object::ModifiedTime(node) => format!("probes/time-{node}"),
+        Object::ExtendedAttribute(node) => format!("probes/attribute-{node}"),
+        Object::Flag(node) => format!("{SHARED}/flag-{node}"),
+        Object::Replaced(node) => format!("probes/replaced-{node}"),
+        Object::Tile(task) => format!("frames/{}", task / TILES_PER_FRAME),
+        Object::Output(task) => format!("{SHARED}/output-{task}"),
+        Object::Entry(task) => format!("{SHARED}/entry-{task}"),
+        Object::Texture(number) => format!("textures/{number}"),
+        Object::Shader { folder, name } => format!("shaders-{folder}/{name}"),
+        Object::Log(number) => format!("probes/log-{number}"),
+        Object::Counter(guard) => format!("probes/counter-{guard:?}"),
+        Object::Claim(number) => format!("claims/{number}"),
+    }
+}
+
+/// The length of an object's contents, for those that have any.
+pub fn length(object: Object) -> usize {
+    match object {
+        Object::Pages(_) => 8 << 10,
+        Object::Replaced(_) => 6000,
+        // Seldom a whole number of pages, so neighbouring tiles share one.
+        Object::Tile(task) => (16 << 10) + (stamp::hash(task) % (12 << 10)) as usize * 8,
+        Object::Output(task) if task % 100 == 0 => 2 << 20,
+        Object::Output(_) => 16 << 10,
+        Object::Texture(_) => 64 << 10,
+        Object::Word(_) | Object::Counter(_) => 8,
+        _ => 0,
+    }
+}
+
+pub fn offset(object: Object) -> u64 {
+    match object {
+        Object::Word(node) => 8 * u64::from(node),
+        Object::Tile(task) => {
+            let earlier = task - task % TILES_PER_FRAME..task;
+            earlier.map(|task| length(Object::Tile(task)) as u64).sum()
+        }
+        _ => 0,
+    }
+}
+
+/// Gives every object its initial value, durably.
+pub fn prepare(client: &Client) -> Step<()> {
+    let mut folders = ["probes", "frames", "textures", "claims", SHARED].map(String::from).to_vec();
+    folders.extend((0..=SHADER_HOME).map(|folder| format!("shaders-{folder}")));
+
+    let mut objects: Vec<_> = GUARDS.map(Object::Counter).into();
+    objects.extend((0..LOGS).map(Object::Log));
+    objects.extend((0..TEXTURES).map(Object::Texture));
+    objects.extend((0..SHADERS).map(|name| Object::Shader { folder: SHADER_HOME, name }));
+    for kind in [
+        Object::Pages,
+        Object::Size,
+        Object::ModifiedTime,
+        Object::ExtendedAttribute,
+        Object::Replaced,
+    ] {
+        objects.extend((0..client.nodes).map(kind));
+    }
+
+    let create = |path: &str, contents: &[u8]| -> io::Result<()> {
+        client.lap();
+        fs::write(path, contents)?;
+        let file = File::open(path)?;
+        file.set_modified(std::time::UNIX_EPOCH)?;
+        file.sync_all()
+    };
+    client.chore(Chore::Prepare, || {
+        folders.iter().try_for_each(fs::create_dir)?;
+        for object in objects {
+            create(&path(object), &stamp::encode(object, object.initial_value(), length(object)))?;
+        }
+        create(&path(Object::Word(0)), &[0; 4096])?;
+        (0..ANCHORS).try_for_each(|number| create(&format!("{SHARED}/anchor-{number}"), &[]))?;
+        folders.iter().try_for_each(|folder| File::open(folder)?.sync_all())
+    })
+}

@@ -1,0 +1,126 @@
+//! The load: client processes that use the mounts through POSIX calls alone.
+//!
+//! Each runs one probe, because a process that waits for one lock can observe nothing else, and
+//! because a mapping that fails ends its whole process.
+
+mod board;
+pub mod client;
+mod contend;
+mod crew;
+pub mod layout;
+mod mapping;
+mod pressure;
+mod read;
+mod render;
+pub mod stamp;
+mod write;
+
+use client::{Client, Step};
+pub use crew::Crew;
+use serde::{Deserialize, Serialize};
+
+use crate::record::{Chore, Node, Object, Via};
+
+/// The objects that each node owns.
+const OWNED: [fn(Node) -> Object; 7] = [
+    Object::Pages,
+    Object::Word,
+    Object::Size,
+    Object::ModifiedTime,
+    Object::ExtendedAttribute,
+    Object::Flag,
+    Object::Replaced,
+];
+
+/// The file in the run's folder that tells [`Probe::Verify`] what to read.
+pub const CHANGED_OBJECTS: &str = "changed.json";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Probe {
+    Render,
+    Own,
+    Roam,
+    Stare(Object, Via),
+    CountInMapping,
+    CountUnderLocks,
+    ClaimNames,
+    CreateEntries,
+    Sweep,
+    Scribble,
+    Prepare,
+    Fill,
+    Free,
+    Verify,
+}
+
+impl Probe {
+    fn runs_once(self) -> bool {
+        matches!(self, Self::Prepare | Self::Fill | Self::Free | Self::Verify)
+    }
+
+    fn name(self) -> String {
+        match self {
+            Self::Stare(..) => "Stare".into(),
+            other => format!("{other:?}"),
+        }
+    }
+
+    fn run(self, client: &Client) -> Step<()> {
+        match self {
+            Self::Render => render::render(client),
+            Self::Own => write::own(client),
+            Self::Roam => read::roam(client),
+            Self::Stare(object, via) => read::stare(client, object, via),
+            Self::CountInMapping => contend::count_in_a_mapping(client),
+            Self::CountUnderLocks => contend::count_under_locks(client),
+            Self::ClaimNames => contend::claim_names(client),
+            Self::CreateEntries => contend::create_entries(client),
+            Self::Sweep => pressure::sweep(client),
+            Self::Scribble => pressure::scribble(client),
+            Self::Prepare => layout::prepare(client),
+            Self::Fill => pressure::fill(client),
+            Self::Free => pressure::free(client),
+            Self::Verify => {
+                let objects: Vec<Object> = client.chore(Chore::Open, || {
+                    let list = std::fs::read(client.orders.run.join(CHANGED_OBJECTS))?;
+                    Ok(serde_json::from_slice(&list)?)
+                })?;
+                read::verify(client, &objects)
+            }
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Workload {
+    /// The main job, and a probe for each promise.
+    Farm,
+    /// The same, while inodes are evicted and mappings are dirtied.
+    FarmUnderPressure,
+    HotDirectory,
+}
+
+impl Workload {
+    pub fn probes(self, node: Node, nodes: Node) -> Vec<Probe> {
+        let next = (node + 1) % nodes;
+        let farm = [
+            Probe::Render,
+            Probe::Render,
+            Probe::Own,
+            Probe::Roam,
+            Probe::Stare(Object::Pages(next), Via::Handle),
+            Probe::Stare(Object::Pages(next), Via::Mapping),
+            Probe::Stare(Object::Pages(next), Via::Sendfile),
+            Probe::Stare(Object::Size(next), [Via::Name, Via::Handle][usize::from(node % 2)]),
+            Probe::Stare(Object::Flag(next), Via::Name),
+            Probe::CountInMapping,
+            Probe::CountUnderLocks,
+            Probe::ClaimNames,
+        ];
+        match self {
+            Self::Farm => farm.into(),
+            Self::FarmUnderPressure => [&farm[..], &[Probe::Sweep, Probe::Scribble]].concat(),
+            Self::HotDirectory => vec![Probe::CreateEntries; 4],
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! Checks Glockworks' promises from outside, while things fail under load. `docs/promises.md` lists
+//! them. This program knows the product only by its documents and its command line.
+//!
+//! A [`run`] starts a [`cluster`], puts a [`load`] on its mounts and injects [`faults`]. All that
+//! happens goes into a [`record`], which the [`judge`]s read afterwards.
+
+mod campaign;
+mod cluster;
+mod faults;
+mod judge;
+mod load;
+mod lock_load;
+mod record;
+mod run;
+mod scenario;
+mod time;
+mod timeline;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use campaign::{Campaign, HOT_POLICIES};
+use clap::{Parser, Subcommand};
+use scenario::Scenario;
+
+/// Checks Glockworks' promises from outside, while things fail under load. Run it as root.
+#[derive(Parser)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    campaign: Campaign,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Show the scenarios and their faults
+    List,
+    /// Run one scenario
+    Run {
+        #[arg(value_parser = scenario::named)]
+        scenario: Scenario,
+        /// Picks the faults, their targets and their lengths [default: a fresh one]
+        #[arg(long)]
+        seed: Option<u64>,
+        #[arg(long)]
+        nodes: Option<u16>,
+        /// How long to draw faults for; 0 injects each once
+        #[arg(long)]
+        seconds: Option<u64>,
+        #[arg(long, default_value = "defer", value_parser = HOT_POLICIES)]
+        hot_policy: String,
+        /// Draw from these instead of the scenario's own faults
+        #[arg(long, value_delimiter = ',')]
+        faults: Option<Vec<faults::Kind>>,
+    },
+    /// Run the short fixed set that is part of `make test`
+    Short,
+    /// Run single and overlapping faults of every kind, from fresh seeds
+    Soak {
+        /// No run starts after this long
+        #[arg(long, default_value_t = 60)]
+        minutes: u64,
+        /// How many clusters run side by side
+        #[arg(long, default_value_t = 1)]
+        clusters: usize,
+        /// Cluster sizes to draw from
+        #[arg(long, value_delimiter = ',', default_value = "3,4,8")]
+        nodes: Vec<u16>,
+    },
+    /// Judge a run's record again, and rewrite its timeline
+    Judge { folder: PathBuf },
+    #[command(hide = true)]
+    Client { orders: String },
+}
+
+fn main() -> Result<ExitCode> {
+    let Arguments { command, campaign } = Arguments::parse();
+    if matches!(command, Command::Run { .. } | Command::Short | Command::Soak { .. }) {
+        time::catch_interrupts()?;
+    }
+    let tally = match command {
+        Command::Client { orders } => {
+            let succeeded = load::client::run(serde_json::from_str(&orders)?)?;
+            return Ok(ExitCode::from(u8::from(!succeeded)));
+        }
+        Command::List => {
+            for Scenario { name, about, faults, .. } in scenario::all() {
+                println!("{name:14} {about}");
+                let names: Vec<_> = faults.iter().map(|kind| kind.name()).collect();
+                names.chunks(4).for_each(|row| println!("{:17}{}", "", row.join(", ")));
+            }
+            return Ok(ExitCode::SUCCESS);
+        }
+        Command::Run { mut scenario, seed, nodes, seconds, hot_policy, faults } => {
+            scenario.nodes = nodes.unwrap_or(scenario.nodes);
+            scenario.seconds = seconds.unwrap_or(scenario.seconds);
+            scenario.faults = faults.unwrap_or(scenario.faults);
+            let seed = seed.unwrap_or_else(|| rand::random::<u32>().into());
+            campaign.run(&campaign.plan(scenario, seed, &hot_policy)?)?
+        }
+        Command::Short => campaign.short()?,
+        Command::Soak { minutes, clusters, nodes } => campaign.soak(minutes, clusters, &nodes)?,
+        Command::Judge { folder } => campaign::judge_folder(&folder)?,
+    };
+    println!("{} runs, {} faults, {} runs failed", tally.runs, tally.faults, tally.failures.len());
+    tally.failures.iter().for_each(|timeline| println!("see {}", timeline.display()));
+    Ok(ExitCode::from(u8::from(!tally.failures.is_empty())))
+}

@@ -1,0 +1,152 @@
+//! The scenarios: each a load, a cluster to put it on, and a menu of faults.
+
+use clap::ValueEnum;
+
+use crate::faults::Kind::{self, *};
+use crate::load::Workload;
+use crate::record::Node;
+
+/// A run of `glockworks bench locks` beside the load.
+#[derive(Clone, Copy)]
+pub struct LockLoad {
+    pub per_second: u32,
+    /// The run fails if the clients got less done than this.
+    pub least_per_second: u32,
+    /// Taken on each master before the faults begin.
+    pub held: u32,
+}
+
+#[derive(Clone)]
+pub struct Scenario {
+    pub name: &'static str,
+    pub about: &'static str,
+    pub nodes: Node,
+    /// How long faults are drawn for. With 0, each fault on the menu is injected once.
+    pub seconds: u64,
+    pub workload: Workload,
+    pub locks: Option<LockLoad>,
+    pub faults: Vec<Kind>,
+    pub overlap: bool,
+}
+
+const KILLS: [Kind; 8] = [
+    KillDaemon,
+    KillMachine,
+    KillMaster,
+    RestartStore,
+    KillEtcdMember,
+    KillEverything,
+    KillMasterAndHolder,
+    KillReplayer,
+];
+const PAUSES: [Kind; 9] = [
+    BlinkDaemon,
+    BlinkMaster,
+    BlinkStore,
+    FreezeDaemon,
+    FreezeMachine,
+    FreezeMaster,
+    FreezeStore,
+    FreezeEtcdMember,
+    FreezeEverything,
+];
+const CUTS: [Kind; 10] = [
+    CutNode,
+    CutNodeOneWay,
+    CutNodeFromMaster,
+    CutNodeFromStore,
+    CutNodeFromEtcd,
+    CutMaster,
+    CutMasterOneWay,
+    CutMasterFromEtcd,
+    CutMasterFromNodes,
+    CutEtcdMember,
+];
+const OUTAGES: [Kind; 3] = [StoreOutage, EtcdOutage, MastersOutage];
+const LONG_OUTAGES: [Kind; 4] = [LongCutNode, LongStoreOutage, LongEtcdOutage, LongMastersOutage];
+const DISKS: [Kind; 6] = [OldEtcdMember, EmptyEtcdMember, OldEtcd, EmptyEtcd, OldStore, EmptyStore];
+
+pub fn all() -> Vec<Scenario> {
+    let farm = |name, about, faults: &[Kind]| Scenario {
+        name,
+        about,
+        nodes: 4,
+        seconds: 0,
+        workload: Workload::Farm,
+        locks: None,
+        faults: faults.into(),
+        overlap: false,
+    };
+    let locks =
+        |per_second, least_per_second, held| Some(LockLoad { per_second, least_per_second, held });
+    let brief = [&KILLS[..], &PAUSES, &CUTS, &OUTAGES, &[JumpClock, SaturateCpus]].concat();
+    vec![
+        Scenario { seconds: 20, ..farm("calm", "The main job and the probes, with no fault", &[]) },
+        farm(
+            "short",
+            "One fault of each main kind",
+            &[KillDaemon, KillMaster, RestartStore, FreezeDaemon, CutNode, KillEverything],
+        ),
+        farm("kills", "Processes and machines are killed and restarted", &KILLS),
+        farm("pauses", "Processes and machines freeze, briefly and past the lease", &PAUSES),
+        farm("cuts", "Links are cut fully, one way and partly", &CUTS),
+        farm(
+            "outages",
+            "A whole service is away, sometimes for longer than a call may take",
+            &[&OUTAGES[..], &LONG_OUTAGES].concat(),
+        ),
+        farm("old-disks", "The store or etcd returns with an old or empty disk", &DISKS),
+        farm(
+            "clocks",
+            "Wall clocks jump, and processes restart with skewed clocks",
+            &[JumpClock, JumpClock, JumpClock, KillDaemon, KillMaster, RestartStore],
+        ),
+        farm("exhaustion", "The volume fills; the CPUs are saturated", &[FillVolume, SaturateCpus]),
+        Scenario {
+            seconds: 180,
+            ..farm("any", "Faults of every kind, one at a time", Kind::value_variants())
+        },
+        Scenario {
+            seconds: 180,
+            overlap: true,
+            ..farm("overlapping", "Two or three faults at a time", &brief)
+        },
+        Scenario {
+            nodes: 0,
+            seconds: 1800,
+            locks: locks(24_000, 20_000, 0),
+            ..farm("lock-races", "Demotes race releases and cancels race grants, 20,000/s", &[])
+        },
+        Scenario {
+            nodes: 0,
+            seconds: 60,
+            locks: locks(5000, 1000, 0),
+            ..farm(
+                "lock-faults",
+                "The same races while masters fail",
+                &[KillMaster, BlinkMaster, FreezeMaster, RestartStore],
+            )
+        },
+        Scenario {
+            nodes: 96,
+            seconds: 40,
+            workload: Workload::HotDirectory,
+            ..farm("hot-directory", "96 nodes create files in one directory; none starves", &[])
+        },
+        Scenario {
+            seconds: 60,
+            workload: Workload::FarmUnderPressure,
+            locks: locks(5000, 1000, 500_000),
+            ..farm(
+                "memory",
+                "Inodes are evicted under hard memory limits; masters of 500,000 locks are killed",
+                &[KillMaster],
+            )
+        },
+    ]
+}
+
+pub fn named(name: &str) -> Result<Scenario, String> {
+    let found = all().into_iter().find(|scenario| scenario.name == name);
+    found.ok_or_else(|| "`audit list` shows the scenarios".into())
+}
