@@ -1,6 +1,6 @@
 # Each target first installs whatever it needs and the machine lacks (Debian 12, with Rust).
 
-.PHONY: build test lint demo clean
+.PHONY: build test soak lint demo clean
 
 build:
 	@scripts/install-missing build run
@@ -15,6 +15,14 @@ test: lint build
 	@scripts/install-missing test
 	cargo test --workspace --locked --no-run
 	scripts/isolated cargo test --workspace --locked --offline --no-fail-fast
+
+# Faults from fresh seeds, checked against the promises (docs/promises.md).
+MINUTES ?= 60
+CLUSTERS ?= 1
+NODES ?= 3,4,8
+soak: build
+	@scripts/install-missing test
+	scripts/isolated target/release/audit soak --minutes $(MINUTES) --clusters $(CLUSTERS) --nodes $(NODES)
 
 demo: build
 	@scripts/isolated scripts/demo
