@@ -77,6 +77,20 @@ pub struct Pulse {
     pub saw_fork: bool,
 }
 
+impl Pulse {
+    /// Whether a master should think again at once. What merely grows with time can wait for its
+    /// next regular look; otherwise every pulse from every member would cost it a whole judgement.
+    pub fn is_news_after(&self, before: &Self) -> bool {
+        let refusals = |pulse: &Self| pulse.lost_masters.iter().filter(|it| it.refused).count();
+        let deeds = |pulse: &Self| (pulse.wish, pulse.disk_serial, pulse.swept, pulse.saw_fork);
+        deeds(self) != deeds(before)
+            || self.recovered != before.recovered
+            || refusals(self) != refusals(before)
+            || (self.wish == Wish::Join && self.epoch != before.epoch)
+            || (before.renewals == 0 && self.renewals > 0)
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Wish {
     #[default]

@@ -17,6 +17,7 @@ pub enum TraceEvent {
         lock: LockId,
         mode: Mode,
     },
+    /// It has given back every lock and its slot, and is about to retire its own key.
     Leave,
     /// It has learnt that it was fenced, or has given up.
     Over,

@@ -117,11 +117,11 @@ impl Evidence {
             witness.silence = Duration::ZERO;
         }
         if pulse.renewals != witness.pulse.renewals {
-            witness.pulse.renewals = pulse.renewals;
             witness.renewed_at = Some(now);
             witness.disk_silence = Duration::ZERO;
         }
-        std::mem::replace(&mut witness.pulse, pulse) != witness.pulse || !was_heard
+        let before = std::mem::replace(&mut witness.pulse, pulse);
+        witness.pulse.is_news_after(&before) || witness.is_heard(now) != was_heard
     }
 
     pub fn blame(&mut self, member: Incarnation, cause: Cause, now: Instant) {

@@ -215,7 +215,7 @@ impl Core {
         let seen = timeout(NODE_SILENCE / 2, gone).await.is_ok();
         if !self.is_over() {
             tracing::info!(node = self.candidate.name, member = self.incarnation.0, seen, "left");
-            self.stop("it left", TraceEvent::Leave);
+            self.stop("it left");
         }
     }
 
@@ -225,6 +225,7 @@ impl Core {
         self.lease.revoke();
         self.disk.flush().await.map_err(|error| error.to_string())?;
         let mark = self.write_own_record(slot, Use::Free).await.map_err(|it| it.to_string())?;
+        self.trace(TraceEvent::Leave);
         // This also stops any replay that it had in hand, which then goes to another.
         self.duties.abandon();
         self.disk.preempt(Key(self.incarnation.0)).await.map_err(|error| error.to_string())?;

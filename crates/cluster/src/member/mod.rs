@@ -288,14 +288,14 @@ impl Core {
         if !self.is_over() {
             let (node, member) = (&self.candidate.name, self.incarnation.0);
             tracing::warn!(node, member, reason, "this incarnation is over");
-            self.stop(reason, TraceEvent::Over);
+            self.trace(TraceEvent::Over);
+            self.stop(reason);
         }
     }
 
-    fn stop(&self, reason: &str, event: TraceEvent) {
+    fn stop(&self, reason: &str) {
         self.end_reason.replace(Some(reason.to_owned()));
         self.lease.revoke();
-        self.trace(event);
         self.tasks.stop();
         self.masters.close();
         self.locks.fail_all();
