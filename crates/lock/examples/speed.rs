@@ -33,6 +33,14 @@ fn main() {
     });
     time("rebuild of 500,000 locks", 5, |_| farm.replace_master());
 
+    // The figures above include the cache misses of 96 nodes' tables on one core.
+    let mut alone = Farm::new(1);
+    time("use and release, one client", 2 * HELD, |number| {
+        alone.touch(0, lock(number), Mode::Exclusive);
+        alone.clients[0].release(lock(number), alone.now);
+        alone.run(0);
+    });
+
     for readers in [100, 1000, 4000] {
         let mut farm = Farm::new(readers + 1);
         time(&format!("{readers} readers, then a writer"), 100, |_| {
