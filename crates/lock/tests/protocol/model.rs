@@ -5,7 +5,7 @@
 //! left that must happen, no waiter may remain, and nodes and master must agree. A livelock would
 //! make the search endless, since requests are numbered, and so shows as a path that is too long.
 //!
-//! `MODEL_EXTRA_CALLS=1` allows each model one more call, which takes some thirty times as long.
+//! `MODEL_EXTRA_CALLS=1` allows each model one more call.
 //! `--nocapture` shows the number of states.
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
@@ -18,6 +18,9 @@ use glockworks_lock::{
     ClientSettings, DEFAULT_WAIT, Deferral, MasterSettings, Mode, Request, Wait,
 };
 use glockworks_runtime::Instant;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
 use rustc_hash::FxHashSet;
 
 use crate::records::{FCNTL, OWNER, UNLOCK_ALL, bytes, set, wait};
@@ -216,16 +219,21 @@ impl Search<'_> {
     }
 }
 
-fn check(bounds: &Bounds) {
+fn first_state(bounds: &Bounds) -> State {
     let settings = ClientSettings { max_hold: bounds.max_hold, ..ClientSettings::default() };
     let mut rig = Rig::with(bounds.start.len(), settings, MasterSettings::default());
     for (node, &mode) in bounds.start.iter().enumerate().filter(|&(_, &mode)| mode != UN) {
         rig.cache(node, LOCK, mode);
     }
+    State { rig, left: bounds.budget }
+}
+
+fn check(bounds: &Bounds) {
+    let mut state = first_state(bounds);
     let extra = std::env::var("MODEL_EXTRA_CALLS").map_or(0, |text| text.parse().unwrap());
-    let left = Budget { calls: bounds.budget.calls + extra, ..bounds.budget };
+    state.left.calls += extra;
     let mut search = Search { bounds, seen: FxHashSet::default(), path: Vec::new(), at_rest: 0 };
-    if catch_unwind(AssertUnwindSafe(|| search.visit(&State { rig, left }))).is_err() {
+    if catch_unwind(AssertUnwindSafe(|| search.visit(&state))).is_err() {
         let steps: Vec<String> = search.path.iter().map(|step| format!("{step:?}")).collect();
         panic!("after {} states, by these steps:\n{}", search.seen.len(), steps.join("\n"));
     }
@@ -246,6 +254,12 @@ const COOL: Call = Call::Acquire(patiently(EX).with_deferral(Deferral::Cool));
 const AHEAD: Call = Call::Acquire(patiently(SH).ahead_of_demote());
 const TRY: Call = Call::Acquire(Request::new(EX, Wait::Try));
 const NUDGE: Call = Call::Acquire(Request::new(EX, Wait::TryAndNudge));
+
+const RECORDS: &[Call] = &[
+    Call::Record(wait(Write, bytes(0, 0))),
+    Call::Record(wait(Read, Range::WHOLE)),
+    Call::Record(set(Write, bytes(0, 1))),
+];
 
 const BASE: Bounds = Bounds {
     start: &[SH, SH],
@@ -303,12 +317,54 @@ fn minimum_hold() {
 
 #[test]
 fn record_locks() {
-    const MENU: &[Call] = &[
-        Call::Record(wait(Write, bytes(0, 0))),
-        Call::Record(wait(Read, Range::WHOLE)),
-        Call::Record(set(Write, bytes(0, 1))),
-    ];
     let failures = &[Failure::MasterCrashes, Failure::Reset(A)];
     let budget = Budget { calls: 2, ..BASE.budget };
-    check(&Bounds { start: &[UN, UN], menu: MENU, failures, budget, ..BASE });
+    check(&Bounds { start: &[UN, UN], menu: RECORDS, failures, budget, ..BASE });
+}
+
+/// Everything at once is far too large to exhaust, so it is sampled, with the same checks.
+#[test]
+fn random_walks_through_everything_at_once() {
+    use Failure::*;
+    const BOUNDS: Bounds = Bounds {
+        start: &[UN; 4],
+        menu: &[
+            READ,
+            WRITE,
+            DEFER,
+            READ_OR_DEFER,
+            WRITE_OR_DEFER,
+            COOL,
+            AHEAD,
+            TRY,
+            NUDGE,
+            Call::Release,
+            RECORDS[0],
+            RECORDS[1],
+            RECORDS[2],
+        ],
+        failures: &[MasterCrashes, MasterDeposed, Reset(A), Reset(B), Condemn(C), Expire(A)],
+        budget: Budget { calls: 40, cancels: 8, failures: 5 },
+        max_hold: seconds(1),
+    };
+    for seed in 0..20_000 {
+        let walk = || {
+            let mut random = StdRng::seed_from_u64(seed);
+            let eagerness = random.random_range(0.1..0.6);
+            let mut state = first_state(&BOUNDS);
+            for _ in 0..10 * LONGEST_PATH {
+                let mut steps = state.obligatory_steps();
+                if steps.is_empty() {
+                    state.rig.check_at_rest();
+                }
+                if steps.is_empty() || random.random_bool(eagerness) {
+                    steps.extend(state.optional_steps(&BOUNDS));
+                }
+                let Some(&step) = steps.choose(&mut random) else { return };
+                state.take(step);
+            }
+            panic!("livelock");
+        };
+        assert!(catch_unwind(AssertUnwindSafe(walk)).is_ok(), "with seed {seed}");
+    }
 }
