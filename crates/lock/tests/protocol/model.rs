@@ -49,14 +49,28 @@ enum Failure {
 #[derive(Clone, Copy, Debug)]
 enum Step {
     Call(usize, Call),
-    Cancel { node: usize, waiter: usize },
-    Interrupt { node: usize, call: usize },
+    Cancel {
+        node: usize,
+        waiter: usize,
+    },
+    Interrupt {
+        node: usize,
+        call: usize,
+    },
     Fail(Failure),
-    ToMaster { master: usize, node: usize },
-    ToNode { master: usize, node: usize },
+    ToMaster {
+        master: usize,
+        node: usize,
+    },
+    ToNode {
+        master: usize,
+        node: usize,
+    },
     Unhold(usize),
     UnlockAll(usize),
     FinishDemote(usize),
+    /// The timer fires on a node that keeps an idle lock for a caller who may come back.
+    EndHold(usize, Instant),
     LearnView(usize),
     Fence(usize),
 }
@@ -85,7 +99,7 @@ struct State {
 }
 
 impl State {
-    fn obligatory_steps(&self) -> Vec<Step> {
+    fn obligatory_steps(&self, bounds: &Bounds) -> Vec<Step> {
         let mut steps = Vec::new();
         for (&(master, node), wire) in &self.rig.wires {
             steps.extend((!wire.up.is_empty()).then_some(Step::ToMaster { master, node }));
@@ -100,6 +114,12 @@ impl State {
             steps.extend((!node.holders.is_empty()).then_some(Step::Unhold(index)));
             steps.extend(has_records.then_some(Step::UnlockAll(index)));
             steps.extend((!node.demotes.is_empty()).then_some(Step::FinishDemote(index)));
+            // No other timer may count: a deadline would rescue a stuck waiter, and so hide it.
+            if node.waiters.is_empty() && node.holders.is_empty() && node.demotes.is_empty() {
+                let due =
+                    node.client.next_timeout().filter(|&due| due <= node.now + bounds.max_hold);
+                steps.extend(due.map(|due| Step::EndHold(index, due.max(node.now))));
+            }
             steps.extend((self.rig.lives[index] == Life::Condemned).then_some(Step::Fence(index)));
         }
         steps
@@ -159,6 +179,7 @@ impl State {
                 rig.on_node(node, |node| node.record(FCNTL, OWNER, UNLOCK_ALL));
             }
             Step::FinishDemote(node) => rig.finish_demote(node),
+            Step::EndHold(node, due) => rig.on_node(node, |node| node.set_clock(due)),
             Step::LearnView(master) => rig.learn_view(master),
             Step::Fence(node) => rig.set_life(node, Life::Gone),
         }
@@ -203,7 +224,7 @@ impl Search<'_> {
             return;
         }
         assert!(self.path.len() < LONGEST_PATH, "livelock");
-        let mut steps = state.obligatory_steps();
+        let mut steps = state.obligatory_steps(self.bounds);
         if steps.is_empty() {
             state.rig.check_at_rest();
             self.at_rest += 1;
@@ -353,7 +374,7 @@ fn random_walks_through_everything_at_once() {
             let eagerness = random.random_range(0.1..0.6);
             let mut state = first_state(&BOUNDS);
             for _ in 0..10 * LONGEST_PATH {
-                let mut steps = state.obligatory_steps();
+                let mut steps = state.obligatory_steps(&BOUNDS);
                 if steps.is_empty() {
                     state.rig.check_at_rest();
                 }
