@@ -133,6 +133,11 @@ impl Inode {
         view_mut(sector)
     }
 
+    /// Takes a verified sector.
+    pub fn has_empty_tree(sector: &[u8]) -> bool {
+        tree::Node::within(sector, crate::BlockKind::Inode).count() == 0
+    }
+
     pub fn id(&self) -> u64 {
         self.header.owner.get()
     }

@@ -280,7 +280,8 @@ pub trait Operations: 'static {
 
     fn close(&self, inode: InodeId);
 
-    /// Reads bytes that the caller will not cache. Short only at the end of the file.
+    /// Reads bytes that the caller will not cache. Short only at the end of the file. The caller
+    /// first writes back its own dirty pages among them.
     async fn read(&self, inode: InodeId, offset: u64, length: u32) -> Result<Bytes>;
 
     /// Writes all of `data` or none, after recalling the pages under it. Returns where it went.

@@ -1,0 +1,221 @@
+//! An inode's attributes, plain and extended.
+
+use std::rc::Rc;
+
+use bytes::Bytes;
+use glockworks_cluster::Mode;
+use glockworks_format::{
+    BLOCK_BYTES, FileType, Inode, NAME_BYTES_MAX, Time, extended_attributes, inline,
+};
+use glockworks_runtime::wall_clock;
+
+use crate::data;
+use crate::hosting::{Description, Work, answer};
+use crate::interface::{
+    AttributeChanges, Attributes, Cacheable, Error, ExtendedAttributeMode, InodeId, NewTime,
+    Timestamp,
+};
+use crate::locking::InodeState;
+use crate::names::require_sure;
+use crate::node::Node;
+use crate::setback::{Attempt, Setback};
+use crate::storage::{Step, Transaction, View};
+
+pub(crate) fn now() -> Time {
+    let now = wall_clock();
+    Time::new(now.as_secs() as i64, now.subsec_nanos())
+}
+
+/// Stamps a change to a file's data or a directory's names.
+pub(crate) fn touch(inode: &mut Inode) {
+    inode.modified = now();
+    inode.changed = inode.modified;
+}
+
+pub(crate) fn drop_privileges(inode: &mut Inode) {
+    let executable_by_group = inode.mode.get() & libc::S_IXGRP != 0;
+    inode.mode &= !(libc::S_ISUID | if executable_by_group { libc::S_ISGID } else { 0 });
+}
+
+pub(crate) fn is_directory(inode: &Inode) -> bool {
+    inode.file_type() == Some(FileType::Directory)
+}
+
+pub(crate) fn attributes_of(inode: &Inode) -> Attributes {
+    let time =
+        |time: Time| Timestamp { seconds: time.seconds.get(), nanoseconds: time.nanoseconds.get() };
+    let allocated_bytes = inode.blocks.get() * BLOCK_BYTES;
+    Attributes {
+        inode: InodeId(inode.id()),
+        mode: inode.mode.get(),
+        links: inode.links.get(),
+        user: inode.user.get(),
+        group: inode.group.get(),
+        device: inode.device.get(),
+        size: if is_directory(inode) { allocated_bytes.max(BLOCK_BYTES) } else { inode.size.get() },
+        // Some programs take a file with no blocks to be all holes, but its bytes may be inline.
+        allocated_bytes: allocated_bytes.max(inode.size.get().min(1) * 512),
+        accessed: time(inode.accessed),
+        modified: time(inode.modified),
+        changed: time(inode.changed),
+    }
+}
+
+pub(crate) fn describe(reading: &mut Transaction, inode: InodeId) -> Step<Description> {
+    require_sure(reading, inode)?;
+    describe_as_stored(reading, inode)
+}
+
+pub(crate) fn describe_as_stored(reading: &mut Transaction, inode: InodeId) -> Step<Description> {
+    let stored = reading.inode(inode)?;
+    Ok(Description { attributes: attributes_of(&stored), parent: InodeId(stored.parent.get()) })
+}
+
+/// Stops with [`Setback::Changed`] if the change is one that needs an exclusive lock.
+pub(crate) fn change_hosted(
+    change: &mut Transaction,
+    inode: InodeId,
+    changes: &AttributeChanges,
+) -> Step<()> {
+    let stored = require_sure(change, inode)?;
+    let is_inherited = changes.permissions.is_some() || changes.group.is_some();
+    if changes.size.is_some_and(|size| size < stored.size.get())
+        || (is_directory(&stored) && is_inherited)
+    {
+        return Err(Setback::Changed.into());
+    }
+    apply(change, inode, changes).map(drop)
+}
+
+/// False if a file has too many extents to lose at once: it is then shorter, but not yet as asked.
+fn apply(change: &mut Transaction, inode: InodeId, changes: &AttributeChanges) -> Step<bool> {
+    require_sure(change, inode)?;
+    if let Some(size) = changes.size {
+        touch(change.inode_mut(inode)?);
+        if !data::resize(change, inode, size)? {
+            return Ok(false);
+        }
+    }
+    let stored = change.inode_mut(inode)?;
+    stored.changed = now();
+    if changes.drop_privileges && !is_directory(stored) {
+        drop_privileges(stored);
+    }
+    if let Some(permissions) = changes.permissions {
+        stored.mode.set(stored.mode.get() & libc::S_IFMT | permissions & !libc::S_IFMT);
+    }
+    stored.user.set(changes.user.unwrap_or(stored.user.get()));
+    stored.group.set(changes.group.unwrap_or(stored.group.get()));
+    let changed = stored.changed;
+    let time = |new| match new {
+        NewTime::Now => changed,
+        NewTime::At(at) => Time::new(at.seconds, at.nanoseconds),
+    };
+    stored.accessed = changes.accessed.map_or(stored.accessed, time);
+    stored.modified = changes.modified.map_or(stored.modified, time);
+    Ok(true)
+}
+
+pub(crate) fn extended(reading: &mut Transaction, inode: InodeId, name: &[u8]) -> Step<Bytes> {
+    reading.inode(inode)?;
+    let value = extended_attributes::get(reading, reading.tree(inode), name)?;
+    Ok(value.ok_or(Error::NoSuchAttribute)?.into())
+}
+
+pub(crate) fn extended_names(reading: &mut Transaction, inode: InodeId) -> Step<Vec<Bytes>> {
+    reading.inode(inode)?;
+    let names = extended_attributes::list(reading, reading.tree(inode))?;
+    Ok(names.into_iter().map(Bytes::from).collect())
+}
+
+impl Node {
+    pub(crate) async fn describe(self: &Rc<Self>, state: &InodeState) -> Attempt<Description> {
+        let description = answer!(Description, self.perform(state, Work::Describe).await?);
+        if let Some(deferred) = state.deferred() {
+            let Attributes { mode, group, .. } = description.attributes;
+            deferred.inheritance.set(Some((mode, group)));
+        }
+        Ok(description)
+    }
+
+    pub(crate) async fn attributes(
+        self: &Rc<Self>,
+        inode: InodeId,
+    ) -> Attempt<Cacheable<Attributes>> {
+        let held = self.lock(inode, Mode::Shared).await?;
+        let attributes = self.describe(&held).await?.attributes;
+        Ok(self.cacheable(&held, attributes))
+    }
+
+    pub(crate) async fn set_attributes(
+        self: &Rc<Self>,
+        inode: InodeId,
+        changes: AttributeChanges,
+    ) -> Attempt<Cacheable<Attributes>> {
+        let resizes = changes.size.is_some();
+        let mut access = self.lock_to_change(inode, resizes, true).await?;
+        if access.state.is_deferred() {
+            let work = |serial| Work::SetAttributes(changes, serial);
+            match self.perform_once(&access.state, work).await {
+                Err(Setback::Changed) => {}
+                outcome => {
+                    let attributes = answer!(Description, outcome?).attributes;
+                    return Ok(self.cacheable(&access.state, attributes));
+                }
+            }
+            drop(access);
+            access = self.lock_to_change(inode, resizes, false).await?;
+        }
+        loop {
+            let done = self.transact(|change| {
+                let done = apply(change, inode, &changes)?;
+                Ok(done.then_some(attributes_of(&change.inode(inode)?)))
+            });
+            if let Some(attributes) = done.await? {
+                return Ok(self.cacheable(&access.state, attributes));
+            }
+        }
+    }
+
+    pub(crate) async fn read_link(self: &Rc<Self>, inode: InodeId) -> Attempt<Bytes> {
+        let _held = self.lock_exactly(inode, Mode::Shared).await?;
+        self.inspect(View::Current, |reading| match reading.inode(inode)?.file_type() {
+            Some(FileType::SymbolicLink) => Ok(inline::read(reading, reading.tree(inode))?.into()),
+            _ => Err(Error::Invalid.into()),
+        })
+        .await
+    }
+
+    /// Sets an extended attribute, or with no `value` removes it.
+    pub(crate) async fn change_extended_attribute(
+        self: &Rc<Self>,
+        inode: InodeId,
+        name: &[u8],
+        value: Option<&[u8]>,
+        mode: ExtendedAttributeMode,
+    ) -> Attempt<()> {
+        let too_long =
+            value.is_some_and(|value| value.len() > extended_attributes::VALUE_BYTES_MAX);
+        if name.is_empty() || name.len() > NAME_BYTES_MAX || too_long {
+            return Err(Error::Invalid.into());
+        }
+        let _held = self.lock_exactly(inode, Mode::Exclusive).await?;
+        self.transact(|change| {
+            change.inode(inode)?;
+            let tree = change.tree(inode);
+            match (extended_attributes::contains(change, tree, name)?, mode, value) {
+                (true, ExtendedAttributeMode::CreateOnly, _) => return Err(Error::Exists.into()),
+                (false, ExtendedAttributeMode::ReplaceOnly, _) | (false, _, None) => {
+                    return Err(Error::NoSuchAttribute.into());
+                }
+                (true, _, None) => _ = extended_attributes::remove(change, tree, name)?,
+                (_, _, Some(value)) => {
+                    extended_attributes::set(change, tree, name, value)?.or(Err(Error::NoSpace))?;
+                }
+            }
+            change.inode_mut(inode)?.changed = now();
+            Ok(())
+        })
+        .await
+    }
+}

@@ -1,0 +1,53 @@
+//! Opening, syncing and closing.
+
+use std::rc::Rc;
+
+use glockworks_cluster::Mode;
+use glockworks_format::Inode;
+
+use crate::interface::{Error, InodeId, Opened};
+use crate::node::Node;
+use crate::setback::Attempt;
+use crate::storage::{Owner, View};
+
+impl Node {
+    pub(crate) async fn open(self: &Rc<Self>, inode: InodeId) -> Attempt<Opened> {
+        let held = self.lock(inode, Mode::Shared).await?;
+        match held.deferred() {
+            // An inode is freed only under an exclusive lock, so one answer holds for the deferral.
+            Some(deferred) if deferred.inheritance.get().is_some() => {}
+            Some(_) => _ = self.describe(&held).await?,
+            None => {
+                let stored = self.inspect(View::Current, |reading| reading.inode(inode)).await?;
+                if stored.has_flag(Inode::DYING) {
+                    return Err(Error::Stale.into());
+                }
+            }
+        }
+        held.opens.update(|opens| opens + 1);
+        Ok(Opened { contended: held.is_deferred() })
+    }
+
+    pub(crate) fn close(self: &Rc<Self>, inode: InodeId) {
+        let Some(state) = self.inodes.get(inode) else { return };
+        state.opens.update(|opens| opens.saturating_sub(1));
+        if state.opens.get() == 0 {
+            drop(state.open_holder.take());
+            self.inodes.remove_if_unused(&state);
+            self.give_back_pages(state);
+        }
+    }
+
+    /// Needs no lock: what came from other nodes was durable before it came.
+    pub(crate) async fn sync(self: &Rc<Self>, inode: InodeId) -> Attempt<()> {
+        let state = self.inodes.get(inode);
+        match state.as_ref().and_then(|state| state.deferred()) {
+            Some(deferred) => deferred.outbox.drain().await,
+            None => self.storage.commit(Owner::Inode(inode)).await?,
+        }
+        match state.and_then(|state| state.write_error.take()) {
+            Some(error) => Err(error.into()),
+            None => Ok(()),
+        }
+    }
+}

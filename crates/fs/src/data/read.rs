@@ -1,0 +1,174 @@
+//! Reading: find where the bytes are, then fetch them all at once.
+
+use std::ops::{ControlFlow, Range};
+use std::rc::Rc;
+
+use bytes::{Bytes, BytesMut};
+use futures::future::try_join_all;
+use glockworks_cluster::Mode;
+use glockworks_format::{Run, extents, inline};
+use serde::{Deserialize, Serialize};
+
+use super::{pages_of, regular_file};
+use crate::hosting::{Site, Work, answer};
+use crate::interface::{Error, InodeId, PAGE_BYTES, Result, Seek};
+use crate::locking::{ALL_PAGES, InodeState};
+use crate::node::Node;
+use crate::setback::Attempt;
+use crate::storage::{Step, Transaction, View};
+
+/// A host does reads up to this size itself, so that those who watch the end of a hot log do not
+/// take its last page away from the appends. Larger ones would cost it too much bandwidth.
+const HOSTED_READ_BYTES_MAX: u32 = 64 << 10;
+
+/// Where some pages of a file are. What is in no run reads as zeros.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Layout {
+    size: u64,
+    inline: Bytes,
+    /// The first page, the first block, and how many.
+    runs: Vec<(u64, u64, u32)>,
+}
+
+pub(crate) fn locate(reading: &mut Transaction, inode: InodeId, pages: Range<u64>) -> Step<Layout> {
+    let (size, tree) = (regular_file(reading, inode)?.size.get(), reading.tree(inode));
+    let inline = if pages.start == 0 { inline::read(reading, tree)?.into() } else { Bytes::new() };
+    let mapped =
+        extents::map(reading, tree, pages.start..pages.end.min(size.div_ceil(PAGE_BYTES)))?;
+    let written = mapped.into_iter().filter(|extent| !extent.unwritten);
+    let runs = written.map(|extent| (extent.logical, extent.physical, extent.length)).collect();
+    Ok(Layout { size, inline, runs })
+}
+
+impl Node {
+    /// The disk's reads are submitted at once, so `layout` need only be right when this is called.
+    async fn fetch(&self, layout: Layout, offset: u64, length: u64) -> Result<Bytes> {
+        let end = offset.saturating_add(length).min(layout.size);
+        if end <= offset {
+            return Ok(Bytes::new());
+        }
+        let reads = layout.runs.iter().map(|&(_, start, length)| Run { start, length });
+        let read = try_join_all(reads.map(|run| self.storage.read_data(run))).await?;
+        let starts = layout.runs.iter().map(|(page, ..)| page * PAGE_BYTES);
+        let mut assembled = BytesMut::new();
+        for (start, bytes) in [(0, layout.inline)].into_iter().chain(starts.zip(read)) {
+            let (from, to) = (start.max(offset), (start + bytes.len() as u64).min(end));
+            if from >= to {
+                continue;
+            }
+            let wanted = bytes.slice((from - start) as usize..(to - start) as usize);
+            if (from, to) == (offset, end) {
+                return Ok(wanted);
+            }
+            assembled.reserve((end - offset) as usize - assembled.len());
+            assembled.resize((from - offset) as usize, 0);
+            assembled.extend_from_slice(&wanted);
+        }
+        assembled.resize((end - offset) as usize, 0);
+        Ok(assembled.freeze())
+    }
+
+    /// The caller holds whatever locks cover the pages.
+    async fn read_locked(
+        self: &Rc<Self>,
+        state: &InodeState,
+        offset: u64,
+        length: u64,
+    ) -> Attempt<Bytes> {
+        if let Some(deferred) = state.deferred() {
+            deferred.outbox.drain().await;
+        }
+        let pages = pages_of(offset, length as usize);
+        let layout = answer!(Layout, self.perform(state, Work::Locate(pages)).await?);
+        Ok(self.fetch(layout, offset, length).await?)
+    }
+
+    pub(crate) async fn read(
+        self: &Rc<Self>,
+        inode: InodeId,
+        offset: u64,
+        length: u32,
+    ) -> Attempt<Bytes> {
+        let held = self.lock(inode, Mode::Shared).await?;
+        if held.is_deferred() && length <= HOSTED_READ_BYTES_MAX {
+            return Ok(answer!(Bytes, self.perform(&held, Work::Read { offset, length }).await?));
+        }
+        let _pages =
+            self.lock_pages(&held, pages_of(offset, length as usize), Mode::Shared).await?;
+        self.read_locked(&held, offset, length.into()).await
+    }
+
+    pub(crate) async fn fill(
+        self: &Rc<Self>,
+        inode: InodeId,
+        pages: Range<u64>,
+        writable: bool,
+    ) -> Attempt<Bytes> {
+        let mode = if writable { Mode::Exclusive } else { Mode::Shared };
+        let held = self.lock(inode, mode).await?;
+        let _pages = self.lock_pages_to_fill(&held, pages.clone(), mode).await?;
+        let length = (pages.end - pages.start) * PAGE_BYTES;
+        let data = self.read_locked(&held, pages.start * PAGE_BYTES, length).await?;
+        // Pages have no timeout, so they must not be handed out after the lease has lapsed.
+        self.confirm_lease().await;
+        Ok(data)
+    }
+
+    pub(crate) async fn seek(
+        self: &Rc<Self>,
+        inode: InodeId,
+        offset: u64,
+        to: Seek,
+    ) -> Attempt<u64> {
+        let _held = self.lock_exactly(inode, Mode::Shared).await?;
+        // What looks like a hole may have been stored to through a mapping.
+        self.upper.recall_pages(inode, ALL_PAGES, true).await;
+        self.inspect(View::Current, |reading| {
+            let (size, tree) = (regular_file(reading, inode)?.size.get(), reading.tree(inode));
+            if offset >= size {
+                return Err(Error::PastTheEnd.into());
+            }
+            let in_inline = offset < PAGE_BYTES && !inline::read(reading, tree)?.is_empty();
+            let mut data = in_inline.then_some(0..1);
+            extents::scan(
+                reading,
+                tree,
+                offset / PAGE_BYTES..size.div_ceil(PAGE_BYTES),
+                |extent| {
+                    match &mut data {
+                        _ if extent.unwritten => {}
+                        None => data = Some(extent.logical..extent.logical_end()),
+                        Some(data) if to == Seek::Hole && data.end == extent.logical => {
+                            data.end = extent.logical_end();
+                        }
+                        Some(_) => return ControlFlow::Break(()),
+                    }
+                    ControlFlow::Continue(())
+                },
+            )?;
+            let data = data.map(|pages| pages.start * PAGE_BYTES..pages.end * PAGE_BYTES);
+            Ok(match to {
+                Seek::Data => data.ok_or(Error::PastTheEnd)?.start.max(offset),
+                Seek::Hole => data
+                    .filter(|data| data.start <= offset)
+                    .map_or(offset, |data| data.end.min(size)),
+            })
+        })
+        .await
+    }
+}
+
+impl Site<'_> {
+    pub(crate) async fn read(&self, offset: u64, length: u32) -> Attempt<Bytes> {
+        let (node, inode) = (self.node, self.inode());
+        let size = self.inspect(View::Current, |at| regular_file(at, inode)).await?.size.get();
+        let length = size.saturating_sub(offset).min(length.into());
+        let pages = pages_of(offset, length as usize);
+        if length == 0 {
+            return Ok(Bytes::new());
+        }
+        let _pages = self.take_pages(pages.clone(), Mode::Shared).await?;
+        let layout = self.inspect(View::Current, |at| locate(at, inode, pages.clone())).await?;
+        Ok(node.fetch(layout, offset, length).await?)
+    }
+}

@@ -1,0 +1,161 @@
+//! Changing which parts of a file have blocks: truncating, allocating ahead, punching holes.
+
+use std::ops::Range;
+use std::rc::Rc;
+
+use glockworks_cluster::Mode;
+use glockworks_format::extents::{self, LOGICAL_END};
+use glockworks_format::inline;
+
+use super::write::{clear_tail, fill_hole, page_contents, store_pages};
+use super::{SIZE_MAX, regular_file};
+use crate::attributes::{now, touch};
+use crate::interface::{Error, InodeId, PAGE_BYTES, SpaceChange};
+use crate::node::Node;
+use crate::setback::Attempt;
+use crate::storage::{Step, Transaction};
+
+/// Each extent that is freed can change a block, and a transaction must fit in the journal.
+fn extents_per_transaction(change: &Transaction) -> usize {
+    let journal = change.geometry.journal(0);
+    ((journal.end - journal.start) / PAGE_BYTES / 8).clamp(1, 2048) as usize
+}
+
+/// Frees the blocks of `pages`, from their start. False if there are more.
+fn free_pages(change: &mut Transaction, inode: InodeId, pages: Range<u64>) -> Step<bool> {
+    let limit = extents_per_transaction(change);
+    let removed = extents::remove(change, change.tree(inode), pages, limit)?;
+    removed.iter().for_each(|extent| change.free_data(inode, extent.run()));
+    Ok(removed.len() < limit)
+}
+
+/// Frees the blocks from page `first` on, or as many of the last ones as fit in a transaction.
+/// Returns the page from which the file now has none, and keeps its size within that.
+pub(crate) fn drop_last_extents(change: &mut Transaction, inode: InodeId, first: u64) -> Step<u64> {
+    let (tree, mut cut) = (change.tree(inode), LOGICAL_END);
+    for _ in 0..extents_per_transaction(change) {
+        let last = extents::floor(change, tree, cut - 1)?;
+        cut = last.map_or(first, |extent| extent.logical.max(first));
+        if cut == first {
+            break;
+        }
+    }
+    free_pages(change, inode, cut..LOGICAL_END)?;
+    let size = &mut change.inode_mut(inode)?.size;
+    size.set(size.get().min(cut * PAGE_BYTES));
+    Ok(cut)
+}
+
+/// False if the file has become shorter, but has more to lose than fits in a transaction.
+pub(crate) fn resize(change: &mut Transaction, inode: InodeId, size: u64) -> Step<bool> {
+    let old_size = regular_file(change, inode)?.size.get();
+    if size > SIZE_MAX {
+        return Err(Error::FileTooLarge.into());
+    }
+    if size > old_size {
+        clear_tail(change, inode, old_size)?;
+    } else if size < old_size {
+        change.may_use_reserve = true;
+        let (first, tree) = (size.div_ceil(PAGE_BYTES), change.tree(inode));
+        if drop_last_extents(change, inode, first)? > first {
+            return Ok(false);
+        }
+        let bytes = inline::read(change, tree)?;
+        if bytes.len() as u64 > size {
+            inline::write(change, tree, &bytes[..size as usize])?;
+        }
+    }
+    change.inode_mut(inode)?.size.set(size);
+    Ok(true)
+}
+
+/// Zeroes `bytes`, which lie within one page.
+fn zero_part(change: &mut Transaction, inode: InodeId, bytes: Range<u64>) -> Step<()> {
+    let (page, size) = (bytes.start / PAGE_BYTES, change.inode(inode)?.size.get());
+    if bytes.start < bytes.end.min(size)
+        && let Some(mut contents) = page_contents(change, inode, page, size)?
+    {
+        let start = page * PAGE_BYTES;
+        contents[(bytes.start - start) as usize..(bytes.end - start) as usize].fill(0);
+        store_pages(change, inode, page, vec![(contents.freeze(), true)])?;
+    }
+    Ok(())
+}
+
+/// False if there is more to do.
+fn punch(change: &mut Transaction, inode: InodeId, bytes: &Range<u64>) -> Step<bool> {
+    regular_file(change, inode)?;
+    touch(change.inode_mut(inode)?);
+    let whole = bytes.start.div_ceil(PAGE_BYTES)..bytes.end / PAGE_BYTES;
+    let head_end = (whole.start * PAGE_BYTES).min(bytes.end);
+    zero_part(change, inode, bytes.start..head_end)?;
+    zero_part(change, inode, (whole.end * PAGE_BYTES).max(head_end)..bytes.end)?;
+    change.may_use_reserve = true;
+    if whole.contains(&0) {
+        inline::write(change, change.tree(inode), &[])?;
+    }
+    free_pages(change, inode, whole)
+}
+
+/// Gives blocks to the first hole in `pages`, or part of it. Returns the page to go on from.
+fn allocate_ahead(change: &mut Transaction, inode: InodeId, pages: Range<u64>) -> Step<u64> {
+    let (size, tree) = (regular_file(change, inode)?.size.get(), change.tree(inode));
+    if pages.start == 0
+        && extents::floor(change, tree, 0)?.is_none()
+        && let Some(inline) = page_contents(change, inode, 0, size)?
+    {
+        store_pages(change, inode, 0, vec![(inline.freeze(), true)])?;
+    }
+    let mut hole = pages.clone();
+    extents::scan(change, tree, pages, |extent| {
+        if extent.logical > hole.start {
+            hole.end = extent.logical;
+            return std::ops::ControlFlow::Break(());
+        }
+        hole.start = extent.logical_end();
+        std::ops::ControlFlow::Continue(())
+    })?;
+    if hole.is_empty() {
+        return Ok(hole.end);
+    }
+    Ok(fill_hole(change, inode, hole, true)?.logical_end())
+}
+
+impl Node {
+    /// Lets go of the lock between steps, since there may be very many.
+    pub(crate) async fn change_space(
+        self: &Rc<Self>,
+        inode: InodeId,
+        bytes: Range<u64>,
+        kind: SpaceChange,
+    ) -> Attempt<()> {
+        if bytes.is_empty() || bytes.end > SIZE_MAX {
+            return Err(if bytes.is_empty() { Error::Invalid } else { Error::FileTooLarge }.into());
+        }
+        let mut pages = bytes.start / PAGE_BYTES..bytes.end.div_ceil(PAGE_BYTES);
+        let mut punched = matches!(kind, SpaceChange::Allocate { .. });
+        while !punched {
+            let _held = self.lock_exactly(inode, Mode::Exclusive).await?;
+            self.upper.recall_pages(inode, pages.clone(), false).await;
+            punched = self.transact(|change| punch(change, inode, &bytes)).await?;
+        }
+        let (SpaceChange::Allocate { keep_size } | SpaceChange::Zero { keep_size }) = kind else {
+            return Ok(());
+        };
+        while !pages.is_empty() {
+            let _held = self.lock_exactly(inode, Mode::Exclusive).await?;
+            let step = self.transact(|change| {
+                let next = allocate_ahead(change, inode, pages.clone())?;
+                let stored = change.inode_mut(inode)?;
+                stored.changed = now();
+                if next >= pages.end && !keep_size && stored.size.get() < bytes.end {
+                    touch(stored);
+                    resize(change, inode, bytes.end)?;
+                }
+                Ok(next)
+            });
+            pages.start = step.await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,317 @@
+//! Starting and stopping a node's file system, and its [`Operations`].
+
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{LocalBoxFuture, join_all};
+use glockworks_cluster::{Holder, Kind, LockId, Member, Mode, Recovery};
+use glockworks_disk::Disk;
+use glockworks_format::journal::Ring;
+use glockworks_format::{VolumeError, read_geometry, replay};
+use glockworks_runtime::{Tasks, sleep, timeout};
+
+use crate::Settings;
+use crate::hosting::{Work, answer};
+use crate::interface::{
+    AttributeChanges, Attributes, Cacheable, Entry, Error, ExtendedAttributeMode, InodeId, Listed,
+    NewInode, Opened, Operations, RenameMode, Result, Seek, SpaceChange, UpperCache, Usage,
+    WriteAt,
+};
+use crate::locking::{Demotions, lock_of, patient};
+use crate::node::Node;
+use crate::space::Space;
+use crate::storage::{Committer, Owner, Storage};
+
+/// How long a change can wait for a commit that nobody asks for.
+const COMMIT_INTERVAL: Duration = Duration::from_secs(2);
+/// After this many intervals a block is written in place, so that it can be evicted.
+const PLACE_AFTER_INTERVALS: usize = 15;
+/// What is not freed by then is left to the other nodes.
+const LAST_REAPING: Duration = Duration::from_secs(5);
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error(transparent)]
+    Volume(#[from] VolumeError),
+    #[error(transparent)]
+    Failed(#[from] Error),
+}
+
+/// Replays a fenced node's journal for the cluster.
+pub struct JournalRecovery;
+
+impl Recovery for JournalRecovery {
+    fn replay(
+        &self,
+        disk: Rc<dyn Disk>,
+        slot: u32,
+    ) -> LocalBoxFuture<'static, std::result::Result<(), Box<dyn std::error::Error>>> {
+        async move { Ok(replay(&*disk, slot).await.map(drop)?) }.boxed_local()
+    }
+}
+
+/// One incarnation of a node's file system. Dropping the last clone is a crash.
+#[derive(Clone)]
+pub struct Filesystem(Rc<Running>);
+
+struct Running {
+    node: Rc<Node>,
+    slot_holder: std::cell::Cell<Option<Holder>>,
+    /// Ends before the node's other tasks, because it makes changes of its own.
+    housekeeping: Tasks,
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.node.end();
+    }
+}
+
+impl Filesystem {
+    pub async fn start(
+        member: Rc<Member>,
+        upper: Rc<dyn UpperCache>,
+        settings: Settings,
+    ) -> std::result::Result<Self, StartError> {
+        let (disk, slot) = (member.disk(), member.slot());
+        let geometry = read_geometry(&*disk).await?;
+        let node = Rc::new(Node {
+            member,
+            upper,
+            geometry,
+            storage: Storage::new(disk, geometry, &settings),
+            space: Space::new(&geometry, slot),
+            inodes: Default::default(),
+            tasks: Tasks::default(),
+            lifetime: Default::default(),
+        });
+        let slot_lock = LockId::new(Kind::Slot, slot.into(), 0);
+        let holder = node.member.acquire(slot_lock, patient(Mode::Exclusive)).await;
+        let slot_holder = Some(holder.map_err(Error::from)?).into();
+        let header = node.read_verified(geometry.journal_place(slot)).await?;
+        let ring = Ring::open(&geometry, slot, &header).map_err(Error::from)?;
+
+        node.member.set_demoter(Rc::new(Demotions(Rc::downgrade(&node))));
+        node.start_serving();
+        node.tasks.spawn(write_commits(Rc::clone(&node), ring));
+        node.tasks.spawn(commit_now_and_then(Rc::clone(&node)));
+        node.tasks.spawn(end_when_fenced(Rc::clone(&node)));
+        let housekeeping = Tasks::default();
+        housekeeping.spawn(Rc::clone(&node).keep_spare_group());
+        housekeeping.spawn(Rc::clone(&node).reap_own_slot());
+        housekeeping.spawn(Rc::clone(&node).reap_vacant_slots());
+        Ok(Self(Rc::new(Running { node, slot_holder, housekeeping })))
+    }
+
+    /// Writes everything back and leaves the cluster, with no journal to replay. No call may be
+    /// running or follow.
+    pub async fn stop(&self) -> Result<()> {
+        let Running { node, slot_holder, housekeeping } = &*self.0;
+        for state in node.inodes.all() {
+            state.opens.set(0);
+            drop(state.open_holder.take());
+        }
+        _ = timeout(LAST_REAPING, node.reap_now()).await;
+        housekeeping.stop();
+        let release = |state: &Rc<crate::locking::InodeState>| {
+            node.member.release(lock_of(Kind::Inode, state.id))
+        };
+        join_all(node.inodes.all().iter().map(release)).await;
+        node.storage.empty_journal().await?;
+        drop(slot_holder.take());
+        node.member.leave().await;
+        node.end();
+        Ok(())
+    }
+
+    /// Drops everything without writing, as a fenced node must. Calls then fail.
+    pub fn abandon(&self) {
+        self.0.housekeeping.stop();
+        self.0.node.end();
+    }
+
+    fn node(&self) -> &Rc<Node> {
+        &self.0.node
+    }
+
+    /// For work that only reads, and that a host can do.
+    async fn ask(&self, inode: InodeId, work: impl Fn() -> Work) -> Result<crate::hosting::Answer> {
+        let node = self.node();
+        node.call(async || node.perform(&*node.lock(inode, Mode::Shared).await?, work()).await)
+            .await
+    }
+}
+
+async fn write_commits(node: Rc<Node>, ring: Ring) {
+    let error = Committer::new(&node.storage, ring).run().await;
+    node.member.give_up(&format!("cannot write the journal: {error}"));
+    node.end();
+}
+
+async fn commit_now_and_then(node: Rc<Node>) {
+    let mut commit_at_interval = [0; PLACE_AFTER_INTERVALS];
+    for index in (0..PLACE_AFTER_INTERVALS).cycle() {
+        sleep(COMMIT_INTERVAL).await;
+        commit_at_interval[index] = node.storage.catch_up(commit_at_interval[index]);
+        // Other nodes read this slot's counters in place.
+        let slot = Owner::Inode(node.space.slot_inode());
+        if node.storage.commit(slot).await.is_ok() {
+            node.storage.publish(slot);
+        }
+    }
+}
+
+async fn end_when_fenced(node: Rc<Node>) {
+    node.member.fenced().await;
+    node.end();
+}
+
+/// Makes a method of the node into one of [`Operations`], with its deadline and its retries.
+macro_rules! call {
+    ($filesystem:ident.$method:ident($($argument:expr),*)) => {{
+        let node = $filesystem.node();
+        node.call(async || node.$method($($argument),*).await).await
+    }};
+}
+
+impl Operations for Filesystem {
+    fn root(&self) -> InodeId {
+        InodeId(self.node().geometry.root_inode())
+    }
+
+    async fn lookup(
+        &self,
+        directory: InodeId,
+        name: &[u8],
+    ) -> Result<Cacheable<Option<Cacheable<Attributes>>>> {
+        call!(self.lookup(directory, name))
+    }
+
+    async fn attributes(&self, inode: InodeId) -> Result<Cacheable<Attributes>> {
+        call!(self.attributes(inode))
+    }
+
+    async fn set_attributes(
+        &self,
+        inode: InodeId,
+        changes: AttributeChanges,
+    ) -> Result<Cacheable<Attributes>> {
+        call!(self.set_attributes(inode, changes))
+    }
+
+    async fn create(
+        &self,
+        directory: InodeId,
+        name: &[u8],
+        new: NewInode,
+        open: bool,
+    ) -> Result<Entry> {
+        call!(self.create(directory, name, &new, open))
+    }
+
+    async fn link(&self, inode: InodeId, directory: InodeId, name: &[u8]) -> Result<Entry> {
+        call!(self.link(inode, directory, name))
+    }
+
+    async fn unlink(&self, directory: InodeId, name: &[u8]) -> Result<()> {
+        call!(self.remove(directory, name, false))
+    }
+
+    async fn remove_directory(&self, directory: InodeId, name: &[u8]) -> Result<()> {
+        call!(self.remove(directory, name, true))
+    }
+
+    async fn rename(
+        &self,
+        from: (InodeId, &[u8]),
+        to: (InodeId, &[u8]),
+        mode: RenameMode,
+    ) -> Result<()> {
+        call!(self.rename(from, to, mode))
+    }
+
+    async fn list(&self, directory: InodeId, position: u64, limit: usize) -> Result<Vec<Listed>> {
+        call!(self.list(directory, position, limit))
+    }
+
+    async fn read_link(&self, inode: InodeId) -> Result<Bytes> {
+        call!(self.read_link(inode))
+    }
+
+    async fn open(&self, inode: InodeId) -> Result<Opened> {
+        call!(self.open(inode))
+    }
+
+    fn close(&self, inode: InodeId) {
+        self.node().close(inode);
+    }
+
+    async fn read(&self, inode: InodeId, offset: u64, length: u32) -> Result<Bytes> {
+        call!(self.read(inode, offset, length))
+    }
+
+    async fn write(
+        &self,
+        inode: InodeId,
+        at: WriteAt,
+        data: Bytes,
+        drop_privileges: bool,
+    ) -> Result<u64> {
+        call!(self.write(inode, at, data.clone(), drop_privileges))
+    }
+
+    async fn fill(&self, inode: InodeId, pages: Range<u64>, writable: bool) -> Result<Bytes> {
+        call!(self.fill(inode, pages.clone(), writable))
+    }
+
+    async fn write_back(&self, inode: InodeId, offset: u64, data: Bytes) -> Result<()> {
+        call!(self.write_back(inode, offset, data.clone()))
+    }
+
+    async fn sync(&self, inode: InodeId) -> Result<()> {
+        call!(self.sync(inode))
+    }
+
+    async fn change_space(
+        &self,
+        inode: InodeId,
+        bytes: Range<u64>,
+        change: SpaceChange,
+    ) -> Result<()> {
+        call!(self.change_space(inode, bytes.clone(), change))
+    }
+
+    async fn seek(&self, inode: InodeId, offset: u64, to: Seek) -> Result<u64> {
+        call!(self.seek(inode, offset, to))
+    }
+
+    async fn extended_attribute(&self, inode: InodeId, name: &[u8]) -> Result<Bytes> {
+        let work = || Work::ExtendedAttribute(Bytes::copy_from_slice(name));
+        Ok(answer!(Bytes, self.ask(inode, work).await?))
+    }
+
+    async fn extended_attribute_names(&self, inode: InodeId) -> Result<Vec<Bytes>> {
+        Ok(answer!(Names, self.ask(inode, || Work::ExtendedAttributeNames).await?))
+    }
+
+    async fn set_extended_attribute(
+        &self,
+        inode: InodeId,
+        name: &[u8],
+        value: &[u8],
+        mode: ExtendedAttributeMode,
+    ) -> Result<()> {
+        call!(self.change_extended_attribute(inode, name, Some(value), mode))
+    }
+
+    async fn remove_extended_attribute(&self, inode: InodeId, name: &[u8]) -> Result<()> {
+        call!(self.change_extended_attribute(inode, name, None, ExtendedAttributeMode::Set))
+    }
+
+    async fn usage(&self) -> Result<Usage> {
+        call!(self.usage())
+    }
+}

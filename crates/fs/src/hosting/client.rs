@@ -1,0 +1,179 @@
+//! Getting work to a deferred inode's host, through every change of host.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use glockworks_cluster::{Incarnation, Kind, LockError, Mode, Request, Tenure, Wait};
+use glockworks_runtime::{Instant, now, sleep, timeout};
+
+use super::work::Call;
+use super::{Answer, Deferred, Serial, Site, Work};
+use crate::interface::{InodeId, Result};
+use crate::locking::{InodeState, lock_of, patient};
+use crate::node::Node;
+use crate::setback::{Attempt, Setback};
+use crate::signal::Pass;
+
+/// How long a host may take to answer, before it is asked to hand over.
+const ANSWER_PATIENCE: Duration = Duration::from_secs(4);
+/// How long a host that cannot be reached has to be declared dead. Taking over from a live one
+/// costs a handoff for each node that does so.
+const SILENCE_PATIENCE: Duration = Duration::from_secs(2);
+/// A refusal mostly means that the host lock is just now arriving or leaving.
+const REFUSAL_PATIENCE: Duration = Duration::from_millis(100);
+const SHORT_PAUSE: Duration = Duration::from_millis(1);
+const LONG_PAUSE: Duration = Duration::from_millis(20);
+
+enum Host {
+    Here(Tenure, Pass),
+    There(Incarnation, Tenure),
+}
+
+/// A host that did not do the work.
+#[derive(Clone, Copy)]
+struct Letdown {
+    host: (Incarnation, Tenure),
+    take_over_at: Instant,
+    /// The work may still be done under this tenure, so it must not be sent there again.
+    in_doubt: bool,
+}
+
+impl Node {
+    /// Has `work` done. The caller holds the inode's lock, in a mode that allows it.
+    pub(crate) async fn perform(
+        self: &Rc<Self>,
+        state: &InodeState,
+        work: Work,
+    ) -> Attempt<Answer> {
+        match state.deferred() {
+            None => Site::local(self, state).execute(&work).await,
+            Some(deferred) => Box::pin(self.perform_at_host(state, &deferred, &work)).await,
+        }
+    }
+
+    /// As [`Self::perform`], for work that the host could not tell from its own repetition.
+    pub(crate) async fn perform_once(
+        self: &Rc<Self>,
+        state: &InodeState,
+        work: impl FnOnce(Option<Serial>) -> Work,
+    ) -> Attempt<Answer> {
+        let Some(deferred) = state.deferred() else { return self.perform(state, work(None)).await };
+        let _alone = deferred.awaiting_receipt.lock().await;
+        let serial = Serial { slot: self.member.slot(), sequence: self.next_number() };
+        self.perform(state, work(Some(serial))).await
+    }
+
+    pub(super) async fn perform_at_host(
+        self: &Rc<Self>,
+        state: &InodeState,
+        deferred: &Deferred,
+        work: &Work,
+    ) -> Attempt<Answer> {
+        let mut letdown: Option<Letdown> = None;
+        loop {
+            let (peer, tenure) = match self.find_host(state.id, deferred).await? {
+                Host::There(peer, tenure) => (peer, tenure),
+                Host::Here(tenure, pass) => {
+                    // The work takes a pass of its own, once it has the pages that it needs.
+                    drop(pass);
+                    match self.host(state, tenure, self.member.incarnation(), work).await {
+                        Err(Setback::NotHost) => continue,
+                        outcome => return outcome,
+                    }
+                }
+            };
+            let earlier = letdown.filter(|letdown| letdown.host == (peer, tenure));
+            let is_alive = self.member.is_member(peer);
+            if is_alive && earlier.is_some_and(|earlier| earlier.take_over_at <= now()) {
+                self.take_over_from(peer, state.id, deferred).await?;
+            } else if !is_alive || earlier.is_some_and(|earlier| earlier.in_doubt) {
+                sleep(LONG_PAUSE).await;
+            } else {
+                let in_doubt = match self.send(peer, Call { inode: state.id, tenure, work }).await {
+                    Some(Err(Setback::NotHost)) => false,
+                    Some(outcome) => return outcome,
+                    None => true,
+                };
+                let patience = if in_doubt { SILENCE_PATIENCE } else { REFUSAL_PATIENCE };
+                let take_over_at = earlier.map_or(now() + patience, |earlier| earlier.take_over_at);
+                letdown = Some(Letdown { host: (peer, tenure), take_over_at, in_doubt });
+                if earlier.is_some() {
+                    sleep(SHORT_PAUSE).await;
+                }
+            }
+            deferred.host.set(None);
+        }
+    }
+
+    /// `None` if there was no answer.
+    async fn send(&self, peer: Incarnation, call: Call<&Work>) -> Option<Attempt<Answer>> {
+        let request = postcard::to_stdvec(&call).expect("work can always be encoded");
+        let reply = timeout(ANSWER_PATIENCE, self.member.call(peer, request.into())).await;
+        postcard::from_bytes(&reply.ok()?.ok()?).ok()
+    }
+
+    /// Becomes the host if there is none.
+    async fn find_host(&self, inode: InodeId, deferred: &Deferred) -> Result<Host> {
+        let known = || match deferred.tenure.get() {
+            Some(tenure) => Some(Host::Here(tenure, deferred.at_work.enter())),
+            None => deferred.host.get().map(|(peer, tenure)| Host::There(peer, tenure)),
+        };
+        if let Some(host) = known() {
+            return Ok(host);
+        }
+        let _alone = deferred.finding_host.lock().await;
+        loop {
+            if let Some(host) = known() {
+                return Ok(host);
+            }
+            let request = Request::new(Mode::Exclusive, Wait::Try);
+            match self.acquire_host_lock(inode, deferred, request).await {
+                Ok((tenure, pass)) => return Ok(Host::Here(tenure, pass)),
+                Err(LockError::WouldBlock { holder: None }) => sleep(SHORT_PAUSE).await,
+                Err(LockError::WouldBlock { holder }) => deferred.host.set(holder),
+                Err(error) => return Err(error.into()),
+            }
+        }
+    }
+
+    /// Gives up if `peer` dies, since a try will then do, and spares the others a round of handoffs.
+    async fn take_over_from(
+        &self,
+        peer: Incarnation,
+        inode: InodeId,
+        deferred: &Deferred,
+    ) -> Result<()> {
+        let died = async {
+            while self.member.is_member(peer) {
+                sleep(LONG_PAUSE).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            taken = self.become_host(inode, deferred) => taken.map(drop),
+            () = died => Ok(()),
+        }
+    }
+
+    /// Makes this node the host, and keeps it so for as long as the pass lives.
+    pub(crate) async fn become_host(&self, inode: InodeId, deferred: &Deferred) -> Result<Pass> {
+        if deferred.is_host() {
+            return Ok(deferred.at_work.enter());
+        }
+        Ok(self.acquire_host_lock(inode, deferred, patient(Mode::Exclusive)).await?.1)
+    }
+
+    async fn acquire_host_lock(
+        &self,
+        inode: InodeId,
+        deferred: &Deferred,
+        request: Request,
+    ) -> std::result::Result<(Tenure, Pass), LockError> {
+        let lock = lock_of(Kind::Host, inode);
+        let _holder = self.member.acquire(lock, request).await?;
+        let tenure = self.member.tenure(lock).ok_or(LockError::Fenced)?;
+        deferred.tenure.set(Some(tenure));
+        deferred.host.set(None);
+        Ok((tenure, deferred.at_work.enter()))
+    }
+}

@@ -1,0 +1,148 @@
+//! Doing a piece of work on the node that has the inode, whether as its host or its only user.
+
+use std::rc::Rc;
+
+use glockworks_cluster::{Incarnation, Tenure};
+use glockworks_format::receipts::{self, Receipt};
+
+use super::{Answer, Deferred, Serial, Work};
+use crate::interface::{Error, InodeId};
+use crate::locking::InodeState;
+use crate::node::Node;
+use crate::setback::{Attempt, Setback};
+use crate::signal::Pass;
+use crate::storage::{Step, Transaction, View};
+use crate::{attributes, data, names};
+
+/// Where work is being done, and for whom.
+pub(crate) struct Site<'a> {
+    pub(crate) node: &'a Rc<Node>,
+    pub(crate) state: &'a InodeState,
+    hosting: Option<(&'a Deferred, Tenure)>,
+    caller: Incarnation,
+}
+
+impl<'a> Site<'a> {
+    pub(super) fn local(node: &'a Rc<Node>, state: &'a InodeState) -> Self {
+        Self { node, state, hosting: None, caller: node.member.incarnation() }
+    }
+
+    pub(super) fn hosted(
+        node: &'a Rc<Node>,
+        state: &'a InodeState,
+        deferred: &'a Deferred,
+        tenure: Tenure,
+        caller: Incarnation,
+    ) -> Self {
+        Self { node, state, hosting: Some((deferred, tenure)), caller }
+    }
+
+    pub(crate) fn deferred(&self) -> Option<&Deferred> {
+        self.hosting.map(|(deferred, _)| deferred)
+    }
+
+    pub(super) async fn execute(&self, work: &Work) -> Attempt<Answer> {
+        let inode = self.state.id;
+        let view = if self.hosting.is_some() { View::Durable } else { View::Current };
+        match work {
+            Work::Read { offset, length } => self.read(*offset, *length).await.map(Answer::Bytes),
+            Work::Append { data, drop_privileges, serial } => {
+                self.append(data, *drop_privileges, *serial).await.map(Answer::Offset)
+            }
+            Work::Write(segments) => self.write(segments).await.map(Answer::Written),
+            Work::Locate(pages) => {
+                let locate =
+                    |reading: &mut Transaction| data::locate(reading, inode, pages.clone());
+                self.inspect(View::Current, locate).await.map(Answer::Layout)
+            }
+            _ if work.changes_inode() => self.transact(|change| self.step(change, work)).await,
+            _ => self.inspect(view, |reading| self.step(reading, work)).await,
+        }
+    }
+
+    /// The kinds of work that are one transaction.
+    fn step(&self, at: &mut Transaction, work: &Work) -> Step<Answer> {
+        let inode = self.state.id;
+        Ok(match work {
+            Work::Describe => Answer::Description(attributes::describe(at, inode)?),
+            Work::SetAttributes(changes, serial) => {
+                self.once(at, *serial, |at| {
+                    attributes::change_hosted(at, inode, changes).map(|()| 0)
+                })?;
+                Answer::Description(attributes::describe_as_stored(at, inode)?)
+            }
+            Work::ExtendedAttribute(name) => Answer::Bytes(attributes::extended(at, inode, name)?),
+            Work::ExtendedAttributeNames => Answer::Names(attributes::extended_names(at, inode)?),
+            Work::Find(name) => {
+                self.state.modified_seconds.set(at.inode(inode)?.modified.seconds.get());
+                Answer::Found(names::entries::find(at, inode, name)?)
+            }
+            Work::List { position, limit } => {
+                Answer::Listed(names::entries::list(at, inode, *position, *limit)?)
+            }
+            Work::Insert { name, child } => names::entries::insert_once(at, inode, name, *child)?,
+            Work::Remove { name, child } => names::entries::remove_once(at, inode, name, *child)?,
+            Work::Rename { from, to, child, replaced } => {
+                names::entries::rename_once(at, inode, (from, to), *child, *replaced)?
+            }
+            Work::Locate(_) | Work::Read { .. } | Work::Append { .. } | Work::Write(_) => {
+                unreachable!("data is not one transaction")
+            }
+        })
+    }
+
+    /// Keeps the host lock here, if this work depends on it.
+    pub(crate) fn enter(&self) -> Attempt<Option<Pass>> {
+        let enter =
+            |(deferred, tenure): (&Deferred, _)| deferred.enter(tenure).ok_or(Setback::NotHost);
+        self.hosting.map(enter).transpose()
+    }
+
+    pub(crate) async fn inspect<T>(
+        &self,
+        view: View,
+        body: impl FnMut(&mut Transaction) -> Step<T>,
+    ) -> Attempt<T> {
+        let _pass = self.enter()?;
+        self.node.inspect(view, body).await
+    }
+
+    pub(crate) async fn transact<T>(
+        &self,
+        mut body: impl FnMut(&mut Transaction) -> Step<T>,
+    ) -> Attempt<T> {
+        let _pass = self.enter()?;
+        let checked = |change: &mut Transaction| {
+            // The locks that a dead caller relied on may be another node's by now.
+            if self.hosting.is_some() && !self.node.member.is_member(self.caller) {
+                return Err(Error::Fenced.into());
+            }
+            body(change)
+        };
+        self.node.transact(checked).await
+    }
+
+    /// Runs `body` unless its receipt is there already.
+    pub(crate) fn once(
+        &self,
+        change: &mut Transaction,
+        serial: Option<Serial>,
+        body: impl FnOnce(&mut Transaction) -> Step<u64>,
+    ) -> Step<u64> {
+        let Some(Serial { slot, sequence }) = serial else { return body(change) };
+        let (tree, incarnation) = (change.tree(self.inode()), self.caller.0);
+        if let Some(receipt) = receipts::get(change, tree, slot)?
+            && receipt.incarnation == incarnation
+            && receipt.sequence >= sequence
+        {
+            return Ok(receipt.result);
+        }
+        let result = body(change)?;
+        receipts::put(change, tree, slot, Receipt { incarnation, sequence, result })?;
+        Ok(result)
+    }
+
+    pub(crate) fn inode(&self) -> InodeId {
+        self.state.id
+    }
+}

@@ -1,0 +1,90 @@
+//! Carrying out a piece of [`Work`] on an inode, wherever the inode is.
+//!
+//! Under a shared or exclusive lock that is here. Under a deferred lock, which any number of nodes
+//! hold together, it is the one node that has the inode's host lock. That node does the work of
+//! all in its own cache and commits it in groups, so the inode never moves.
+//!
+//! Hosting is only ever a shortcut. A node that gets no answer from the host, or whose call is one
+//! that hosts do not take, becomes the host itself.
+//!
+//! A request names the host's *tenure*, and is refused under any other. So once the tenure has
+//! changed, a request whose answer was lost has either taken effect or never will, and can be sent
+//! again: work on names can see that it is done, and appends leave a receipt.
+
+mod client;
+mod cooling;
+mod execute;
+mod outbox;
+mod server;
+mod work;
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use glockworks_cluster::{Incarnation, Tenure};
+use rustc_hash::FxHashMap;
+use tokio::sync::Mutex;
+
+use self::cooling::Activity;
+pub(crate) use self::execute::Site;
+use self::outbox::Outbox;
+pub(crate) use self::work::{Answer, Description, Segment, Serial, Work, answer};
+use crate::interface::InodeId;
+use crate::signal::{Pass, Turnstile};
+
+/// What a node keeps about an inode while it holds the inode's lock deferred.
+pub(crate) struct Deferred {
+    /// The other node that was host when last heard of.
+    host: Cell<Option<(Incarnation, Tenure)>>,
+    finding_host: Mutex<()>,
+    /// Set while this node is the host and is not resigning.
+    tenure: Cell<Option<Tenure>>,
+    at_work: Turnstile,
+    activity: Activity,
+    /// A host keeps one receipt for each node, so a node sends such work one piece at a time.
+    awaiting_receipt: Mutex<()>,
+    /// Keeps the end of the file still while the host locks the pages there.
+    pub(crate) appending: Mutex<()>,
+    pub(crate) outbox: Outbox,
+    pub(crate) locked_pages: RefCell<BTreeSet<u64>>,
+    pub(crate) has_filled: Cell<bool>,
+    /// A directory's mode and group, which only an exclusive lock can change.
+    pub(crate) inheritance: Cell<Option<(u32, u32)>>,
+    /// Which inodes may know their names in this directory. See [`crate::names::KnownName`].
+    pub(crate) name_hints: RefCell<FxHashMap<Bytes, InodeId>>,
+}
+
+impl Deferred {
+    pub(crate) fn new() -> Self {
+        Self {
+            host: Cell::default(),
+            finding_host: Mutex::default(),
+            tenure: Cell::default(),
+            at_work: Turnstile::default(),
+            activity: Activity::new(),
+            awaiting_receipt: Mutex::default(),
+            appending: Mutex::default(),
+            outbox: Outbox::default(),
+            locked_pages: RefCell::default(),
+            has_filled: Cell::default(),
+            inheritance: Cell::default(),
+            name_hints: RefCell::default(),
+        }
+    }
+
+    pub(crate) fn is_host(&self) -> bool {
+        self.tenure.get().is_some()
+    }
+
+    /// Keeps the host lock here, if this node is still host under that tenure.
+    fn enter(&self, tenure: Tenure) -> Option<Pass> {
+        (self.tenure.get() == Some(tenure)).then(|| self.at_work.enter())
+    }
+
+    /// Takes no more work, and waits for what has begun.
+    pub(crate) async fn resign(&self) {
+        self.tenure.set(None);
+        self.at_work.emptied().await;
+    }
+}

@@ -1,0 +1,73 @@
+//! The host's side: doing other nodes' work, and answering only with what no crash can undo.
+
+use std::rc::Rc;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use glockworks_cluster::{Deferral, Incarnation, Mode, Request, Tenure, Wait};
+
+use super::work::Call;
+use super::{Answer, Site, Work};
+use crate::interface::Error;
+use crate::locking::InodeState;
+use crate::node::Node;
+use crate::setback::{Attempt, Setback};
+use crate::storage::Owner;
+
+impl Node {
+    pub(crate) fn start_serving(self: &Rc<Self>) {
+        let node = Rc::downgrade(self);
+        self.member.serve(Rc::new(move |caller, request: Bytes| {
+            let node = node.upgrade();
+            async move {
+                let outcome = match (node, postcard::from_bytes(&request)) {
+                    (Some(node), Ok(call)) => node.serve(caller, call).await,
+                    (None, _) => Err(Setback::NotHost),
+                    (_, Err(_)) => Err(Error::Invalid.into()),
+                };
+                // The host's own trouble is not the caller's, and the work may be half committed.
+                // An empty reply leaves it in doubt, so the caller tries again with the next host.
+                if let Err(Setback::Failed(Error::Fenced | Error::Unavailable(_))) = outcome {
+                    return Bytes::new();
+                }
+                postcard::to_stdvec(&outcome).expect("an answer can always be encoded").into()
+            }
+            .boxed_local()
+        }));
+    }
+
+    async fn serve(self: Rc<Self>, caller: Incarnation, call: Call<Work>) -> Attempt<Answer> {
+        let Call { inode, tenure, work } = call;
+        let state = self.inodes.get(inode).ok_or(Setback::NotHost)?;
+        if state.deferred().is_none_or(|deferred| deferred.tenure.get() != Some(tenure)) {
+            return Err(Setback::NotHost);
+        }
+        // Pages may be locked only under the inode's lock.
+        let request = Request::new(Mode::Shared, Wait::Try).with_deferral(Deferral::Accept);
+        let _held = match work.locks_pages() {
+            true => Some(self.acquire_inode(inode, request).await.map_err(|_| Setback::NotHost)?),
+            false => None,
+        };
+        self.host(&state, tenure, caller, &work).await
+    }
+
+    pub(super) async fn host(
+        self: &Rc<Self>,
+        state: &InodeState,
+        tenure: Tenure,
+        caller: Incarnation,
+        work: &Work,
+    ) -> Attempt<Answer> {
+        let deferred = state.deferred().ok_or(Setback::NotHost)?;
+        if deferred.activity.has_cooled(caller, work.changes_inode()) {
+            self.end_deferral(state.id);
+        }
+        let outcome = Site::hosted(self, state, &deferred, tenure, caller).execute(work).await;
+        if !work.reads_only_metadata() {
+            self.storage.commit(Owner::Inode(state.id)).await?;
+        }
+        // A host that was fenced unawares would answer from a cache that others have moved past.
+        self.confirm_lease().await;
+        outcome
+    }
+}

@@ -1,0 +1,134 @@
+//! What one node can ask of an inode's host, and what it gets back.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use glockworks_cluster::Tenure;
+use serde::{Deserialize, Serialize};
+
+use crate::data::Layout;
+use crate::interface::{AttributeChanges, Attributes, InodeId, Listed, Result};
+use crate::names::Child;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Call<W> {
+    pub(super) inode: InodeId,
+    pub(super) tenure: Tenure,
+    pub(super) work: W,
+}
+
+/// Numbers work that must not be done twice. The host's receipt commits with the work itself.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Serial {
+    pub(crate) slot: u32,
+    pub(crate) sequence: u64,
+}
+
+/// Bytes for pages whose locks the sender holds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Segment {
+    pub(crate) offset: u64,
+    pub(crate) data: Bytes,
+    /// False for pages from a mapping, whose bytes past the end of the file are dropped.
+    pub(crate) may_grow: bool,
+    pub(crate) drop_privileges: bool,
+}
+
+/// For each name that a piece of work changes, the sender holds the named inode's lock.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Work {
+    Describe,
+    /// Anything but making a file shorter, or changing what a directory's children inherit.
+    SetAttributes(AttributeChanges, Option<Serial>),
+    ExtendedAttribute(Bytes),
+    ExtendedAttributeNames,
+    Find(Bytes),
+    List {
+        position: u64,
+        limit: usize,
+    },
+    Insert {
+        name: Bytes,
+        child: Child,
+    },
+    Remove {
+        name: Bytes,
+        child: Child,
+    },
+    Rename {
+        from: Bytes,
+        to: Bytes,
+        child: Child,
+        replaced: Option<Child>,
+    },
+    /// Where on the disk these pages are. The sender holds their locks.
+    Locate(Range<u64>),
+    /// The host takes the pages' locks for this and for `Append`.
+    Read {
+        offset: u64,
+        length: u32,
+    },
+    Append {
+        data: Bytes,
+        drop_privileges: bool,
+        serial: Option<Serial>,
+    },
+    Write(Vec<Segment>),
+}
+
+impl Work {
+    pub(super) fn changes_inode(&self) -> bool {
+        matches!(
+            self,
+            Self::SetAttributes(..)
+                | Self::Insert { .. }
+                | Self::Remove { .. }
+                | Self::Rename { .. }
+                | Self::Append { .. }
+                | Self::Write(_)
+        )
+    }
+
+    /// Such work is answered from what is durable already, and so waits for no commit. Data has no
+    /// durable view, because it is changed in place.
+    pub(super) fn reads_only_metadata(&self) -> bool {
+        !self.changes_inode() && !matches!(self, Self::Locate(_) | Self::Read { .. })
+    }
+
+    pub(super) fn locks_pages(&self) -> bool {
+        matches!(self, Self::Read { .. } | Self::Append { .. })
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Description {
+    pub(crate) attributes: Attributes,
+    pub(crate) parent: InodeId,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Answer {
+    Done,
+    Description(Description),
+    Bytes(Bytes),
+    Names(Vec<Bytes>),
+    Found(Option<Child>),
+    Listed(Vec<Listed>),
+    /// A rename was not done, because its new name stands for this instead.
+    Occupied(Option<Child>),
+    Layout(Layout),
+    Offset(u64),
+    /// One outcome for each segment.
+    Written(Vec<Result<()>>),
+}
+
+/// Unpacks the kind of [`Answer`] that a piece of work is known to have.
+macro_rules! answer {
+    ($variant:ident, $answer:expr) => {
+        match $answer {
+            $crate::hosting::Answer::$variant(value) => value,
+            other => panic!("a host sent {other:?} for {}", stringify!($variant)),
+        }
+    };
+}
+pub(crate) use answer;

@@ -1,0 +1,137 @@
+//! What must happen before each kind of lock can go to another node.
+
+use std::rc::{Rc, Weak};
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{LocalBoxFuture, join};
+use glockworks_cluster::{DemoteFailed, Demoter, Kind, LockError, LockId, Mode};
+use glockworks_runtime::sleep;
+
+use super::{ALL_PAGES, InodeState, lock_of, patient};
+use crate::interface::{InodeId, Result};
+use crate::node::Node;
+use crate::storage::{Owner, Settling};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+type Demotion = LocalBoxFuture<'static, Result<()>>;
+
+pub(crate) struct Demotions(pub(crate) Weak<Node>);
+
+impl Demoter for Demotions {
+    fn demote(
+        &self,
+        lock: LockId,
+        _from: Mode,
+        to: Mode,
+    ) -> Option<LocalBoxFuture<'static, std::result::Result<(), DemoteFailed>>> {
+        let mut demotion = match self.0.upgrade() {
+            Some(node) => node.start_demotion(lock, to)?,
+            None => async { Err(crate::interface::Error::Fenced) }.boxed_local(),
+        };
+        // Most have nothing to wait for, and are not worth a task.
+        if let Some(outcome) = (&mut demotion).now_or_never() {
+            let error = outcome.err()?;
+            demotion = async { Err(error) }.boxed_local();
+        }
+        Some(
+            demotion
+                .map(|done| done.map_err(|error| DemoteFailed(error.to_string())))
+                .boxed_local(),
+        )
+    }
+}
+
+impl Node {
+    fn start_demotion(self: Rc<Self>, lock: LockId, to: Mode) -> Option<Demotion> {
+        let inode = || self.inodes.get(InodeId(lock.object));
+        Some(match lock.kind {
+            Kind::Inode => {
+                let state = inode()?;
+                self.demote_inode(state, to).boxed_local()
+            }
+            Kind::Page => {
+                let deferred = inode()?.deferred()?;
+                if to == Mode::Unlocked {
+                    deferred.locked_pages.borrow_mut().remove(&lock.index);
+                }
+                let pages = lock.index..lock.index + 1;
+                let recall =
+                    self.upper.recall_pages(InodeId(lock.object), pages, to == Mode::Shared);
+                async move {
+                    recall.await;
+                    deferred.outbox.drain().await;
+                    Ok(())
+                }
+                .boxed_local()
+            }
+            Kind::Host => {
+                let state = inode()?;
+                let deferred = state.deferred()?;
+                async move {
+                    deferred.resign().await;
+                    self.hand_over(Owner::Inode(state.id)).await
+                }
+                .boxed_local()
+            }
+            Kind::Group => {
+                self.space.lose_group(lock.object as u32);
+                async move { self.hand_over(Owner::Group(lock.object as u32)).await }.boxed_local()
+            }
+            Kind::Slot => {
+                let slot = u32::try_from(lock.object).ok()?;
+                let owner = Owner::Inode(InodeId(self.geometry.slot_inode(slot)));
+                async move { self.hand_over(owner).await }.boxed_local()
+            }
+            Kind::Open | Kind::GroupMap | Kind::Rename => return None,
+        })
+    }
+
+    pub(crate) async fn hand_over(&self, owner: Owner) -> Result<()> {
+        self.storage.settle(owner, Settling::ForWriters).await?;
+        self.storage.evict(owner);
+        Ok(())
+    }
+
+    async fn demote_inode(self: Rc<Self>, state: Rc<InodeState>, to: Mode) -> Result<()> {
+        let (inode, owner) = (state.id, Owner::Inode(state.id));
+        state.start_recall();
+        if (state.mode(), to) == (Mode::Exclusive, Mode::Shared) {
+            self.upper.recall_pages(inode, ALL_PAGES, true).await;
+            state.end_recall().await;
+            state.lower_mode(Mode::Shared);
+            return self.storage.settle(owner, Settling::ForReaders).await;
+        }
+
+        let pages = self.upper.recall_pages(inode, ALL_PAGES, false);
+        join(pages, self.upper.recall_metadata(inode)).await;
+        state.end_recall().await;
+        if let Some(deferred) = state.deferred() {
+            // In this order, because sending the last pages may make this node the host.
+            deferred.outbox.drain().await;
+            self.release_pages(inode, &deferred);
+            self.member.release(lock_of(Kind::Host, inode)).await;
+        }
+        self.forget_name(&state);
+        let (settled, protected) = join(self.hand_over(owner), self.protect_if_open(&state)).await;
+        state.lower_mode(Mode::Unlocked);
+        self.inodes.remove_if_unused(&state);
+        settled.and(protected)
+    }
+
+    /// Only a holder of the inode's lock ever keeps its open lock from us, so this cannot wait on
+    /// the node that is waiting for this demote.
+    async fn protect_if_open(&self, state: &InodeState) -> Result<()> {
+        while state.opens.get() > 0 && state.open_holder.borrow().is_none() {
+            match self.member.acquire(lock_of(Kind::Open, state.id), patient(Mode::Shared)).await {
+                Ok(holder) => {
+                    _ = state.open_holder.replace((state.opens.get() > 0).then_some(holder))
+                }
+                Err(LockError::Fenced) => return Err(LockError::Fenced.into()),
+                Err(_) => sleep(RETRY_PAUSE).await,
+            }
+        }
+        Ok(())
+    }
+}

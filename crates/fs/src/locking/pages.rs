@@ -1,0 +1,126 @@
+//! The locks on the pages of a deferred inode, under which its data is cached and changed.
+//!
+//! There is one for each page, so nodes that share no page never disturb each other. All those of
+//! a call travel in one message, so their number costs no round trips.
+
+use std::ops::Range;
+use std::rc::Rc;
+
+use futures::future::join_all;
+use glockworks_cluster::{Holder, Kind, LockError, LockId, Mode, Request, Wait};
+
+use super::{ALL_PAGES, InodeState, patient};
+use crate::hosting::Deferred;
+use crate::interface::{Error, InodeId, Result};
+use crate::node::Node;
+
+fn page_lock(inode: InodeId, page: u64) -> LockId {
+    LockId::new(Kind::Page, inode.0, page)
+}
+
+impl Node {
+    /// Asks for all of `pages` without waiting for any. Returns the holders of those that come
+    /// before the first refusal.
+    async fn try_pages(
+        &self,
+        (inode, deferred): (InodeId, &Deferred),
+        pages: Range<u64>,
+        request: Request,
+    ) -> Result<Vec<Holder>> {
+        let asked = pages.clone().map(|page| self.member.acquire(page_lock(inode, page), request));
+        let asked: Vec<_> = asked.collect();
+        let (mut holders, mut unbroken) = (Vec::with_capacity(asked.len()), true);
+        for (page, answer) in pages.zip(asked) {
+            match answer.await {
+                Ok(holder) => {
+                    deferred.locked_pages.borrow_mut().insert(page);
+                    holders.extend(unbroken.then_some(holder));
+                }
+                Err(LockError::WouldBlock { .. }) => unbroken = false,
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(holders)
+    }
+
+    /// Takes every one of `pages`, in order. Nothing to do unless the inode is deferred.
+    pub(crate) async fn lock_pages(
+        &self,
+        state: &InodeState,
+        pages: Range<u64>,
+        mode: Mode,
+    ) -> Result<Vec<Holder>> {
+        let Some(deferred) = state.deferred() else { return Ok(Vec::new()) };
+        let mut holders = Vec::new();
+        loop {
+            let mut next = pages.start + holders.len() as u64;
+            if next + 1 < pages.end {
+                // The nudge has all their holders let go at once, not one after another.
+                let request = Request::new(mode, Wait::TryAndNudge);
+                holders
+                    .extend(self.try_pages((state.id, &deferred), next..pages.end, request).await?);
+                next = pages.start + holders.len() as u64;
+            }
+            if next >= pages.end {
+                return Ok(holders);
+            }
+            holders.push(self.member.acquire(page_lock(state.id, next), patient(mode)).await?);
+            deferred.locked_pages.borrow_mut().insert(next);
+        }
+    }
+
+    /// As [`Self::lock_pages`], but several pages are only a guess at what will be used, and are
+    /// never taken from another node.
+    pub(crate) async fn lock_pages_to_fill(
+        &self,
+        state: &InodeState,
+        pages: Range<u64>,
+        mode: Mode,
+    ) -> Result<Vec<Holder>> {
+        let Some(deferred) = state.deferred() else { return Ok(Vec::new()) };
+        deferred.has_filled.set(true);
+        let count = pages.end - pages.start;
+        if count <= 1 {
+            return self.lock_pages(state, pages, mode).await;
+        }
+        let request = Request::new(mode, Wait::Try);
+        let holders = self.try_pages((state.id, &deferred), pages, request).await?;
+        if holders.len() as u64 == count { Ok(holders) } else { Err(Error::OnePageAtATime) }
+    }
+
+    /// Gets free pages' locks in the background, so that they are cached when needed.
+    pub(crate) fn prefetch_page_locks(self: &Rc<Self>, state: &InodeState, pages: Range<u64>) {
+        let Some(deferred) = state.deferred() else { return };
+        let (node, inode) = (Rc::clone(self), state.id);
+        self.tasks.spawn(async move {
+            let request = Request::new(Mode::Exclusive, Wait::Try);
+            // One by one, so that no holder lingers while the others are on their way.
+            let each = pages.map(|page| {
+                let taken = node.try_pages((inode, &deferred), page..page + 1, request);
+                async { drop(taken.await) }
+            });
+            join_all(each).await;
+        });
+    }
+
+    pub(super) fn release_pages(&self, inode: InodeId, deferred: &Deferred) {
+        for page in deferred.locked_pages.take() {
+            drop(self.member.release(page_lock(inode, page)));
+        }
+    }
+
+    /// On a hot file, the next to want these pages is probably another node. Giving them back now
+    /// spares it a callback.
+    pub(crate) fn give_back_pages(self: &Rc<Self>, state: Rc<InodeState>) {
+        let Some(deferred) = state.deferred().filter(|deferred| deferred.has_filled.take()) else {
+            return;
+        };
+        let node = Rc::clone(self);
+        self.tasks.spawn(async move {
+            node.upper.recall_pages(state.id, ALL_PAGES, false).await;
+            if state.opens.get() == 0 {
+                node.release_pages(state.id, &deferred);
+            }
+        });
+    }
+}

@@ -1,0 +1,72 @@
+//! Locking an inode to change its size, which needs care.
+//!
+//! While the kernel waits for a change of size, it writes none of that file's pages back. If the
+//! change waited for a demote, and the demote for those pages, neither would ever end. So it goes
+//! ahead of a pending demote, and even overtakes one that is already recalling the pages.
+
+use std::future::pending;
+use std::rc::Rc;
+use std::time::Duration;
+
+use glockworks_cluster::{Deferral, Mode};
+use glockworks_runtime::sleep;
+
+use super::{Held, InodeState, patient};
+use crate::interface::{Error, InodeId, Result};
+use crate::node::Node;
+use crate::signal::Pass;
+
+/// Shortening a deferred file needs this node's own demote first, so there is no going ahead. If
+/// that takes this long, it is stuck on dirty pages, and the only way out is to fail.
+const OWN_RECALL_PATIENCE: Duration = Duration::from_secs(3);
+
+pub(crate) struct Access {
+    pub(crate) state: Rc<InodeState>,
+    _held: Option<Held>,
+    _pass: Option<Pass>,
+}
+
+impl Node {
+    pub(crate) async fn lock_to_change(
+        &self,
+        inode: InodeId,
+        resizes: bool,
+        may_defer: bool,
+    ) -> Result<Access> {
+        let (deferral, modes) = match may_defer {
+            true => (Deferral::Accept, &[Mode::Exclusive, Mode::Deferred][..]),
+            false => (Deferral::Refuse, &[Mode::Exclusive][..]),
+        };
+        let mut request = patient(Mode::Exclusive).with_deferral(deferral);
+        request.ahead_of_demote = resizes;
+        // A file that is not open here has no dirty pages.
+        let open = self.inodes.get(inode).filter(|state| resizes && state.opens.get() > 0);
+        let overtaken = async {
+            let Some(state) = &open else { return pending().await };
+            let pass = state.overtake_recall(modes).await;
+            Access { state: Rc::clone(state), _held: None, _pass: Some(pass) }
+        };
+        let stuck = async {
+            let Some(state) = open.as_ref().filter(|_| !may_defer) else { return pending().await };
+            loop {
+                let earlier = state.deferred();
+                sleep(OWN_RECALL_PATIENCE).await;
+                if let (Some(before), Some(after)) = (earlier, state.deferred())
+                    && Rc::ptr_eq(&before, &after)
+                    && after.has_filled.get()
+                {
+                    return;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            held = self.acquire_inode(inode, request) => {
+                let held = held?;
+                Ok(Access { state: Rc::clone(&held.state), _held: Some(held), _pass: None })
+            }
+            access = overtaken => Ok(access),
+            () = stuck => Err(Error::Busy),
+        }
+    }
+}

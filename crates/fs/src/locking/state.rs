@@ -1,0 +1,164 @@
+//! What a node remembers of an inode while it has the inode's lock, or has it open.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use glockworks_cluster::{Holder, Mode};
+use glockworks_runtime::{Instant, now, wall_clock};
+use rustc_hash::FxHashMap;
+
+use crate::hosting::Deferred;
+use crate::interface::{Cacheable, Error, InodeId};
+use crate::names::KnownName;
+use crate::node::Node;
+use crate::signal::{Pass, Signal, Turnstile};
+
+/// The kernel's timers start late and overshoot.
+const LEASE_MARGIN: Duration = Duration::from_millis(50);
+/// A directory that has not changed for this long is unlikely to be wanted by a writer.
+const QUIET: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(crate) struct InodeTable(RefCell<FxHashMap<InodeId, Rc<InodeState>>>);
+
+impl InodeTable {
+    pub(crate) fn get(&self, inode: InodeId) -> Option<Rc<InodeState>> {
+        self.0.borrow().get(&inode).cloned()
+    }
+
+    pub(crate) fn get_or_insert(&self, inode: InodeId) -> Rc<InodeState> {
+        let mut table = self.0.borrow_mut();
+        Rc::clone(table.entry(inode).or_insert_with(|| Rc::new(InodeState::new(inode))))
+    }
+
+    pub(crate) fn remove_if_unused(&self, state: &InodeState) {
+        if state.mode() == Mode::Unlocked && state.opens.get() == 0 {
+            self.0.borrow_mut().remove(&state.id);
+        }
+    }
+
+    pub(crate) fn all(&self) -> Vec<Rc<InodeState>> {
+        self.0.borrow().values().cloned().collect()
+    }
+}
+
+pub(crate) struct InodeState {
+    pub(crate) id: InodeId,
+    /// The rights that this node may use. During a demote they end before the lock does.
+    mode: Cell<Mode>,
+    granted_at: Cell<Instant>,
+    /// Counts the demotes that have started, so that a caller can tell that none did meanwhile.
+    demotes: Cell<u32>,
+    recalling: Cell<bool>,
+    recall_started: Signal,
+    ahead_of_demote: Turnstile,
+    /// Made here, and the lock has never been anywhere else.
+    pub(crate) only_here: Cell<bool>,
+    /// When the inode last changed by the wall clock, if it has been read. Only ever a hint.
+    pub(crate) modified_seconds: Cell<i64>,
+    pub(crate) opens: Cell<u32>,
+    /// Tells a node that deletes the inode that it is open here. Until the inode's own lock
+    /// leaves, nobody can delete it, so this is taken only then.
+    pub(crate) open_holder: RefCell<Option<Holder>>,
+    /// Why data that was accepted could not be written. The next sync reports it.
+    pub(crate) write_error: RefCell<Option<Error>>,
+    pub(crate) name: KnownName,
+    deferred: RefCell<Option<Rc<Deferred>>>,
+}
+
+impl InodeState {
+    fn new(id: InodeId) -> Self {
+        Self {
+            id,
+            mode: Cell::default(),
+            granted_at: Cell::default(),
+            demotes: Cell::default(),
+            recalling: Cell::default(),
+            recall_started: Signal::default(),
+            ahead_of_demote: Turnstile::default(),
+            only_here: Cell::default(),
+            modified_seconds: Cell::new(i64::MAX),
+            opens: Cell::default(),
+            open_holder: RefCell::default(),
+            write_error: RefCell::default(),
+            name: KnownName::default(),
+            deferred: RefCell::default(),
+        }
+    }
+
+    pub(crate) fn mode(&self) -> Mode {
+        self.mode.get()
+    }
+
+    pub(crate) fn is_deferred(&self) -> bool {
+        self.mode() == Mode::Deferred
+    }
+
+    /// Present exactly while the mode is deferred.
+    pub(crate) fn deferred(&self) -> Option<Rc<Deferred>> {
+        self.deferred.borrow().clone()
+    }
+
+    pub(crate) fn demotes(&self) -> u32 {
+        self.demotes.get()
+    }
+
+    pub(super) fn note_grant(&self, mode: Mode, number: impl FnOnce() -> u64) {
+        if self.mode.replace(mode) == Mode::Unlocked {
+            self.granted_at.set(now());
+            self.name.forget(number());
+            self.deferred.replace((mode == Mode::Deferred).then(|| Rc::new(Deferred::new())));
+        }
+    }
+
+    pub(super) fn start_recall(&self) {
+        self.demotes.update(|count| count.wrapping_add(1));
+        self.only_here.set(false);
+        self.recalling.set(true);
+        self.recall_started.raise();
+    }
+
+    pub(super) async fn end_recall(&self) {
+        self.recalling.set(false);
+        self.ahead_of_demote.emptied().await;
+    }
+
+    pub(super) fn lower_mode(&self, mode: Mode) {
+        self.mode.set(mode);
+        self.deferred.take();
+    }
+
+    /// Ends when a demote from one of `modes` is waiting for the upper cache, and then keeps that
+    /// demote from going further.
+    pub(crate) async fn overtake_recall(&self, modes: &[Mode]) -> Pass {
+        self.recall_started.until(|| self.recalling.get() && modes.contains(&self.mode())).await;
+        self.ahead_of_demote.enter()
+    }
+}
+
+impl Node {
+    /// For an answer that was read just now under the inode's lock.
+    pub(crate) fn cacheable<T>(&self, state: &InodeState, value: T) -> Cacheable<T> {
+        let caching = matches!(state.mode(), Mode::Shared | Mode::Exclusive);
+        let keep_for = if caching && !state.recalling.get() {
+            self.member.lease_left().saturating_sub(LEASE_MARGIN)
+        } else {
+            Duration::ZERO
+        };
+        Cacheable { value, keep_for }
+    }
+
+    /// A name can sometimes be recalled only by waiting out its time, so in a directory that other
+    /// nodes may soon want, that time grows with how long they have left it alone.
+    pub(crate) fn cacheable_name<T>(&self, directory: &InodeState, value: T) -> Cacheable<T> {
+        let mut answer = self.cacheable(directory, value);
+        let age = (wall_clock().as_secs() as i64).saturating_sub(directory.modified_seconds.get());
+        if age < QUIET.as_secs() as i64 {
+            let head_start = Duration::from_millis(if directory.only_here.get() { 40 } else { 0 });
+            let undisturbed = directory.granted_at.get().elapsed() + head_start;
+            answer.keep_for = answer.keep_for.min(undisturbed / 2);
+        }
+        answer
+    }
+}

@@ -1,0 +1,82 @@
+//! Finding and listing names.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use glockworks_cluster::Mode;
+
+use super::{Child, check_name};
+use crate::hosting::{Work, answer};
+use crate::interface::{Attributes, Cacheable, Error, InodeId, Listed};
+use crate::locking::InodeState;
+use crate::node::Node;
+use crate::setback::{Attempt, Setback};
+
+impl Node {
+    /// The caller holds the directory's lock.
+    pub(super) async fn find(
+        self: &Rc<Self>,
+        parent: &InodeState,
+        name: &[u8],
+    ) -> Attempt<Option<Child>> {
+        if let Some(child) = self.known_child(parent, name) {
+            return Ok(Some(child));
+        }
+        Ok(answer!(Found, self.perform(parent, Work::Find(Bytes::copy_from_slice(name))).await?))
+    }
+
+    pub(crate) async fn lookup(
+        self: &Rc<Self>,
+        parent: InodeId,
+        name: &[u8],
+    ) -> Attempt<Cacheable<Option<Cacheable<Attributes>>>> {
+        check_name(name)?;
+        let mut gone = None;
+        loop {
+            let held = self.lock(parent, Mode::Shared).await?;
+            let (directory, demotes) = (Rc::clone(&held.state), held.demotes());
+            let asked_at = self.next_number();
+            let Some(child) = self.find(&held, name).await? else {
+                return Ok(self.cacheable_name(&held, None));
+            };
+            // The order of locks is by id, so the directory's cannot be kept.
+            drop(held);
+            let held = self.lock(child.inode, Mode::Shared).await?;
+            let attributes = match self.describe(&held).await {
+                Ok(description) if description.attributes.links > 0 => description.attributes,
+                // The name went meanwhile. If it still stands for the same dead inode, it is damage.
+                Ok(_) | Err(Setback::Failed(Error::Stale)) if gone != Some(child) => {
+                    gone = Some(child);
+                    continue;
+                }
+                Ok(_) | Err(Setback::Failed(Error::Stale)) => {
+                    let place = self.geometry.inode_place(child.inode.0);
+                    return Err(place.damage("is deleted or missing, yet has a name").into());
+                }
+                Err(setback) => return Err(setback),
+            };
+            let is_steady = held.name.is_steady_since(asked_at);
+            if is_steady {
+                self.remember_name(&directory, name, child);
+            }
+            let mut entry =
+                self.cacheable_name(&directory, Some(self.cacheable(&held, attributes)));
+            if directory.demotes() != demotes {
+                entry.keep_for = Duration::ZERO;
+            }
+            return Ok(entry);
+        }
+    }
+
+    pub(crate) async fn list(
+        self: &Rc<Self>,
+        directory: InodeId,
+        position: u64,
+        limit: usize,
+    ) -> Attempt<Vec<Listed>> {
+        let held = self.lock(directory, Mode::Shared).await?;
+        let work = Work::List { position, limit: limit.min(4096) };
+        Ok(answer!(Listed, self.perform(&held, work).await?))
+    }
+}

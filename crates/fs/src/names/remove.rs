@@ -1,0 +1,62 @@
+//! Taking a name away. The inode itself is left to the reaper.
+
+use std::rc::Rc;
+
+use bytes::Bytes;
+use glockworks_cluster::Deferral;
+
+use super::{Child, check_name, entries, links};
+use crate::hosting::Work;
+use crate::interface::{Error, InodeId, Result};
+use crate::locking::{InodeState, LockSet};
+use crate::node::Node;
+use crate::setback::{Attempt, Setback};
+
+/// Whether `child` is of a type that a call meant for directories, or for the rest, can remove.
+pub(super) fn check_type(child: Child, directory_expected: bool) -> Result<()> {
+    match (child.is_directory(), directory_expected) {
+        (true, false) => Err(Error::IsDirectory),
+        (false, true) => Err(Error::NotDirectory),
+        _ => Ok(()),
+    }
+}
+
+impl Node {
+    /// Once the child is locked, a name that stands for it will go on doing so.
+    pub(super) async fn confirm_name(
+        self: &Rc<Self>,
+        parent: &InodeState,
+        name: &[u8],
+        child: Child,
+    ) -> Attempt<()> {
+        if self.find(parent, name).await? == Some(child) { Ok(()) } else { Err(Setback::Changed) }
+    }
+
+    pub(crate) async fn remove(
+        self: &Rc<Self>,
+        parent: InodeId,
+        name: &[u8],
+        directory_expected: bool,
+    ) -> Attempt<()> {
+        check_name(name)?;
+        let mut locks = LockSet::default();
+        self.lock_more(&mut locks, [(parent, Deferral::Accept)]).await?;
+        let child = self.find(locks.get(parent), name).await?.ok_or(Error::NotFound)?;
+        check_type(child, directory_expected)?;
+        self.lock_more(&mut locks, [(child.inode, Deferral::Refuse)]).await?;
+        let directory = locks.get(parent);
+        self.confirm_name(directory, name, child).await?;
+        let _changing = self.changing_names(&locks, [child.inode]);
+
+        if directory.is_deferred() {
+            self.transact(|change| links::make_unsure(change, child.inode, (parent, name))).await?;
+            let work = Work::Remove { name: Bytes::copy_from_slice(name), child };
+            return self.change_name_at_host(directory, child.inode, work, false).await.map(drop);
+        }
+        self.transact(|change| {
+            links::drop_link(change, child.inode)?;
+            entries::set(change, parent, name, None)
+        })
+        .await
+    }
+}

@@ -1,0 +1,154 @@
+//! The state of one incarnation, and the two loops that every call runs in.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use glockworks_cluster::Member;
+use glockworks_format::Geometry;
+use glockworks_runtime::{Tasks, sleep, timeout, yield_now};
+
+use crate::interface::{Error, Result, UpperCache};
+use crate::locking::InodeTable;
+use crate::setback::{Attempt, Setback};
+use crate::signal::Signal;
+use crate::space::Space;
+use crate::storage::{Step, Stop, Storage, Transaction, View, Want};
+
+/// Under the promised 30 s, and over the wait for one lock, whose failure says more.
+const CALL_DEADLINE: Duration = Duration::from_secs(26);
+const LEASE_POLL: Duration = Duration::from_millis(10);
+
+pub(crate) struct Node {
+    pub(crate) member: Rc<Member>,
+    pub(crate) upper: Rc<dyn UpperCache>,
+    pub(crate) geometry: Geometry,
+    pub(crate) storage: Storage,
+    pub(crate) space: Space,
+    pub(crate) inodes: InodeTable,
+    pub(crate) tasks: Tasks,
+    pub(crate) lifetime: Lifetime,
+}
+
+#[derive(Default)]
+pub(crate) struct Lifetime {
+    ended: Cell<bool>,
+    ending: Signal,
+    /// A call ran out of time while the lease had lapsed, and the lease has not been seen since.
+    stalled: Cell<bool>,
+    numbers: Cell<u64>,
+}
+
+impl Node {
+    /// Stops all work without writing anything more.
+    pub(crate) fn end(&self) {
+        self.lifetime.ended.set(true);
+        self.lifetime.ending.raise();
+        self.storage.stop();
+        self.tasks.stop();
+    }
+
+    /// Greater than all that came before, in this incarnation.
+    pub(crate) fn next_number(&self) -> u64 {
+        self.lifetime.numbers.update(|number| number + 1);
+        self.lifetime.numbers.get()
+    }
+
+    /// Makes attempts until one succeeds or fails for good, or the time is up.
+    ///
+    /// An attempt can be dropped at any `await`, and must leave things right when it is.
+    pub(crate) async fn call<T>(
+        self: &Rc<Self>,
+        attempt: impl AsyncFn() -> Attempt<T>,
+    ) -> Result<T> {
+        let no_answer = || Error::Unavailable("the disk or another node does not answer".into());
+        let Lifetime { ended, ending, stalled, .. } = &self.lifetime;
+        // The kernel queues calls behind a waiting one, so their deadlines would add up.
+        if stalled.get() && self.member.lease_left().is_zero() {
+            return Err(no_answer());
+        }
+        stalled.set(false);
+        let attempts = async {
+            let mut outcome = attempt().await;
+            loop {
+                match outcome {
+                    Ok(output) => return Ok(output),
+                    Err(Setback::Failed(error)) => return Err(error),
+                    Err(Setback::Changed | Setback::NotHost) => yield_now().await,
+                    Err(Setback::Unsure(inode)) => {
+                        if let Err(setback) = Box::pin(self.settle_unsure_link(inode)).await {
+                            outcome = Err(setback);
+                            continue;
+                        }
+                    }
+                }
+                outcome = attempt().await;
+            }
+        };
+        let result = tokio::select! {
+            biased;
+            result = timeout(CALL_DEADLINE, attempts) => result.unwrap_or_else(|_| Err(no_answer())),
+            () = ending.until(|| ended.get()) => Err(Error::Fenced),
+        };
+        if matches!(result, Err(Error::Unavailable(_))) {
+            stalled.set(self.member.lease_left().is_zero());
+        }
+        result
+    }
+
+    /// Runs `body` as one atomic change, fetching what it wants. It is not yet durable on return.
+    pub(crate) async fn transact<T>(
+        self: &Rc<Self>,
+        body: impl FnMut(&mut Transaction) -> Step<T>,
+    ) -> Attempt<T> {
+        self.run(View::Current, true, body).await
+    }
+
+    /// As [`Self::transact`], for a `body` that only reads.
+    pub(crate) async fn inspect<T>(
+        self: &Rc<Self>,
+        view: View,
+        body: impl FnMut(&mut Transaction) -> Step<T>,
+    ) -> Attempt<T> {
+        self.run(view, false, body).await
+    }
+
+    async fn run<T>(
+        self: &Rc<Self>,
+        view: View,
+        changes: bool,
+        mut body: impl FnMut(&mut Transaction) -> Step<T>,
+    ) -> Attempt<T> {
+        // A group that was fetched stays until it has been used, however many others want it.
+        let mut group = None;
+        loop {
+            if changes {
+                self.storage.admit().await?;
+            }
+            let want = match self.storage.attempt(view, &self.space, &mut body) {
+                Ok(output) => return Ok(output),
+                Err(Stop::Setback(setback)) => return Err(setback),
+                Err(Stop::Wants(want)) => want,
+            };
+            match want {
+                Want::Block(place) => self.storage.load(place).await?,
+                Want::Edge { inode, block } => self.storage.load_edge(inode, block).await?,
+                Want::Group(number) => {
+                    drop(group.take());
+                    group = Some(Box::pin(self.take_group(number)).await?);
+                }
+                Want::Room(room) => {
+                    drop(group.take());
+                    group = Box::pin(self.find_room(room)).await?;
+                }
+            }
+        }
+    }
+
+    /// Ends once it is certain that this node had not been fenced when it was called.
+    pub(crate) async fn confirm_lease(&self) {
+        while self.member.lease_left().is_zero() {
+            sleep(LEASE_POLL).await;
+        }
+    }
+}

@@ -1,0 +1,31 @@
+//! How a node's memory is shared out.
+
+/// An inode's sector, its state, its lock, and the mount's record of it.
+const BYTES_PER_LOCK: usize = 2048;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    pub memory_bytes: u64,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self { memory_bytes: 256 << 20 }
+    }
+}
+
+impl Settings {
+    /// How many locks the node's member should cache. Evicting a lock evicts its inode.
+    pub fn cached_locks(&self) -> usize {
+        (self.memory_bytes as usize / 3 / BYTES_PER_LOCK).max(64)
+    }
+
+    pub(crate) fn cache_bytes(&self) -> usize {
+        (self.memory_bytes as usize / 5).max(512 << 10)
+    }
+
+    /// The data of one commit. The next gathers while it is written, from a copy.
+    pub(crate) fn buffer_bytes(&self) -> usize {
+        (self.memory_bytes as usize / 16).clamp(64 << 10, 32 << 20)
+    }
+}

@@ -1,0 +1,163 @@
+//! Blocks and inodes: where new ones come from, and how deleted ones come back.
+//!
+//! A node allocates only from the few groups whose locks it has, so allocating costs no message.
+//! It frees nothing at once: a transaction notes its litter in the node's own slot, and the
+//! [`reaper`] takes that to whichever groups it came from. So no call waits for another node's
+//! group, and no block is used again before its release is durable.
+
+mod groups;
+mod inode_pool;
+mod reaper;
+mod usage;
+
+use std::cell::{Cell, RefCell};
+
+use glockworks_format::{Blocks, BlocksMut, Geometry, GroupHeader, Run};
+
+use self::inode_pool::InodePool;
+use self::reaper::Reaper;
+use self::usage::OthersUsage;
+use crate::interface::InodeId;
+use crate::signal::Signal;
+use crate::storage::{Step, Stop, Transaction, Want};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Room {
+    Blocks,
+    /// Blocks, down to the last: deleting from a full volume must work, and may need a few.
+    Reserve,
+    Inodes,
+}
+
+impl Room {
+    fn in_group(self, header: &GroupHeader, geometry: &Geometry) -> u32 {
+        match self {
+            Self::Blocks => header.free_blocks().saturating_sub(reserve_per_group(geometry)),
+            Self::Reserve => header.free_blocks(),
+            Self::Inodes => header.free_inodes(),
+        }
+    }
+}
+
+fn reserve_per_group(geometry: &Geometry) -> u32 {
+    (geometry.data_blocks_per_group() as u32 / 512).max(4)
+}
+
+pub(crate) struct Space {
+    slot_inode: InodeId,
+    /// The groups whose locks this node has and is not giving up, oldest first.
+    groups: RefCell<Vec<u32>>,
+    /// The end of the last allocation, where the next new file goes.
+    next_block: Cell<u64>,
+    /// Where the search for a group goes on. It starts at a different place for each slot.
+    next_group: Cell<u32>,
+    searching: tokio::sync::Mutex<()>,
+    running_low: Cell<bool>,
+    ran_low: Signal,
+    pool: InodePool,
+    reaper: Reaper,
+    others_usage: OthersUsage,
+}
+
+impl Space {
+    pub(crate) fn new(geometry: &Geometry, slot: u32) -> Self {
+        // Reversing the bits spreads any number of slots evenly over the volume.
+        let home = (u64::from(slot.reverse_bits()) * u64::from(geometry.groups())) >> 32;
+        Self {
+            slot_inode: InodeId(geometry.slot_inode(slot)),
+            groups: RefCell::default(),
+            next_block: Cell::default(),
+            next_group: Cell::new(home as u32),
+            searching: tokio::sync::Mutex::default(),
+            running_low: Cell::new(true),
+            ran_low: Signal::default(),
+            pool: InodePool::new(),
+            reaper: Reaper::default(),
+            others_usage: OthersUsage::default(),
+        }
+    }
+
+    pub(crate) fn slot_inode(&self) -> InodeId {
+        self.slot_inode
+    }
+
+    pub(crate) fn lose_group(&self, group: u32) {
+        self.groups.borrow_mut().retain(|&held| held != group);
+    }
+}
+
+fn header<'a>(transaction: &'a mut Transaction, group: u32) -> Step<&'a GroupHeader> {
+    let place = transaction.geometry.group_place(group);
+    Ok(GroupHeader::view(transaction.read(place)?))
+}
+
+fn header_mut<'a>(transaction: &'a mut Transaction, group: u32) -> Step<&'a mut GroupHeader> {
+    if !transaction.space.groups.borrow().contains(&group) {
+        return Err(Stop::Wants(Want::Group(group)));
+    }
+    let place = transaction.geometry.group_place(group);
+    Ok(GroupHeader::view_mut(transaction.write(place)?))
+}
+
+/// Each group of this node that has such room, and how much.
+fn rooms(transaction: &mut Transaction, room: Room) -> Step<smallvec::SmallVec<[(u32, u32); 16]>> {
+    let (geometry, space) = (transaction.geometry, transaction.space);
+    let mut found = smallvec::SmallVec::new();
+    for &group in space.groups.borrow().iter() {
+        let free = room.in_group(header(transaction, group)?, geometry);
+        found.extend((free > 0).then_some((group, free)));
+    }
+    Ok(found)
+}
+
+fn count_usage(transaction: &mut Transaction, blocks: i64, inodes: i64) -> Step<()> {
+    let slot = transaction.inode_mut(transaction.space.slot_inode)?;
+    slot.slot_blocks += blocks;
+    slot.slot_inodes += inodes;
+    Ok(())
+}
+
+/// Takes at least one block and at most `wanted`, at `goal` if it can.
+pub(crate) fn allocate(
+    transaction: &mut Transaction,
+    room: Room,
+    goal: Option<u64>,
+    wanted: u32,
+) -> Step<Run> {
+    let (geometry, space) = (transaction.geometry, transaction.space);
+    let rooms = rooms(transaction, room)?;
+    let near = |block| {
+        let home = geometry.group_of_block(block)?;
+        rooms.iter().find(|(group, _)| *group == home).map(|&found| (found, block))
+    };
+    let ((group, free), goal) = goal
+        .and_then(near)
+        .or_else(|| near(space.next_block.get()))
+        .or_else(|| rooms.iter().max_by_key(|(_, free)| free).map(|&found| (found, 0)))
+        .ok_or(Stop::Wants(Want::Room(room)))?;
+    let run = header_mut(transaction, group)?
+        .allocate(goal, wanted.min(free))
+        .expect("a verified header's free count is right");
+    count_usage(transaction, run.length.into(), 0)?;
+    space.next_block.set(run.end());
+
+    let left: u32 = rooms.iter().map(|(_, free)| free).sum();
+    let low = geometry.data_blocks_per_group() as u32 / 4;
+    if left >= low && left - run.length < low {
+        space.running_low.set(true);
+        space.ran_low.raise();
+    }
+    Ok(run)
+}
+
+/// Marks an inode from [`crate::node::Node::next_inode`] as in use. False if it already is.
+pub(crate) fn claim_inode(transaction: &mut Transaction, inode: InodeId) -> Step<bool> {
+    let group = transaction.geometry.group_of_inode(inode.0).expect("it came from a group");
+    let header = header_mut(transaction, group)?;
+    if header.has_inode(inode.0) {
+        return Ok(false);
+    }
+    header.mark_inode(inode.0)?;
+    count_usage(transaction, 0, 1)?;
+    Ok(true)
+}

@@ -1,0 +1,328 @@
+//! Metadata blocks in memory, and how far each has got on its way back to the disk.
+//!
+//! A change is first *gathered*, then *sealed* into a journal record, then *durable*, then
+//! *placed* at the block's own address, and at last *forgotten* by the journal.
+
+use std::cell::Cell;
+use std::collections::{BTreeSet, VecDeque};
+
+use bytes::{Bytes, BytesMut};
+use glockworks_format::journal::RecordBuilder;
+use glockworks_format::{Place, seal};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::{Loading, Owner, Settling, View};
+use crate::interface::Error;
+
+/// What a cached block costs besides its bytes.
+const OVERHEAD_BYTES: usize = 200;
+
+struct Block {
+    owner: Owner,
+    current: Bytes,
+    /// As the newest record has it. `None` for a new block that is in no record yet.
+    sealed: Option<Bytes>,
+    durable: Option<Bytes>,
+    last_commit: u64,
+    /// The oldest durable commit whose changes are not in place.
+    unplaced_since: Option<u64>,
+    /// Kept only until that is durable, for readers of the durable view.
+    freed_in: Option<u64>,
+    recently_used: Cell<bool>,
+}
+
+#[derive(Default)]
+struct Holdings {
+    blocks: FxHashSet<u64>,
+    /// Addresses with changes that a replay would still apply. They may have left the cache.
+    journaled: BTreeSet<u64>,
+    last_commit: u64,
+    loading: Vec<(u64, Loading)>,
+}
+
+/// One block's part in a sealed commit. `None` if the commit frees it.
+pub(super) struct Sealed(u64, Option<Bytes>);
+
+pub(super) struct Cache {
+    blocks: FxHashMap<u64, Block>,
+    owners: FxHashMap<Owner, Holdings>,
+    /// The order of eviction, with a second chance for the recently used. May hold stale entries.
+    clock: VecDeque<u64>,
+    bytes: usize,
+    budget_bytes: usize,
+    gathered: Vec<u64>,
+    gathered_bytes: usize,
+    /// Pairs of `unplaced_since` and address.
+    unplaced: BTreeSet<(u64, u64)>,
+    gathering: u64,
+    durable: u64,
+    /// Replay would start with this commit.
+    tail: u64,
+}
+
+impl Cache {
+    pub(super) fn new(budget_bytes: usize) -> Self {
+        Self {
+            blocks: FxHashMap::default(),
+            owners: FxHashMap::default(),
+            clock: VecDeque::new(),
+            bytes: 0,
+            budget_bytes,
+            gathered: Vec::new(),
+            gathered_bytes: 0,
+            unplaced: BTreeSet::new(),
+            gathering: 1,
+            durable: 0,
+            tail: 1,
+        }
+    }
+
+    pub(super) fn gathering(&self) -> u64 {
+        self.gathering
+    }
+
+    pub(super) fn durable(&self) -> u64 {
+        self.durable
+    }
+
+    /// No less than the record of the gathered changes will take.
+    pub(super) fn gathered_bytes(&self) -> usize {
+        self.gathered_bytes
+    }
+
+    pub(super) fn last_commit(&self, owner: Owner) -> u64 {
+        self.owners.get(&owner).map_or(0, |holdings| holdings.last_commit)
+    }
+
+    pub(super) fn get(&self, place: Place, view: View) -> Result<Option<&Bytes>, Error> {
+        let Some(block) = self.blocks.get(&place.address) else { return Ok(None) };
+        if block.owner != Owner::of(place) {
+            // We hold the lock of the inode that has this sector, so the other id is the old one.
+            return Err(match place.kind {
+                glockworks_format::BlockKind::Inode => Error::Stale,
+                _ => place.damage("has another owner").into(),
+            });
+        }
+        block.recently_used.set(true);
+        match view {
+            View::Current => Ok(Some(&block.current)),
+            View::Durable => block.durable.as_ref().map(Some).ok_or(Error::Stale),
+        }
+    }
+
+    pub(super) fn join_load(&mut self, place: Place, start: impl FnOnce() -> Loading) -> Loading {
+        let loading = &mut self.owners.entry(Owner::of(place)).or_default().loading;
+        if let Some((_, running)) = loading.iter().find(|(address, _)| *address == place.address) {
+            return running.clone();
+        }
+        let started = start();
+        loading.push((place.address, started.clone()));
+        started
+    }
+
+    /// True for the first to ask, unless the owner was evicted, which makes the result suspect.
+    pub(super) fn end_load(&mut self, place: Place, ended: &Loading) -> bool {
+        let Some(holdings) = self.owners.get_mut(&Owner::of(place)) else { return false };
+        let index = holdings.loading.iter().position(|(_, loading)| loading.ptr_eq(ended));
+        index.map(|index| holdings.loading.swap_remove(index)).is_some()
+    }
+
+    pub(super) fn insert_clean(&mut self, place: Place, image: Bytes) {
+        if !self.blocks.contains_key(&place.address) {
+            self.insert(place, image.clone(), Some(image));
+        }
+    }
+
+    fn insert(&mut self, place: Place, current: Bytes, on_disk: Option<Bytes>) {
+        self.trim();
+        let owner = Owner::of(place);
+        self.bytes += current.len() + OVERHEAD_BYTES;
+        self.clock.push_back(place.address);
+        self.owners.entry(owner).or_default().blocks.insert(place.address);
+        let block = Block {
+            owner,
+            current,
+            sealed: on_disk.clone(),
+            durable: on_disk,
+            last_commit: 0,
+            unplaced_since: None,
+            freed_in: None,
+            recently_used: Cell::new(true),
+        };
+        assert!(self.blocks.insert(place.address, block).is_none(), "{place} has two owners");
+    }
+
+    /// Takes a transaction's copies. All but the `new` blocks are cached, because it read them.
+    pub(super) fn change(&mut self, copies: impl IntoIterator<Item = (Place, Bytes, bool)>) {
+        let mut new_blocks = Vec::new();
+        for (place, image, new) in copies {
+            if new {
+                new_blocks.push((place, image));
+            } else {
+                self.touch(place.address).current = image;
+            }
+        }
+        // Last, because making room for them could evict one of the others.
+        for (place, image) in new_blocks {
+            self.insert(place, image, None);
+            self.touch(place.address);
+        }
+    }
+
+    pub(super) fn free(&mut self, address: u64) {
+        let commit = self.gathering;
+        self.touch(address).freed_in = Some(commit);
+    }
+
+    /// Makes `owner` part of the commit being gathered.
+    pub(super) fn touch_owner(&mut self, owner: Owner) {
+        let holdings = self.owners.entry(owner).or_default();
+        if holdings.last_commit < self.tail {
+            holdings.journaled.clear();
+        }
+        holdings.last_commit = self.gathering;
+    }
+
+    fn touch(&mut self, address: u64) -> &mut Block {
+        self.touch_owner(self.blocks[&address].owner);
+        let block = self.blocks.get_mut(&address).expect("it was just indexed");
+        if block.last_commit != self.gathering {
+            block.last_commit = self.gathering;
+            self.gathered.push(address);
+            self.gathered_bytes += RecordBuilder::change_bytes_max(block.current.len());
+        }
+        block
+    }
+
+    /// Ends the gathering of one commit, and starts the next.
+    pub(super) fn seal(&mut self, record: &mut RecordBuilder) -> Vec<Sealed> {
+        self.gathering += 1;
+        self.gathered_bytes = 0;
+        let seal_block = |address| {
+            let block = self.blocks.get_mut(&address).expect("changed blocks stay cached");
+            if block.freed_in.is_some() {
+                record.forget(address);
+                return Sealed(address, None);
+            }
+            let mut image = BytesMut::from(std::mem::take(&mut block.current));
+            seal(&mut image);
+            block.current = image.freeze();
+            record.change(address, block.sealed.as_deref(), &block.current);
+            block.sealed = Some(block.current.clone());
+            Sealed(address, block.sealed.clone())
+        };
+        self.gathered.drain(..).map(seal_block).collect()
+    }
+
+    pub(super) fn note_durable(&mut self, commit: u64, changes: Vec<Sealed>) {
+        self.durable = commit;
+        for Sealed(address, image) in changes {
+            let block = self.blocks.get_mut(&address).expect("changed blocks stay cached");
+            let holdings = self.owners.get_mut(&block.owner).expect("a cached block has an owner");
+            if image.is_none() {
+                holdings.journaled.remove(&address);
+                self.remove(address);
+                continue;
+            }
+            holdings.journaled.insert(address);
+            block.durable = image;
+            if block.unplaced_since.is_none() {
+                block.unplaced_since = Some(commit);
+                self.unplaced.insert((commit, address));
+            }
+        }
+    }
+
+    pub(super) fn oldest_unplaced(&self) -> Option<u64> {
+        self.unplaced.first().map(|&(commit, _)| commit)
+    }
+
+    /// Whether blocks that cannot be evicted yet take too much of the cache.
+    pub(super) fn is_crowded(&self) -> bool {
+        self.unplaced.len() * super::BLOCK > self.budget_bytes / 2
+    }
+
+    /// The blocks with changes from before `commit` that are not in place, oldest first.
+    pub(super) fn unplaced_before(&self, commit: u64) -> impl Iterator<Item = u64> {
+        self.unplaced.range(..(commit, 0)).map(|&(_, address)| address)
+    }
+
+    pub(super) fn unplaced_of(&self, owner: Owner) -> impl Iterator<Item = u64> {
+        self.journaled(owner).filter(|address| {
+            self.blocks.get(address).is_some_and(|block| block.unplaced_since.is_some())
+        })
+    }
+
+    pub(super) fn journaled(&self, owner: Owner) -> impl Iterator<Item = u64> {
+        let holdings = self.owners.get(&owner).filter(|holdings| holdings.last_commit >= self.tail);
+        holdings.into_iter().flat_map(|holdings| holdings.journaled.iter().copied())
+    }
+
+    pub(super) fn durable_image(&self, address: u64) -> Bytes {
+        self.blocks[&address].durable.clone().expect("only durable blocks are placed")
+    }
+
+    pub(super) fn note_placed(&mut self, address: u64) {
+        let block = self.blocks.get_mut(&address).expect("unplaced blocks stay cached");
+        if let Some(commit) = block.unplaced_since.take() {
+            self.unplaced.remove(&(commit, address));
+        }
+    }
+
+    pub(super) fn note_forgotten(&mut self, owner: Owner, address: u64) {
+        if let Some(holdings) = self.owners.get_mut(&owner) {
+            holdings.journaled.remove(&address);
+        }
+    }
+
+    pub(super) fn note_tail(&mut self, commit: u64) {
+        self.tail = commit;
+    }
+
+    pub(super) fn is_settled(&self, owner: Owner, settling: Settling) -> bool {
+        self.last_commit(owner) <= self.durable
+            && match settling {
+                Settling::ForReaders => self.unplaced_of(owner).next().is_none(),
+                Settling::ForWriters => self.journaled(owner).next().is_none(),
+            }
+    }
+
+    pub(super) fn evict(&mut self, owner: Owner) {
+        assert!(self.is_settled(owner, Settling::ForWriters), "{owner:?} is not settled");
+        for address in self.owners.remove(&owner).unwrap_or_default().blocks {
+            self.remove(address);
+        }
+    }
+
+    fn remove(&mut self, address: u64) {
+        let block = self.blocks.remove(&address).expect("only cached blocks are removed");
+        self.bytes -= block.current.len() + OVERHEAD_BYTES;
+        if let Some(commit) = block.unplaced_since {
+            self.unplaced.remove(&(commit, address));
+        }
+        if let Some(holdings) = self.owners.get_mut(&block.owner) {
+            holdings.blocks.remove(&address);
+        }
+    }
+
+    /// Evicts clean blocks down to the budget. It never waits: the dirty ones are bounded apart.
+    fn trim(&mut self) {
+        if self.clock.len() > 2 * self.blocks.len() + 1024 {
+            let mut seen = FxHashSet::default();
+            self.clock.retain(|address| self.blocks.contains_key(address) && seen.insert(*address));
+        }
+        for _ in 0..self.clock.len() {
+            if self.bytes <= self.budget_bytes {
+                return;
+            }
+            let address = self.clock.pop_front().expect("the loop is no longer than the clock");
+            let Some(block) = self.blocks.get(&address) else { continue };
+            let clean = block.last_commit <= self.durable && block.unplaced_since.is_none();
+            if clean && !block.recently_used.replace(false) {
+                self.remove(address);
+            } else {
+                self.clock.push_back(address);
+            }
+        }
+    }
+}

@@ -1,0 +1,237 @@
+//! The one task that writes to the disk, so that no two writes can ever race.
+//!
+//! Each commit has two steps, and the first is durable before the second starts:
+//!
+//! 1. Its file data, and blocks of *earlier* commits that are due to be written in place.
+//! 2. Its journal record, and perhaps a header that moves the journal's tail.
+//!
+//! So data is on the disk before the metadata that points to it, and a block is in place before
+//! the journal forgets it. Whatever is changed meanwhile gathers into the next commit.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use glockworks_disk::DiskError;
+use glockworks_format::journal::{Mark, RecordBuilder, Ring, Write};
+
+use super::{Owner, Settling, Storage};
+
+/// Up to this many writes are each forced, which saves the round trip of a flush.
+const FORCED_WRITES_MAX: usize = 16;
+/// Placing old blocks rides along with commits that callers wait for, so it goes in small loads.
+const BACKGROUND_PLACEMENTS: usize = 32;
+
+/// What has been asked of the committer.
+#[derive(Default)]
+pub(super) struct Demand {
+    commit: u64,
+    settling: BTreeMap<Owner, Settling>,
+    place_before: u64,
+    emptying: bool,
+}
+
+impl Demand {
+    pub(super) fn commit(&mut self, number: u64) {
+        self.commit = self.commit.max(number);
+    }
+
+    pub(super) fn settle(&mut self, owner: Owner, settling: Settling) {
+        let asked = self.settling.entry(owner).or_insert(settling);
+        *asked = settling.max(*asked);
+    }
+
+    pub(super) fn place_before(&mut self, commit: u64) {
+        self.place_before = self.place_before.max(commit);
+    }
+
+    pub(super) fn empty_journal(&mut self) {
+        self.emptying = true;
+    }
+
+    pub(super) fn is_emptying(&self) -> bool {
+        self.emptying
+    }
+}
+
+pub(crate) struct Committer<'a> {
+    storage: &'a Storage,
+    ring: Ring,
+    /// Where the record of each commit after the tail starts.
+    starts: VecDeque<(u64, Mark)>,
+}
+
+impl<'a> Committer<'a> {
+    pub(crate) fn new(storage: &'a Storage, ring: Ring) -> Self {
+        Self { storage, ring, starts: VecDeque::new() }
+    }
+
+    /// Returns only if the disk fails, after which this node must never let a lock go.
+    pub(crate) async fn run(mut self) -> DiskError {
+        loop {
+            self.storage.demanded.until(|| self.has_work()).await;
+            // Lets the other requests that arrived in this turn of the event loop join in.
+            glockworks_runtime::yield_now().await;
+            let emptying = self.storage.demand.borrow().emptying;
+            if let Err(error) = self.commit().await {
+                return error;
+            }
+            if emptying {
+                if let Err(error) = self.place_everything().await {
+                    return error;
+                }
+                self.storage.demand.borrow_mut().emptying = false;
+            }
+            self.storage.progress.raise();
+        }
+    }
+
+    fn has_work(&self) -> bool {
+        let (demand, cache) = (self.storage.demand.borrow(), self.storage.cache.borrow());
+        demand.emptying
+            || demand.commit > cache.durable()
+            || !demand.settling.is_empty()
+            || cache.oldest_unplaced().is_some_and(|commit| commit < demand.place_before)
+    }
+
+    async fn commit(&mut self) -> Result<(), DiskError> {
+        let storage = self.storage;
+        let mut record = RecordBuilder::new();
+        let mut placing = self.background_placements();
+        let forgetting = self.plan_settling(&mut placing, &mut record);
+        let number = storage.cache.borrow().gathering();
+        let changes = storage.cache.borrow_mut().seal(&mut record);
+        let data = storage.buffer.borrow_mut().seal();
+        storage.progress.raise();
+
+        self.write_first_step(data, placing).await?;
+        storage.buffer.borrow_mut().note_written();
+
+        let mut writes = Vec::new();
+        let new_tail = self.worthwhile_tail();
+        writes.extend(new_tail.map(|(_, mark)| self.ring.header(mark)));
+        let new_tail = match (record.is_empty(), self.append(number, &record)) {
+            (true, _) => new_tail,
+            (false, Some(write)) => {
+                writes.push(write);
+                new_tail
+            }
+            (false, None) => {
+                self.place_everything().await?;
+                writes = vec![self.append(number, &record).expect("commits are kept small")];
+                None
+            }
+        };
+        self.write_forced(writes).await?;
+
+        if let Some((commit, mark)) = new_tail {
+            self.note_tail(commit, mark);
+        }
+        let mut cache = storage.cache.borrow_mut();
+        for (owner, address) in forgetting {
+            cache.note_forgotten(owner, address);
+        }
+        cache.note_durable(number, changes);
+        Ok(())
+    }
+
+    fn background_placements(&self) -> BTreeSet<u64> {
+        let cache = self.storage.cache.borrow();
+        let used = self.ring.used_bytes() * 4 / self.ring.capacity_bytes();
+        let (before, limit) = if used >= 2 || cache.is_crowded() {
+            (u64::MAX, 16 * BACKGROUND_PLACEMENTS)
+        } else if used == 1 {
+            (u64::MAX, BACKGROUND_PLACEMENTS)
+        } else {
+            (self.storage.demand.borrow().place_before, BACKGROUND_PLACEMENTS)
+        };
+        cache.unplaced_before(before).take(limit).collect()
+    }
+
+    /// Returns what `record` will forget. Whoever is left unsatisfied asks again.
+    fn plan_settling(
+        &self,
+        placing: &mut BTreeSet<u64>,
+        record: &mut RecordBuilder,
+    ) -> Vec<(Owner, u64)> {
+        let cache = self.storage.cache.borrow();
+        let mut forgetting = Vec::new();
+        for (owner, settling) in std::mem::take(&mut self.storage.demand.borrow_mut().settling) {
+            placing.extend(cache.unplaced_of(owner));
+            if settling == Settling::ForWriters && cache.last_commit(owner) <= cache.durable() {
+                for address in cache.journaled(owner) {
+                    if record.len() as u64 > self.ring.capacity_bytes() / 16 {
+                        break;
+                    }
+                    record.forget(address);
+                    forgetting.push((owner, address));
+                }
+            }
+        }
+        forgetting
+    }
+
+    async fn write_first_step(
+        &self,
+        mut writes: Vec<(u64, Bytes)>,
+        placing: BTreeSet<u64>,
+    ) -> Result<(), DiskError> {
+        let Storage { disk, cache, .. } = self.storage;
+        writes.extend(
+            placing.iter().map(|&address| (address, cache.borrow().durable_image(address))),
+        );
+        if writes.len() <= FORCED_WRITES_MAX {
+            self.write_forced(writes.into_iter().map(|(address, bytes)| Write { address, bytes }))
+                .await?;
+        } else {
+            try_join_all(writes.into_iter().map(|(address, bytes)| disk.write(address, bytes)))
+                .await?;
+            disk.flush().await?;
+        }
+        placing.into_iter().for_each(|address| cache.borrow_mut().note_placed(address));
+        Ok(())
+    }
+
+    async fn write_forced(&self, writes: impl IntoIterator<Item = Write>) -> Result<(), DiskError> {
+        let submit = |Write { address, bytes }| self.storage.disk.write_forced(address, bytes);
+        try_join_all(writes.into_iter().map(submit)).await.map(drop)
+    }
+
+    fn append(&mut self, commit: u64, record: &RecordBuilder) -> Option<Write> {
+        let start = self.ring.head();
+        let write = if record.is_empty() { None } else { self.ring.place(record) }?;
+        self.starts.push_back((commit, start));
+        Some(write)
+    }
+
+    /// The first commit that a replay still needs, and where its record starts.
+    fn furthest_tail(&self) -> (u64, Mark) {
+        let cache = self.storage.cache.borrow();
+        let commit = cache.oldest_unplaced().unwrap_or(cache.durable() + 1);
+        let index = self.starts.partition_point(|&(earlier, _)| earlier < commit);
+        (commit, self.starts.get(index).map_or(self.ring.head(), |&(_, mark)| mark))
+    }
+
+    /// Moving the tail costs a write, so it waits until it would pass half of the records.
+    fn worthwhile_tail(&self) -> Option<(u64, Mark)> {
+        let (middle, _) = *self.starts.get(self.starts.len() / 2)?;
+        let long = self.ring.used_bytes() > (self.ring.capacity_bytes() / 8).min(1 << 20);
+        Some(self.furthest_tail()).filter(|&(commit, _)| long && commit > middle)
+    }
+
+    fn note_tail(&mut self, commit: u64, mark: Mark) {
+        self.ring.move_tail(mark);
+        self.starts.drain(..self.starts.partition_point(|&(earlier, _)| earlier < commit));
+        self.storage.cache.borrow_mut().note_tail(commit);
+    }
+
+    /// Empties the journal of all durable commits.
+    async fn place_everything(&mut self) -> Result<(), DiskError> {
+        let placing = self.storage.cache.borrow().unplaced_before(u64::MAX).collect();
+        self.write_first_step(Vec::new(), placing).await?;
+        let (commit, mark) = self.furthest_tail();
+        self.write_forced([self.ring.header(mark)]).await?;
+        self.note_tail(commit, mark);
+        Ok(())
+    }
+}

@@ -1,0 +1,267 @@
+//! This node's copy of part of the disk, and the way changes get back to it.
+//!
+//! A [`Transaction`] changes the [`cache`] of metadata and the [`buffer`] of file data at once, in
+//! memory. Changes gather into numbered *commits*, which one task writes in order: see [`commit`].
+//! Nothing here knows of locks. The caller touches only what it has locked, and calls
+//! [`Storage::settle`] before it lets a lock go.
+
+mod buffer;
+mod cache;
+mod commit;
+mod transaction;
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
+use bytes::{Bytes, BytesMut};
+use futures::FutureExt;
+use futures::future::{LocalBoxFuture, Shared};
+use glockworks_disk::{Disk, DiskError};
+use glockworks_format::{BLOCK_BYTES, BlockKind, Geometry, Inode, Place, Run};
+
+use self::buffer::DataBuffer;
+use self::cache::Cache;
+pub(crate) use self::commit::Committer;
+use self::commit::Demand;
+pub(crate) use self::transaction::{Step, Stop, Transaction, Want};
+use crate::Settings;
+use crate::interface::{Error, InodeId, Result};
+use crate::signal::Signal;
+
+const BLOCK: usize = BLOCK_BYTES as usize;
+
+/// What a block belongs to, and so which lock covers it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) enum Owner {
+    Inode(InodeId),
+    Group(u32),
+}
+
+impl Owner {
+    fn of(place: Place) -> Self {
+        match place.kind {
+            BlockKind::GroupHeader => Self::Group(place.owner as u32),
+            _ => Self::Inode(InodeId(place.owner)),
+        }
+    }
+}
+
+/// Which state of the metadata a transaction sees.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum View {
+    Current,
+    /// As of the last durable commit, so that no crash can undo what is read. Read only.
+    Durable,
+}
+
+/// How far an owner's blocks must get before its lock can change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Settling {
+    /// In place on the disk, where other nodes read them.
+    ForReaders,
+    /// Also struck from the journal, so that a replay cannot undo another node's changes.
+    ForWriters,
+}
+
+/// A read that all who want the same block wait for.
+type Loading = Shared<LocalBoxFuture<'static, std::result::Result<Bytes, DiskError>>>;
+
+pub(crate) struct Storage {
+    disk: Rc<dyn Disk>,
+    geometry: Geometry,
+    /// Bounds on what one commit holds, and so on the time that a demote can take.
+    commit_metadata_bytes: usize,
+    commit_data_bytes: usize,
+    cache: RefCell<Cache>,
+    buffer: RefCell<DataBuffer>,
+    demand: RefCell<Demand>,
+    demanded: Signal,
+    /// Raised when a commit is sealed, and when it is durable.
+    progress: Signal,
+    stopped: Cell<bool>,
+}
+
+impl Storage {
+    pub(crate) fn new(disk: Rc<dyn Disk>, geometry: Geometry, settings: &Settings) -> Self {
+        let journal = geometry.journal(0);
+        Self {
+            disk,
+            geometry,
+            commit_metadata_bytes: ((journal.end - journal.start) as usize / 8)
+                .min(settings.cache_bytes() / 8),
+            commit_data_bytes: settings.buffer_bytes(),
+            cache: RefCell::new(Cache::new(settings.cache_bytes())),
+            buffer: RefCell::new(DataBuffer::new(settings.buffer_bytes() / BLOCK / 8)),
+            demand: RefCell::default(),
+            demanded: Signal::default(),
+            progress: Signal::default(),
+            stopped: Cell::new(false),
+        }
+    }
+
+    /// Runs `body` once. Its changes take effect together if it succeeds, and otherwise not at all.
+    pub(crate) fn attempt<T>(
+        &self,
+        view: View,
+        space: &crate::space::Space,
+        body: impl FnOnce(&mut Transaction) -> Step<T>,
+    ) -> Step<T> {
+        if self.stopped.get() {
+            return Err(Error::Fenced.into());
+        }
+        let (mut cache, mut buffer) = (self.cache.borrow_mut(), self.buffer.borrow_mut());
+        let mut transaction = Transaction::new(&self.geometry, view, &cache, &buffer, space);
+        let output = body(&mut transaction)?;
+        transaction.finish()?.apply(&mut cache, &mut buffer);
+        // Start on a stream's data early, so that the disk works while the writer goes on.
+        if buffer.gathered_bytes() > self.commit_data_bytes / 4 {
+            self.ask(|demand| demand.commit(cache.gathering()));
+        }
+        Ok(output)
+    }
+
+    /// Waits until the commit being gathered has room for another transaction.
+    pub(crate) async fn admit(&self) -> Result<()> {
+        self.wait(|| {
+            let cache = self.cache.borrow();
+            let has_room = cache.gathered_bytes() < self.commit_metadata_bytes
+                && self.buffer.borrow().gathered_bytes() < self.commit_data_bytes;
+            if !has_room {
+                self.ask(|demand| demand.commit(cache.gathering()));
+            }
+            has_room
+        })
+        .await
+    }
+
+    /// Waits until all changes so far to `owner` are durable.
+    pub(crate) async fn commit(&self, owner: Owner) -> Result<()> {
+        let number = self.cache.borrow().last_commit(owner);
+        if number > self.cache.borrow().durable() {
+            self.ask(|demand| demand.commit(number));
+        }
+        self.wait(|| self.cache.borrow().durable() >= number).await
+    }
+
+    pub(crate) fn is_settled(&self, owner: Owner, settling: Settling) -> bool {
+        self.cache.borrow().is_settled(owner, settling)
+    }
+
+    /// Nothing may change `owner` meanwhile.
+    pub(crate) async fn settle(&self, owner: Owner, settling: Settling) -> Result<()> {
+        self.commit(owner).await?;
+        self.wait(|| {
+            let settled = self.is_settled(owner, settling);
+            if !settled {
+                self.ask(|demand| demand.settle(owner, settling));
+            }
+            settled
+        })
+        .await
+    }
+
+    /// Has what is durable of `owner` written in place soon, for those who read it unlocked.
+    pub(crate) fn publish(&self, owner: Owner) {
+        if !self.is_settled(owner, Settling::ForReaders) {
+            self.ask(|demand| demand.settle(owner, Settling::ForReaders));
+        }
+    }
+
+    /// Drops all that is cached of `owner`, which must be settled for writers.
+    pub(crate) fn evict(&self, owner: Owner) {
+        self.cache.borrow_mut().evict(owner);
+        if let Owner::Inode(inode) = owner {
+            self.buffer.borrow_mut().drop_edges(inode);
+        }
+    }
+
+    /// Has everything committed soon, and all that commits before `old` changed written in place.
+    /// Returns the number of the commit being gathered.
+    pub(crate) fn catch_up(&self, old: u64) -> u64 {
+        let cache = self.cache.borrow();
+        if cache.gathered_bytes() > 0 || self.buffer.borrow().gathered_bytes() > 0 {
+            self.ask(|demand| demand.commit(cache.gathering()));
+        }
+        if cache.oldest_unplaced().is_some_and(|commit| commit < old) {
+            self.ask(|demand| demand.place_before(old));
+        }
+        cache.gathering()
+    }
+
+    /// Leaves the journal with nothing to replay. Nothing may change meanwhile.
+    pub(crate) async fn empty_journal(&self) -> Result<()> {
+        self.ask(Demand::empty_journal);
+        self.wait(|| !self.demand.borrow().is_emptying()).await
+    }
+
+    /// Fails all waits and transactions, now and later.
+    pub(crate) fn stop(&self) {
+        self.stopped.set(true);
+        self.progress.raise();
+    }
+
+    fn ask(&self, change: impl FnOnce(&mut Demand)) {
+        change(&mut self.demand.borrow_mut());
+        self.demanded.raise();
+    }
+
+    async fn wait(&self, mut condition: impl FnMut() -> bool) -> Result<()> {
+        self.progress.until(|| self.stopped.get() || condition()).await;
+        if self.stopped.get() { Err(Error::Fenced) } else { Ok(()) }
+    }
+
+    fn start_loading(&self, address: u64, length: usize) -> Loading {
+        self.disk.read(address, length).shared()
+    }
+
+    /// Brings a metadata block into the cache, or at least gives cause to try again.
+    pub(crate) async fn load(&self, place: Place) -> Result<()> {
+        let length = self.geometry.length_of(place.kind);
+        let start = || self.start_loading(place.address, length);
+        let loading = self.cache.borrow_mut().join_load(place, start);
+        let outcome = loading.clone().await;
+        if !self.cache.borrow_mut().end_load(place, &loading) {
+            return Ok(());
+        }
+        let block = outcome?;
+        // An inode's sector may be another's by now, which is not ours to cache. Or it may never
+        // have been written, if the id comes from a creation that a crash undid.
+        let is_inode = place.kind == BlockKind::Inode;
+        match self.geometry.verify(&block, place) {
+            Ok(()) if is_inode && !Inode::view(&block).is(place.owner) => return Err(Error::Stale),
+            Err(damage) if is_inode && damage.is_unwritten() => return Err(Error::Stale),
+            verdict => verdict?,
+        }
+        // A copy, because the original may be a slice of a much larger buffer.
+        self.cache.borrow_mut().insert_clean(place, Bytes::copy_from_slice(&block));
+        Ok(())
+    }
+
+    /// As [`Self::load`], for a data block that a write covers only part of.
+    pub(crate) async fn load_edge(&self, inode: InodeId, block: u64) -> Result<()> {
+        let start = || self.start_loading(block * BLOCK_BYTES, BLOCK);
+        let loading = self.buffer.borrow_mut().join_load(inode, block, start);
+        let outcome = loading.clone().await;
+        self.buffer.borrow_mut().end_load(inode, block, &loading, outcome.as_ref().ok());
+        Ok(outcome.map(drop)?)
+    }
+
+    /// Reads file data as it stands when called, whether or not it has reached the disk.
+    pub(crate) fn read_data(&self, run: Run) -> impl Future<Output = Result<Bytes>> + use<> {
+        let newer = self.buffer.borrow().within(run);
+        let length = run.length as usize * BLOCK;
+        let read = (newer.len() < run.length as usize)
+            .then(|| self.disk.read(run.start * BLOCK_BYTES, length));
+        async move {
+            let mut data = match read {
+                Some(read) if newer.is_empty() => return Ok(read.await?),
+                Some(read) => BytesMut::from(read.await?),
+                None => BytesMut::zeroed(length),
+            };
+            for (block, page) in newer {
+                data[(block - run.start) as usize * BLOCK..][..BLOCK].copy_from_slice(&page);
+            }
+            Ok(data.freeze())
+        }
+    }
+}

@@ -1,0 +1,220 @@
+//! An atomic change, written as plain synchronous code.
+//!
+//! A transaction never waits. If it needs something that is not in memory it stops with a
+//! [`Want`], its private copies are thrown away, and it is run again once that is there. So it
+//! needs no undo and no mutex, and a commit can never catch it half done.
+
+use bytes::Bytes;
+use glockworks_format::journal::RecordBuilder;
+use glockworks_format::{
+    BLOCK_BYTES, BlockKind, Blocks, BlocksMut, Geometry, Inode, Place, Run, Tree, pending_frees,
+};
+use smallvec::SmallVec;
+
+use super::buffer::DataBuffer;
+use super::cache::Cache;
+use super::{Owner, View};
+use crate::interface::{Error, InodeId};
+use crate::setback::Setback;
+use crate::space::{Room, Space};
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Want {
+    Block(Place),
+    Edge {
+        inode: InodeId,
+        block: u64,
+    },
+    /// The lock of this allocation group.
+    Group(u32),
+    /// The lock of any group that has such room.
+    Room(Room),
+}
+
+pub(crate) enum Stop {
+    Wants(Want),
+    Setback(Setback),
+}
+
+impl<E: Into<Setback>> From<E> for Stop {
+    fn from(setback: E) -> Self {
+        Self::Setback(setback.into())
+    }
+}
+
+pub(crate) type Step<T> = Result<T, Stop>;
+
+struct PrivateCopy {
+    place: Place,
+    bytes: Vec<u8>,
+    new: bool,
+}
+
+struct DataWrite {
+    inode: InodeId,
+    block: u64,
+    page: Bytes,
+    is_edge: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Changes {
+    copies: SmallVec<[PrivateCopy; 4]>,
+    freed_nodes: Vec<u64>,
+    data: Vec<DataWrite>,
+    lost_data: Option<InodeId>,
+}
+
+pub(crate) struct Transaction<'a> {
+    pub(crate) geometry: &'a Geometry,
+    pub(crate) space: &'a Space,
+    /// Whether the last few blocks of a full volume may be used, as they may to delete something.
+    pub(crate) may_use_reserve: bool,
+    view: View,
+    cache: &'a Cache,
+    buffer: &'a DataBuffer,
+    changes: Changes,
+    /// Recorded at the end, because the slot's own tree may be in the middle of a change.
+    to_free: Vec<Run>,
+}
+
+impl<'a> Transaction<'a> {
+    pub(super) fn new(
+        geometry: &'a Geometry,
+        view: View,
+        cache: &'a Cache,
+        buffer: &'a DataBuffer,
+        space: &'a Space,
+    ) -> Self {
+        let (changes, to_free) = Default::default();
+        Self { geometry, space, may_use_reserve: false, view, cache, buffer, changes, to_free }
+    }
+
+    pub(crate) fn tree(&self, inode: InodeId) -> Tree {
+        self.geometry.tree(inode.0)
+    }
+
+    /// The tree of this node's orphans and pending frees.
+    pub(crate) fn slot_tree(&self) -> Tree {
+        self.tree(self.space.slot_inode())
+    }
+
+    pub(crate) fn inode(&mut self, inode: InodeId) -> Step<Inode> {
+        let found = *self.tree(inode).inode(self)?;
+        if found.is(inode.0) { Ok(found) } else { Err(Error::Stale.into()) }
+    }
+
+    pub(crate) fn inode_mut(&mut self, inode: InodeId) -> Step<&mut Inode> {
+        self.tree(inode).inode_mut(self)
+    }
+
+    /// Starts a block from zeros, whatever is on the disk.
+    pub(crate) fn create_block(&mut self, place: Place) -> &mut [u8] {
+        let bytes = vec![0; self.geometry.length_of(place.kind)];
+        self.changes.copies.push(PrivateCopy { place, bytes, new: true });
+        &mut self.changes.copies.last_mut().expect("it was just pushed").bytes
+    }
+
+    /// The contents of a data block that a write will cover only part of.
+    pub(crate) fn edge(&self, inode: InodeId, block: u64) -> Step<Bytes> {
+        let own = self.changes.data.iter().rfind(|write| write.block == block);
+        let page = own.map(|write| &write.page).or_else(|| self.buffer.get(inode, block));
+        page.cloned().ok_or(Stop::Wants(Want::Edge { inode, block }))
+    }
+
+    pub(crate) fn write_data(&mut self, inode: InodeId, block: u64, page: Bytes, is_edge: bool) {
+        assert_eq!(page.len() as u64, BLOCK_BYTES);
+        self.changes.data.push(DataWrite { inode, block, page, is_edge });
+    }
+
+    /// The blocks can be used again only some time after this transaction is durable.
+    pub(crate) fn free_data(&mut self, inode: InodeId, run: Run) {
+        self.changes.lost_data = Some(inode);
+        self.to_free.push(run);
+    }
+
+    fn copy_of(&self, place: Place) -> Option<usize> {
+        self.changes.copies.iter().position(|copy| copy.place == place)
+    }
+
+    fn cached(&self, place: Place) -> Step<&'a Bytes> {
+        self.cache.get(place, self.view)?.ok_or(Stop::Wants(Want::Block(place)))
+    }
+
+    pub(super) fn finish(mut self) -> Step<Changes> {
+        while let Some(run) = self.to_free.pop() {
+            let slot = self.slot_tree();
+            pending_frees::add(&mut self, slot, run)?;
+            self.space.note_litter();
+        }
+        let journal = self.geometry.journal(0);
+        let lengths = self.changes.copies.iter().map(|copy| copy.bytes.len());
+        let record_bytes: usize = lengths.map(RecordBuilder::change_bytes_max).sum();
+        if record_bytes as u64 > (journal.end - journal.start) / 4 {
+            tracing::error!("a change is too large for the journal; format with larger journals");
+            return Err(Error::NoSpace.into());
+        }
+        Ok(self.changes)
+    }
+}
+
+impl Blocks for Transaction<'_> {
+    type Error = Stop;
+
+    fn read(&mut self, place: Place) -> Step<&[u8]> {
+        match self.copy_of(place) {
+            Some(index) => Ok(&self.changes.copies[index].bytes),
+            None => Ok(self.cached(place)?),
+        }
+    }
+}
+
+impl BlocksMut for Transaction<'_> {
+    fn write(&mut self, place: Place) -> Step<&mut [u8]> {
+        assert_eq!(self.view, View::Current, "the past cannot be changed");
+        let index = match self.copy_of(place) {
+            Some(index) => index,
+            None => {
+                let bytes = self.cached(place)?.to_vec();
+                self.changes.copies.push(PrivateCopy { place, bytes, new: false });
+                self.changes.copies.len() - 1
+            }
+        };
+        Ok(&mut self.changes.copies[index].bytes)
+    }
+
+    fn allocate(&mut self, owner: u64) -> Step<u64> {
+        // A slot's tree grows only on the way to freeing something.
+        let urgent = self.may_use_reserve || self.geometry.group_of_inode(owner).is_none();
+        let room = if urgent { Room::Reserve } else { Room::Blocks };
+        let address = crate::space::allocate(self, room, None, 1)?.start * BLOCK_BYTES;
+        self.create_block(Place { address, kind: BlockKind::TreeNode, owner });
+        Ok(address)
+    }
+
+    fn free(&mut self, place: Place) -> Step<()> {
+        let copy = self.copy_of(place).map(|index| self.changes.copies.remove(index));
+        if !copy.is_some_and(|copy| copy.new) {
+            self.cached(place)?;
+            self.changes.freed_nodes.push(place.address);
+        }
+        self.to_free.push(Run { start: place.address / BLOCK_BYTES, length: 1 });
+        Ok(())
+    }
+}
+
+impl Changes {
+    pub(super) fn apply(self, cache: &mut Cache, buffer: &mut DataBuffer) {
+        self.freed_nodes.into_iter().for_each(|address| cache.free(address));
+        cache.change(self.copies.into_iter().map(|copy| (copy.place, copy.bytes.into(), copy.new)));
+        if let Some(write) = self.data.first() {
+            cache.touch_owner(Owner::Inode(write.inode));
+        }
+        for DataWrite { inode, block, page, is_edge } in self.data {
+            buffer.write(inode, block, page, is_edge);
+        }
+        if let Some(inode) = self.lost_data {
+            buffer.drop_edges(inode);
+        }
+    }
+}
