@@ -1,0 +1,31 @@
+# A lock for each page
+
+**The problem.** Many nodes map one frame, and each writes a tile of 4 to 28 pages. Neighbouring tiles
+share a page. Nodes on different pages must not flush each other, and a tile must not cost a round trip
+for each page. A fault does not say how far the tile goes.
+
+**Options.** The third was built. The others were reasoned about only.
+
+1. *True byte ranges at the master*, which split and merge. A second lock protocol, with its own
+   conversions, cancels and rebuilds to get right.
+2. *One glock for each 64 KiB.* Cheap, but two nodes on different pages of a chunk flush each other,
+   and in the main job nearly every tile straddles a chunk.
+3. *One ordinary glock for each page*, with all the locks of an inode on one master, so that any number
+   travel in one message.
+
+**Why the third.** The machines are those that the model checker has already been through, and a lock
+costs little in each. The kernel's read-around asks for 32 pages; they are *tried*, in one message, and
+never taken from another node. If one is refused the read fails, and the kernel asks again for just the
+page that it needs, which does wait. A node gives its pages back at its last close, so the next node's
+try usually succeeds.
+
+**Writes go through the host.** Nearly every write to a hot file allocates, and all of them change its
+time, so the host is involved anyway. Sending it the bytes makes that one round trip and one commit,
+in place of allocate, write, flush and confirm. The price is that one host bounds a hot file's write
+bandwidth. Reads ask the host where the pages are, and go straight to the disk.
+
+**Truncation.** The kernel suspends a file's writeback while a change of size is unanswered, so that
+change must never wait for its own node's recall. Growing goes ahead of the demote. Shrinking needs the
+inode exclusively; if the node itself has dirty mapped pages of a deferred file, there is no order that
+works, and after 3 s the call fails with `EBUSY` rather than hang. That is a known gap. The next idea is
+to keep the node's own page locks across the conversion from DF to EX, so that it needs no recall.
