@@ -4,5 +4,6 @@
 mod calls;
 mod etcd;
 mod membership;
+mod records;
 mod rig;
 mod the_past;

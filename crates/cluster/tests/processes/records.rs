@@ -1,0 +1,58 @@
+use std::time::Duration;
+
+use glockworks_cluster::records::{Family, Owner, Range, RecordError, RecordMode, Target};
+use glockworks_cluster::{Member, RecordCall};
+use glockworks_runtime::timeout;
+
+use crate::rig::*;
+
+const OWNER: Owner = Owner { id: 1, pid: 100 };
+
+fn flock(file: u64) -> Target {
+    Target { file, family: Family::Flock }
+}
+
+fn lock(member: &Member, file: u64, wait: bool) -> RecordCall {
+    member.records().set(flock(file), OWNER, RecordMode::Write, Range::WHOLE, wait)
+}
+
+#[test]
+fn a_waiter_can_be_interrupted_and_is_served_by_an_unlock() {
+    run(async |rig| {
+        let (holder, other) = (rig.join().await, rig.join().await);
+        assert_eq!(lock(&holder, 1, false).await, Ok(None));
+        let found = other.records().test(flock(1), OWNER, RecordMode::Read, Range::WHOLE).await;
+        assert_eq!(found.unwrap().unwrap().member, holder.incarnation());
+
+        let mut interrupted = lock(&other, 1, true);
+        assert!(timeout(Duration::from_millis(50), &mut interrupted).await.is_err());
+        interrupted.interrupt();
+        assert_eq!(interrupted.await, Err(RecordError::Interrupted));
+
+        let waiting = lock(&other, 1, true);
+        assert_eq!(holder.records().unlock(flock(1), OWNER, Range::WHOLE).await, Ok(None));
+        assert_eq!(waiting.await, Ok(None));
+        assert!(other.records().holds_any(flock(1), OWNER.id));
+    });
+}
+
+#[test]
+fn record_locks_outlive_a_master_but_not_their_member() {
+    run(async |mut rig| {
+        let (holder, other) = (rig.join().await, rig.join().await);
+        for file in 0..30 {
+            assert_eq!(lock(&holder, file, false).await, Ok(None));
+        }
+        rig.masters.pop();
+        for file in 0..30 {
+            assert_eq!(lock(&other, file, false).await, Err(RecordError::WouldBlock));
+        }
+
+        assert_eq!(lock(&other, 99, false).await, Ok(None));
+        let doomed = lock(&holder, 99, true);
+        holder.give_up("the test says so");
+        assert_eq!(doomed.await, Err(RecordError::Fenced));
+        assert_eq!(lock(&other, 0, true).await, Ok(None));
+        assert_eq!(rig.replayed(), [holder.slot()]);
+    });
+}
