@@ -12,7 +12,9 @@ use crate::scenario::LockLoad;
 use crate::time::{SECOND, wait_until};
 
 const CLIENTS: &str = "16";
-/// This many requests in a hundred give up at about the time that their grant is due.
+/// Few enough that about one request in seven finds the lock held elsewhere, and causes a demote.
+const KEYS: &str = "20000";
+/// This many requests in a hundred are cancelled just after they are sent.
 const IMPATIENT_PERCENT: &str = "10";
 
 pub struct LockClients {
@@ -27,6 +29,7 @@ impl LockClients {
     pub fn start(cluster: &Cluster, run: &Path, load: LockLoad, seconds: u64) -> Result<Self> {
         let output = run.join("bench-locks.txt");
         let mut command = cluster.command(&["bench", "locks", "--json", "--nodes", CLIENTS]);
+        command.args(["--keys", KEYS]);
         command.args(["--impatient", IMPATIENT_PERCENT, "--seconds", &seconds.to_string()]);
         command.args(["--rate", &load.per_second.to_string(), "--record"]).arg(run.join("holders"));
         if load.held > 0 {

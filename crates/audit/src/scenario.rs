@@ -114,7 +114,7 @@ pub fn all() -> Vec<Scenario> {
         Scenario {
             nodes: 0,
             seconds: 1800,
-            locks: locks(24_000, 20_000, 0),
+            locks: locks(28_000, 20_000, 0),
             ..farm("lock-races", "Demotes race releases and cancels race grants, 20,000/s", &[])
         },
         Scenario {
