@@ -12,7 +12,7 @@ use crate::cluster::Process;
 use crate::time::{SECOND, pause};
 
 /// A refusal must leave one of these in some log, to tell the operator.
-const ALARMS: [&str; 4] = ["ERROR", "panic", "fatal", " C | "];
+const ALARMS: [&str; 5] = ["ERROR", "glockworks: ", "panic", "fatal", " C | "];
 
 impl Injection<'_> {
     fn spare(&self, process: Process, age: &str) -> PathBuf {
