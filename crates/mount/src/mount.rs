@@ -10,6 +10,7 @@ use std::process::Child;
 use std::rc::Rc;
 use std::time::Duration;
 
+use glockworks_cluster::RecordLocks;
 use glockworks_fs::interface::{Operations, UpperCache};
 use glockworks_runtime::{now, sleep, timeout};
 use nix::errno::Errno;
@@ -33,6 +34,8 @@ const WIND_DOWN_LIMIT: Duration = Duration::from_secs(60);
 #[expect(async_fn_in_trait, reason = "a node is one thread, so no future needs to be Send")]
 pub trait Membership {
     fn lease_left(&self) -> Duration;
+
+    fn records(&self) -> RecordLocks;
 
     /// Ends when this incarnation is over.
     async fn fenced(&self);
@@ -103,7 +106,12 @@ impl Mount {
         membership: &impl Membership,
         stop: impl Future<Output = ()>,
     ) -> Result<Ended, MountError> {
-        let session = Session::new(filesystem, Rc::clone(&self.cache), Rc::clone(&self.handles));
+        let session = Session::new(
+            filesystem,
+            membership.records(),
+            Rc::clone(&self.cache),
+            Rc::clone(&self.handles),
+        );
         let link = self.cache.link.clone();
         if self.mounted.is_none() {
             link.publish_lease(|| membership.lease_left());

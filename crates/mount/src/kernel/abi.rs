@@ -36,6 +36,9 @@ pub mod opcode {
     pub const READDIR: u32 = 28;
     pub const RELEASEDIR: u32 = 29;
     pub const FSYNCDIR: u32 = 30;
+    pub const GETLK: u32 = 31;
+    pub const SETLK: u32 = 32;
+    pub const SETLKW: u32 = 33;
     pub const CREATE: u32 = 35;
     pub const INTERRUPT: u32 = 36;
     pub const BATCH_FORGET: u32 = 42;
@@ -93,6 +96,7 @@ pub const OPEN_DROPS_PRIVILEGES: u32 = 1 << 0;
 pub const READ_HAS_OWNER: u32 = 1 << 1;
 pub const WRITE_FROM_CACHE: u32 = 1 << 0;
 pub const WRITE_DROPS_PRIVILEGES: u32 = 1 << 2;
+pub const LOCK_IS_FLOCK: u32 = 1 << 0;
 pub const ENTRY_EXPIRE_ONLY: u32 = 1 << 0;
 
 macro_rules! messages {
@@ -164,6 +168,8 @@ messages! {
         block_bytes: u32, longest_name: u32, fragment_bytes: u32, padding: [u32; 7],
     }
 
+    FileLock { first: u64, last: u64, kind: u32, process: u32 }
+    LockIn { handle: u64, owner: u64, lock: FileLock, flags: u32, padding: u32 }
 
     InvalidateInode { node: u64, offset: i64, length: i64 }
     InvalidateEntry { directory: u64, name_length: u32, flags: u32 }

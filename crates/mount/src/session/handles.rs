@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use glockworks_cluster::records::Family;
 use glockworks_fs::interface::InodeId;
 use glockworks_runtime::{Instant, now};
 use nix::errno::Errno;
@@ -26,6 +27,13 @@ impl Access {
             _ => Self::Both,
         }
     }
+}
+
+/// Somebody who holds a record lock.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Locker {
+    pub family: Family,
+    pub owner: u64,
 }
 
 #[derive(Default)]
@@ -53,6 +61,9 @@ struct OpenFile {
     mappable: usize,
     write_back_failures: u64,
     last_failure: Option<Errno>,
+    /// With the handles that they locked through.
+    lockers: Vec<(u64, Locker)>,
+    has_been_locked: bool,
 }
 
 impl Handles {
@@ -82,6 +93,32 @@ impl Handles {
     pub fn close_all(&mut self) -> Vec<InodeId> {
         let handles: Vec<_> = self.handles.keys().copied().collect();
         handles.into_iter().filter_map(|handle| self.remove(handle)).collect()
+    }
+
+    pub fn add_locker(&mut self, handle: u64, locker: Locker) {
+        let file = self.handles.get(&handle).and_then(|handle| self.files.get_mut(&handle.inode));
+        if let Some(file) = file.filter(|file| !file.lockers.contains(&(handle, locker))) {
+            file.lockers.push((handle, locker));
+            file.has_been_locked = true;
+        }
+    }
+
+    /// Returns it if it held any lock on the file.
+    pub fn remove_locker(&mut self, inode: InodeId, locker: Locker) -> Option<Locker> {
+        let lockers = &mut self.files.get_mut(&inode)?.lockers;
+        lockers.extract_if(.., |(_, other)| *other == locker).last().map(|_| locker)
+    }
+
+    /// Removes and returns all who have locked through this handle.
+    pub fn take_lockers(&mut self, inode: InodeId, handle: u64) -> Vec<Locker> {
+        let all = self.files.get(&inode).map_or(&[][..], |file| &file.lockers);
+        let mine: Vec<_> =
+            all.iter().filter(|(through, _)| *through == handle).map(|it| it.1).collect();
+        mine.into_iter().filter_map(|locker| self.remove_locker(inode, locker)).collect()
+    }
+
+    pub fn has_been_locked(&self, inode: InodeId) -> bool {
+        self.files.get(&inode).is_some_and(|file| file.has_been_locked)
     }
 
     pub fn is_open(&self, inode: InodeId) -> bool {
@@ -151,6 +188,10 @@ impl Handles {
             unreported.remove(&inode);
         }
         self.lost.extend(unreported.into_keys());
+        let lockers = self.files.values_mut().flat_map(|file| std::mem::take(&mut file.lockers));
+        for (handle, _) in lockers.collect::<Vec<_>>() {
+            self.break_handle(handle);
+        }
         let intact = self.handles.iter().filter(|(_, handle)| !handle.broken);
         intact.map(|(&number, handle)| (number, handle.inode)).collect()
     }

@@ -5,6 +5,7 @@ mod call;
 mod data;
 mod extended;
 mod handles;
+mod locks;
 mod names;
 mod opening;
 mod stale;
@@ -14,9 +15,12 @@ use std::rc::Rc;
 use std::task::{Context, Waker};
 use std::time::Duration;
 
+use glockworks_cluster::RecordLocks;
 use glockworks_fs::interface::{Error, Operations};
 use glockworks_runtime::{Tasks, sleep};
 use nix::errno::Errno;
+use rustc_hash::FxHashMap;
+use tokio::sync::oneshot;
 
 use self::call::{Call, Failure};
 pub use self::handles::Handles;
@@ -27,9 +31,12 @@ use crate::kernel::abi::{BatchForgetIn, Forgotten, opcode};
 
 pub struct Session<F> {
     filesystem: F,
+    records: RecordLocks,
     cache: Rc<KernelCache>,
     handles: Rc<RefCell<Handles>>,
     retries: RefCell<Retries>,
+    /// By request. Dropping the sender interrupts the wait.
+    lock_waiters: RefCell<FxHashMap<u64, oneshot::Sender<()>>>,
     /// The calls that could not be answered at once.
     parked: Tasks,
     parked_count: Cell<usize>,
@@ -37,13 +44,20 @@ pub struct Session<F> {
 }
 
 impl<F: Operations> Session<F> {
-    pub fn new(filesystem: F, cache: Rc<KernelCache>, handles: Rc<RefCell<Handles>>) -> Rc<Self> {
+    pub fn new(
+        filesystem: F,
+        records: RecordLocks,
+        cache: Rc<KernelCache>,
+        handles: Rc<RefCell<Handles>>,
+    ) -> Rc<Self> {
         cache.root.set(filesystem.root());
         Rc::new(Self {
             filesystem,
+            records,
             cache,
             handles,
             retries: RefCell::default(),
+            lock_waiters: RefCell::default(),
             parked: Tasks::default(),
             parked_count: Cell::new(0),
             closing: Cell::new(false),
@@ -57,7 +71,7 @@ impl<F: Operations> Session<F> {
                 return self.cache.forgotten(self.cache.inode_of(request.header.node));
             }
             opcode::BATCH_FORGET => return self.forget_many(request),
-            opcode::INTERRUPT => return,
+            opcode::INTERRUPT => return request.peek().map_or((), |unique| self.interrupt(unique)),
             _ => {}
         }
         let inode = self.cache.inode_of(request.header.node);
@@ -117,6 +131,9 @@ impl<F: Operations> Session<F> {
             opcode::FALLOCATE => start!(change_space),
             opcode::LSEEK => start!(seek),
 
+            opcode::GETLK => start!(test_lock),
+            opcode::SETLK | opcode::SETLKW => start!(set_lock),
+
             // The kernel remembers this, and falls back to its own means.
             _ => call.fail(Errno::ENOSYS),
         }
@@ -134,6 +151,7 @@ impl<F: Operations> Session<F> {
     /// Requests must still be dispatched meanwhile.
     pub async fn wind_down(&self) {
         self.closing.set(true);
+        self.lock_waiters.take();
         while self.parked_count.get() > 0 {
             sleep(Duration::from_millis(2)).await;
         }

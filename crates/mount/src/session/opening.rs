@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
+use glockworks_cluster::records::Family;
 use glockworks_fs::interface::{
     AttributeChanges, Attributes, Error, InodeId, NewTime, Opened, Operations,
 };
@@ -13,7 +14,7 @@ use zerocopy::IntoBytes;
 use super::Session;
 use super::attributes::has_type;
 use super::call::{Call, Outcome};
-use super::handles::Access;
+use super::handles::{Access, Locker};
 use super::names::new_inode;
 use crate::kernel::abi::{
     self, AttributesOut, CreateIn, EntryOut, FlushIn, InHeader, OpenIn, OpenOut, Stat, opcode,
@@ -133,10 +134,14 @@ impl<F: Operations> Session<F> {
         }
         let bypass = has_flag(flags, libc::O_DIRECT) || file.contended && can_map_direct;
         let kind = match access {
-            Access::Read if bypass => opened::NO_FLUSH | opened::DIRECT,
-            Access::Read => opened::NO_FLUSH,
+            Access::Read if bypass => opened::DIRECT,
+            Access::Read => 0,
             Access::Write | Access::Both => opened::DIRECT | opened::PARALLEL_WRITES,
         };
+        // A flush reports failed writeback and drops the process's locks. Most files are opened
+        // only to be read, where it would be a request for nothing.
+        let flushes = access != Access::Read || self.handles.borrow().has_been_locked(inode);
+        let kind = kind | if flushes { 0 } else { opened::NO_FLUSH };
         OpenOut { handle, flags: kind | opened::KEEP_CACHE, padding: 0 }
     }
 
@@ -147,13 +152,20 @@ impl<F: Operations> Session<F> {
     }
 
     pub(super) async fn flush(&self, call: &mut Call) -> Outcome {
-        let FlushIn { handle, .. } = call.request.take()?;
+        let FlushIn { handle, owner, .. } = call.request.take()?;
+        let locker = Locker { family: Family::Fcntl, owner };
+        let locker = self.handles.borrow_mut().remove_locker(call.inode, locker);
+        self.drop_locks(call.inode, locker).await;
         self.handles.borrow_mut().check_writes(handle)?;
         call.reply(&())
     }
 
     pub(super) async fn release(&self, call: &mut Call) -> Outcome {
-        self.drop_handle(call.request.take()?);
+        let handle = call.request.take()?;
+        let lockers = self.handles.borrow_mut().take_lockers(call.inode, handle);
+        let unlocked = self.drop_locks(call.inode, lockers);
+        self.drop_handle(handle);
+        unlocked.await;
         call.reply(&())
     }
 

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use glockworks_cluster::{Member, RecordLocks};
 use glockworks_fs::interface::*;
 use glockworks_mount::{Membership, MountError};
 use glockworks_runtime::{Instant, now, sleep};
@@ -65,6 +66,8 @@ pub struct Node(Rc<State>);
 
 struct State {
     volume: Rc<Volume>,
+    /// Only for its record locks.
+    member: Rc<Member>,
     upper: Rc<dyn UpperCache>,
     frozen_since: Rc<Cell<Option<Instant>>>,
     fenced: Cell<bool>,
@@ -75,10 +78,11 @@ type Held = OwnedMutexGuard<Vec<(Node, bool)>>;
 impl Node {
     pub fn join(
         volume: Rc<Volume>,
+        member: Rc<Member>,
         upper: Rc<dyn UpperCache>,
         frozen_since: Rc<Cell<Option<Instant>>>,
     ) -> Self {
-        Self(Rc::new(State { volume, upper, frozen_since, fenced: Cell::new(false) }))
+        Self(Rc::new(State { volume, member, upper, frozen_since, fenced: Cell::new(false) }))
     }
 
     async fn lock(&self, inode: InodeId, exclusive: bool) -> Result<Held> {
@@ -143,6 +147,10 @@ impl Membership for Node {
         if self.0.fenced.get() { Duration::ZERO } else { LEASE.saturating_sub(frozen_for) }
     }
 
+    fn records(&self) -> RecordLocks {
+        self.0.member.records()
+    }
+
     async fn fenced(&self) {
         while !self.0.fenced.get() {
             sleep(Duration::from_millis(20)).await;
@@ -153,7 +161,9 @@ impl Membership for Node {
         Ok(())
     }
 
-    fn abandon(&self) {}
+    fn abandon(&self) {
+        self.0.member.give_up("the test has fenced it");
+    }
 }
 
 impl Operations for Node {

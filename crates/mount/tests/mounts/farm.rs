@@ -19,6 +19,7 @@ use nix::unistd::Pid;
 use tempfile::TempDir;
 use tokio::sync::{mpsc, watch};
 
+use crate::cluster;
 use crate::double::{Node, Volume};
 use crate::tools::{eventually, is_mounted};
 
@@ -74,6 +75,7 @@ pub fn run_daemons(mount_points: Vec<PathBuf>) {
             .lines()
             .for_each(|line| orders.send(line.unwrap()).unwrap());
     });
+    let environment = cluster::environment();
     let volume = Volume::new();
     let frozen: Vec<Rc<Cell<_>>> = mount_points.iter().map(|_| Rc::default()).collect();
     let (stop, stopped) = watch::channel(());
@@ -88,7 +90,12 @@ pub fn run_daemons(mount_points: Vec<PathBuf>) {
     let daemon = async |(path, frozen_since): (&PathBuf, &Rc<Cell<_>>)| {
         let mut mount = prepare(path).await;
         loop {
-            let node = Node::join(Rc::clone(&volume), mount.upper_cache(), Rc::clone(frozen_since));
+            let node = Node::join(
+                Rc::clone(&volume),
+                cluster::join(&environment).await,
+                mount.upper_cache(),
+                Rc::clone(frozen_since),
+            );
             let stop = async { drop(stopped.clone().changed().await) };
             let serving = mount.serve(node.clone(), &node, stop);
             if unless_frozen(serving, || frozen_since.get().is_some()).await.unwrap()
@@ -98,7 +105,10 @@ pub fn run_daemons(mount_points: Vec<PathBuf>) {
             }
         }
     };
-    block_on(async { tokio::join!(obey, join_all(mount_points.iter().zip(&frozen).map(daemon))) });
+    block_on(async {
+        cluster::start_master(&environment);
+        tokio::join!(obey, join_all(mount_points.iter().zip(&frozen).map(daemon)))
+    });
 }
 
 async fn prepare(path: &Path) -> Mount {

@@ -1,8 +1,10 @@
 //! The kernel's side of coherence, on real mounts. Needs root.
 
+mod cluster;
 mod double;
 mod failures;
 mod farm;
+mod locks;
 mod names;
 mod pages;
 mod tools;
@@ -33,6 +35,11 @@ fn main() {
         names::racing_creates_all_open_the_file_and_exclusive_ones_have_one_winner,
         names::a_renamed_entry_is_recalled_with_its_new_directory,
         names::a_recall_leaves_a_directory_in_use_attached,
+        locks::a_total_kept_under_flock_is_exact,
+        locks::closing_any_descriptor_drops_a_process_lock_at_once,
+        locks::a_description_lock_lasts_until_its_last_descriptor_is_closed,
+        locks::a_signal_ends_a_wait_and_leaves_no_lock,
+        locks::a_handle_that_lost_its_lock_to_fencing_fails,
         failures::stores_survive_a_freeze_that_is_not_fenced,
         failures::a_fenced_node_shows_nothing_old_and_writes_nothing_late,
         failures::calls_on_a_frozen_daemon_end_in_time_even_when_queued_behind_each_other,

@@ -1,0 +1,126 @@
+//! `fcntl`, open file description and `flock` locks.
+//!
+//! The kernel names each lock's owner, but sends no unlock when a file is closed. A process's locks
+//! go with its flush; all others with the release of the handle that they were taken through.
+
+use futures::future::join_all;
+use glockworks_cluster::RecordCall;
+use glockworks_cluster::records::{
+    Family, Owner, Range, RecordError, RecordMode, RecordResult, Target,
+};
+use glockworks_fs::interface::{InodeId, Operations};
+use nix::errno::Errno;
+use tokio::sync::oneshot;
+
+use super::Session;
+use super::call::{Call, Outcome};
+use super::handles::Locker;
+use crate::kernel::abi::{self, FileLock, LockIn, opcode};
+
+struct Wanted {
+    target: Target,
+    owner: Owner,
+    /// `None` unlocks.
+    mode: Option<RecordMode>,
+    range: Range,
+}
+
+impl Wanted {
+    fn new(inode: InodeId, LockIn { owner, lock, flags, .. }: LockIn) -> Self {
+        let (family, range) = match flags & abi::LOCK_IS_FLOCK {
+            0 => (Family::Fcntl, Range { first: lock.first, last: lock.last }),
+            _ => (Family::Flock, Range::WHOLE),
+        };
+        let mode = match lock.kind as i32 {
+            libc::F_RDLCK => Some(RecordMode::Read),
+            libc::F_WRLCK => Some(RecordMode::Write),
+            _ => None,
+        };
+        let owner = Owner { id: owner, pid: lock.process };
+        Self { target: Target { file: inode.0, family }, owner, mode, range }
+    }
+}
+
+fn errno(error: RecordError) -> Errno {
+    match error {
+        RecordError::WouldBlock => Errno::EAGAIN,
+        RecordError::Deadlock => Errno::EDEADLK,
+        RecordError::Interrupted => Errno::EINTR,
+        RecordError::TooMany | RecordError::TimedOut => Errno::ENOLCK,
+        RecordError::Fenced => Errno::EIO,
+    }
+}
+
+impl<F: Operations> Session<F> {
+    pub(super) async fn test_lock(&self, call: &mut Call) -> Outcome {
+        let Wanted { target, owner, mode, range } = Wanted::new(call.inode, call.request.take()?);
+        let test = self.records.test(target, owner, mode.ok_or(Errno::EINVAL)?, range);
+        let Some(conflict) = test.await.map_err(errno)? else {
+            return call.reply(&FileLock { kind: libc::F_UNLCK as u32, ..FileLock::default() });
+        };
+        let kind = if conflict.mode == RecordMode::Read { libc::F_RDLCK } else { libc::F_WRLCK };
+        let Range { first, last } = conflict.range;
+        call.reply(&FileLock { first, last, kind: kind as u32, process: conflict.pid })
+    }
+
+    pub(super) async fn set_lock(&self, call: &mut Call) -> Outcome {
+        let request: LockIn = call.request.take()?;
+        let Wanted { target, owner, mode, range } = Wanted::new(call.inode, request);
+        let outcome = match mode {
+            None => self.records.unlock(target, owner, range).await,
+            Some(mode) => {
+                self.handles.borrow().check(request.handle)?;
+                let waits = call.request.header.opcode == opcode::SETLKW;
+                let set = self.records.set(target, owner, mode, range, waits);
+                if waits {
+                    self.interruptibly(call.request.header.unique, set).await
+                } else {
+                    set.await
+                }
+            }
+        };
+        let locker = Locker { family: target.family, owner: owner.id };
+        if !self.records.holds_any(target, owner.id) {
+            // After fencing, the record must stay, to show which handles have lost a lock.
+            if outcome != Err(RecordError::Fenced) {
+                self.handles.borrow_mut().remove_locker(call.inode, locker);
+            }
+        } else if mode.is_some() {
+            self.handles.borrow_mut().add_locker(request.handle, locker);
+        }
+        outcome.map_err(errno)?;
+        call.reply(&())
+    }
+
+    /// A signal has come for the caller of that request. Only a wait for a lock gives way to it:
+    /// every other call has a deadline, and programs do not expect files to fail with `EINTR`.
+    pub(super) fn interrupt(&self, unique: u64) {
+        self.lock_waiters.borrow_mut().remove(&unique);
+    }
+
+    async fn interruptibly(&self, unique: u64, mut set: RecordCall) -> RecordResult {
+        let (signal, signalled) = oneshot::channel();
+        self.lock_waiters.borrow_mut().insert(unique, signal);
+        tokio::select! {
+            biased;
+            outcome = &mut set => {
+                self.lock_waiters.borrow_mut().remove(&unique);
+                return outcome;
+            }
+            _dropped = signalled => set.interrupt(),
+        }
+        set.await
+    }
+
+    /// Starts at once, and ends when the other nodes can have the locks.
+    pub(super) fn drop_locks<L: IntoIterator<Item = Locker>>(
+        &self,
+        inode: InodeId,
+        lockers: L,
+    ) -> impl Future<Output = Vec<RecordResult>> + use<F, L> {
+        join_all(lockers.into_iter().map(|Locker { family, owner }| {
+            let owner = Owner { id: owner, pid: 0 };
+            self.records.unlock(Target { file: inode.0, family }, owner, Range::WHOLE)
+        }))
+    }
+}

@@ -1,0 +1,82 @@
+//! Applications' locks, across mounts.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::process::Command;
+use std::thread::sleep;
+use std::time::Duration;
+
+use nix::errno::Errno;
+use nix::fcntl::{FcntlArg, fcntl};
+
+use crate::farm::Farm;
+use crate::tools::{eventually, open_both, rounds, together};
+
+fn bytes(kind: i32, start: i64, length: i64) -> libc::flock {
+    libc::flock { l_type: kind as i16, l_whence: 0, l_start: start, l_len: length, l_pid: 0 }
+}
+
+pub fn a_total_kept_under_flock_is_exact() {
+    let farm = Farm::start(3);
+    fs::write(farm.path(0, "total"), [0; 8]).unwrap();
+    let counts = together(6, |worker| {
+        let add_one = |_: &u64| {
+            let (file, mut total) = (open_both(farm.path(worker % 3, "total")), [0; 8]);
+            file.lock().unwrap();
+            file.read_exact_at(&mut total, 0).unwrap();
+            file.write_all_at(&(u64::from_ne_bytes(total) + 1).to_ne_bytes(), 0).unwrap();
+        };
+        rounds(1).inspect(add_one).count() as u64
+    });
+    assert_eq!(fs::read(farm.path(0, "total")).unwrap(), counts.iter().sum::<u64>().to_ne_bytes());
+}
+
+pub fn closing_any_descriptor_drops_a_process_lock_at_once() {
+    let farm = Farm::start(2);
+    let [first, second] = [0, 1].map(|node| open_both(farm.path(node, "file")));
+    let (wanted, mut found) = (bytes(libc::F_WRLCK, 10, 0), bytes(libc::F_RDLCK, 0, 11));
+    fcntl(&first, FcntlArg::F_SETLK(&wanted)).unwrap();
+    assert_eq!(fcntl(&second, FcntlArg::F_SETLK(&wanted)), Err(Errno::EAGAIN));
+    fcntl(&second, FcntlArg::F_SETLK(&bytes(libc::F_WRLCK, 0, 10))).unwrap();
+    fcntl(&second, FcntlArg::F_GETLK(&mut found)).unwrap();
+    assert_eq!((found.l_type, found.l_start, found.l_len), (wanted.l_type, 10, 0));
+
+    drop(File::open(farm.path(0, "file")).unwrap());
+    fcntl(&second, FcntlArg::F_SETLK(&wanted)).unwrap();
+}
+
+pub fn a_description_lock_lasts_until_its_last_descriptor_is_closed() {
+    let farm = Farm::start(2);
+    let [first, second] = [0, 1].map(|node| open_both(farm.path(node, "file")));
+    let try_lock = |file: &File| fcntl(file, FcntlArg::F_OFD_SETLK(&bytes(libc::F_WRLCK, 0, 0)));
+    try_lock(&first).unwrap();
+    drop(first.try_clone().unwrap());
+    assert_eq!(try_lock(&second), Err(Errno::EAGAIN));
+    drop(first);
+    eventually("the lock is free", || try_lock(&second).is_ok());
+}
+
+pub fn a_signal_ends_a_wait_and_leaves_no_lock() {
+    let farm = Farm::start(2);
+    let holder = open_both(farm.path(0, "file"));
+    holder.lock().unwrap();
+    let waiter =
+        Command::new("flock").arg("--timeout=0.3").arg(farm.path(1, "file")).arg("true").status();
+    assert_eq!(waiter.unwrap().code(), Some(1));
+    holder.unlock().unwrap();
+    holder.try_lock().unwrap();
+}
+
+pub fn a_handle_that_lost_its_lock_to_fencing_fails() {
+    let farm = Farm::start(2);
+    let [locked, plain] = [0, 0].map(|node| open_both(farm.path(node, "file")));
+    locked.lock().unwrap();
+    farm.set_frozen(0, true);
+    sleep(Duration::from_millis(2500));
+    let rival = open_both(farm.path(1, "file"));
+    rival.write_all_at(b"new", 0).unwrap();
+    farm.set_frozen(0, false);
+    rival.lock().unwrap();
+    assert_eq!(locked.write_at(b"old", 0).unwrap_err().raw_os_error(), Some(libc::EIO));
+    assert_eq!(plain.read_at(&mut [0; 8], 0).unwrap(), 3);
+}
