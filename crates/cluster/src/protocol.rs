@@ -73,6 +73,8 @@ pub struct Pulse {
     /// Dead members that it has fenced and replayed.
     pub recovered: Vec<Incarnation>,
     pub swept: bool,
+    /// It is the elder, and holds back its reports until the disk and the view store have answered.
+    pub anchoring: bool,
     /// The ledger shows views that this line of views has forgotten.
     pub saw_fork: bool,
 }

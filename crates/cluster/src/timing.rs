@@ -44,6 +44,9 @@ pub const LEDGER_REFRESH: Duration = milliseconds(5_000);
 /// With no such sign of life for this long, silent members no longer count as voters.
 pub const ABANDONED: Duration = milliseconds(15_000);
 
+/// Joins and leaves are gathered for this long after the last change. Every change is sent to every
+/// member, so a thousand joins must not be a thousand changes.
+pub const GATHERING: Duration = milliseconds(40);
 /// How often a master reads the view store unprompted.
 pub const STORE_POLL: Duration = milliseconds(1_000);
 /// The limit on one request to the view store, or one attempt to connect.

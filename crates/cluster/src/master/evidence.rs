@@ -127,6 +127,7 @@ impl Evidence {
     pub fn blame(&mut self, member: Incarnation, cause: Cause, now: Instant) {
         if let Some(witness) = self.witnesses.get_mut(&member)
             && witness.is_heard(now)
+            && !(witness.pulse.anchoring && matches!(cause, Cause::NoReport(_)))
             && (matches!(cause, Cause::ConflictingReport(_))
                 || witness.contact.is_some_and(|(since, _)| now - since >= STEADY))
         {

@@ -4,13 +4,13 @@
 
 use std::rc::Rc;
 
-use glockworks_runtime::{now, random, timeout_at};
+use glockworks_runtime::{Instant, now, random, sleep_until, timeout_at};
 
-use super::Server;
+use super::{Server, State};
 use crate::protocol::ToMember;
 use crate::store::swap_view;
-use crate::timing::{Backoff, STORE_POLL};
-use crate::view::{Change, Draft, Kinship};
+use crate::timing::{Backoff, GATHERING, STORE_POLL};
+use crate::view::{Change, Kinship};
 use crate::{Era, StoreError, View, ViewStore, read_view};
 
 /// Reads the view, or begins an era if there is none.
@@ -21,13 +21,17 @@ pub async fn first_view(store: &dyn ViewStore) -> View {
             if let Some(view) = read_view(store).await? {
                 return Ok(Some(view));
             }
-            let view = View::dawn(Era(random() >> 1), 0);
+            let view = dawn(0);
             Ok(swap_view(store, None, &view).await?.then_some(view))
         };
         if let Some(Some(view)) = outage.note(attempt.await).await {
             return view;
         }
     }
+}
+
+fn dawn(disk_serial: u64) -> View {
+    View::dawn(Era(random() >> 1), disk_serial)
 }
 
 pub async fn keep_view(server: Rc<Server>) {
@@ -45,6 +49,7 @@ pub async fn keep_view(server: Rc<Server>) {
         match outage.note(propose(&server).await).await {
             Some(Proposal::Written) => {}
             Some(Proposal::Nothing) => drop(timeout_at(read_due, server.news.notified()).await),
+            Some(Proposal::NotBefore(time)) => sleep_until(time).await,
             Some(Proposal::Lost) | None => read_due = now(),
         }
     }
@@ -52,30 +57,32 @@ pub async fn keep_view(server: Rc<Server>) {
 
 enum Proposal {
     Nothing,
+    NotBefore(Instant),
     Written,
     Lost,
 }
 
 async fn propose(server: &Server) -> Result<Proposal, StoreError> {
     let view = server.view();
-    let (saw_fork, changes) = {
-        let evidence = &server.state.borrow().evidence;
-        (evidence.saw_fork(), server.judge.decide(&view, evidence, server.clock.now()))
-    };
-    let next = if saw_fork {
-        tracing::error!("the disk shows changes that the view store has forgotten");
-        View::dawn(Era(random() >> 1), view.disk_serial)
-    } else if let Some(draft) = &changes {
-        Draft::clone(draft).finish(random() as u32)
-    } else {
-        return Ok(Proposal::Nothing);
+    let (next, changes) = {
+        let State { evidence, adopted_at, .. } = &*server.state.borrow();
+        if evidence.saw_fork() {
+            tracing::error!("the disk shows changes that the view store has forgotten");
+            (dawn(view.disk_serial), Vec::new())
+        } else if let Some(draft) = server.judge.decide(&view, evidence, server.clock.now()) {
+            let changes = draft.changes().to_vec();
+            if changes.iter().all(Change::is_routine) && adopted_at.elapsed() < GATHERING {
+                return Ok(Proposal::NotBefore(*adopted_at + GATHERING));
+            }
+            (draft.finish(random() as u32), changes)
+        } else {
+            return Ok(Proposal::Nothing);
+        }
     };
     if !swap_view(&*server.store, Some(&view), &next).await? {
         return Ok(Proposal::Lost);
     }
-    for change in changes.iter().filter(|_| !saw_fork).flat_map(Draft::changes) {
-        log(change, &view, &next);
-    }
+    changes.iter().for_each(|change| log(change, &view, &next));
     // A member may have brought it, or a later one, while the store's answer was on its way.
     if matches!(server.view().kinship(&next), Kinship::Later | Kinship::OtherEra) {
         server.adopt(next);
@@ -105,7 +112,7 @@ async fn reconcile(server: &Server) -> Result<bool, StoreError> {
         Kinship::Later | Kinship::FarLater | Kinship::OtherEra => server.adopt(stored),
         Kinship::Fork => {
             tracing::error!("the view store went back in time, and has been changed since");
-            let dawn = View::dawn(Era(random() >> 1), view.disk_serial.max(stored.disk_serial));
+            let dawn = dawn(view.disk_serial.max(stored.disk_serial));
             swap_view(&*server.store, Some(&stored), &dawn).await?;
             return Ok(false);
         }

@@ -59,6 +59,8 @@ pub async fn run_master(
         locks: lock::Master::new(settings.locks),
         links: BTreeMap::new(),
         view: Rc::new(view),
+        adopted_at: Instant::ORIGIN,
+        rebuilding_since: None,
     };
     let server = Rc::new(Server {
         judge,
@@ -97,6 +99,9 @@ struct Server {
 
 struct State {
     view: Rc<View>,
+    adopted_at: Instant,
+    /// Since when some shard of this master has been waiting for reports.
+    rebuilding_since: Option<Instant>,
     locks: lock::Master,
     links: BTreeMap<Incarnation, Link>,
     evidence: Evidence,
@@ -130,6 +135,9 @@ impl Server {
         if had != has {
             tracing::info!(epoch = view.epoch, had, has, "this master's share of shards changed");
         }
+        if has > had {
+            state.rebuilding_since.get_or_insert_with(now);
+        }
         // Before the locks that this view frees, so that a member knows of a departure before it
         // is granted what the departed held.
         for link in state.links.values_mut() {
@@ -137,6 +145,7 @@ impl Server {
         }
         state.evidence.follow(&view, self.clock.now());
         state.view = Rc::new(view);
+        state.adopted_at = now();
         let view = state.view.for_master(me);
         self.drive(state, |locks, now| locks.apply_view(&view, now));
         self.news.notify_one();
@@ -161,8 +170,14 @@ impl Server {
                     state.evidence.blame(member, cause, self.clock.now());
                     self.news.notify_one();
                 }
-                MasterAction::ShardReady { shard, epoch } => {
-                    tracing::debug!(shard = shard.0, %epoch, "shard rebuilt");
+                MasterAction::ShardReady { .. } => {
+                    if state.locks.shards().iter().all(|shard| shard.awaited.is_empty())
+                        && let Some(since) = state.rebuilding_since.take()
+                    {
+                        let (locks, took_ms) =
+                            (state.locks.counters().locks, since.elapsed().as_millis());
+                        tracing::info!(locks, took_ms, "all of this master's shards are granting");
+                    }
                 }
             }
         }

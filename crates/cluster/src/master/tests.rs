@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use glockworks_lock::{Incarnation, MasterId};
+use glockworks_lock::{Incarnation, MasterId, ShardId};
 use glockworks_runtime::Instant;
 
 use super::evidence::Evidence;
@@ -169,6 +169,18 @@ fn a_disk_that_answers_nobody_is_nobodys_fault() {
     assert_eq!(farm.dead(), []);
     farm.pass(1.5, no_link, |member| member == 3);
     assert_eq!(farm.dead(), [(3, Cause::LostDisk)]);
+}
+
+#[test]
+fn an_elder_that_waits_to_anchor_is_not_blamed_for_its_late_report() {
+    let mut farm = Farm::of(2);
+    let (cause, now) = (Cause::NoReport(ShardId(0)), farm.now);
+    for (member, anchoring) in [(Incarnation(0), true), (Incarnation(1), false)] {
+        farm.masters[0].1.pulse(member, Pulse { anchoring, ..Pulse::default() }, now);
+        farm.masters[0].1.blame(member, cause, now);
+    }
+    farm.pass(0.25, no_link, nobody);
+    assert_eq!(farm.dead(), [(1, cause)]);
 }
 
 #[test]

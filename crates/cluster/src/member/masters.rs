@@ -263,6 +263,7 @@ impl Core {
             disk_serial: self.anchor.serial.get(),
             lost_masters: self.masters.losses(),
             recovered: self.duties.recovered(),
+            anchoring: self.owes_anchor(view.shard_epoch()),
             swept: self.duties.swept.get(),
             saw_fork: self.anchor.saw_fork.get(),
         }));

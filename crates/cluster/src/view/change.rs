@@ -51,8 +51,13 @@ pub enum Change {
     DiskSerial(u64),
 }
 
+impl Change {
+    pub fn is_routine(&self) -> bool {
+        matches!(self, Self::Admit { .. } | Self::Remove(_) | Self::DiskSerial(_))
+    }
+}
+
 /// The next view, being put together. Each change shows at once, so that later ones can build on it.
-#[derive(Clone)]
 pub struct Draft {
     view: View,
     changes: Vec<Change>,

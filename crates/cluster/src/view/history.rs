@@ -85,6 +85,10 @@ impl View {
         self.mark_at(mark.epoch) == Some(mark)
     }
 
+    fn is_far_after(&self, mark: Mark) -> bool {
+        mark.epoch < self.epoch && self.mark_at(mark.epoch).is_none()
+    }
+
     /// Whether anyone has been removed after `epoch`. If not, whoever was no member then and is
     /// none now has not been one in between.
     pub(crate) fn has_removals_after(&self, epoch: u64) -> bool {
@@ -144,6 +148,10 @@ impl View {
                 }
                 Ok(newer)
             }
+            // A member that wakes from a pause reads one master's backlog, and then another's.
+            Update::Steps { from, .. } if from.era == self.era && self.is_far_after(from) => {
+                Ok(None)
+            }
             Update::Steps { .. } => Err(Unrelated),
         }
     }
@@ -185,6 +193,13 @@ mod tests {
             assert_eq!(end.updated(update), Ok(None));
         }
         assert_eq!(start.kinship(&after(&start, 10..266)), Kinship::FarLater);
+    }
+
+    #[test]
+    fn very_old_news_is_no_fork() {
+        let start = after(&View::dawn(Era(1), 0), 1..5);
+        let old_news = after(&start, 10..11).update_from(start.epoch).unwrap();
+        assert_eq!(after(&start, 10..400).updated(old_news), Ok(None));
     }
 
     #[test]
