@@ -5,7 +5,7 @@
 //! - `cache` remembers the names, attributes and pages that the kernel was given, and takes them
 //!   back before a glock is demoted.
 //! - `supervisor` is a second process, which covers for a daemon that is frozen, cut off or dead.
-//! - [`Mount`] ties these together across incarnations.
+//! - [`Mount`] ties these together across incarnations, and [`run`] is a whole node.
 //!
 //! Requests are read and answered on the node's one thread, which never makes a call that can wait
 //! for a kernel lock. Those that can go to the threads in `blocking`.
@@ -14,6 +14,7 @@ mod blocking;
 mod cache;
 mod kernel;
 mod mount;
+mod node;
 mod runs;
 mod session;
 mod supervisor;
@@ -22,6 +23,7 @@ use std::io;
 use std::path::PathBuf;
 
 pub use mount::{Ended, Membership, Mount, MountSettings};
+pub use node::{NodeSettings, run};
 pub use supervisor::supervise;
 
 #[derive(Debug, thiserror::Error)]
@@ -34,6 +36,14 @@ pub enum MountError {
     Supervisor(io::Error),
     #[error("the supervisor has died, and the node is not safe without it; mount again")]
     SupervisorGone,
+    #[error("cannot listen for signals: {0}")]
+    Signals(io::Error),
+    #[error(transparent)]
+    Join(#[from] glockworks_cluster::JoinError),
+    #[error(transparent)]
+    Start(#[from] glockworks_fs::StartError),
+    #[error("could not write everything back ({0}); the other nodes will replay the journal")]
+    Stop(glockworks_fs::interface::Error),
     #[error("could not write everything back in time; the other nodes will replay the journal")]
     StopTimedOut,
 }

@@ -1,0 +1,111 @@
+//! A node's life: one mount, and as many incarnations as it takes.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use glockworks_cluster::{Environment, Member, MemberSettings, RecordLocks};
+use glockworks_fs::interface::Error;
+use glockworks_fs::{Filesystem, StartError};
+use glockworks_runtime::sleep;
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::{Ended, Membership, Mount, MountError, MountSettings};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Debug)]
+pub struct NodeSettings {
+    pub member: MemberSettings,
+    pub filesystem: glockworks_fs::Settings,
+    pub mount: MountSettings,
+}
+
+/// Joins, mounts and serves, and rejoins whenever the node is fenced. Stops cleanly on `SIGTERM`,
+/// `SIGINT` or an unmount. Call on the main thread.
+pub async fn run(environment: &Environment, mut settings: NodeSettings) -> Result<(), MountError> {
+    settings.member.locks.max_cached_locks = settings.filesystem.cached_locks();
+    let mut terminate = signal(SignalKind::terminate()).map_err(MountError::Signals)?;
+    let mut interrupt = signal(SignalKind::interrupt()).map_err(MountError::Signals)?;
+    let stop = async move {
+        tokio::select! {
+            biased;
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    };
+    let stop = stop.shared();
+
+    let mut mount = Mount::prepare(settings.mount.clone()).await?;
+    let serve = async {
+        loop {
+            let node = tokio::select! {
+                biased;
+                () = stop.clone() => return Ok(()),
+                node = Incarnation::begin(environment, &settings, &mount) => node?,
+            };
+            match mount.serve(node.filesystem.clone(), &node, stop.clone()).await? {
+                Ended::Stopped => return Ok(()),
+                Ended::Fenced => {
+                    let reason = node.member.end_reason();
+                    tracing::warn!(reason, "fenced; dropped every cache, and joining again");
+                }
+            }
+        }
+    };
+    let outcome = serve.await;
+    mount.close().await;
+    outcome
+}
+
+struct Incarnation {
+    member: Rc<Member>,
+    filesystem: Filesystem,
+}
+
+impl Incarnation {
+    async fn begin(
+        environment: &Environment,
+        settings: &NodeSettings,
+        mount: &Mount,
+    ) -> Result<Self, MountError> {
+        loop {
+            let member = Member::join(environment, settings.member.clone()).await?;
+            let start =
+                Filesystem::start(Rc::clone(&member), mount.upper_cache(), settings.filesystem);
+            let error = match start.await {
+                Ok(filesystem) => return Ok(Self { member, filesystem }),
+                Err(error) => error,
+            };
+            let may_pass = matches!(error, StartError::Failed(Error::Unavailable(_)));
+            if !may_pass && member.end_reason().is_none() {
+                member.leave().await;
+                return Err(error.into());
+            }
+            member.give_up(&format!("cannot start the file system: {error}"));
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+}
+
+impl Membership for Incarnation {
+    fn lease_left(&self) -> Duration {
+        self.member.lease_left()
+    }
+
+    fn records(&self) -> RecordLocks {
+        self.member.records()
+    }
+
+    async fn fenced(&self) {
+        self.member.fenced().await;
+    }
+
+    async fn leave(&self) -> Result<(), MountError> {
+        self.filesystem.stop().await.map_err(MountError::Stop)
+    }
+
+    fn abandon(&self) {
+        self.filesystem.abandon();
+    }
+}
