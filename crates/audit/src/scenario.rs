@@ -39,8 +39,9 @@ const KILLS: [Kind; 8] = [
     KillMasterAndHolder,
     KillReplayer,
 ];
-const PAUSES: [Kind; 9] = [
+const PAUSES: [Kind; 10] = [
     BlinkDaemon,
+    StallDaemon,
     BlinkMaster,
     BlinkStore,
     FreezeDaemon,
@@ -50,12 +51,13 @@ const PAUSES: [Kind; 9] = [
     FreezeEtcdMember,
     FreezeEverything,
 ];
-const CUTS: [Kind; 10] = [
+const CUTS: [Kind; 11] = [
     CutNode,
     CutNodeOneWay,
     CutNodeFromMaster,
     CutNodeFromStore,
     CutNodeFromEtcd,
+    CutNodeFromNodes,
     CutMaster,
     CutMasterOneWay,
     CutMasterFromEtcd,

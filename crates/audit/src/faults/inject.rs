@@ -24,6 +24,8 @@ use crate::time::{MILLISECOND, Nanos, SECOND, Span, now, pause, seconds, wait_un
 const BLINK: Range<u64> = 100..800;
 /// From a restart before anyone has noticed, to one after the recovery.
 const DOWNTIME: Range<u64> = 0..7000;
+/// The lease runs out, but a pause of under 4 s is to fence nobody.
+const SHORT_OF_A_FENCE: Range<u64> = 2200..3200;
 const PAST_THE_LEASE: Range<u64> = 11_000..14_000;
 /// Sometimes shorter than a lease and sometimes longer, to race the healing with the fence.
 const ANY: Range<u64> = 1000..14_000;
@@ -56,7 +58,7 @@ impl<'a> Injection<'a> {
 
     fn inject(&mut self) -> Result<()> {
         use Kind::*;
-        use Reach::{Everyone, NobodyElseFenced};
+        use Reach::*;
 
         let cluster = self.stage.cluster;
         let number = self.random.random_range(0..cluster.nodes.max(1));
@@ -72,48 +74,50 @@ impl<'a> Injection<'a> {
             KillMachine => self.strike(number).crash(&[], &[number]),
             KillMaster => self.restart(&master, DOWNTIME),
             RestartStore => self.restart(&store, 0..1),
-            KillEtcdMember => self.reach(NobodyElseFenced).restart(&member, ANY),
-            KillEverything => self.outage().crash(&all, &Vec::from_iter(0..cluster.nodes)),
+            KillEtcdMember => self.restart(&member, ANY),
+            KillEverything => self.outage(Everyone).crash(&all, &Vec::from_iter(0..cluster.nodes)),
             KillMasterAndHolder => {
                 self.strike(number).reach(NobodyElseFenced).crash(&master, &[number])
             }
             KillReplayer => self.strike(number).reach(NobodyElseFenced).kill_replayer(number),
 
-            BlinkDaemon => self.strike(number).freeze(&node, BLINK),
+            BlinkDaemon => self.freeze(&node, BLINK),
+            StallDaemon => self.freeze(&node, SHORT_OF_A_FENCE),
             BlinkMaster => self.freeze(&master, BLINK),
             BlinkStore => self.reach(NobodyElseFenced).freeze(&store, BLINK),
             FreezeDaemon => self.strike(number).freeze(&node, PAST_THE_LEASE),
             FreezeMachine => self.strike(number).freeze_machine(number),
             FreezeMaster => self.freeze(&master, PAST_THE_LEASE),
-            FreezeStore => self.outage().freeze(&store, PAST_THE_LEASE),
-            FreezeEtcdMember => self.reach(NobodyElseFenced).freeze(&member, PAST_THE_LEASE),
-            FreezeEverything => self.outage().freeze(&all, PAST_THE_LEASE),
+            FreezeStore => self.outage(NobodyElseFenced).freeze(&store, PAST_THE_LEASE),
+            FreezeEtcdMember => self.freeze(&member, PAST_THE_LEASE),
+            FreezeEverything => self.outage(Everyone).freeze(&all, PAST_THE_LEASE),
 
             CutNode => self.strike(number).cut(&node, &all, ANY),
             CutNodeOneWay => self.strike(number).cut_one_way(&node, &all),
-            CutNodeFromMaster => self.bad_link(number).cut(&node, &master, PAST_THE_LEASE),
-            CutNodeFromStore => self.bad_link(number).cut(&node, &store, PAST_THE_LEASE),
-            CutNodeFromEtcd => self.bad_link(number).cut(&node, &etcd, PAST_THE_LEASE),
+            CutNodeFromMaster => self.cut(&node, &master, PAST_THE_LEASE),
+            CutNodeFromStore => self.strike(number).cut(&node, &store, PAST_THE_LEASE),
+            CutNodeFromEtcd => self.cut(&node, &etcd, PAST_THE_LEASE),
+            CutNodeFromNodes => self.reach(NobodyElseFenced).cut(&node, &nodes, PAST_THE_LEASE),
             CutMaster => self.cut(&master, &all, ANY),
             CutMasterOneWay => self.reach(NobodyElseFenced).cut_one_way(&master, &all),
             CutMasterFromEtcd => self.reach(NobodyElseFenced).cut(&master, &etcd, PAST_THE_LEASE),
             CutMasterFromNodes => self.reach(NobodyElseFenced).cut(&master, &nodes, PAST_THE_LEASE),
-            CutEtcdMember => self.reach(NobodyElseFenced).cut(&member, &all, PAST_THE_LEASE),
+            CutEtcdMember => self.cut(&member, &all, PAST_THE_LEASE),
 
-            StoreOutage => self.outage().restart(&store, ANY),
-            EtcdOutage => self.outage().restart(&etcd, ANY),
-            MastersOutage => self.outage().restart(&masters, ANY),
+            StoreOutage => self.outage(NobodyElseFenced).restart(&store, ANY),
+            EtcdOutage => self.outage(Unnoticed).restart(&etcd, ANY),
+            MastersOutage => self.outage(Everyone).restart(&masters, ANY),
             LongCutNode => self.strike(number).cut(&node, &all, PAST_THE_CALL_LIMIT),
-            LongStoreOutage => self.outage().restart(&store, PAST_THE_CALL_LIMIT),
-            LongEtcdOutage => self.outage().restart(&etcd, PAST_THE_CALL_LIMIT),
-            LongMastersOutage => self.outage().restart(&masters, PAST_THE_CALL_LIMIT),
+            LongStoreOutage => self.outage(NobodyElseFenced).restart(&store, PAST_THE_CALL_LIMIT),
+            LongEtcdOutage => self.outage(Unnoticed).restart(&etcd, PAST_THE_CALL_LIMIT),
+            LongMastersOutage => self.outage(Everyone).restart(&masters, PAST_THE_CALL_LIMIT),
 
             OldEtcdMember => self.reach(Everyone).return_with_old_disks(&member),
             EmptyEtcdMember => self.reach(Everyone).return_with_empty_disks(&member),
-            OldEtcd => self.outage().return_with_old_disks(&etcd),
-            EmptyEtcd => self.outage().return_with_empty_disks(&etcd),
-            OldStore => self.outage().return_with_old_disks(&store),
-            EmptyStore => self.outage().return_with_empty_disks(&store),
+            OldEtcd => self.outage(Everyone).return_with_old_disks(&etcd),
+            EmptyEtcd => self.outage(Everyone).return_with_empty_disks(&etcd),
+            OldStore => self.outage(Everyone).return_with_old_disks(&store),
+            EmptyStore => self.outage(Everyone).return_with_empty_disks(&store),
 
             JumpClock => self.jump_clocks(),
             FillVolume => self.reach(NobodyElseFenced).fill_volume(number),
@@ -131,13 +135,9 @@ impl<'a> Injection<'a> {
         self
     }
 
-    fn bad_link(&mut self, node: Node) -> &mut Self {
-        self.strike(node).reach(Reach::NobodyElseFenced)
-    }
-
-    fn outage(&mut self) -> &mut Self {
+    fn outage(&mut self, reach: Reach) -> &mut Self {
         self.fault.prevents_fencing = true;
-        self.reach(Reach::Everyone)
+        self.reach(reach)
     }
 
     pub fn note(&self, text: impl std::fmt::Display) {

@@ -79,12 +79,14 @@ struct Stream {
 impl Stream {
     fn advance(&mut self) -> Result<Option<Nanos>> {
         self.text.clear();
-        self.reader.read_line(&mut self.text)?;
-        // A kill can cut a line short; the next process then starts its own right behind it.
-        let Some(start) = self.text.rfind('{').filter(|_| self.text.ends_with('\n')) else {
-            return Ok(None);
-        };
-        let line = serde_json::from_str(&self.text[start..])
+        // A kill can leave a line cut short, or a blank one.
+        while !self.text.ends_with("}\n") {
+            self.text.clear();
+            if self.reader.read_line(&mut self.text)? == 0 {
+                return Ok(None);
+            }
+        }
+        let line = serde_json::from_str(&self.text)
             .with_context(|| format!("{}: {}", self.path.display(), self.text))?;
         Ok(Some(self.next.insert(line).ns))
     }
