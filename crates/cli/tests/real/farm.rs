@@ -1,0 +1,245 @@
+//! A local cluster for one test, and ways to hurt it.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+use glockworks_cli::Config;
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use serde_json::Value;
+use tempfile::{NamedTempFile, TempDir};
+
+/// The tests judge how long things take, so two clusters must not compete for the machine.
+static MACHINE: Mutex<()> = Mutex::new(());
+
+/// Far beyond what any step needs. It turns a hang into a failure.
+const STEP_LIMIT: Duration = Duration::from_secs(240);
+
+pub fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+pub fn is_small_machine() -> bool {
+    std::thread::available_parallelism().unwrap().get() < 8
+}
+
+#[track_caller]
+pub fn eventually(what: &str, limit: Duration, mut holds: impl FnMut() -> bool) {
+    let deadline = Instant::now() + limit;
+    while !holds() {
+        assert!(Instant::now() < deadline, "waited {limit:?} in vain until {what}");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
+/// A command that is running. It is killed if dropped.
+pub struct Job {
+    command: String,
+    child: Child,
+    output: NamedTempFile,
+}
+
+impl Job {
+    pub fn start(command: &mut Command) -> Self {
+        let output = NamedTempFile::new().unwrap();
+        let file = File::options().append(true).open(&output).unwrap();
+        command.stdin(Stdio::null()).stdout(file.try_clone().unwrap()).stderr(file);
+        let child = command.spawn().unwrap_or_else(|error| panic!("{command:?}: {error}"));
+        Self { command: format!("{command:?}"), child, output }
+    }
+
+    /// Both streams, so far.
+    pub fn output(&self) -> String {
+        String::from_utf8_lossy(&fs::read(&self.output).unwrap()).into_owned()
+    }
+
+    pub fn signal(&self, signal: Signal) {
+        kill(Pid::from_raw(self.child.id() as i32), signal).unwrap();
+    }
+
+    #[track_caller]
+    pub fn wait_for_line(&mut self, start: &str) {
+        eventually(&format!("{} prints {start}", self.command), STEP_LIMIT, || {
+            let ended = self.child.try_wait().unwrap().is_some();
+            let printed = self.output().lines().any(|line| line.starts_with(start));
+            assert!(printed || !ended, "{} ended early:\n{}", self.command, self.output());
+            printed
+        });
+    }
+
+    #[track_caller]
+    fn wait(&mut self) -> ExitStatus {
+        let what = format!("{} ends", self.command);
+        eventually(&what, STEP_LIMIT, || self.child.try_wait().unwrap().is_some());
+        self.child.wait().unwrap()
+    }
+
+    #[track_caller]
+    pub fn succeeds(mut self) -> String {
+        let status = self.wait();
+        assert!(status.success(), "{} ended with {status}:\n{}", self.command, self.output());
+        self.output()
+    }
+
+    #[track_caller]
+    pub fn fails(mut self) -> String {
+        let status = self.wait();
+        assert_eq!(status.code(), Some(1), "{}:\n{}", self.command, self.output());
+        self.output()
+    }
+
+    /// The last line, whatever the exit status.
+    #[track_caller]
+    pub fn json(mut self) -> Value {
+        self.wait();
+        let output = self.output();
+        println!("{}\n{output}", self.command);
+        serde_json::from_str(output.lines().last().unwrap_or_default()).expect("a line of JSON")
+    }
+}
+
+impl Drop for Job {
+    fn drop(&mut self) {
+        self.child.kill().ok();
+    }
+}
+
+pub fn glockworks(words: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_glockworks"));
+    command.args(words.split_whitespace());
+    command
+}
+
+/// Taken down when dropped. A test that fails leaves the folder, with its logs.
+pub struct Farm {
+    folder: TempDir,
+    _machine: Option<MutexGuard<'static, ()>>,
+}
+
+impl Farm {
+    pub fn start(flags: &str) -> Self {
+        let machine = MACHINE.lock().unwrap_or_else(PoisonError::into_inner);
+        Self::start_with(Some(machine), flags)
+    }
+
+    pub fn start_another(&self, flags: &str) -> Self {
+        Self::start_with(None, flags)
+    }
+
+    fn start_with(machine: Option<MutexGuard<'static, ()>>, flags: &str) -> Self {
+        let farm = Self { folder: TempDir::with_prefix("farm-").unwrap(), _machine: machine };
+        farm.up(flags).succeeds();
+        farm
+    }
+
+    pub fn path(&self, inside: &str) -> PathBuf {
+        self.folder.path().join(inside)
+    }
+
+    pub fn config(&self) -> Config {
+        Config::load(&self.path("cluster.toml")).unwrap()
+    }
+
+    pub fn up(&self, flags: &str) -> Job {
+        Job::start(glockworks(&format!("up {flags}")).arg(self.folder.path()))
+    }
+
+    pub fn down(&self) -> String {
+        let output = Job::start(glockworks("down").arg(self.folder.path())).succeeds();
+        assert!(!self.has_mounts(), "down left a mount");
+        output
+    }
+
+    pub fn has_mounts(&self) -> bool {
+        fs::read_to_string("/proc/self/mounts").unwrap().contains(self.path("").to_str().unwrap())
+    }
+
+    pub fn run(&self, words: &str) -> Job {
+        Job::start(glockworks(words).arg("--config").arg(self.path("cluster.toml")))
+    }
+
+    pub fn is_healthy(&self) -> bool {
+        self.run("status --json").json()["healthy"] == true
+    }
+
+    /// Every test ends here: the nodes leave by themselves, and the volume is sound.
+    #[track_caller]
+    pub fn stop_and_check(&self) -> Value {
+        let output = self.down();
+        assert!(!output.contains("Killing"), "{output}");
+        let report = self.run("fsck --json").json();
+        assert_eq!(report["clean"], true);
+        report
+    }
+
+    fn run_file(&self, name: &str, extension: &str) -> String {
+        fs::read_to_string(self.path(&format!("run/{name}.{extension}"))).unwrap().trim().to_owned()
+    }
+
+    pub fn pid(&self, name: &str) -> i32 {
+        self.run_file(name, "pid").parse().unwrap()
+    }
+
+    pub fn ip(&self, name: &str) -> String {
+        self.run_file(name, "ip")
+    }
+
+    pub fn log(&self, name: &str) -> String {
+        fs::read_to_string(self.path(&format!("log/{name}.log"))).unwrap()
+    }
+
+    pub fn signal(&self, name: &str, signal: Signal) {
+        kill(Pid::from_raw(self.pid(name)), signal).unwrap();
+    }
+
+    pub fn kill(&self, name: &str) {
+        let pid = self.pid(name);
+        self.signal(name, Signal::SIGKILL);
+        eventually(&format!("{name} dies"), seconds(10), || !is_running(pid));
+    }
+
+    /// Drops every packet to or from the process, until the result is dropped.
+    pub fn cut_off(&self, name: &str) -> Cut {
+        let (ip, table) = (self.ip(name), format!("glockworks_test_{:x}", rand::random::<u64>()));
+        nft(&format!(
+            "table ip {table} {{ chain input {{ type filter hook input priority 0; \
+             ip saddr {ip} drop; ip daddr {ip} drop; }}; }}"
+        ));
+        Cut(table)
+    }
+}
+
+impl Drop for Farm {
+    fn drop(&mut self) {
+        glockworks("down").arg(self.folder.path()).output().ok();
+        if std::thread::panicking() {
+            self.folder.disable_cleanup(true);
+            fs::remove_dir_all(self.path("store")).ok();
+            eprintln!("The logs are in {}", self.path("log").display());
+        }
+    }
+}
+
+pub struct Cut(String);
+
+impl Drop for Cut {
+    fn drop(&mut self) {
+        nft(&format!("delete table ip {}", self.0));
+    }
+}
+
+fn nft(script: &str) {
+    Job::start(Command::new("nft").arg(script)).succeeds();
+}
+
+pub fn is_running(pid: i32) -> bool {
+    let stat = procfs::process::Process::new(pid).and_then(|process| process.stat());
+    stat.is_ok_and(|stat| stat.state != 'Z' || stat.num_threads > 1)
+}
+
+pub fn copy_folder(from: &Path, to: &Path) {
+    Job::start(Command::new("cp").arg("-aT").arg(from).arg(to)).succeeds();
+}
