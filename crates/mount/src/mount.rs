@@ -11,7 +11,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use glockworks_cluster::RecordLocks;
-use glockworks_fs::interface::{Operations, UpperCache};
+use glockworks_fs::interface::{Error, Operations, UpperCache};
 use glockworks_runtime::{now, sleep, timeout};
 use nix::errno::Errno;
 
@@ -121,9 +121,8 @@ impl Mount {
         }
         let outcome = tokio::select! {
             biased;
-            () = membership.fenced() => Ok(Ended::Fenced),
             never = keep_house(&session, &link, membership) => match never {},
-            outcome = self.serve_until(&session, membership, stop) => outcome.map(|()| Ended::Stopped),
+            outcome = self.serve_until(&session, membership, stop) => outcome,
         };
         session.abandon();
         if let Ok(Ended::Fenced) = outcome {
@@ -151,7 +150,6 @@ impl Mount {
     async fn mount(&self) -> io::Result<Mounted> {
         let device = &self.cache.device;
         let connection = mount_table::mount(device, &self.source, &self.mount_point)?;
-        self.cache.link.watch(&self.mount_point, connection);
         let mut reader = Reader::new(device.clone())?;
         let kernel = handshake::answer(device, reader.next().await?)?;
         if !kernel.maps_direct_handles {
@@ -160,6 +158,7 @@ impl Mount {
             );
         }
         self.cache.kernel.set(kernel);
+        self.cache.link.watch(&self.mount_point, connection);
         Ok(Mounted { connection, reader })
     }
 
@@ -168,13 +167,14 @@ impl Mount {
         session: &Rc<Session<F>>,
         membership: &impl Membership,
         stop: impl Future<Output = ()>,
-    ) -> Result<(), MountError> {
+    ) -> Result<Ended, MountError> {
         let Mounted { connection, reader } = self.mounted.as_mut().expect("`serve` has mounted");
         let link = &self.cache.link;
         let mut serving = pin!(serve_requests(reader, session, link, membership));
-        let (mut unmounted, mut outcome) = (false, Ok(()));
+        let (mut unmounted, mut outcome) = (false, Ok(Ended::Stopped));
         tokio::select! {
             biased;
+            () = membership.fenced() => return Ok(Ended::Fenced),
             () = stop => {}
             () = link.gone() => outcome = Err(MountError::SupervisorGone),
             () = &mut serving => unmounted = true,
@@ -185,7 +185,11 @@ impl Mount {
         let leave = async {
             let _already_gone =
                 blocking::start(move || mount_table::detach(&mount_point, connection)).await;
-            session.wind_down().await;
+            tokio::select! {
+                biased;
+                () = membership.fenced() => return Err(MountError::Stop(Error::Fenced)),
+                () = session.wind_down() => {}
+            }
             membership.leave().await
         };
         let mut leave = pin!(timeout(WIND_DOWN_LIMIT, leave));
@@ -253,8 +257,10 @@ async fn keep_house<F: Operations>(
 ) -> Infallible {
     let mut swept = now();
     loop {
-        link.publish_lease(|| membership.lease_left());
         let calm = membership.lease_left().saturating_sub(LEASE_MARGIN);
+        if !calm.is_zero() {
+            link.publish_lease(|| membership.lease_left());
+        }
         if !calm.is_zero() && swept.elapsed() >= SWEEP_INTERVAL {
             swept = now();
             session.sweep();

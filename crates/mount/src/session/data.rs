@@ -1,7 +1,7 @@
 //! Reads and writes, direct and through the page cache.
 
 use glockworks_fs::interface::{
-    Error, InodeId, Operations, PAGE_BYTES, Seek, SpaceChange, UpperCache, WriteAt,
+    Error, InodeId, Operations, PAGE_BYTES, Seek, SpaceChange, WriteAt,
 };
 use glockworks_runtime::now;
 use nix::errno::Errno;
@@ -132,8 +132,6 @@ impl<F: Operations> Session<F> {
             libc::SEEK_HOLE => Seek::Hole,
             _ => return Err(Errno::EINVAL.into()),
         };
-        // Stores to a mapping are data too, and the file system has not seen them yet.
-        self.cache.recall_pages(call.inode, offset / PAGE_BYTES..u64::MAX, true).await;
         let position = self.filesystem.seek(call.inode, offset, to).await?;
         call.reply(&position)
     }
