@@ -43,6 +43,10 @@ enum Command {
     Store(roles::store::Arguments),
     /// Run a lock master
     Master(roles::master::Arguments),
+    /// Join the cluster as a node, and serve the volume at a folder
+    Mount(roles::node::Arguments),
+    #[command(hide = true)]
+    Supervise,
     /// Measure the cluster, and check its answers
     #[command(subcommand)]
     Bench(bench::Bench),
@@ -77,6 +81,8 @@ fn run(command: &Command) -> Result<()> {
         Command::Format(arguments) => volume::format(arguments),
         Command::Store(arguments) => roles::store::run(arguments),
         Command::Master(arguments) => roles::master::run(arguments),
+        Command::Mount(arguments) => roles::node::run(arguments),
+        Command::Supervise => roles::node::supervise(),
         Command::Bench(bench) => bench::run(bench),
     }
 }

@@ -1,17 +1,16 @@
 //! From a configuration to the real network, disk and etcd that the other crates are given.
 
-use std::error::Error;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use futures::future::LocalBoxFuture;
 use glockworks_cluster::{
     ClusterStatus, CommandAgent, Environment, EtcdSettings, EtcdStore, EtcdTls, MemberSettings,
-    Recovery, survey,
+    survey,
 };
 use glockworks_disk::{Disk, StoreClient};
+use glockworks_fs::JournalRecovery;
 use glockworks_net::{Credentials, Network, TcpNetwork, Tls, Transport};
 use glockworks_runtime::timeout;
 
@@ -87,18 +86,6 @@ impl Wiring {
             environment.fence_agent = Some(Rc::new(agent));
         }
         Ok((environment, MemberSettings::new(name, ip, slots)))
-    }
-}
-
-struct JournalRecovery;
-
-impl Recovery for JournalRecovery {
-    fn replay(
-        &self,
-        disk: Rc<dyn Disk>,
-        slot: u32,
-    ) -> LocalBoxFuture<'static, Result<(), Box<dyn Error>>> {
-        Box::pin(async move { Ok(glockworks_format::replay(&*disk, slot).await.map(drop)?) })
     }
 }
 

@@ -1,6 +1,7 @@
 //! The long-running processes. Each stays in the foreground, and logs to standard error.
 
 pub mod master;
+pub mod node;
 pub mod store;
 
 use crate::system;
