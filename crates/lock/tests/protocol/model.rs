@@ -336,8 +336,15 @@ fn minimum_hold() {
     check(&Bounds { start: &[EX, UN], budget, max_hold: seconds(1), ..BASE });
 }
 
+/// It takes a third call to profit from a grant that crossed an unlock.
 #[test]
-fn record_locks() {
+fn record_locks_with_several_threads() {
+    let budget = Budget { calls: 3, cancels: 1, failures: 0 };
+    check(&Bounds { start: &[UN, UN], menu: RECORDS, budget, ..BASE });
+}
+
+#[test]
+fn record_locks_with_a_failure() {
     let failures = &[Failure::MasterCrashes, Failure::Reset(A)];
     let budget = Budget { calls: 2, ..BASE.budget };
     check(&Bounds { start: &[UN, UN], menu: RECORDS, failures, budget, ..BASE });

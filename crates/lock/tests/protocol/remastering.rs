@@ -204,3 +204,22 @@ fn a_deadline_holds_though_no_master_ever_answers() {
     rig.run();
     rig.hold(A, EX);
 }
+
+#[test]
+fn a_dead_masters_callback_starts_no_demote_under_its_successors_grant() {
+    let mut rig = Rig::new(2);
+    rig.cache(A, LOCK, SH);
+    rig.ask(B, EX);
+    rig.master_hears(B);
+    rig.give_up(B);
+    rig.ask(A, EX);
+    rig.replace_master();
+    for node in [A, B] {
+        rig.node_hears(node);
+        rig.master_hears(node);
+    }
+    assert!(rig.step_down(0, A));
+    rig.node_hears(A);
+    assert_eq!(rig.holders(A), [EX]);
+    rig.finish();
+}
