@@ -224,15 +224,16 @@ fn filling(address: u64, byte: u8) -> RecordBuilder {
 fn an_earlier_occupants_records_are_never_replayed() {
     let (disk, geometry) = small_disk(512);
     let address = geometry.group_place(1).address;
-    let mut ring = open_ring(&*disk, &geometry, 0);
-    for byte in [1, 2, 3] {
-        force(&*disk, ring.place(&filling(address, byte)).unwrap());
+    // Each occupant stops just where one of the last one's records starts.
+    for records in [4, 3, 2, 1] {
+        let mut ring = open_ring(&*disk, &geometry, 0);
+        for _ in 0..records {
+            force(&*disk, ring.place(&filling(address, records)).unwrap());
+        }
+        let replayed = block_on(replay(&*disk, 0)).unwrap();
+        assert_eq!(replayed, Replayed { records: records.into(), blocks: 1 });
+        assert_eq!(block_on(disk.read(address, 4096)).unwrap(), vec![records; 4096]);
     }
-    assert_eq!(block_on(replay(&*disk, 0)).unwrap(), Replayed { records: 3, blocks: 1 });
-    // This record ends just where the old second one starts.
-    force(&*disk, open_ring(&*disk, &geometry, 0).place(&filling(address, 4)).unwrap());
-    assert_eq!(block_on(replay(&*disk, 0)).unwrap().records, 1);
-    assert_eq!(block_on(disk.read(address, 4096)).unwrap(), vec![4; 4096]);
 }
 
 #[test]
