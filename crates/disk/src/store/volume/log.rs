@@ -67,6 +67,10 @@ impl State {
         self.batch_bytes.iter().sum()
     }
 
+    fn padded_length(&self) -> usize {
+        (self.length() + HEADER_BYTES).next_multiple_of(ALIGNMENT)
+    }
+
     fn is_due(&self) -> bool {
         !self.waiting.is_empty() || self.length() >= FULL_BATCH_BYTES
     }
@@ -149,15 +153,14 @@ impl Log {
         loop {
             let mut state = self.state.lock();
             self.wake_writer.wait_while(&mut state, |state| {
-                let longest_end = state.batch_start + BATCH_BYTES as u64;
-                let fits = longest_end - state.checkpoint <= self.ring.capacity;
+                let end = state.batch_start + state.padded_length() as u64;
+                let fits = end - state.checkpoint <= self.ring.capacity;
                 !(state.stopped || state.is_due() && fits)
             });
             if state.stopped {
                 return;
             }
-            let (start, used) = (state.batch_start, state.length());
-            let length = (used + HEADER_BYTES).next_multiple_of(ALIGNMENT);
+            let (start, used, length) = (state.batch_start, state.length(), state.padded_length());
             let [bulk_bytes, urgent_bytes] = mem::take(&mut state.batch_bytes);
             mem::swap(&mut batch, &mut state.batch);
             state.batch_start += length as u64;

@@ -9,6 +9,8 @@ mod manifest;
 mod regions;
 mod ring;
 mod stripes;
+#[cfg(test)]
+mod tests;
 
 use std::io;
 use std::path::Path;

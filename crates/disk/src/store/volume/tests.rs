@@ -1,0 +1,117 @@
+//! Power cuts of the store's own host. Killing a process cannot show these, because the page cache
+//! outlives it; so these tests run without checkpoints, and take back what no one had synced.
+
+use std::fs::{self, OpenOptions};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Arc;
+use std::thread;
+
+use futures::FutureExt;
+use glockworks_runtime::block_on;
+use tempfile::TempDir;
+
+use super::{Buffer, Content, LOG_FILE, Lane, Volume};
+
+const MIB: usize = 1 << 20;
+/// A disk this small has one file, with every byte at its own offset, and a log of 32 MiB.
+const SIZE: usize = 48 * MIB;
+
+fn new_disk() -> TempDir {
+    let directory = TempDir::new().unwrap();
+    Volume::create(directory.path(), SIZE as u64, || Ok(())).unwrap();
+    directory
+}
+
+/// Recovers the disk, runs `script` on it, and crashes.
+fn run<T>(directory: &TempDir, script: impl AsyncFnOnce(&Arc<Volume>) -> T) -> T {
+    let volume = Arc::new(Volume::open(directory.path()).unwrap());
+    let writer = Arc::clone(&volume);
+    let writer = thread::spawn(move || writer.run_log_writer());
+    let output = block_on(script(&volume));
+    volume.stop();
+    writer.join().unwrap();
+    output
+}
+
+/// Returns the log position after the write.
+async fn write(volume: &Arc<Volume>, offset: usize, length: usize, byte: u8, lane: Lane) -> u64 {
+    let mut data = Buffer::new(length);
+    data.fill(byte);
+    let position = volume.change(offset as u64, Content::Data(data.freeze()), lane).await.unwrap();
+    volume.commit(position).await;
+    position
+}
+
+fn overwrite(path: &Path, offset: usize, data: &[u8]) {
+    OpenOptions::new().write(true).open(path).unwrap().write_all_at(data, offset as u64).unwrap();
+}
+
+fn recover(directory: &TempDir) -> Vec<u8> {
+    run(directory, async |_| ());
+    fs::read(directory.path().join("stripes-000")).unwrap()
+}
+
+#[test]
+fn the_log_restores_what_the_page_cache_lost_lap_after_lap() {
+    const PIECE: usize = 200 << 10;
+    let directory = new_disk();
+    let mut model = vec![0; SIZE];
+    for lap in 1..=5 {
+        run(&directory, async |volume| {
+            for offset in (512..20 * MIB).step_by(PIECE) {
+                write(volume, offset, PIECE, lap + (offset / PIECE) as u8, Lane::Bulk).await;
+                model[offset..][..PIECE].fill(lap + (offset / PIECE) as u8);
+            }
+            let discard = volume.change(3 << 20, Content::Zeros(1024), Lane::Bulk).await.unwrap();
+            volume.commit(discard).await;
+            model[3 << 20..][..1024].fill(0);
+        });
+        overwrite(&directory.path().join("stripes-000"), 512, &vec![0xee; 20 * MIB]);
+        assert!(recover(&directory) == model, "lap {lap}");
+    }
+}
+
+#[test]
+fn replay_never_puts_an_older_change_over_a_long_write() {
+    let directory = new_disk();
+    run(&directory, async |volume| {
+        write(volume, 4096, 512, 1, Lane::Bulk).await;
+        volume.change(5 << 20, Content::Zeros(512), Lane::Bulk).await.unwrap();
+        write(volume, 0, 8 * MIB, 2, Lane::Bulk).await;
+    });
+    assert!(recover(&directory)[..8 * MIB].iter().all(|byte| *byte == 2));
+}
+
+#[test]
+fn records_after_a_torn_one_are_never_replayed_even_by_a_later_run() {
+    let directory = new_disk();
+    let torn = run(&directory, async |volume| {
+        write(volume, 0, 512, 1, Lane::Bulk).await;
+        let torn = write(volume, 512, 512, 2, Lane::Bulk).await;
+        write(volume, 1024, 512, 3, Lane::Bulk).await;
+        torn
+    });
+    overwrite(&directory.path().join(LOG_FILE), torn as usize - 1, &[0]);
+    overwrite(&directory.path().join("stripes-000"), 0, &[0; 1536]);
+    // The next run's batch ends exactly where the stale third record starts.
+    run(&directory, async |volume| write(volume, 1024, 512, 4, Lane::Bulk).await);
+    assert!(recover(&directory)[..1536] == [[1; 512], [0; 512], [4; 512]].concat());
+}
+
+#[test]
+fn leases_are_renewed_while_bulk_waits_for_a_checkpoint() {
+    run(&new_disk(), async |volume| {
+        let data = Content::Data(vec![1; 128 << 10].into());
+        let bulk = || tokio::task::unconstrained(volume.change(0, data.clone(), Lane::Bulk));
+        let mut accepted = 0;
+        while let Some(position) = bulk().now_or_never() {
+            volume.commit(position.unwrap()).await;
+            accepted += data.length();
+        }
+        assert!(accepted > 16 << 20);
+        for _ in 0..200 {
+            write(volume, 8 * MIB, 512, 2, Lane::Urgent).await;
+        }
+    });
+}
