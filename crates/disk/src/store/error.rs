@@ -1,6 +1,6 @@
 //! Why a store cannot start, or cannot go on.
 
-use std::io;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 #[derive(Debug, thiserror::Error)]
@@ -39,6 +39,9 @@ impl<T> AtPath<T> for io::Result<T> {
 /// After a failed sync the kernel may have dropped the data and will report success next time. The
 /// only honest way on is a restart, which replays the log while clients resend the rest.
 pub fn crash(doing: &str, error: &io::Error) -> ! {
-    tracing::error!(%error, "the block store failed while {doing}; check its disk and restart it");
+    // Straight to the descriptor, since a logger or a test harness may be holding output back.
+    let message =
+        format!("the block store failed while {doing}: {error}; check its disk and restart it\n");
+    let _ = io::stderr().write_all(message.as_bytes());
     std::process::abort()
 }

@@ -5,6 +5,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use glockworks_net::Transport;
@@ -20,6 +21,8 @@ use crate::extents::{Content, Extent};
 use crate::nbd::{self, Attach, Refusal, SECTOR_BYTES};
 
 const OLD_COPY_FILE: &str = "old-copy";
+/// A store that was just killed holds its directory until its last write has returned.
+const PREDECESSOR_EXIT_TIME: Duration = Duration::from_secs(3);
 /// A forced write up to this long is a lease or a journal record.
 const URGENT_BYTES: u64 = 16 << 10;
 
@@ -182,7 +185,13 @@ fn prepare(directory: &Path, create_bytes: Option<u64>) -> Result<File, StoreErr
         None => return Err(StoreError::NoDisk(directory.to_owned())),
     }
     let lock = File::open(directory).at(directory)?;
-    lock.try_lock().map_err(|_| StoreError::InUse(directory.to_owned()))?;
+    let began = Instant::now();
+    while lock.try_lock().is_err() {
+        if began.elapsed() > PREDECESSOR_EXIT_TIME {
+            return Err(StoreError::InUse(directory.to_owned()));
+        }
+        std::thread::sleep(Duration::from_millis(10));
+    }
     if let Some(size_bytes) = create_bytes.filter(|_| !Volume::exists(directory)) {
         Volume::create(directory, size_bytes, || Access::create(directory))?;
     }

@@ -4,6 +4,7 @@ use std::fs::{self, File, OpenOptions};
 use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
+use std::sync::Once;
 use std::thread::{self, JoinHandle};
 
 use crc_fast::CrcAlgorithm;
@@ -11,24 +12,39 @@ use rustix::fs::OFlags;
 use rustix::process::{self, Resource, Rlimit};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::sync::Semaphore;
 
 use super::error::{AtPath, StoreError};
 
-/// Every node's lease depends on the store, so it must get a core when they are all busy.
-const NICENESS: i32 = -10;
+/// Enough to keep a disk's queue full.
+const MOST_WORKERS: usize = 64;
 
+/// Every commit and every lease waits for the store, so it must get a core at once when they are
+/// all busy. Niceness does not achieve that, since one process's weight is spread over its threads.
 /// Threads that this one starts inherit its priority.
 pub fn spawn_thread(
     name: &str,
     work: impl FnOnce() + Send + 'static,
 ) -> Result<JoinHandle<()>, StoreError> {
     let prioritised = || {
-        if let Err(error) = process::setpriority_process(None, NICENESS) {
-            tracing::debug!(%error, "running at normal priority");
+        if let Err(error) = run_in_real_time() {
+            static WARNED: Once = Once::new();
+            WARNED.call_once(
+                || tracing::warn!(%error, "without CAP_SYS_NICE, a busy host will slow the store"),
+            );
         }
         work();
     };
     thread::Builder::new().name(name.to_owned()).spawn(prioritised).map_err(StoreError::Thread)
+}
+
+/// The lowest real-time priority. The store never spins, so it takes only what clients ask of it.
+#[allow(unsafe_code)]
+fn run_in_real_time() -> io::Result<()> {
+    let parameters = libc::sched_param { sched_priority: 1 };
+    // SAFETY: the call only reads `parameters`, which outlives it. Zero means this thread.
+    let status = unsafe { libc::sched_setscheduler(0, libc::SCHED_RR, &parameters) };
+    if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
 
 /// The usual soft limit of 1,024 is too few for a large farm's connections.
@@ -53,6 +69,8 @@ pub fn open_direct(path: &Path) -> io::Result<File> {
 
 /// Runs `work` off the event loop.
 pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    static WORKERS: Semaphore = Semaphore::const_new(MOST_WORKERS);
+    let _worker = WORKERS.acquire().await;
     tokio::task::spawn_blocking(work).await.expect("a worker thread panicked")
 }
 

@@ -19,6 +19,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use futures::future::join_all;
+use tokio::sync::Semaphore;
 
 pub use self::log::Lane;
 use self::log::Log;
@@ -36,6 +37,8 @@ const MANIFEST_FILE: &str = "manifest";
 const LOG_FILE: &str = "log";
 /// Transfers this long are taken to be parts of a stream.
 const STREAMING_BYTES: usize = 256 << 10;
+/// The log's writes queue behind these at the device, so allow only enough to keep it busy.
+const MOST_DIRECT_TRANSFERS: usize = 8;
 const REMEMBERED_READS: usize = 1 << 16;
 
 pub struct Volume {
@@ -43,6 +46,7 @@ pub struct Volume {
     stripes: Stripes,
     log: Log,
     regions: Regions,
+    direct_transfers: Semaphore,
     /// Recent long reads, by a hash of the offset: half of that hash, and half of the reader's id.
     long_reads: Box<[AtomicU64]>,
 }
@@ -100,6 +104,7 @@ impl Volume {
             stripes,
             log: Log::new(ring, start),
             regions: Regions::default(),
+            direct_transfers: Semaphore::new(MOST_DIRECT_TRANSFERS),
             long_reads: (0..REMEMBERED_READS).map(|_| AtomicU64::new(0)).collect(),
         })
     }
@@ -139,6 +144,7 @@ impl Volume {
             return Ok(buffer);
         }
         let direct = is_streaming(offset, &buffer) && !self.was_read_by_another(reader, offset);
+        let _turn = if direct { Some(self.direct_transfers.acquire().await) } else { None };
         let volume = Arc::clone(self);
         blocking(move || volume.stripes.read(offset, &mut buffer, direct).map(|()| buffer)).await
     }
@@ -182,13 +188,15 @@ impl Volume {
         lane: Lane,
     ) -> io::Result<u64> {
         let place = self.stripes.place(offset);
-        if streaming && self.regions.try_begin_direct(place, &(offset..offset + data.len() as u64))
-        {
-            let volume = Arc::clone(self);
-            let written = blocking(move || volume.stripes.write_direct(place, &data)).await;
-            self.regions.end_direct(place);
-            written?;
-            return Ok(self.mark().await);
+        if streaming {
+            let _turn = self.direct_transfers.acquire().await;
+            if self.regions.try_begin_direct(place, &(offset..offset + data.len() as u64)) {
+                let volume = Arc::clone(self);
+                let written = blocking(move || volume.stripes.write_direct(place, &data)).await;
+                self.regions.end_direct(place);
+                written?;
+                return Ok(self.mark().await);
+            }
         }
         let record = Record::Write { offset, data: &data };
         self.regions.begin_logged(place).await;

@@ -1,12 +1,13 @@
 //! The sparse files, and where in them each byte of the disk lives.
 
+use std::collections::BTreeSet;
 use std::fs::{File, OpenOptions};
 use std::io::{self, IoSliceMut};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering};
 
+use parking_lot::Mutex;
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 use rustix::io::{ReadWriteFlags, preadv2};
 
@@ -16,6 +17,8 @@ use crate::store::error::{AtPath, StoreError};
 use crate::store::host;
 
 pub const STRIPE_BYTES: u64 = 1 << 20;
+/// The unit in which short writes take space on the host.
+const GRANULE_BYTES: u64 = 64 << 10;
 
 /// Where a stripe, or a part of one, starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -31,7 +34,25 @@ pub struct Stripes {
 struct Backing {
     cached: File,
     direct: File,
-    dirty: AtomicBool,
+    /// `None` if nothing has changed since the last sync. Otherwise, the granules written since.
+    dirty: Mutex<Option<BTreeSet<u64>>>,
+}
+
+impl Backing {
+    /// Left to itself, ext4 sets aside 8 MiB around every block that it allocates in a large file.
+    /// Scattered writes then tie up all the host's free space, and allocation slows to a crawl.
+    fn allocate_exactly(&self, offset: u64, length: u64) {
+        // If this is unsupported or there is no room, the write itself will find out what matters.
+        let _ = fallocate(&self.cached, FallocateFlags::KEEP_SIZE, offset, length);
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let Some(granules) = self.dirty.lock().take() else { return Ok(()) };
+        for run in Vec::from_iter(granules).chunk_by(|one, next| one + 1 == *next) {
+            self.allocate_exactly(run[0] * GRANULE_BYTES, run.len() as u64 * GRANULE_BYTES);
+        }
+        self.cached.sync_data()
+    }
 }
 
 impl Stripes {
@@ -53,7 +74,7 @@ impl Stripes {
             fadvise(&cached, 0, None, Advice::Random).map_err(io::Error::from).at(&path)?;
             let direct = host::open_direct(&path).at(&path)?;
             // A store that was killed may have left dirty pages.
-            Ok(Backing { cached, direct, dirty: AtomicBool::new(true) })
+            Ok(Backing { cached, direct, dirty: Mutex::new(Some(BTreeSet::new())) })
         };
         Ok(Self { files: paths(directory, manifest).map(open).collect::<Result<_, _>>()? })
     }
@@ -95,13 +116,17 @@ impl Stripes {
     pub fn write_cached(&self, place: Place, data: &[u8]) -> io::Result<()> {
         let backing = &self.files[place.file];
         let result = backing.cached.write_all_at(data, place.offset);
-        backing.dirty.store(true, Ordering::SeqCst);
+        let granules = place.offset / GRANULE_BYTES
+            ..(place.offset + data.len() as u64).div_ceil(GRANULE_BYTES);
+        backing.dirty.lock().get_or_insert_default().extend(granules);
         result
     }
 
     /// Durable on return.
     pub fn write_direct(&self, place: Place, data: &[u8]) -> io::Result<()> {
-        self.files[place.file].direct.write_all_at(data, place.offset)
+        let backing = &self.files[place.file];
+        backing.allocate_exactly(place.offset, data.len() as u64);
+        backing.direct.write_all_at(data, place.offset)
     }
 
     pub fn punch(&self, range: Range<u64>) -> io::Result<()> {
@@ -115,15 +140,15 @@ impl Stripes {
             let Some(hole) = hole else { continue };
             let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
             fallocate(&backing.cached, flags, hole.start, hole.end - hole.start)?;
-            backing.dirty.store(true, Ordering::SeqCst);
+            let freed = hole.start.div_ceil(GRANULE_BYTES)..hole.end / GRANULE_BYTES;
+            backing.dirty.lock().get_or_insert_default().retain(|granule| !freed.contains(granule));
         }
         Ok(())
     }
 
     /// One file at a time, so that the log's writes never queue behind much.
     pub fn sync(&self) -> io::Result<()> {
-        let mut dirty = self.files.iter().filter(|file| file.dirty.swap(false, Ordering::SeqCst));
-        dirty.try_for_each(|file| file.cached.sync_data())
+        self.files.iter().try_for_each(Backing::sync)
     }
 }
 
