@@ -121,6 +121,7 @@ impl Node {
     ) -> Attempt<T> {
         // A group that was fetched stays until it has been used, however many others want it.
         let mut group = None;
+        let mut scraps = 0;
         loop {
             if changes {
                 self.storage.admit().await?;
@@ -139,7 +140,7 @@ impl Node {
                 }
                 Want::Room(room) => {
                     drop(group.take());
-                    group = Box::pin(self.find_room(room)).await?;
+                    group = Box::pin(self.find_room(room, &mut scraps)).await?;
                 }
             }
         }

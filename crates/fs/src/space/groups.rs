@@ -17,6 +17,8 @@ use crate::setback::Attempt;
 use crate::storage::View;
 
 const GROUPS_KEPT: usize = 12;
+/// The largest write, and as much again for its tree.
+const AMPLE_BLOCKS: u64 = 512;
 const SURVEY_GROUPS_MAX: u32 = 128;
 /// The reaper may itself need a lock that the caller holds.
 const REAPING_PATIENCE: Duration = Duration::from_secs(3);
@@ -25,13 +27,15 @@ fn group_lock(group: u32) -> LockId {
     LockId::new(Kind::Group, group.into(), 0)
 }
 
-/// The two rounds of a search.
+/// The rounds of a search.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Round {
     /// Groups with plenty of room that no other node has.
     Unused,
+    /// Any group with room for a whole transaction.
+    Ample,
     /// Any group with any room.
-    Any,
+    Scraps,
 }
 
 impl Node {
@@ -48,19 +52,38 @@ impl Node {
         }
     }
 
-    /// Returns no holder if another caller has found room meanwhile.
-    pub(crate) async fn find_room(self: &Rc<Self>, room: Room) -> Attempt<Option<Holder>> {
-        let mut reaped = false;
+    /// For a transaction that did not fit in this node's groups, even if they are not quite full.
+    /// Returns no holder if they have gained room meanwhile.
+    ///
+    /// `scraps` counts the nearly full groups that this transaction has been given. A node keeps
+    /// only so many, so more would push the first ones out, and the search would never end.
+    pub(crate) async fn find_room(
+        self: &Rc<Self>,
+        room: Room,
+        scraps: &mut usize,
+    ) -> Attempt<Option<Holder>> {
+        let at_hand = || {
+            self.inspect(View::Current, move |reading| {
+                Ok(rooms(reading, room)?.iter().map(|(_, free)| free).sum::<u32>())
+            })
+        };
+        let (too_little, mut reaped) = (at_hand().await?, false);
         loop {
             {
                 let _searching = self.space.searching.lock().await;
-                if !self.inspect(View::Current, |reading| rooms(reading, room)).await?.is_empty() {
+                if at_hand().await? > too_little {
                     return Ok(None);
                 }
-                for round in [Round::Unused, Round::Any] {
+                for round in [Round::Unused, Round::Ample] {
                     if let Some(holder) = self.search(room, round, u32::MAX).await? {
                         return Ok(Some(holder));
                     }
+                }
+                if *scraps < GROUPS_KEPT
+                    && let Some(holder) = self.search(room, Round::Scraps, u32::MAX).await?
+                {
+                    *scraps += 1;
+                    return Ok(Some(holder));
                 }
             }
             if room == Room::Reserve || std::mem::replace(&mut reaped, true) {
@@ -78,7 +101,8 @@ impl Node {
     ) -> Result<Option<Holder>> {
         let groups = self.geometry.groups();
         let (wait, enough) = match (round, room) {
-            (Round::Any, _) => (None, 1),
+            (Round::Scraps, _) | (Round::Ample, Room::Inodes) => (None, 1),
+            (Round::Ample, _) => (None, AMPLE_BLOCKS),
             (_, Room::Inodes) => (Some(Wait::Try), self.geometry.inodes_per_group() / 8),
             _ => (Some(Wait::Try), self.geometry.data_blocks_per_group() / 8),
         };
