@@ -106,13 +106,11 @@ impl Process {
 /// The processes that run this program, by their session.
 pub fn by_session() -> BTreeMap<i32, Vec<Process>> {
     let boot = procfs::sys::kernel::random::boot_id().unwrap_or_default();
-    let program = std::env::current_exe().unwrap_or_default();
-    let program = program.file_name().unwrap_or_default().to_string_lossy();
     let mut sessions = BTreeMap::<_, Vec<_>>::new();
     let all = procfs::process::all_processes().into_iter().flatten().flatten();
     for stat in all.filter_map(|process| process.stat().ok()) {
-        // A process that starts itself again through /proc/self/exe takes that name.
-        if program.starts_with(&stat.comm) || stat.comm == "exe" {
+        // A supervisor is called "exe" for a moment, until it has named itself.
+        if stat.comm.starts_with("glock") || stat.comm == "exe" {
             let process = Process { pid: stat.pid, started: stat.starttime, boot: boot.clone() };
             sessions.entry(stat.session).or_default().push(process);
         }

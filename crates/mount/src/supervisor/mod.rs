@@ -24,6 +24,7 @@ use std::time::Duration;
 use glockworks_runtime::{block_on, now, sleep, sleep_until, timeout};
 use nix::errno::Errno;
 use nix::sys::signal::Signal;
+use nix::unistd::Pid;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 
@@ -59,8 +60,13 @@ pub fn supervise() -> Result<(), MountError> {
         let socket = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
         nix::sys::prctl::set_name(c"glock-supervise")?;
         // Signals for the daemon's terminal or service must not end us before the daemon.
-        let _already_a_leader = nix::unistd::setsid();
-        let _ignored = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
+        // We stay in its session, which has its share of the CPUs, and is how `down` finds us.
+        let _already_a_leader = nix::unistd::setpgid(Pid::this(), Pid::this());
+        let _ignored = [
+            signal(SignalKind::terminate())?,
+            signal(SignalKind::interrupt())?,
+            signal(SignalKind::hangup())?,
+        ];
         // A killed daemon can stay stuck in a notification, with its socket open, until we free it.
         // This signal comes as soon as its main thread has gone.
         let mut orphaned = signal(SignalKind::user_defined1())?;
