@@ -12,7 +12,7 @@ use glockworks_cluster::{
 use glockworks_disk::{Disk, StoreClient};
 use glockworks_fs::JournalRecovery;
 use glockworks_net::{Credentials, Network, TcpNetwork, Tls, Transport};
-use glockworks_runtime::timeout;
+use glockworks_runtime::{sleep, timeout};
 
 use crate::config::Config;
 
@@ -59,9 +59,18 @@ impl Wiring {
     /// For commands, which should not wait for a store that is away.
     pub async fn reach_disk(&self) -> Result<Rc<dyn Disk>> {
         let address = self.config.store.address;
-        self.transport.dial(address).await.context("the store is not running")?;
-        let opened = timeout(STORE_PATIENCE, self.store.open()).await.ok();
-        Ok(opened.with_context(|| format!("the store at {address} does not answer"))??)
+        // Not at once: the store logs a connection that says nothing as a stranger's.
+        let knock = async {
+            sleep(Duration::from_millis(200)).await;
+            self.transport.dial(address).await
+        };
+        tokio::select! {
+            biased;
+            opened = timeout(STORE_PATIENCE, self.store.open()) => {
+                Ok(opened.ok().with_context(|| format!("the store at {address} does not answer"))??)
+            }
+            Err(error) = knock => Err(error).context("the store is not running"),
+        }
     }
 
     pub async fn survey(&self, lock_limit: usize) -> Result<ClusterStatus> {

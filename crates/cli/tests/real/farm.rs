@@ -139,6 +139,11 @@ impl Farm {
         self.folder.path().join(inside)
     }
 
+    /// `inside` the volume, as `node` sees it.
+    pub fn on(&self, node: usize, inside: &str) -> PathBuf {
+        self.path(&format!("mnt/{node}/{inside}"))
+    }
+
     pub fn config(&self) -> Config {
         Config::load(&self.path("cluster.toml")).unwrap()
     }

@@ -3,5 +3,7 @@
 mod commands;
 mod farm;
 mod lock_faults;
+mod mishaps;
 mod self_checks;
 mod strangers;
+mod workloads;

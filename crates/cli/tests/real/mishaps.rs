@@ -1,0 +1,171 @@
+//! A full volume, a damaged block, deleted files and crashes, on real mounts.
+
+use std::fs::{self, File};
+use std::io::{ErrorKind, Write};
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::time::Instant;
+
+use glockworks_cli::Wiring;
+use glockworks_runtime::block_on;
+use nix::sys::signal::Signal;
+use nix::sys::statvfs::statvfs;
+
+use crate::farm::{Farm, eventually, is_running, seconds};
+
+const MIB: u64 = 1 << 20;
+
+fn pattern(number: u64, bytes: u64) -> Vec<u8> {
+    (0..bytes / 8).flat_map(|word| (number << 40 | word).to_le_bytes()).collect()
+}
+
+fn write_synced(farm: &Farm, node: usize, name: &str, bytes: &[u8]) -> std::io::Result<()> {
+    let mut file = File::create_new(farm.on(node, name))?;
+    file.write_all(bytes)?;
+    file.sync_all()
+}
+
+fn free_bytes(farm: &Farm, node: usize) -> u64 {
+    let volume = statvfs(&farm.on(node, "")).unwrap();
+    volume.blocks_free() * volume.fragment_size()
+}
+
+#[test]
+fn a_full_volume_loses_nothing_and_still_lets_files_be_deleted() {
+    let farm = Farm::start("--nodes 2 --size 1G");
+    let free = free_bytes(&farm, 0);
+    let write = |number: u64| {
+        write_synced(&farm, number as usize % 2, &number.to_string(), &pattern(number, 8 * MIB))
+    };
+    let failure = (0..200).find_map(|number| Some((number, write(number).err()?)));
+    let (written, error) = failure.expect("1600M do not fit in 1G");
+    assert_eq!(error.kind(), ErrorKind::StorageFull);
+    assert!(written * 8 * MIB > free / 10 * 9, "only {written} files fitted in {free} bytes");
+
+    for number in 0..written {
+        let path = farm.on((number as usize + 1) % 2, &number.to_string());
+        assert!(fs::read(&path).unwrap() == pattern(number, 8 * MIB), "file {number} differs");
+    }
+    for number in 0..written {
+        fs::remove_file(farm.on(0, &number.to_string())).unwrap();
+    }
+    eventually("the space is back", seconds(30), || free_bytes(&farm, 1) > free / 10 * 9);
+    write_synced(&farm, 1, "large", &pattern(0, free / 2)).unwrap();
+    farm.stop_and_check();
+}
+
+#[test]
+fn a_bad_checksum_fails_only_its_own_file() {
+    let farm = Farm::start("--nodes 1");
+    for name in ["damaged", "sound"] {
+        write_synced(&farm, 0, name, name.as_bytes()).unwrap();
+    }
+    let inode = fs::metadata(farm.on(0, "damaged")).unwrap().ino();
+    let flip_a_bit = || {
+        farm.down();
+        farm.up("--nodes 0").succeeds();
+        block_on(async {
+            let disk = Wiring::new(&farm.config(), None).unwrap().reach_disk().await.unwrap();
+            let address =
+                glockworks_format::read_geometry(&*disk).await.unwrap().inode_address(inode);
+            let mut sector = disk.read(address, disk.sector_bytes()).await.unwrap().to_vec();
+            sector[200] ^= 1;
+            disk.write_forced(address, sector.into()).await.unwrap();
+        });
+    };
+
+    flip_a_bit();
+    assert!(farm.run("fsck").fails().contains("checksum"));
+    farm.up("--nodes 1").succeeds();
+    let pid = farm.pid("node-0");
+    assert_eq!(fs::read(farm.on(0, "damaged")).unwrap_err().raw_os_error(), Some(libc::EIO));
+    assert_eq!(fs::read(farm.on(0, "sound")).unwrap(), b"sound");
+    write_synced(&farm, 0, "new", b"new").unwrap();
+    let names_it = |line: &str| line.contains("checksum") && line.contains(&inode.to_string());
+    assert!(farm.log("node-0").lines().any(names_it) && is_running(pid));
+
+    flip_a_bit();
+    farm.stop_and_check();
+}
+
+#[test]
+fn a_deleted_file_lives_until_its_last_user_closes_it_or_crashes() {
+    const SIZE: u64 = 64 * MIB;
+    let farm = Farm::start("--nodes 3 --size 4G");
+    for crash in [false, true] {
+        let free = free_bytes(&farm, 0);
+        let is_freed = || free_bytes(&farm, 0) > free - SIZE / 2;
+        write_synced(&farm, 0, "file", &pattern(1, SIZE)).unwrap();
+        let open = |node| File::options().read(true).write(true).open(farm.on(node, "file"));
+        let (first, last) = (open(1).unwrap(), open(2).unwrap());
+        fs::remove_file(farm.on(0, "file")).unwrap();
+        assert_eq!(open(1).unwrap_err().kind(), ErrorKind::NotFound);
+
+        first.write_all_at(b"still here", SIZE).unwrap();
+        drop(first);
+        std::thread::sleep(seconds(3));
+        let mut bytes = vec![0; SIZE as usize + 10];
+        last.read_exact_at(&mut bytes, 0).unwrap();
+        assert!(bytes == [&pattern(1, SIZE)[..], b"still here"].concat());
+        assert_eq!(last.metadata().unwrap().nlink(), 0);
+        assert!(!is_freed());
+
+        if crash {
+            farm.kill("node-2");
+        }
+        drop(last);
+        eventually("the space is back", seconds(30), is_freed);
+    }
+    let report = farm.stop_and_check();
+    assert_eq!([&report["files"], &report["orphans"]], [0, 0]);
+}
+
+#[test]
+fn synced_files_survive_a_power_cut_of_everything() {
+    let farm = Farm::start("--nodes 2 --lose-unflushed");
+    let content = |number: u64| pattern(number, 8 << (number % 18));
+    for number in 0..40 {
+        write_synced(&farm, number as usize % 2, &number.to_string(), &content(number)).unwrap();
+        fs::write(farm.on(0, &format!("unsynced-{number}")), content(number)).unwrap();
+    }
+    for name in ["store", "node-0", "node-1", "etcd-0", "master-0", "master-1", "master-2"] {
+        farm.signal(name, Signal::SIGKILL);
+    }
+    farm.up("").succeeds();
+    for number in 0..40 {
+        let found = fs::read(farm.on((number as usize + 1) % 2, &number.to_string())).unwrap();
+        assert!(found == content(number), "file {number} differs");
+    }
+    assert!(farm.run("fsck --json").json()["in_use_by"] == 2);
+    farm.stop_and_check();
+}
+
+#[test]
+fn down_keeps_unsynced_files_even_with_a_paused_node_and_a_busy_mount() {
+    let farm = Farm::start("--nodes 2");
+    let mut open = File::create(farm.on(0, "open")).unwrap();
+    open.write_all(b"never closed").unwrap();
+    fs::write(farm.on(1, "closed"), b"never synced").unwrap();
+    farm.signal("node-1", Signal::SIGSTOP);
+    assert_eq!(farm.stop_and_check()["unreplayed_slots"], serde_json::json!([]));
+
+    farm.up("").succeeds();
+    assert_eq!(fs::read(farm.on(1, "open")).unwrap(), b"never closed");
+    assert_eq!(fs::read(farm.on(0, "closed")).unwrap(), b"never synced");
+}
+
+#[test]
+fn down_does_not_hang_on_mounts_that_are_stuck() {
+    let farm = Farm::start("--nodes 2");
+    let pids = [farm.pid("node-0"), farm.pid("node-1")];
+    let _cut = farm.cut_off("store");
+    std::thread::scope(|scope| {
+        let (path, began) = (farm.on(0, "stuck"), Instant::now());
+        let writer = scope.spawn(|| File::create(path)?.sync_all());
+        std::thread::sleep(seconds(1));
+        farm.down();
+        assert!(writer.join().unwrap().is_err());
+        assert!(began.elapsed() < seconds(45));
+    });
+    assert!(!pids.into_iter().any(is_running));
+    farm.stop_and_check();
+}
