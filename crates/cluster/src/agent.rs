@@ -8,8 +8,8 @@ use tokio::sync::oneshot;
 
 use crate::{MemberEntry, MemberState};
 
-/// Runs just after a dead member's key is preempted. Safety rests on the preempt, so a failure is
-/// logged and the fencing goes on.
+/// Runs after a dead member's key is preempted, unless its node has joined again already. Safety
+/// rests on the preempt, so a failure is logged and the fencing goes on.
 pub trait FenceAgent {
     fn fence(
         &self,

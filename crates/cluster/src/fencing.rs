@@ -14,11 +14,15 @@ use crate::ledger::Use;
 pub enum Step {
     /// Preempt its key, and those of earlier survivors that did not finish.
     Preempt,
-    /// Run the fence agent, if there is one.
-    RunAgent,
     /// Prove that the view is the current one, and learn from the ledger whether the slot was used.
     Anchor {
         slot: u32,
+    },
+    /// Run the fence agent, if there is one. It comes after the anchor so that no machine is
+    /// powered off on the word of an old view, or for a member that had left cleanly.
+    RunAgent {
+        slot: u32,
+        lease: Duration,
     },
     /// It may answer from its caches until then.
     WaitOutLease {
@@ -56,16 +60,15 @@ impl Fencing {
         self.step
     }
 
-    /// The current step has succeeded. `found` is what [`Step::Anchor`] read; without that, the
-    /// slot stays at this step.
+    /// The current step has succeeded. `found` is what it read, if it was [`Step::Anchor`].
     pub fn advance(&mut self, found: Option<Use>, now: Instant) {
         self.step = match (self.step, found) {
             (Step::Preempt, _) => {
                 self.preempted_at = now;
-                Step::RunAgent
+                self.slot.map_or(Step::Done, |slot| Step::Anchor { slot })
             }
-            (Step::RunAgent, _) => self.slot.map_or(Step::Done, |slot| Step::Anchor { slot }),
-            (Step::Anchor { slot }, Some(Use::Taken { lease })) => {
+            (Step::Anchor { slot }, Some(Use::Taken { lease })) => Step::RunAgent { slot, lease },
+            (Step::RunAgent { slot, lease }, _) => {
                 Step::WaitOutLease { slot, until: lease_end(self.preempted_at, lease) }
             }
             // It never took a lock, or it had given them all back, or this has been done before.
@@ -82,7 +85,7 @@ impl Step {
     pub fn name(self) -> &'static str {
         match self {
             Self::Preempt => "preempt",
-            Self::RunAgent => "agent",
+            Self::RunAgent { .. } => "agent",
             Self::Anchor { .. } => "anchor",
             Self::WaitOutLease { .. } => "lease",
             Self::Replay { .. } => "replay",
@@ -101,8 +104,8 @@ mod tests {
         let at = |seconds| Instant::ORIGIN + Duration::from_secs(seconds);
         let mut fencing = Fencing::new(Some(3));
         fencing.advance(None, at(10));
-        fencing.advance(None, at(10));
         fencing.advance(Some(Use::Taken { lease: Duration::from_secs(2) }), at(11));
+        fencing.advance(None, at(11));
         fencing.advance(None, at(12));
         assert!(matches!(fencing.step(), Step::WaitOutLease { .. }));
         fencing.advance(None, at(13));

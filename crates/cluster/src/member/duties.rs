@@ -119,7 +119,7 @@ impl Core {
                 let keys = displaced.iter().chain([&victim]);
                 try_join_all(keys.map(|key| self.disk.preempt(Key(key.0)))).await?;
             }
-            Step::RunAgent => self.run_agent(victim, entry).await,
+            Step::RunAgent { .. } => self.run_agent(victim, entry).await,
             Step::Anchor { slot } => {
                 let ledger = self.check_ledger().await?;
                 self.write_record(&ledger, slot, ledger.usage(slot)).await?;
@@ -138,6 +138,15 @@ impl Core {
 
     async fn run_agent(&self, victim: Incarnation, entry: &MemberEntry) {
         let Some(agent) = &self.environment.fence_agent else { return };
+        let is_successor = |other: &MemberEntry| {
+            other.name == entry.name
+                && other.address.ip() == entry.address.ip()
+                && other.joined_epoch > entry.joined_epoch
+        };
+        // Its machine has come back already, and may be this one.
+        if self.view().live().any(|(_, other)| is_successor(other)) {
+            return;
+        }
         let outcome = timeout(AGENT_PATIENCE, agent.fence(victim, entry)).await;
         if let Err(error) = outcome.unwrap_or_else(|late| Err(late.to_string())) {
             tracing::error!(

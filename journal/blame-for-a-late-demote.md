@@ -1,0 +1,34 @@
+# Who is to blame for a late demote
+
+## The problem
+
+A node can answer every pulse and still sit on a lock that was called back; one stuck inode then freezes the
+farm. It must be fenced. But most late demotes are innocent: the holder is waiting for another lock, for the
+host of an inode, for a replay or for the disk.
+
+## Options
+
+Only the last was built.
+
+- **A plain timeout** fences the whole chain of waiters behind one bad node, and everyone when the store pauses.
+- **A graph of waits** across the masters would find the end of the chain exactly. But masters do not talk
+  to each other, and waits for the disk or a peer are not theirs to see.
+- **Excuses.** A holder that is itself waiting says so each second, and its master's 12 s of patience start
+  again. The one at the end of the chain has nothing to say.
+
+The lock client knows about waits for locks. The member adds the rest (`explain_delays`): a lapsed lease, a silent
+disk, a call over a second old, or any fencing in progress.
+
+## Three holes, all found by reasoning
+
+- **A disk can answer writes and hang on flushes.** The lease is then renewed, the disk is not silent, and a
+  demote that must flush has no excuse. So a node with a callback over a second old sends a flush of its own, and a slow one is
+  its excuse. Timing every request would be exact, but costs something on every one.
+- **A master that was cut off has heard no answers.** It acts on blame only for a node that it has been in touch
+  with, both ways, for the last 3 s. Otherwise it is a matter of silence, which takes a majority.
+- **The oldest node delays its report on purpose**; see `when-etcd-forgets.md`.
+
+## What it costs
+
+Any long wait on a node excuses all of its late demotes, so a guilty node that is also waiting escapes for up to a
+minute. Its victims get errors within their deadlines. We prefer that to fencing a healthy node.
