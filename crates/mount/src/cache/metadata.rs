@@ -11,7 +11,7 @@ use nix::errno::Errno;
 use rustc_hash::FxHashMap;
 
 use super::KernelCache;
-use super::callers::{Callers, LONGEST_RECEIPT};
+use super::callers::{Caller, Callers, LONGEST_RECEIPT};
 use crate::blocking;
 use crate::kernel::abi;
 
@@ -70,15 +70,15 @@ fn with_margin(keep_for: Duration) -> Duration {
 }
 
 impl KernelCache {
-    /// Notes that `thread` is being given attributes, and returns the timeout to give with them.
-    pub fn give_attributes(&self, inode: InodeId, keep_for: Duration, thread: u32) -> Duration {
+    /// Notes that `caller` is being given attributes, and returns the timeout to give with them.
+    pub fn give_attributes(&self, inode: InodeId, keep_for: Duration, caller: Caller) -> Duration {
         let timeout = with_margin(keep_for);
         if !timeout.is_zero() {
             let given = Given { at: now(), timeout };
             self.record(inode, given.at, |cached| {
                 let metadata = &mut cached.metadata;
                 metadata.attributes = Some(metadata.attributes.unwrap_or(given).renewed(given));
-                metadata.callers.note(thread, given.at);
+                metadata.callers.note(caller, given.at);
             });
         }
         timeout
@@ -90,7 +90,7 @@ impl KernelCache {
         directory: InodeId,
         name: &Bytes,
         keep_for: Duration,
-        thread: u32,
+        caller: Caller,
     ) -> Duration {
         if keep_for.is_zero() {
             return keep_for;
@@ -101,7 +101,7 @@ impl KernelCache {
         if !timeout.is_zero() {
             self.record(directory, at, |cached| {
                 cached.metadata.note_name(name, Given { at, timeout });
-                cached.metadata.callers.note(thread, at);
+                cached.metadata.callers.note(caller, at);
             });
         }
         timeout
@@ -147,7 +147,7 @@ impl KernelCache {
 
         let cache = self.shared();
         let recall = async move {
-            callers.await_receipt().await;
+            callers.await_receipt(&cache.last_requests).await;
             let received_by = now();
             if arriving {
                 let _not_cached = cache.device.invalidate_attributes(node);

@@ -20,6 +20,8 @@ use nix::errno::Errno;
 use rustc_hash::FxHashMap;
 
 pub use self::barrier::Barrier;
+pub use self::callers::Caller;
+use self::callers::LastRequests;
 use self::familiarity::Familiarity;
 use self::metadata::Metadata;
 use self::pages::Pages;
@@ -42,6 +44,7 @@ pub struct KernelCache {
     pub kernel: Cell<Kernel>,
     pub root: Cell<InodeId>,
     pub barrier: Barrier,
+    pub last_requests: LastRequests,
     inodes: RefCell<FxHashMap<InodeId, Cached>>,
     /// Every key of `inodes` that has no pages, with the time to see whether it can go.
     reviews: RefCell<VecDeque<(Instant, InodeId)>>,
@@ -67,6 +70,7 @@ impl KernelCache {
             kernel: Cell::default(),
             root: Cell::new(InodeId(abi::ROOT_NODE)),
             barrier,
+            last_requests: LastRequests::default(),
             inodes: RefCell::default(),
             reviews: RefCell::default(),
             familiarity: RefCell::default(),
@@ -84,11 +88,15 @@ impl KernelCache {
 
     /// The kernel has dropped this inode, though it may have looked it up again since.
     pub fn forgotten(&self, inode: InodeId) {
-        let has_pages = self.existing(inode, |cached| cached.pages.is_some()) == Some(true);
-        if has_pages && self.device.invalidate_attributes(self.node_of(inode)) == Err(Errno::ENOENT)
+        if self.has_pages(inode)
+            && self.device.invalidate_attributes(self.node_of(inode)) == Err(Errno::ENOENT)
         {
             self.change_pages(inode, Pages::clear);
         }
+    }
+
+    pub fn has_pages(&self, inode: InodeId) -> bool {
+        self.existing(inode, |cached| cached.pages.is_some()) == Some(true)
     }
 
     /// Drops the records that have run out.

@@ -52,7 +52,7 @@ impl<F: Operations> Session<F> {
 
     pub(super) async fn get_attributes(&self, call: &mut Call) -> Outcome {
         let attributes = self.filesystem.attributes(call.inode).await?;
-        let timeout = self.cache.give_attributes(call.inode, attributes.keep_for, call.thread());
+        let timeout = self.cache.give_attributes(call.inode, attributes.keep_for, call.caller());
         let stat = self.show(&attributes.value);
         if self.handles.borrow().is_open(call.inode) {
             self.cache.enforce_size(call.inode).await;

@@ -4,6 +4,7 @@ use glockworks_fs::interface::{Error, InodeId};
 use nix::errno::Errno;
 use zerocopy::{Immutable, IntoBytes};
 
+use crate::cache::Caller;
 use crate::kernel::{Device, Request};
 
 /// Fails with `EIO` if it is dropped unanswered, as all are when the node is fenced.
@@ -40,6 +41,10 @@ impl Call {
 
     pub fn thread(&self) -> u32 {
         self.request.header.thread
+    }
+
+    pub fn caller(&self) -> Caller {
+        Caller { thread: self.thread(), may_block: false }
     }
 
     pub fn reply(&mut self, message: &(impl IntoBytes + Immutable + ?Sized)) -> Outcome {

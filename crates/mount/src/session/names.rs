@@ -10,6 +10,7 @@ use zerocopy::IntoBytes;
 use super::Session;
 use super::attributes::has_type;
 use super::call::{Call, Outcome};
+use crate::cache::Caller;
 use crate::kernel::abi::{
     DirectoryEntryOut, EntryOut, MakeDirectoryIn, MakeNodeIn, RenameFlagsIn, TransferIn, opcode,
 };
@@ -38,7 +39,7 @@ impl<F: Operations> Session<F> {
     /// the name.
     pub(super) fn new_entry(&self, call: &Call, name: &Bytes, entry: &Entry) -> EntryOut {
         self.cache.attributes_changed(call.inode);
-        let timeout = self.cache.give_name(call.inode, name, entry.keep_for, call.thread());
+        let timeout = self.cache.give_name(call.inode, name, entry.keep_for, call.caller());
         self.entry(&entry.value.value, timeout)
     }
 
@@ -50,7 +51,8 @@ impl<F: Operations> Session<F> {
             let attributes = match found.value {
                 Some(attributes) => attributes,
                 None => {
-                    let timeout = self.cache.give_name(call.inode, &name, found.keep_for, thread);
+                    let timeout =
+                        self.cache.give_name(call.inode, &name, found.keep_for, call.caller());
                     return call.reply(&missing_entry(timeout));
                 }
             };
@@ -64,8 +66,9 @@ impl<F: Operations> Session<F> {
                 let attributes = self.filesystem.attributes(inode).await?;
                 return call.reply(&self.entry(&attributes.value, Duration::ZERO));
             }
-            let name_timeout = self.cache.give_name(call.inode, &name, found.keep_for, thread);
-            let timeout = self.cache.give_attributes(inode, attributes.keep_for, thread);
+            let caller = Caller { thread, may_block: self.cache.has_pages(inode) };
+            let name_timeout = self.cache.give_name(call.inode, &name, found.keep_for, caller);
+            let timeout = self.cache.give_attributes(inode, attributes.keep_for, caller);
             return call.reply(&EntryOut {
                 attributes_seconds: timeout.as_secs(),
                 attributes_nanoseconds: timeout.subsec_nanos(),
