@@ -16,7 +16,7 @@ use glockworks_runtime::{now, sleep, timeout};
 use nix::errno::Errno;
 
 use crate::cache::{Barrier, KernelCache};
-use crate::kernel::{Device, Reader, handshake, mount_table};
+use crate::kernel::{Device, Reader, handshake, mount_table, tuning};
 use crate::session::{Handles, Session};
 use crate::supervisor::{self, LEASE_MARGIN, Link};
 use crate::{MountError, blocking};
@@ -87,6 +87,7 @@ impl Mount {
         let failed = |source| MountError::Mount { path: mount_point.into(), source };
         let mount_point = resolve(mount_point).map_err(failed)?;
         clear_predecessor(&mount_point).await.map_err(failed)?;
+        tuning::join_the_writeback_path();
         let device = Device::open().map_err(MountError::Device)?;
         let (supervisor, socket) =
             supervisor::start(&supervisor_arguments).map_err(MountError::Supervisor)?;
@@ -222,9 +223,7 @@ async fn serve_requests<F: Operations>(
         }
         link.publish_lease(|| membership.lease_left());
         link.take_back().await;
-        while let Some(request) = link.next_kept() {
-            let _shows_at_the_next_sync = session.store_pages(request).await;
-        }
+        session.store_kept_pages().await;
         link.resume().into_iter().for_each(|request| session.dispatch(request));
         tracing::info!("serving calls again");
     }

@@ -48,11 +48,26 @@ pub struct Pages {
 
 #[derive(Clone)]
 struct Piece {
-    number: u64,
+    /// `None` until it is sent.
+    notification: Option<u64>,
     recall: u64,
     pages: Range<u64>,
     may_be_dirty: bool,
     not_before: Instant,
+}
+
+impl Piece {
+    /// Takes in a piece that starts no earlier, if the two touch.
+    fn absorb(&mut self, next: &Self) -> bool {
+        let touches = next.pages.start <= self.pages.end;
+        if touches {
+            self.pages.end = self.pages.end.max(next.pages.end);
+            self.recall = self.recall.min(next.recall);
+            self.may_be_dirty |= next.may_be_dirty;
+            self.not_before = self.not_before.max(next.not_before);
+        }
+        touches
+    }
 }
 
 /// Waits for the pieces of its own and of earlier recalls, and is woken by being dropped.
@@ -105,7 +120,7 @@ impl Pages {
             spans.reduce(|one, other| one.start.min(other.start)..one.end.max(other.end))?;
         let hold = self.held.iter().rfind(|(held, _)| overlap(held, &pages));
         let not_before = hold.map_or(Instant::ORIGIN, |(_, end)| *end);
-        Some(Piece { number: recall, recall, pages, may_be_dirty, not_before })
+        Some(Piece { notification: None, recall, pages, may_be_dirty, not_before })
     }
 }
 
@@ -159,7 +174,7 @@ impl KernelCache {
             pages.unanswered_reads.push(read.clone());
             let cut = pages.pieces.extract_if(.., |piece| overlap(&piece.pages, &read));
             for piece in cut.collect::<Vec<_>>() {
-                self.notify(inode, pages, &piece);
+                self.plan(inode, pages, &piece);
             }
             pages.wake_finished();
         });
@@ -208,7 +223,7 @@ impl KernelCache {
             let pages = cached.pages.as_mut().filter(|_| !range.is_empty())?;
             let recall = self.number();
             if let Some(span) = pages.take(recall, &range, which) {
-                self.notify(inode, pages, &span);
+                self.plan(inode, pages, &span);
             }
             pages.pieces.iter().any(|piece| overlap(&piece.pages, &range)).then(|| {
                 let (wake, woken) = oneshot::channel();
@@ -222,36 +237,59 @@ impl KernelCache {
         }
     }
 
-    /// Starts a piece for each part of `span` that has no unanswered read.
-    fn notify(&self, inode: InodeId, pages: &mut Pages, span: &Piece) {
-        for run in without(span.pages.clone(), &pages.unanswered_reads) {
-            let piece = Piece { number: self.number(), pages: run.clone(), ..*span };
-            let Piece { number, not_before, .. } = piece;
-            let needs_barrier =
-                piece.may_be_dirty && !self.kernel.get().invalidation_awaits_writeback;
-            let barrier = needs_barrier.then(|| self.barrier.clone());
-            pages.pieces.push(piece);
-
-            let (device, node) = (self.device.clone(), self.node_of(inode));
-            let notified = blocking::start(move || {
-                std::thread::sleep(not_before - now());
-                if device.invalidate_pages(node, run.clone()).is_ok()
-                    && let Some(barrier) = barrier
-                {
-                    barrier.await_writeback(node, run);
-                }
-            });
+    /// Makes a piece of each part of `span` that has no unanswered read. They are sent a moment
+    /// later, because neighbouring pages' locks tend to be called back together.
+    fn plan(&self, inode: InodeId, pages: &mut Pages, span: &Piece) {
+        let was_due = pages.pieces.iter().any(|piece| piece.notification.is_none());
+        let runs = without(span.pages.clone(), &pages.unanswered_reads);
+        if !was_due && !runs.is_empty() {
             let cache = self.shared();
-            spawn(async move {
-                notified.await;
-                // The supervisor may have taken the dirty pages in our place.
-                cache.link.caught_up().await;
-                cache.change_pages(inode, |pages| {
-                    pages.pieces.retain(|piece| piece.number != number);
-                    pages.wake_finished();
-                });
-            });
+            spawn(
+                async move { cache.change_pages(inode, |pages| cache.send_planned(inode, pages)) },
+            );
         }
+        pages.pieces.extend(runs.into_iter().map(|pages| Piece {
+            notification: None,
+            pages,
+            ..*span
+        }));
+    }
+
+    fn send_planned(&self, inode: InodeId, pages: &mut Pages) {
+        let mut planned: Vec<_> =
+            pages.pieces.extract_if(.., |piece| piece.notification.is_none()).collect();
+        planned.sort_by_key(|piece| piece.pages.start);
+        planned.dedup_by(|next, piece| piece.absorb(next));
+        for mut piece in planned {
+            piece.notification = Some(self.number());
+            self.notify(inode, piece.clone());
+            pages.pieces.push(piece);
+        }
+    }
+
+    fn notify(&self, inode: InodeId, piece: Piece) {
+        let Piece { notification, pages, may_be_dirty, not_before, .. } = piece;
+        let needs_barrier = may_be_dirty && !self.kernel.get().invalidation_awaits_writeback;
+        let barrier = needs_barrier.then(|| self.barrier.clone());
+        let (device, node) = (self.device.clone(), self.node_of(inode));
+        let notified = blocking::start(move || {
+            std::thread::sleep(not_before - now());
+            if device.invalidate_pages(node, pages.clone()).is_ok()
+                && let Some(barrier) = barrier
+            {
+                barrier.await_writeback(node, pages);
+            }
+        });
+        let cache = self.shared();
+        spawn(async move {
+            notified.await;
+            // The supervisor may have taken the dirty pages in our place.
+            cache.link.caught_up().await;
+            cache.change_pages(inode, |pages| {
+                pages.pieces.retain(|piece| piece.notification != notification);
+                pages.wake_finished();
+            });
+        });
     }
 
     pub(super) fn change_pages(&self, inode: InodeId, change: impl FnOnce(&mut Pages)) {

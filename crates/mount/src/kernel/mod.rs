@@ -5,6 +5,7 @@ mod device;
 pub mod handshake;
 pub mod mount_table;
 mod request;
+pub mod tuning;
 
 pub use device::{Device, Reader};
 pub use request::Request;

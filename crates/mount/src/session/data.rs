@@ -1,9 +1,11 @@
 //! Reads and writes, direct and through the page cache.
 
+use std::time::Duration;
+
 use glockworks_fs::interface::{
     Error, InodeId, Operations, PAGE_BYTES, Seek, SpaceChange, WriteAt,
 };
-use glockworks_runtime::now;
+use glockworks_runtime::{now, sleep};
 use nix::errno::Errno;
 
 use super::Session;
@@ -43,14 +45,31 @@ impl<F: Operations> Session<F> {
     }
 
     pub(super) async fn write_back(&self, call: &mut Call) -> Outcome {
-        let length = self.store_pages(call.request.clone()).await?;
+        let TransferIn { length, .. } = call.request.peek()?;
+        let _listing =
+            self.cache.link.list_write_back(call.inode.0, call.request.header.unique, length);
+        self.write_backs.update(|count| count + 1);
+        let stored = self.store_pages(call.request.clone()).await;
+        self.write_backs.update(|count| count - 1);
+        stored?;
         call.reply(&LengthOut { length, padding: 0 })
     }
 
+    /// Applies the pages that the supervisor has kept. They come after those on their way in
+    /// already, which it may have acknowledged in our place.
+    pub async fn store_kept_pages(&self) {
+        while self.write_backs.get() > 0 {
+            sleep(Duration::from_millis(1)).await;
+        }
+        while let Some(request) = self.cache.link.next_kept() {
+            let _shows_at_the_next_sync = self.store_pages(request).await;
+        }
+    }
+
     /// Applies a write from the page cache. A failure also shows at the next sync or close.
-    pub async fn store_pages(&self, mut request: Request) -> Result<u32, Errno> {
+    async fn store_pages(&self, mut request: Request) -> Result<(), Errno> {
         let inode = self.cache.inode_of(request.header.node);
-        let TransferIn { offset, length, .. } = request.take()?;
+        let TransferIn { offset, .. } = request.take()?;
         self.handles.borrow_mut().changed(inode);
         let stored = if self.cache.may_be_dirty(inode, offset / PAGE_BYTES) {
             self.filesystem.write_back(inode, offset, request.body).await
@@ -59,7 +78,7 @@ impl<F: Operations> Session<F> {
         };
         let mut handles = self.handles.borrow_mut();
         handles.changed(inode);
-        stored.map(|()| length).map_err(|error| {
+        stored.map_err(|error| {
             tracing::warn!(inode = inode.0, offset, %error, "stores to a mapping are lost");
             let errno = Errno::from_raw(error.errno());
             handles.write_back_failed(inode, errno);

@@ -40,6 +40,7 @@ pub struct Session<F> {
     /// The calls that could not be answered at once.
     parked: Tasks,
     parked_count: Cell<usize>,
+    write_backs: Cell<usize>,
     closing: Cell<bool>,
 }
 
@@ -60,6 +61,7 @@ impl<F: Operations> Session<F> {
             lock_waiters: RefCell::default(),
             parked: Tasks::default(),
             parked_count: Cell::new(0),
+            write_backs: Cell::new(0),
             closing: Cell::new(false),
         })
     }

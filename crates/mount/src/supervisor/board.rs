@@ -22,6 +22,7 @@ const ROW_WORDS: usize = 3;
 const ROWS: usize = 1 << 26;
 const WORDS: usize = HEADER_WORDS + ROWS * ROW_WORDS;
 const WHOLE_FILE: u64 = u64::MAX;
+const WRITE_BACK: u64 = 1 << 63;
 
 pub struct Board(MmapRaw);
 
@@ -30,6 +31,8 @@ pub enum Row {
     File { end: u64 },
     /// The daemon has yet to answer a read of these pages.
     Read(Range<u64>),
+    /// The daemon has these dirty pages, but has yet to say so.
+    WriteBack { unique: u64, length: u32 },
 }
 
 impl Board {
@@ -66,6 +69,7 @@ impl Board {
         let (start, end) = match row {
             Row::File { end } => (WHOLE_FILE, *end),
             Row::Read(pages) => (pages.start, pages.end),
+            Row::WriteBack { unique, length } => (WRITE_BACK | u64::from(*length), *unique),
         };
         self.words()[ROWS_USED].fetch_max(index as u64 + 1, SeqCst);
         let words = self.row(index);
@@ -89,6 +93,9 @@ impl Board {
             match row {
                 [0, ..] => None,
                 [node, WHOLE_FILE, end] => Some((node, Row::File { end })),
+                [node, length, unique] if length >= WRITE_BACK => {
+                    Some((node, Row::WriteBack { unique, length: length as u32 }))
+                }
                 [node, start, end] => Some((node, Row::Read(start..end))),
             }
         })

@@ -4,12 +4,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use nix::errno::Errno;
-use zerocopy::IntoBytes;
 
 use super::board::Board;
 use super::channel::Report;
 use super::purge::Purge;
-use crate::kernel::abi::{self, LengthOut, SetAttributesIn, TransferIn, opcode};
+use crate::kernel::abi::{self, SetAttributesIn, TransferIn, opcode};
 use crate::kernel::{Device, Request};
 
 /// How long a truncate may hold up the writeback, and so the purge, of its file.
@@ -44,9 +43,8 @@ impl Cover {
         let abi::InHeader { opcode, unique, node, .. } = request.header;
         if request.is_write_back() {
             let length = request.peek::<TransferIn>().map_or(0, |write| write.length);
-            let written = LengthOut { length, padding: 0 };
             // The daemon may have passed on a write that was also resent.
-            if self.device.reply(unique, written.as_bytes(), &[]).is_ok() {
+            if self.purge.acknowledge(node, unique, length) {
                 self.kept.push(request);
             }
             return;

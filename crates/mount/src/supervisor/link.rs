@@ -89,6 +89,10 @@ impl Link {
         self.list(node, &Row::Read(pages.clone()))
     }
 
+    pub fn list_write_back(&self, node: u64, unique: u64, length: u32) -> Listing {
+        self.list(node, &Row::WriteBack { unique, length })
+    }
+
     /// While this is true, the daemon must give the kernel no page and start no request.
     pub fn is_covering(&self) -> bool {
         self.0.board.is_covering()

@@ -13,16 +13,22 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use glockworks_runtime::{Instant, now, timeout};
 use rustc_hash::FxHashMap;
+use zerocopy::IntoBytes;
 
 use super::board::{Board, Row};
 use crate::blocking;
 use crate::kernel::Device;
+use crate::kernel::abi::LengthOut;
 use crate::runs::{overlap, without};
 
 const PATIENCE: Duration = Duration::from_millis(20);
-const PARTS: u64 = 8;
+const PARTS: u64 = 4;
 /// Notifications that have outlasted our patience do not count.
-const MOST_AT_ONCE: usize = 16;
+const MOST_AT_ONCE: usize = 8;
+/// Each notification that has not returned has a thread. On a machine so busy that all are late,
+/// cutting them up would only make it busier.
+const MOST_TO_DIVIDE: usize = 128;
+const MOST_IN_ALL: usize = 512;
 
 pub struct Purge {
     device: Device,
@@ -37,7 +43,8 @@ struct Piece {
     number: u64,
     node: u64,
     pages: Range<u64>,
-    started: Instant,
+    /// When it began, or a page of its file was last written back.
+    moved: Instant,
 }
 
 impl Purge {
@@ -54,6 +61,7 @@ impl Purge {
             match row {
                 Row::File { end } => purge.waiting.push_back((node, 0..end)),
                 Row::Read(pages) => purge.read_arrived(node, pages),
+                Row::WriteBack { unique, length } => _ = purge.acknowledge(node, unique, length),
             }
         }
         purge
@@ -64,7 +72,7 @@ impl Purge {
     }
 
     pub fn is_stuck_on(&self, node: u64, longer_than: Duration) -> bool {
-        self.running.iter().any(|piece| piece.node == node && piece.started.elapsed() > longer_than)
+        self.running.iter().any(|piece| piece.node == node && piece.moved.elapsed() > longer_than)
     }
 
     /// No read that is reported here may be given data while the purge lasts.
@@ -74,35 +82,45 @@ impl Purge {
         self.reads.entry(node).or_default().push(read);
     }
 
+    /// Tells the kernel that its dirty pages are written. Returns false if it had been told.
+    pub fn acknowledge(&mut self, node: u64, unique: u64, length: u32) -> bool {
+        let now = now();
+        self.running.iter_mut().filter(|piece| piece.node == node).for_each(|it| it.moved = now);
+        self.device.reply(unique, LengthOut { length, padding: 0 }.as_bytes(), &[]).is_ok()
+    }
+
     /// Makes some progress. Cancel-safe.
     pub async fn advance(&mut self) {
         let now = now();
-        let is_late = |piece: &Piece| now - piece.started >= PATIENCE;
-        let divisible =
-            |piece: &mut Piece| is_late(piece) && piece.pages.end - piece.pages.start > 1;
+        let is_late = |piece: &Piece| now - piece.moved >= PATIENCE;
+        let may_divide = self.returns.len() < MOST_TO_DIVIDE;
+        let divisible = |piece: &mut Piece| {
+            may_divide && is_late(piece) && piece.pages.end - piece.pages.start > 1
+        };
         for Piece { node, pages, .. } in self.running.extract_if(.., divisible) {
             let step = (pages.end - pages.start).div_ceil(PARTS);
             let starts = pages.clone().step_by(step as usize);
             self.waiting.extend(starts.map(|start| (node, start..pages.end.min(start + step))));
         }
         while self.running.iter().filter(|piece| !is_late(piece)).count() < MOST_AT_ONCE
+            && self.returns.len() < MOST_IN_ALL
             && let Some((node, pages)) = self.waiting.pop_front()
         {
             for run in without(pages, self.reads.get(&node).map_or(&[], Vec::as_slice)) {
                 self.notify(node, run, now);
             }
         }
-        if !self.running.is_empty()
+        if !self.is_done()
             && let Ok(Some(number)) = timeout(PATIENCE, self.returns.next()).await
         {
             self.running.retain(|piece| piece.number != number);
         }
     }
 
-    fn notify(&mut self, node: u64, pages: Range<u64>, started: Instant) {
+    fn notify(&mut self, node: u64, pages: Range<u64>, moved: Instant) {
         let (number, device) = (self.next_number, self.device.clone());
         self.next_number += 1;
-        self.running.push(Piece { number, node, pages: pages.clone(), started });
+        self.running.push(Piece { number, node, pages: pages.clone(), moved });
         let notified = blocking::start(move || device.invalidate_pages(node, pages));
         self.returns.push(notified.map(move |_| number).boxed_local());
     }

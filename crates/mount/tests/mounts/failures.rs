@@ -34,6 +34,21 @@ pub fn stores_survive_a_freeze_that_is_not_fenced() {
     assert!(seen.chunks(PAGE).all(|page| page[..8] == 7u64.to_ne_bytes()));
 }
 
+pub fn purging_many_dirty_pages_takes_few_threads() {
+    const PAGES: usize = 16_384;
+    let farm = Farm::start(1);
+    let file = open_both(farm.path(0, "file"));
+    file.set_len((PAGES * PAGE) as u64).unwrap();
+    let mapping = Mapping::of(&file);
+    (0..PAGES).for_each(|page| mapping.word(page * PAGE).store(7, SeqCst));
+    farm.signal_all(Signal::SIGSTOP);
+    sleep(2 * PAST_THE_LEASE);
+    let threads = farm.supervisor_threads();
+    farm.signal_all(Signal::SIGCONT);
+    assert!((2..200).contains(&threads), "{threads} threads");
+    assert!((0..PAGES).all(|page| mapping.word(page * PAGE).load(SeqCst) == 7));
+}
+
 pub fn a_fenced_node_shows_nothing_old_and_writes_nothing_late() {
     let farm = Farm::start(2);
     for name in ["clean", "dirty"] {

@@ -55,6 +55,17 @@ impl Farm {
         writeln!(self.daemons.stdin.as_ref().unwrap(), "{node} {frozen}").unwrap();
     }
 
+    pub fn supervisor_threads(&self) -> usize {
+        let parent = format!("PPid:\t{}\n", self.daemons.id());
+        let processes = std::fs::read_dir("/proc").unwrap().map(|entry| entry.unwrap().path());
+        processes
+            .filter(|path| {
+                std::fs::read_to_string(path.join("status")).is_ok_and(|it| it.contains(&parent))
+            })
+            .map(|path| std::fs::read_dir(path.join("task")).unwrap().count())
+            .sum()
+    }
+
     pub fn signal_all(&self, signal: Signal) {
         kill(Pid::from_raw(self.daemons.id() as i32), signal).unwrap();
     }

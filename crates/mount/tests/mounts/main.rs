@@ -41,6 +41,7 @@ fn main() {
         locks::a_signal_ends_a_wait_and_leaves_no_lock,
         locks::a_handle_that_lost_its_lock_to_fencing_fails,
         failures::stores_survive_a_freeze_that_is_not_fenced,
+        failures::purging_many_dirty_pages_takes_few_threads,
         failures::a_fenced_node_shows_nothing_old_and_writes_nothing_late,
         failures::calls_on_a_frozen_daemon_end_in_time_even_when_queued_behind_each_other,
         failures::a_dead_daemon_leaves_no_mount_and_no_cached_page,
