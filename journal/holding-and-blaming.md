@@ -21,6 +21,10 @@ again within that same time.
   cost, and for at least 1 ms. That needs no timer.
 - An *idle* lock is kept only if it was wanted straight back last time, and then only for the cost
   of one handoff. A lock that was used once goes at once.
+- "Straight back" and the idle wait are both capped at 10 ms. At first they were not, and the audit
+  saw directories held for 1 to 2 s under `bounce`. Most of that seems to have been a name recall that
+  waited a second, but such a demote also made any caller look busy, and so bought 200 ms of idling.
+  The cap's own effect on that workload was not measured.
 - The hold is at most 2 s divided by the master's queue, so a round stays far below the deadline.
 
 ## Blame

@@ -28,6 +28,11 @@ The last has a bonus. An interrupt needs no answer from the master: the node wit
 and restates what it holds in that range, which undoes the grant if there was one. So a process
 that waits for a lock can be killed even while no master is reachable.
 
+## A mistake
+
+A waiting set had no deadline at all. With every master away, the audit saw one wait 38 s for a lock
+that was free. Now it has the usual deadline until a master says that it is queued behind an owner.
+
 ## Limits
 
 Deadlocks are found within one file only. FUSE does not say which `fcntl` locks belong to an open

@@ -81,7 +81,8 @@ impl Range {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Operation {
-    /// With `wait` there is no deadline: another application's lock may be held for ever.
+    /// With `wait`, the deadline is lifted once the master says that another application's lock is
+    /// in the way, since that may be held for ever.
     Set {
         mode: RecordMode,
         range: Range,
@@ -175,6 +176,8 @@ pub enum Answer {
     /// Raised, lowered, or tested and found free.
     Done,
     Conflict(Conflict),
+    /// It waits for another owner. `Done` follows.
+    Queued,
     Deadlock,
 }
 

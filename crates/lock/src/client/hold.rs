@@ -24,6 +24,10 @@ const ROUND: Duration = Duration::from_secs(2);
 /// Timers are this coarse, so waiting on an idle lock to save a cheaper handoff would be a loss.
 const TIMER_GRAIN: Duration = Duration::from_millis(1);
 
+/// A caller in a loop is back sooner than this. A demote that had to wait can take a second, and
+/// being wanted again within that says nothing about reuse.
+const LONGEST_PAUSE: Duration = Duration::from_millis(10);
+
 /// What the previous handoff says about the coming tenure.
 #[derive(Clone, Copy, Debug, Default, Hash)]
 pub(super) struct Forecast {
@@ -40,7 +44,7 @@ impl Forecast {
     /// How long, within the hold, to wait for a caller who has not come yet.
     pub fn linger(self) -> Duration {
         if self.wanted_straight_back && self.cost >= TIMER_GRAIN / 2 {
-            self.cost
+            self.cost.min(LONGEST_PAUSE)
         } else {
             Duration::ZERO
         }
@@ -68,7 +72,7 @@ impl RecentHandoffs {
         match self.0.get(&place(lock)) {
             Some(handoff) if handoff.lock == lock => Forecast {
                 cost: handoff.cost,
-                wanted_straight_back: now - handoff.ended <= handoff.cost,
+                wanted_straight_back: now - handoff.ended <= handoff.cost.min(LONGEST_PAUSE),
             },
             _ => Forecast::default(),
         }

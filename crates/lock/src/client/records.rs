@@ -20,8 +20,8 @@ pub(super) struct Records {
     /// Lowerings that the master has not acknowledged.
     lowerings: BTreeMap<RequestId, Lowering>,
     deadlines: BTreeSet<(Instant, Ticket)>,
-    /// Callers that have had no outcome yet, and their deadlines.
-    callers: BTreeMap<Ticket, Option<Instant>>,
+    /// Callers that have had no outcome yet, and the deadlines that they started with.
+    callers: BTreeMap<Ticket, Instant>,
 }
 
 #[derive(Clone, Copy, Debug, Hash)]
@@ -92,10 +92,9 @@ impl Records {
         | Operation::Test { range, .. }) = operation;
         assert!(range.is_valid(), "{range:?} ends before it starts");
         let ticket = Ticket(context.next_number());
-        let endless = matches!(operation, Operation::Set { wait: true, .. });
-        let deadline = (!endless).then(|| context.now + DEFAULT_WAIT);
+        let deadline = context.now + DEFAULT_WAIT;
         self.callers.insert(ticket, deadline);
-        self.deadlines.extend(deadline.map(|deadline| (deadline, ticket)));
+        self.deadlines.insert((deadline, ticket));
 
         let (mode, purpose) = match operation {
             Operation::Unlock { .. } => {
@@ -136,6 +135,12 @@ impl Records {
             (Purpose::Set { .. }, Answer::Conflict(_)) => Err(RecordError::WouldBlock),
             (Purpose::Test, Answer::Done) => Ok(None),
             (Purpose::Test, Answer::Conflict(conflict)) => Ok(Some(conflict)),
+            (_, Answer::Queued) => {
+                let ticket = Ticket(id.0);
+                self.deadlines.remove(&(self.callers[&ticket], ticket));
+                self.questions.insert(id, question);
+                return;
+            }
             (_, Answer::Deadlock) => Err(RecordError::Deadlock),
         };
         if question.repeated {
@@ -248,9 +253,7 @@ impl Records {
     /// Does nothing for a caller that has timed out already.
     fn finish(&mut self, ticket: Ticket, result: RecordResult, context: &mut Context) {
         let Some(deadline) = self.callers.remove(&ticket) else { return };
-        if let Some(deadline) = deadline {
-            self.deadlines.remove(&(deadline, ticket));
-        }
+        self.deadlines.remove(&(deadline, ticket));
         context.emit(ClientAction::RecordDone { ticket, result });
     }
 }

@@ -49,9 +49,7 @@ impl RecordTable {
         match message {
             FromOwner::Raise { id, owner, mode, range, wait } => {
                 let raise = Raise { member, id, owner, mode, range };
-                if let Some(answer) = file.request(raise, wait, target.family) {
-                    reply(member, target, id, answer, scope);
-                }
+                reply(member, target, id, file.request(raise, wait, target.family), scope);
             }
             FromOwner::Lower { id, owner, range, keeps } => {
                 if let Some(holding) = file.held.get_mut(&(member, owner)) {
@@ -129,20 +127,19 @@ impl RecordTable {
 }
 
 impl File {
-    /// `None` means that it waits.
-    fn request(&mut self, raise: Raise, wait: bool, family: Family) -> Option<Answer> {
+    fn request(&mut self, raise: Raise, wait: bool, family: Family) -> Answer {
         let Some((_, conflict)) = raise.blockers(&self.held).next() else {
             raise.apply(&mut self.held);
-            return Some(Answer::Done);
+            return Answer::Done;
         };
         if !wait {
-            return Some(Answer::Conflict(conflict));
+            return Answer::Conflict(conflict);
         }
         if family == Family::Fcntl && self.would_deadlock(&raise) {
-            return Some(Answer::Deadlock);
+            return Answer::Deadlock;
         }
         self.waiters.push(raise);
-        None
+        Answer::Queued
     }
 
     fn serve_waiters(&mut self, target: Target, scope: &mut Scope) {

@@ -85,12 +85,14 @@ fn a_wait_has_no_deadline_and_outlives_its_master() {
 }
 
 #[test]
-fn other_calls_time_out_and_leave_nothing_behind() {
-    let mut rig = Rig::new(1);
-    rig.start(A, set(Write, Range::WHOLE));
-    rig.jump(seconds(25));
-    assert_eq!(rig.outcome(A), Some(Err(RecordError::TimedOut)));
-    assert_eq!(rig.master().record_holdings().count(), 0);
+fn a_call_that_no_master_answers_times_out_and_leaves_nothing_behind() {
+    for call in [set(Write, Range::WHOLE), wait(Write, Range::WHOLE)] {
+        let mut rig = Rig::new(1);
+        rig.start(A, call);
+        rig.jump(seconds(25));
+        assert_eq!(rig.outcome(A), Some(Err(RecordError::TimedOut)));
+        assert_eq!(rig.master().record_holdings().count(), 0);
+    }
 }
 
 #[test]

@@ -138,3 +138,18 @@ fn a_node_that_leaves_gives_back_even_the_locks_that_its_demotes_take() {
     rig.finish();
     assert!(rig.nodes[A].client.is_empty());
 }
+
+#[test]
+fn a_slow_demote_does_not_make_an_occasional_caller_look_busy() {
+    let mut rig = Rig::new(2);
+    rig.cache(A, LOCK, EX);
+    rig.ask(B, EX);
+    rig.deliver_all();
+    rig.jump(seconds(1));
+    rig.finish();
+    rig.jump(100 * MILLISECOND);
+    rig.cache(A, LOCK, EX);
+    rig.ask(B, EX);
+    rig.deliver_all();
+    assert_eq!(rig.demoting_to(A), Some(UN));
+}
