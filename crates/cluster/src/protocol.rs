@@ -118,6 +118,7 @@ pub struct Loss {
 pub struct CallOpening {
     pub from: Incarnation,
     pub to: Incarnation,
+    pub roster_epoch: u64,
 }
 
 /// The receiver acts on a request or reply only once its view has reached `roster_epoch`, and so

@@ -39,7 +39,7 @@ pub enum CallError {
 #[derive(Default)]
 pub struct Calls {
     pub handler: RefCell<Option<CallHandler>>,
-    /// Those that this member has called.
+    /// Those that this member has a connection with, or wants one.
     pub peers: RefCell<FxHashMap<Incarnation, Peer>>,
     /// Queues the frames that came through masters.
     pub relay_order: Mutex<()>,
@@ -105,7 +105,7 @@ impl Core {
         self.calls.last_number.set(number);
         let (caller, answer) = oneshot::channel();
         let mut peers = self.calls.peers.borrow_mut();
-        let peer = peers.entry(to).or_insert_with(|| self.meet(to, view.members[&to].address));
+        let peer = peers.entry(to).or_insert_with(|| self.meet(to, None));
         peer.unanswered.0.insert(number, (now(), caller));
         peer.send(self, to, CallFrame::Request { number, roster_epoch: view.roster_epoch, body });
         Ok(answer)

@@ -173,6 +173,7 @@ impl Member {
         if !self.core.is_over() {
             self.core.calls.handler.replace(Some(handler));
             self.core.announce();
+            self.core.tasks.spawn(Rc::clone(&self.core).greet_older_members());
         }
     }
 

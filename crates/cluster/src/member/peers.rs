@@ -1,6 +1,7 @@
 //! Routes between members. A call goes straight to its peer if it can, and through a master if it
 //! cannot, so that a bad link between two healthy nodes costs neither of them its life.
 
+use std::collections::hash_map::Entry;
 use std::net::SocketAddr;
 use std::rc::Rc;
 use std::time::Duration;
@@ -8,7 +9,7 @@ use std::time::Duration;
 use futures::future::{AbortHandle, abortable};
 use glockworks_lock::{Incarnation, MasterId};
 use glockworks_net::{Connection, Listener, Receiver, Sender, Service};
-use glockworks_runtime::{Instant, random, timeout};
+use glockworks_runtime::{Instant, random, sleep, timeout};
 
 use super::calls::Unanswered;
 use super::{CallError, Core};
@@ -20,6 +21,10 @@ use crate::timing::{ABANDONED, ATTEMPT, Backoff, MASTER_SILENCE, PULSE};
 const DIAL_PATIENCE: Duration = Duration::from_secs(1);
 /// A route that answers no ping for this long is given up.
 const ROUTE_SILENCE: Duration = MASTER_SILENCE;
+
+/// Keeps the connections that nobody asked for linear in the number of nodes.
+const MOST_GREETINGS: usize = 128;
+const GREETING_GAP: Duration = Duration::from_millis(10);
 
 #[derive(Clone)]
 pub enum Path {
@@ -93,8 +98,10 @@ impl Peer {
 }
 
 impl Core {
-    pub(super) fn meet(self: &Rc<Self>, to: Incarnation, address: SocketAddr) -> Peer {
-        let (work, dialler) = abortable(Rc::clone(self).keep_dialling(to, address));
+    /// `accepted` is a connection that the peer made, which serves in both directions.
+    pub(super) fn meet(self: &Rc<Self>, to: Incarnation, accepted: Option<Connection>) -> Peer {
+        let address = self.view.borrow().members[&to].address;
+        let (work, dialler) = abortable(Rc::clone(self).keep_connected(to, address, accepted));
         self.tasks.spawn(async move { work.await.unwrap_or(()) });
         let (unanswered, backlog) = (Unanswered::default(), Vec::new());
         Peer { unanswered, route: None, backlog, direct: None, pinged_at: None, dialler }
@@ -104,10 +111,19 @@ impl Core {
         self.calls.peers.borrow_mut().get_mut(&peer).map(edit);
     }
 
-    async fn keep_dialling(self: Rc<Self>, to: Incarnation, address: SocketAddr) {
+    async fn keep_connected(
+        self: Rc<Self>,
+        to: Incarnation,
+        address: SocketAddr,
+        mut accepted: Option<Connection>,
+    ) {
         let mut backoff = Backoff::new();
         loop {
-            let Some(Connection { sender, mut receiver, .. }) = self.dial(to, address).await else {
+            let connection = match accepted.take() {
+                None => self.dial(to, address).await,
+                accepted => accepted,
+            };
+            let Some(Connection { sender, mut receiver, .. }) = connection else {
                 backoff.wait().await;
                 continue;
             };
@@ -130,27 +146,53 @@ impl Core {
     async fn dial(&self, to: Incarnation, address: SocketAddr) -> Option<Connection> {
         let attempt = async {
             let mut connection = self.environment.network.connect(address, Service::Calls).await?;
-            connection.sender.send(&CallOpening { from: self.incarnation, to });
+            let roster_epoch = self.view.borrow().roster_epoch;
+            connection.sender.send(&CallOpening { from: self.incarnation, to, roster_epoch });
             // Another process may have the port by now, and must not be taken for a route.
             connection.receiver.receive::<CallFrame>().await.map(|_| connection)
         };
         timeout(ATTEMPT, attempt).await.ok()?.ok()
     }
 
+    /// Connects ahead of need, or else a farm's first second of work would be thousands of TLS
+    /// handshakes. Younger members do the same, so it need only turn to the older ones.
+    pub(super) async fn greet_older_members(self: Rc<Self>) {
+        let view = self.view();
+        let mut by_age: Vec<_> = view.live().map(|(id, entry)| (entry.joined_epoch, id)).collect();
+        by_age.sort();
+        let older = by_age.iter().rev().map(|&(_, id)| id).skip_while(|&id| id != self.incarnation);
+        for id in older.skip(1).take(MOST_GREETINGS) {
+            if self.view.borrow().is_live(id) {
+                self.calls.peers.borrow_mut().entry(id).or_insert_with(|| self.meet(id, None));
+            }
+            sleep(GREETING_GAP).await;
+        }
+    }
+
     pub(super) async fn accept_peers(self: Rc<Self>, mut listener: Box<dyn Listener>) {
         loop {
-            let Connection { sender, mut receiver, .. } = listener.accept().await;
-            let core = Rc::clone(&self);
-            self.tasks.spawn(async move {
-                if let Ok(Ok(CallOpening { from, to })) =
-                    timeout(ABANDONED, receiver.receive()).await
-                    && to == core.incarnation
-                {
-                    sender.send(&CallFrame::Pong);
-                    core.take_frames(from, &mut receiver, Path::Direct(sender)).await;
-                }
-            });
+            let connection = listener.accept().await;
+            self.tasks.spawn(Rc::clone(&self).welcome(connection));
         }
+    }
+
+    async fn welcome(self: Rc<Self>, mut connection: Connection) {
+        let opening = timeout(ABANDONED, connection.receiver.receive()).await;
+        let Ok(Ok(CallOpening { from, to, roster_epoch })) = opening else { return };
+        if to != self.incarnation {
+            return;
+        }
+        self.until(|| self.view.borrow().epoch >= roster_epoch).await;
+        if !self.view.borrow().is_live(from) {
+            return;
+        }
+        connection.sender.send(&CallFrame::Pong);
+        if let Entry::Vacant(vacant) = self.calls.peers.borrow_mut().entry(from) {
+            vacant.insert(self.meet(from, Some(connection)));
+            return;
+        }
+        // Both have dialled, and each calls on its own connection.
+        self.take_frames(from, &mut connection.receiver, Path::Direct(connection.sender)).await;
     }
 
     async fn take_frames(self: &Rc<Self>, from: Incarnation, receiver: &mut Receiver, path: Path) {
