@@ -39,7 +39,9 @@ pub fn judge(record: &Record, verdict: &mut Verdict) {
         verdict.remarks.push(format!("longest wait without a fault: {:.2} s", seconds(calm)));
     }
     for fault in record.faults.iter().filter(|fault| fault.reach == Reach::Unnoticed) {
-        let during = disturbed.iter().filter(|(_, wait)| fault.aftermath().overlaps(*wait));
+        // A wait that spans two faults is put down to the later one.
+        let cause = |wait| record.faults_during(wait).map(|fault| fault.active).max();
+        let during = disturbed.iter().filter(|(_, wait)| cause(*wait) == Some(fault.active));
         let Some((call, wait)) = during.max_by_key(|(_, wait)| wait.length()) else { continue };
         let text = format!("{}: another node waited {:.2} s", fault.kind, seconds(wait.length()));
         if wait.length() > calm + LONGEST_ADDED_WAIT && !record.header.overloaded {
