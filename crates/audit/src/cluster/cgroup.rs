@@ -2,11 +2,8 @@
 
 use std::fs;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicU32, Ordering};
 
 use anyhow::{Context, Result};
-
-static GROUPS: AtomicU32 = AtomicU32::new(0);
 
 pub struct MemoryLimit {
     folder: PathBuf,
@@ -21,8 +18,8 @@ impl MemoryLimit {
             (Some(path), _) => (format!("/sys/fs/cgroup/memory{path}"), "memory.limit_in_bytes"),
             (None, path) => (format!("/sys/fs/cgroup{}", path.unwrap_or("")), "memory.max"),
         };
-        let name =
-            format!("audit-{}-{}", std::process::id(), GROUPS.fetch_add(1, Ordering::Relaxed));
+        // Not named by pid: runs in separate pid namespaces share one cgroup tree.
+        let name = format!("audit-{:016x}", rand::random::<u64>());
         let folder = PathBuf::from(parent).join(name);
         fs::create_dir(&folder).with_context(|| format!("cannot make {}", folder.display()))?;
         let limit = Self { folder };
