@@ -26,9 +26,13 @@ impl Mapping {
         self.words().iter().flat_map(|word| word.load(Ordering::SeqCst).to_le_bytes()).collect()
     }
 
-    pub fn store(&self, bytes: &[u8]) {
-        for (word, bytes) in self.words().iter().zip(bytes.as_chunks().0) {
+    /// Calls `after_fault` after each word that may have been the first touch of its page.
+    pub fn store(&self, bytes: &[u8], after_fault: impl Fn()) {
+        for (place, (word, bytes)) in self.words().iter().zip(bytes.as_chunks().0).enumerate() {
             word.store(u64::from_le_bytes(*bytes), Ordering::SeqCst);
+            if place == 0 || word.as_ptr().addr().is_multiple_of(4096) {
+                after_fault();
+            }
         }
     }
 

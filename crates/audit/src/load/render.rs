@@ -77,7 +77,7 @@ fn write_tile(client: &Client, tile: Object) -> Step<()> {
         Mapping::new(&frame, layout::offset(tile), length)
     })?;
     client.act(Request::Write(tile, 1), || {
-        mapping.store(&stamp::encode(tile, 1, length));
+        mapping.store(&stamp::encode(tile, 1, length), || client.lap());
         Ok(())
     })?;
     client.act(Request::Sync(tile), move || mapping.sync().inspect(|()| client.lap()))

@@ -68,7 +68,7 @@ pub fn own(client: &Client) -> Step<()> {
 
         let object = Object::Word(node);
         let store = || {
-            word.store(&contents(object));
+            word.store(&contents(object), || ());
             Ok(())
         };
         change(object, value, &store, &|| word.sync())?;
