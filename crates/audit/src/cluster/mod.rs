@@ -5,6 +5,7 @@ mod firewall;
 pub mod process;
 
 use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -17,7 +18,7 @@ use nix::mount::{MntFlags, umount2};
 use nix::sys::signal::Signal;
 pub use process::Process;
 
-use crate::record::{Node, files_in};
+use crate::record::Node;
 use crate::time::{SECOND, wait_until};
 
 pub const MASTERS: u16 = 3;
@@ -28,7 +29,7 @@ pub struct Cluster {
     pub folder: PathBuf,
     pub nodes: Node,
     pub etcd_members: u16,
-    /// libfaketime, if each process is to have a wall clock of its own.
+    /// The library to preload, if each process is to have a wall clock of its own.
     clock_library: Option<PathBuf>,
     commanding: Mutex<()>,
 }
@@ -69,7 +70,7 @@ impl Cluster {
         let path = self.folder.with_file_name("last-command.txt");
         let output = File::create(&path)?;
         let mut child = (command.stdout(output.try_clone()?).stderr(output).spawn())
-            .with_context(|| format!("cannot run {}; build it first", self.program.display()))?;
+            .with_context(|| format!("cannot run {command:?}"))?;
         let ended =
             wait_until(COMMAND_LIMIT_SECONDS * SECOND, || !matches!(child.try_wait(), Ok(None)));
         child.kill()?;
@@ -111,8 +112,7 @@ impl Cluster {
         for process in processes {
             let mut command = self.command(&["up", "--only", &process.to_string()]);
             command.env("LD_PRELOAD", library);
-            command.env("FAKETIME_TIMESTAMP_FILE", self.clock_file(*process));
-            command.envs([("FAKETIME_CACHE_DURATION", "1"), ("FAKETIME_DONT_FAKE_MONOTONIC", "1")]);
+            command.env("AUDIT_CLOCK", self.clock_file(*process));
             self.run(command)?;
         }
         Ok(())
@@ -120,9 +120,13 @@ impl Cluster {
 
     /// Restarts the cluster so that [`Self::shift_clock`] works. The machine's clock is never set.
     pub fn give_each_process_a_clock(&mut self) -> Result<()> {
-        let folders = files_in("/usr/lib".as_ref()).into_iter();
-        let mut libraries = folders.map(|folder| folder.join("faketime/libfaketimeMT.so.1"));
-        self.clock_library = Some(libraries.find(|it| it.exists()).context("install faketime")?);
+        let source = self.folder.with_file_name("shift_clock.c");
+        let library = source.with_extension("so");
+        fs::write(&source, include_str!("shift_clock.c"))?;
+        let mut compile = Command::new("cc");
+        compile.args(["-O2", "-shared", "-fPIC", "-o"]).args([&library, &source]);
+        self.run(compile)?;
+        self.clock_library = Some(library);
         self.down()?;
         self.processes().into_iter().try_for_each(|process| self.shift_clock(process, 0))?;
         self.start(&self.processes())?;
@@ -134,10 +138,10 @@ impl Cluster {
     }
 
     pub fn shift_clock(&self, process: Process, seconds: i64) -> Result<()> {
-        let _one_at_a_time = self.commanding.lock();
-        let draft = self.clock_file(process).with_extension("new");
-        fs::write(&draft, format!("{seconds:+}\n"))?;
-        Ok(fs::rename(draft, self.clock_file(process))?)
+        // In place, since the process has the file mapped.
+        let path = self.clock_file(process);
+        let file = File::options().write(true).create(true).truncate(false).open(path)?;
+        Ok(file.write_all_at(&seconds.to_ne_bytes(), 0)?)
     }
 
     fn run_file(&self, process: Process, kind: &str) -> Option<String> {

@@ -276,7 +276,7 @@ impl<'a> Injection<'a> {
     }
 
     /// The clocks stay where they land, so later faults meet skewed clocks. etcd is left out: Go
-    /// reads the time without the C library, where libfaketime works.
+    /// reads the time without the C library, so nothing preloaded can shift it.
     fn jump_clocks(&mut self) -> Result<()> {
         let mut processes = self.stage.cluster.processes();
         processes.retain(|process| !matches!(process, Process::Etcd(_)));
