@@ -57,9 +57,11 @@ impl Operation {
     }
 
     fn changes(&self, range: &Range<u64>) -> bool {
-        matches!(self, Self::Change { .. })
-            && self.range().start < range.end
-            && range.start < self.range().end
+        matches!(self, Self::Change { .. }) && self.touches(range)
+    }
+
+    fn touches(&self, range: &Range<u64>) -> bool {
+        self.range().start < range.end && range.start < self.range().end
     }
 }
 
@@ -151,10 +153,7 @@ impl<Caller> Requests<Caller> {
         if let Link::Failed(error) = &self.link {
             return self.actions.push_back(Action::Answer { caller, result: Err(error.clone()) });
         }
-        let range = operation.range();
-        let may_go = self.may_send(&operation)
-            && (self.waiting.is_empty() || operation.transfer_bytes() <= SMALL_BYTES)
-            && !self.waiting.iter().any(|earlier| earlier.operation.changes(&range));
+        let may_go = self.may_overtake(&operation, self.waiting.len());
         let request = Request::new(operation, Origin::Caller(caller), now);
         if may_go { self.send(request) } else { self.waiting.push_back(request) }
     }
@@ -185,8 +184,10 @@ impl<Caller> Requests<Caller> {
     pub fn handle_reply(&mut self, cookie: u64, result: Result<Bytes, DiskError>, now: Instant) {
         let Some(request) = self.in_flight.remove(&cookie) else { return };
         self.in_flight_bytes -= request.operation.transfer_bytes();
-        if matches!(request.operation, Operation::Change { .. }) {
-            self.changing.remove(&request.operation.range().end);
+        let changed = matches!(request.operation, Operation::Change { .. })
+            .then(|| request.operation.range());
+        if let Some(range) = &changed {
+            self.changing.remove(&range.end);
         }
         // A kept write that cannot be put back would make every later read and flush a lie.
         let fatal = result.as_ref().err().cloned().filter(|error| {
@@ -203,10 +204,13 @@ impl<Caller> Requests<Caller> {
             (Origin::Resend, Link::Resending { unanswered }) => *unanswered -= 1,
             (Origin::Resend, _) => unreachable!("resends are in flight only while resending"),
         }
-        match fatal {
-            Some(error) => self.fail(error),
-            None => self.advance(now),
+        if let Some(error) = fatal {
+            return self.fail(error);
         }
+        if let Some(range) = changed {
+            self.send_those_behind(&range);
+        }
+        self.advance(now);
     }
 
     /// Ends the handle: every open and future request fails with `error`.
@@ -267,6 +271,27 @@ impl<Caller> Requests<Caller> {
             self.flushing = true;
             self.send(Request::new(Operation::Flush, Origin::OwnFlush, now));
         }
+    }
+
+    /// A small request that only waited for this change must not go on to wait for the bulk.
+    fn send_those_behind(&mut self, changed: &Range<u64>) {
+        let mut index = 0;
+        while let Some(Request { operation, .. }) = self.waiting.get(index) {
+            if operation.touches(changed) && self.may_overtake(operation, index) {
+                let request = self.waiting.remove(index).expect("it was just looked at");
+                self.send(request);
+            } else {
+                index += 1;
+            }
+        }
+    }
+
+    /// Whether `operation` can go now, ahead of the first `count` that are waiting.
+    fn may_overtake(&self, operation: &Operation, count: usize) -> bool {
+        let range = operation.range();
+        self.may_send(operation)
+            && (count == 0 || operation.transfer_bytes() <= SMALL_BYTES)
+            && !self.waiting.range(..count).any(|earlier| earlier.operation.changes(&range))
     }
 
     fn may_send(&self, operation: &Operation) -> bool {

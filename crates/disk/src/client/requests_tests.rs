@@ -148,6 +148,16 @@ fn a_lease_write_overtakes_queued_bulk() {
 }
 
 #[test]
+fn so_does_one_that_first_had_to_wait_for_the_lease_write_before_it() {
+    let mut script = Script::new();
+    script.submit(change(0, 512, 1, true));
+    (1..=100).for_each(|at| script.submit(write(at * MIB, MIB, 1)));
+    script.submit(change(0, 512, 2, true));
+    script.acknowledge(0);
+    assert!(script.on_the_wire().contains(&change(0, 512, 2, true)));
+}
+
+#[test]
 fn what_is_kept_is_bounded_even_if_flushes_stall() {
     let mut script = Script::new();
     (0..100).for_each(|at| script.complete(write(at * MIB, MIB, 1)));
