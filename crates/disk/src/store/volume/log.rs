@@ -20,7 +20,7 @@ const LANE_BYTES: [usize; 2] = [4 << 20, 1 << 20];
 const BATCH_BYTES: usize = LANE_BYTES[0] + LANE_BYTES[1] + 2 * ALIGNMENT;
 /// A batch this long is written even if nobody is waiting for it.
 const FULL_BATCH_BYTES: usize = 512 << 10;
-/// Small, so that each file's share is a short burst; see `journal/`.
+/// Small, so that each file's share is a short burst.
 const CHECKPOINT_AFTER_BYTES: u64 = 16 << 20;
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -191,8 +191,13 @@ impl Log {
         }
     }
 
-    /// `sync` makes the files durable. `retire` is told the position that replay now starts from.
-    pub fn run_checkpointer(&self, sync: impl Fn() -> std::io::Result<()>, retire: impl Fn(u64)) {
+    /// `sync` makes the files durable, and is told whether to hurry. `retire` is told the position
+    /// that replay now starts from.
+    pub fn run_checkpointer(
+        &self,
+        sync: impl Fn(bool) -> std::io::Result<()>,
+        retire: impl Fn(u64),
+    ) {
         loop {
             let mut state = self.state.lock();
             let not_yet = |state: &mut State| !state.stopped && !self.is_checkpoint_due(state);
@@ -203,10 +208,11 @@ impl Log {
             } else if position == state.checkpoint {
                 continue;
             }
+            let hurry = position - state.checkpoint > self.ring.capacity / 4;
             drop(state);
 
             let start = Cursor { run_id: self.run_id, position };
-            if let Err(error) = sync().and_then(|()| self.ring.save_checkpoint(start)) {
+            if let Err(error) = sync(hurry).and_then(|()| self.ring.save_checkpoint(start)) {
                 crash("syncing its files", &error);
             }
             retire(position);

@@ -88,7 +88,7 @@ impl Volume {
             Record::Discard { offset, length } => stripes.punch(offset..offset + u64::from(length)),
             Record::Padding { .. } => Ok(()),
         });
-        let end = replayed.and_then(|end| stripes.sync().map(|()| end)).at(directory)?;
+        let end = replayed.and_then(|end| stripes.sync(true).map(|()| end)).at(directory)?;
         if !manifest.matches_log(checkpoint.run_id, end) {
             return Err(StoreError::Damaged(log_path));
         }
@@ -114,7 +114,10 @@ impl Volume {
     }
 
     pub fn run_checkpointer(&self) {
-        self.log.run_checkpointer(|| self.stripes.sync(), |position| self.regions.retire(position));
+        self.log.run_checkpointer(
+            |hurry| self.stripes.sync(hurry),
+            |position| self.regions.retire(position),
+        );
     }
 
     pub fn stop(&self) {

@@ -6,6 +6,7 @@ use std::io::{self, IoSliceMut};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::{iter, thread};
 
 use parking_lot::Mutex;
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
@@ -19,6 +20,7 @@ use crate::store::host;
 pub const STRIPE_BYTES: u64 = 1 << 20;
 /// The unit in which short writes take space on the host.
 const GRANULE_BYTES: u64 = 64 << 10;
+const HURRIED_SYNCS: usize = 4;
 
 /// Where a stripe, or a part of one, starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -146,9 +148,18 @@ impl Stripes {
         Ok(())
     }
 
-    /// One file at a time, so that the log's writes never queue behind much.
-    pub fn sync(&self) -> io::Result<()> {
-        self.files.iter().try_for_each(Backing::sync)
+    /// One file at a time, so that the log's writes never queue behind much; or several, in a `hurry`.
+    pub fn sync(&self, hurry: bool) -> io::Result<()> {
+        let unsynced = Mutex::new(self.files.iter());
+        let work = || iter::from_fn(|| unsynced.lock().next()).try_for_each(Backing::sync);
+        thread::scope(|scope| {
+            // A thread that cannot be started just leaves more for the others.
+            let others: Vec<_> = (1..if hurry { HURRIED_SYNCS } else { 1 })
+                .filter_map(|_| thread::Builder::new().spawn_scoped(scope, work).ok())
+                .collect();
+            work()?;
+            others.into_iter().try_for_each(|other| other.join().expect("syncing does not panic"))
+        })
     }
 }
 
