@@ -9,7 +9,7 @@ use glockworks_disk::{Disk, DiskError, DiskFuture, Key};
 use glockworks_lock::{Client, ClientSettings};
 use glockworks_net::{NetError, Network, Service};
 use glockworks_runtime::{Tasks, now, random, sleep, timeout};
-use tokio::sync::{Notify, watch};
+use tokio::sync::Notify;
 
 use super::{Anchor, Calls, Core, Duties, Lease, Locks, Masters, Member, Recovery};
 use crate::ledger::{self, Ledger, Use};
@@ -140,7 +140,7 @@ impl Member {
             disk,
             view: RefCell::new(Rc::new(view)),
             end_reason: RefCell::new(None),
-            changed: watch::Sender::new(()),
+            changed: Notify::new(),
             news: Notify::new(),
             masters: Masters::new(),
             lease: Lease::default(),

@@ -24,7 +24,7 @@ use futures::future::LocalBoxFuture;
 use glockworks_disk::{Disk, DiskError};
 use glockworks_lock::{ClientCounters, Incarnation, LockError, LockId, Mode, Request, Tenure};
 use glockworks_runtime::Tasks;
-use tokio::sync::{Notify, watch};
+use tokio::sync::Notify;
 
 use self::anchor::Anchor;
 use self::calls::Calls;
@@ -201,7 +201,8 @@ struct Core {
     view: RefCell<Rc<View>>,
     end_reason: RefCell<Option<String>>,
     /// Signals the rare events: a new view, a lease regained, a confirmation, the end.
-    changed: watch::Sender<()>,
+    /// Not a `watch`, which wakes its waiters in a random order that no seed could replay.
+    changed: Notify,
     /// Asks for a pulse ahead of time.
     news: Notify,
     masters: Masters,
@@ -227,16 +228,14 @@ impl Core {
     }
 
     fn announce(&self) {
-        self.changed.send_replace(());
+        self.changed.notify_waiters();
     }
 
     /// `condition` may depend only on what is [announced](Self::announce).
     async fn until(&self, mut condition: impl FnMut() -> bool) {
-        if condition() {
-            return;
+        while !condition() {
+            self.changed.notified().await;
         }
-        let mut changes = self.changed.subscribe();
-        while changes.changed().await.is_ok() && !condition() {}
     }
 
     fn learn(self: &Rc<Self>, update: Update) {
