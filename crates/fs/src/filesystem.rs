@@ -268,7 +268,8 @@ impl Operations for Filesystem {
     }
 
     async fn write_back(&self, inode: InodeId, offset: u64, data: Bytes) -> Result<()> {
-        call!(self.write_back(inode, offset, data.clone()))
+        let node = self.node();
+        node.call_patiently(async || node.write_back(inode, offset, data.clone()).await).await
     }
 
     async fn sync(&self, inode: InodeId) -> Result<()> {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use glockworks_cluster::Member;
 use glockworks_format::Geometry;
-use glockworks_runtime::{Tasks, sleep, timeout, yield_now};
+use glockworks_runtime::{Instant, Tasks, now, sleep, timeout_at, yield_now};
 
 use crate::interface::{Error, Result, UpperCache};
 use crate::locking::InodeTable;
@@ -17,6 +17,11 @@ use crate::storage::{Step, Stop, Storage, Transaction, View, Want};
 
 /// Under the promised 30 s, and over the wait for one lock, whose failure says more.
 const CALL_DEADLINE: Duration = Duration::from_secs(26);
+/// A call that fails after this long has probably had others queueing behind it in the kernel.
+const LONG_WAIT: Duration = Duration::from_secs(5);
+/// For this long afterwards, calls get only [`BACKLOG_DEADLINE`]: most of their time is spent.
+const BACKLOG_WINDOW: Duration = Duration::from_secs(3);
+const BACKLOG_DEADLINE: Duration = Duration::from_millis(20);
 const LEASE_POLL: Duration = Duration::from_millis(10);
 
 pub(crate) struct Node {
@@ -36,6 +41,7 @@ pub(crate) struct Lifetime {
     ending: Signal,
     /// A call ran out of time while the lease had lapsed, and the lease has not been seen since.
     stalled: Cell<bool>,
+    backlog_until: Cell<Instant>,
     numbers: Cell<u64>,
 }
 
@@ -59,6 +65,30 @@ impl Node {
     /// An attempt can be dropped at any `await`, and must leave things right when it is.
     pub(crate) async fn call<T>(
         self: &Rc<Self>,
+        attempt: impl AsyncFn() -> Attempt<T>,
+    ) -> Result<T> {
+        // One system call is often several calls, and the kernel lets only one at a time into a
+        // directory or a page. Full deadlines for each would add up.
+        let (started, backlog_until) = (now(), &self.lifetime.backlog_until);
+        let limit = if started < backlog_until.get() { BACKLOG_DEADLINE } else { CALL_DEADLINE };
+        let result = self.call_until(started + limit, attempt).await;
+        if matches!(result, Err(Error::Unavailable(_))) && started.elapsed() >= LONG_WAIT {
+            backlog_until.set(now() + BACKLOG_WINDOW);
+        }
+        result
+    }
+
+    /// As [`Self::call`], but never hurried: for work that loses data if it fails.
+    pub(crate) async fn call_patiently<T>(
+        self: &Rc<Self>,
+        attempt: impl AsyncFn() -> Attempt<T>,
+    ) -> Result<T> {
+        self.call_until(now() + CALL_DEADLINE, attempt).await
+    }
+
+    async fn call_until<T>(
+        self: &Rc<Self>,
+        deadline: Instant,
         attempt: impl AsyncFn() -> Attempt<T>,
     ) -> Result<T> {
         let no_answer = || Error::Unavailable("the disk or another node does not answer".into());
@@ -87,7 +117,7 @@ impl Node {
         };
         let result = tokio::select! {
             biased;
-            result = timeout(CALL_DEADLINE, attempts) => result.unwrap_or_else(|_| Err(no_answer())),
+            result = timeout_at(deadline, attempts) => result.unwrap_or_else(|_| Err(no_answer())),
             () = ending.until(|| ended.get()) => Err(Error::Fenced),
         };
         if matches!(result, Err(Error::Unavailable(_))) {

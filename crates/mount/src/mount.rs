@@ -70,6 +70,7 @@ pub struct Mount {
     supervisor: Child,
     cache: Rc<KernelCache>,
     handles: Rc<RefCell<Handles>>,
+    dirty_bytes: u64,
     mounted: Option<Mounted>,
 }
 
@@ -81,7 +82,9 @@ struct Mounted {
 impl Mount {
     /// Starts the supervisor, but mounts nothing yet. Call on a thread that lives as long as the
     /// process: the supervisor takes that thread's end for the daemon's.
-    pub async fn prepare(settings: MountSettings) -> Result<Self, MountError> {
+    ///
+    /// Programs that store to mappings are slowed down when `dirty_bytes` are not yet written back.
+    pub async fn prepare(settings: MountSettings, dirty_bytes: u64) -> Result<Self, MountError> {
         let MountSettings { mount_point, source, supervisor_arguments } = settings;
         let mount_point = mount_point.as_path();
         let failed = |source| MountError::Mount { path: mount_point.into(), source };
@@ -93,7 +96,15 @@ impl Mount {
             supervisor::start(&supervisor_arguments).map_err(MountError::Supervisor)?;
         let link = Link::new(&device, socket).map_err(MountError::Supervisor)?;
         let cache = KernelCache::new(device, link, Barrier::new(mount_point.clone()));
-        Ok(Self { mount_point, source, supervisor, cache, handles: Rc::default(), mounted: None })
+        Ok(Self {
+            mount_point,
+            source,
+            supervisor,
+            cache,
+            handles: Rc::default(),
+            dirty_bytes,
+            mounted: None,
+        })
     }
 
     pub fn upper_cache(&self) -> Rc<dyn UpperCache> {
@@ -158,6 +169,7 @@ impl Mount {
                 "shared writable mappings will be refused; they need Linux 6.6 or newer"
             );
         }
+        tuning::limit_dirty_bytes(connection, self.dirty_bytes);
         self.cache.kernel.set(kernel);
         self.cache.link.watch(&self.mount_point, connection);
         Ok(Mounted { connection, reader })

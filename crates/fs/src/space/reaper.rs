@@ -144,7 +144,7 @@ impl Node {
             let listed =
                 self.inspect(View::Current, |at| orphans::list(at, tree, from, BATCH)).await?;
             let each = listed.iter().map(|&inode| {
-                self.call(async move || self.reap_orphan(tree, InodeId(inode)).await)
+                self.call_patiently(async move || self.reap_orphan(tree, InodeId(inode)).await)
             });
             left += join_all(each).await.iter().filter(|reaped| **reaped != Ok(true)).count();
             match listed.last() {

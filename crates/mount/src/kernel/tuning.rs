@@ -10,3 +10,11 @@ pub fn join_the_writeback_path() {
         tracing::info!("without CAP_SYS_RESOURCE, a shortage of memory may stall this node");
     }
 }
+
+/// Bounds the time that a recall can take, too. Needs Linux 6.2.
+pub fn limit_dirty_bytes(connection: u64, bytes: u64) {
+    let path = format!("/sys/class/bdi/0:{connection}/max_bytes");
+    if let Err(error) = std::fs::write(&path, bytes.to_string()) {
+        tracing::info!(path, %error, "the kernel's own limit on dirty pages stays");
+    }
+}

@@ -130,7 +130,7 @@ async fn prepare(path: &Path) -> Mount {
         source: "glockworks".into(),
         supervisor_arguments,
     };
-    Mount::prepare(settings).await.unwrap()
+    Mount::prepare(settings, 256 << 20).await.unwrap()
 }
 
 async fn unless_frozen<T>(work: impl Future<Output = T>, frozen: impl Fn() -> bool) -> T {
