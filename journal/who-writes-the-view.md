@@ -52,6 +52,12 @@ master's whole backlog and then the next master's, which starts more than 256 vi
 taken that for a fork and given up, though nobody had fenced it. Found by reading the code after seeing
 that number; `very_old_news_is_no_fork` covers it.
 
+## A bug that hid from the simulator
+
+Members announced a new view to their tasks through tokio's `watch` channel, which spreads its waiters over
+several lists at random. So a seed did not replay: two seeds that never ended in a long run both ended at once
+when run alone, with a different trace hash each time. It is a plain `Notify` now.
+
 ## What it costs
 
 - A master that cannot reach etcd cannot act on a holder that ignores its callbacks. The waiters time out.

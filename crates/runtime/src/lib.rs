@@ -4,7 +4,8 @@
 //! anything between two `await`s is atomic. Code that takes its clock, its tasks and its random
 //! numbers from here, and nowhere else, runs unchanged and repeatably under the simulator.
 //!
-//! `tokio::sync` is safe to use under both. `tokio::select!` is too, but only with `biased;`.
+//! `tokio::sync` is safe to use under both, except `watch`, which wakes its waiters in a random
+//! order. `tokio::select!` is safe only with `biased;`.
 
 mod tasks;
 mod time;
