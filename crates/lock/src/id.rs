@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-/// What a lock protects. The lock layer treats all kinds alike.
+/// What a lock protects. The lock layer treats all kinds alike, but for [`Kind::is_evictable`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Kind {
     Inode,
@@ -17,6 +17,14 @@ pub enum Kind {
     GroupMap,
     Rename,
     Slot,
+}
+
+impl Kind {
+    /// A host works without a holder on its lock, which therefore looks idle however busy it is.
+    /// It goes when its inode's lock does.
+    pub fn is_evictable(self) -> bool {
+        self != Self::Host
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

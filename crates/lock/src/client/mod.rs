@@ -286,7 +286,7 @@ impl Client {
             && skipped < EVICTION_SKIPS
             && let Some((&lock, glock)) = self.glocks.front()
         {
-            let idle = glock.is_idle();
+            let idle = glock.is_idle() && lock.kind.is_evictable();
             self.glocks.to_back(&lock);
             if idle {
                 self.update(lock, self.context.now, Glock::evict);
@@ -299,7 +299,7 @@ impl Client {
     fn shed_where(&mut self, count: usize, master: Option<MasterId>, now: Instant) {
         let links = &self.context.links;
         let victims: Vec<LockId> = (self.glocks.iter())
-            .filter(|(_, glock)| glock.is_idle())
+            .filter(|(lock, glock)| glock.is_idle() && (self.leaving || lock.kind.is_evictable()))
             .map(|(&lock, _)| lock)
             .filter(|lock| master.is_none() || links.master(lock.shard()) == master)
             .take(count)
