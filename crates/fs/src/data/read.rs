@@ -120,9 +120,9 @@ impl Node {
         offset: u64,
         to: Seek,
     ) -> Attempt<u64> {
-        let _held = self.lock_exactly(inode, Mode::Shared).await?;
+        let held = self.lock_exactly(inode, Mode::Shared).await?;
         // What looks like a hole may have been stored to through a mapping.
-        self.upper.recall_pages(inode, ALL_PAGES, true).await;
+        self.recall_pages(&held, ALL_PAGES, true).await;
         self.inspect(View::Current, |reading| {
             let (size, tree) = (regular_file(reading, inode)?.size.get(), reading.tree(inode));
             if offset >= size {

@@ -135,8 +135,8 @@ impl Node {
         let mut pages = bytes.start / PAGE_BYTES..bytes.end.div_ceil(PAGE_BYTES);
         let mut punched = matches!(kind, SpaceChange::Allocate { .. });
         while !punched {
-            let _held = self.lock_exactly(inode, Mode::Exclusive).await?;
-            self.upper.recall_pages(inode, pages.clone(), false).await;
+            let held = self.lock_exactly(inode, Mode::Exclusive).await?;
+            self.recall_pages(&held, pages.clone(), false).await;
             punched = self.transact(|change| punch(change, inode, &bytes)).await?;
         }
         let (SpaceChange::Allocate { keep_size } | SpaceChange::Zero { keep_size }) = kind else {

@@ -191,7 +191,7 @@ impl Node {
         };
         let pages = pages_of(offset, data.len());
         let _pages = self.lock_pages(&held, pages.clone(), Mode::Exclusive).await?;
-        self.upper.recall_pages(inode, pages, false).await;
+        self.recall_pages(&held, pages, false).await;
         let segment = Segment { offset, data, may_grow: true, drop_privileges };
         match held.deferred() {
             Some(deferred) => {
@@ -233,7 +233,7 @@ impl Site<'_> {
     /// Locks pages for another node's read or append, with nothing of theirs left above.
     pub(super) async fn take_pages(&self, pages: Range<u64>, mode: Mode) -> Attempt<Vec<Holder>> {
         let holders = self.node.lock_pages(self.state, pages.clone(), mode).await?;
-        self.node.upper.recall_pages(self.inode(), pages, mode == Mode::Shared).await;
+        self.node.recall_pages(self.state, pages, mode == Mode::Shared).await;
         if let Some(deferred) = self.deferred() {
             deferred.outbox.drain().await;
         }

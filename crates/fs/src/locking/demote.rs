@@ -52,15 +52,14 @@ impl Node {
                 self.demote_inode(state, to).boxed_local()
             }
             Kind::Page => {
-                let deferred = inode()?.deferred()?;
+                let state = inode()?;
+                let deferred = state.deferred()?;
                 if to == Mode::Unlocked {
                     deferred.locked_pages.borrow_mut().remove(&lock.index);
                 }
                 let pages = lock.index..lock.index + 1;
-                let recall =
-                    self.upper.recall_pages(InodeId(lock.object), pages, to == Mode::Shared);
                 async move {
-                    recall.await;
+                    self.recall_pages(&state, pages, to == Mode::Shared).await;
                     deferred.outbox.drain().await;
                     Ok(())
                 }
@@ -98,13 +97,13 @@ impl Node {
         let (inode, owner) = (state.id, Owner::Inode(state.id));
         state.start_recall();
         if (state.mode(), to) == (Mode::Exclusive, Mode::Shared) {
-            self.upper.recall_pages(inode, ALL_PAGES, true).await;
+            self.recall_pages(&state, ALL_PAGES, true).await;
             state.end_recall().await;
             state.lower_mode(Mode::Shared);
             return self.storage.settle(owner, Settling::ForReaders).await;
         }
 
-        let pages = self.upper.recall_pages(inode, ALL_PAGES, false);
+        let pages = self.recall_pages(&state, ALL_PAGES, false);
         join(pages, self.upper.recall_metadata(inode)).await;
         state.end_recall().await;
         if let Some(deferred) = state.deferred() {

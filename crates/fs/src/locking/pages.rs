@@ -117,7 +117,7 @@ impl Node {
         };
         let node = Rc::clone(self);
         self.tasks.spawn(async move {
-            node.upper.recall_pages(state.id, ALL_PAGES, false).await;
+            node.recall_pages(&state, ALL_PAGES, false).await;
             if state.opens.get() == 0 {
                 node.release_pages(state.id, &deferred);
             }

@@ -17,8 +17,8 @@ use crate::node::Node;
 use crate::signal::Pass;
 
 /// Shortening a deferred file needs this node's own demote first, so there is no going ahead. If
-/// that takes this long, it is stuck on dirty pages, and the only way out is to fail.
-const OWN_RECALL_PATIENCE: Duration = Duration::from_secs(3);
+/// a recall takes this long, it is stuck on dirty pages, and the only way out is to fail.
+const OWN_RECALL_PATIENCE: Duration = Duration::from_secs(1);
 
 pub(crate) struct Access {
     pub(crate) state: Rc<InodeState>,
@@ -49,12 +49,9 @@ impl Node {
         let stuck = async {
             let Some(state) = open.as_ref().filter(|_| !may_defer) else { return pending().await };
             loop {
-                let earlier = state.deferred();
+                let earlier = state.oldest_page_recall();
                 sleep(OWN_RECALL_PATIENCE).await;
-                if let (Some(before), Some(after)) = (earlier, state.deferred())
-                    && Rc::ptr_eq(&before, &after)
-                    && after.has_filled.get()
-                {
+                if earlier.is_some() && earlier == state.oldest_page_recall() {
                     return;
                 }
             }

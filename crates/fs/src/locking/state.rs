@@ -1,6 +1,7 @@
 //! What a node remembers of an inode while it has the inode's lock, or has it open.
 
 use std::cell::{Cell, RefCell};
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -53,6 +54,8 @@ pub(crate) struct InodeState {
     recalling: Cell<bool>,
     recall_started: Signal,
     ahead_of_demote: Turnstile,
+    /// The recalls of pages that have not ended, by number, oldest first.
+    page_recalls: RefCell<Vec<u64>>,
     /// Made here, and the lock has never been anywhere else.
     pub(crate) only_here: Cell<bool>,
     /// When the inode last changed by the wall clock, if it has been read. Only ever a hint.
@@ -77,6 +80,7 @@ impl InodeState {
             recalling: Cell::default(),
             recall_started: Signal::default(),
             ahead_of_demote: Turnstile::default(),
+            page_recalls: RefCell::default(),
             only_here: Cell::default(),
             modified_seconds: Cell::new(i64::MAX),
             opens: Cell::default(),
@@ -129,6 +133,10 @@ impl InodeState {
         self.deferred.take();
     }
 
+    pub(super) fn oldest_page_recall(&self) -> Option<u64> {
+        self.page_recalls.borrow().first().copied()
+    }
+
     /// Ends when a demote from one of `modes` is waiting for the upper cache, and then keeps that
     /// demote from going further.
     pub(crate) async fn overtake_recall(&self, modes: &[Mode]) -> Pass {
@@ -137,7 +145,28 @@ impl InodeState {
     }
 }
 
+/// Stands for one recall of pages, until it ends or is dropped.
+struct PageRecall<'a>(&'a InodeState, u64);
+
+impl Drop for PageRecall<'_> {
+    fn drop(&mut self) {
+        self.0.page_recalls.borrow_mut().retain(|&number| number != self.1);
+    }
+}
+
 impl Node {
+    /// Every recall of pages goes through here, so that a change of size can tell if one is stuck.
+    pub(crate) async fn recall_pages(
+        &self,
+        state: &InodeState,
+        pages: Range<u64>,
+        writable_only: bool,
+    ) {
+        let recall = PageRecall(state, self.next_number());
+        state.page_recalls.borrow_mut().push(recall.1);
+        self.upper.recall_pages(state.id, pages, writable_only).await;
+    }
+
     /// For an answer that was read just now under the inode's lock.
     pub(crate) fn cacheable<T>(&self, state: &InodeState, value: T) -> Cacheable<T> {
         let caching = matches!(state.mode(), Mode::Shared | Mode::Exclusive);
