@@ -9,6 +9,7 @@
 
 pub mod devices;
 pub mod farm;
+pub mod files;
 pub mod locks;
 mod report;
 pub mod world;
@@ -20,12 +21,15 @@ use world::Detail;
 pub enum Subject {
     /// Lock clients and masters.
     Locks,
+    /// The whole file system.
+    Files,
 }
 
 impl Subject {
     pub fn name(self) -> &'static str {
         match self {
             Self::Locks => "locks",
+            Self::Files => "files",
         }
     }
 
@@ -38,6 +42,7 @@ impl Subject {
         );
         match self {
             Self::Locks => world::run(seed, replay, detail, locks::simulate()),
+            Self::Files => world::run(seed, replay, detail, files::simulate()),
         }
     }
 }

@@ -28,6 +28,9 @@ enum Arguments {
         /// Start no more seeds after this many have failed.
         #[arg(long, default_value_t = 10)]
         most_failures: usize,
+        /// A seed fails if it takes more than this many seconds of real time.
+        #[arg(long, default_value_t = 600)]
+        patience: u64,
     },
     /// Runs one seed. If it fails, prints its faults and its last moments.
     Replay {
@@ -49,10 +52,10 @@ fn parse_seeds(text: &str) -> anyhow::Result<Range<u64>> {
 
 fn main() -> anyhow::Result<ExitCode> {
     match Arguments::parse() {
-        Arguments::Run { subject, seeds, jobs, most_failures } => {
+        Arguments::Run { subject, seeds, jobs, most_failures, patience } => {
             let jobs =
                 jobs.map_or_else(|| std::thread::available_parallelism().map(Into::into), Ok)?;
-            run(subject, seeds, jobs, most_failures)
+            run(subject, seeds, jobs, most_failures, patience)
         }
         Arguments::Replay { subject, seed, verbose, json } => {
             let detail = if verbose { Detail::Everything } else { Detail::OnFailure };
@@ -82,7 +85,10 @@ impl Progress {
             let mut reason = timeline.lines().skip_while(|line| !line.contains("panicked at"));
             let (place, message) = (reason.next().unwrap_or(""), reason.next().unwrap_or(""));
             let place = place.rsplit(' ').next().unwrap_or(place);
-            println!("seed {seed} failed ({}): {place} {message:.300}", output.status);
+            match message {
+                "" => println!("seed {seed} did not end ({})", output.status),
+                _ => println!("seed {seed} failed at {place} {message:.300}"),
+            }
             self.failed.push(seed);
         }
         if self.last_shown.elapsed() > PROGRESS_INTERVAL {
@@ -99,6 +105,7 @@ fn run(
     seeds: Range<u64>,
     jobs: usize,
     most_failures: usize,
+    patience: u64,
 ) -> anyhow::Result<ExitCode> {
     let start = Instant::now();
     let (failed, tally) = Default::default();
@@ -112,8 +119,11 @@ fn run(
     let job = || -> anyhow::Result<()> {
         while let Some(seed) = next_seed() {
             // This path still leads to the running program after a rebuild has replaced it.
-            let output = Command::new("/proc/self/exe")
+            let output = Command::new("timeout")
+                .args(["--foreground", &patience.to_string()])
+                .arg(format!("/proc/{}/exe", std::process::id()))
                 .args(["replay", subject.name(), &seed.to_string(), "--json"])
+                .env("RUST_BACKTRACE", "0")
                 .output()?;
             progress().record(seed, &output)?;
         }

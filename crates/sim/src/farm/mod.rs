@@ -26,7 +26,7 @@ pub use nemesis::Alibis;
 pub use tempo::Tempo;
 
 use crate::devices::{Host, Links, SharedDisk, SharedViewStore, Switch};
-use crate::world::{ProcessId, note, world};
+use crate::world::{ProcessId, detail, note, world};
 
 const MASTER_PORT: u16 = 7000;
 
@@ -200,6 +200,9 @@ struct WatchedTrace(Rc<Farm>);
 
 impl ModeTrace for WatchedTrace {
     fn record(&self, who: Incarnation, event: TraceEvent) {
+        if let TraceEvent::Mode { lock, mode } = event {
+            detail(format_args!("{:?}/{:x}/{} is now {mode}", lock.kind, lock.object, lock.index));
+        }
         if matches!(event, TraceEvent::Leave)
             && let Some(life) = self.0.lives.get(who)
             && life.stage.get() == Stage::Joined

@@ -19,6 +19,8 @@ use crate::world::{fault, world};
 /// has set off may take this long to show.
 const SETTLING: Duration = Duration::from_secs(8);
 
+const MOST_SETTLINGS: u32 = 5;
+
 /// A store that is back within this time has been "restarted at once".
 const BRIEF_STALL: Duration = Duration::from_secs(5);
 
@@ -106,9 +108,14 @@ impl Farm {
         alibis.is_fault_active.set(true);
         trouble.await;
         alibis.is_fault_active.set(false);
-        loop {
+        for round in 1.. {
+            assert!(
+                round <= MOST_SETTLINGS,
+                "nodes are still being fenced, with no fault to blame"
+            );
             self.until_whole().await;
-            let before = self.lives.unfinished();
+            let mut before = self.lives.unfinished();
+            before.retain(|life| life.is_working());
             world.sleep(SETTLING).await;
             if before.iter().all(|life| !life.is_lost()) && self.is_whole() {
                 break;

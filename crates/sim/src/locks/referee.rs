@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use crate::farm::{Life, Lives, Stage};
-use crate::world::{detail, world};
+use crate::world::world;
 
 /// One client's belief about one lock.
 struct Claim {
@@ -137,7 +137,6 @@ impl Referee {
 impl ModeTrace for Referee {
     fn record(&self, who: Incarnation, event: TraceEvent) {
         let TraceEvent::Mode { lock, mode } = event else { return };
-        detail(format_args!("{lock} is now {mode}"));
         let life = self.lives.get(who).expect("a member has no locks until it has joined");
         // Destructors run in a killed process, and one that was paused through its own fencing
         // may read grants from long ago. Neither has a lease to use them under.

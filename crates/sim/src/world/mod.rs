@@ -31,6 +31,8 @@ const DIRECTOR: ProcessId = ProcessId(0);
 /// More events than this in one virtual microsecond means that something spins.
 const MOST_EVENTS_PER_INSTANT: u64 = 10_000_000;
 
+const LONGEST_RUN: Duration = Duration::from_secs(3600);
+
 thread_local! {
     static WORLD: RefCell<Option<Rc<World>>> = const { RefCell::new(None) };
 }
@@ -121,6 +123,7 @@ impl World {
             let time_passed = self.microseconds.replace(due) < due;
             events_this_instant = if time_passed { 0 } else { events_this_instant + 1 };
             assert!(events_this_instant < MOST_EVENTS_PER_INSTANT, "time has stopped passing");
+            assert!(self.now() < LONGEST_RUN, "the run does not come to an end");
             self.trace(due ^ serial.rotate_left(32));
             match event {
                 Event::Turn(id) => {

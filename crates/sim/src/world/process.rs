@@ -15,6 +15,7 @@ use super::{Dice, Event, world};
 /// A turn that is cut short goes on later, so that time passes even for a task that only yields,
 /// and so that a pause or a kill can fall between any two polls.
 const MOST_POLLS_PER_TURN: u64 = 256;
+const MOST_TURNS_WITHOUT_REST: u32 = 1000;
 
 /// Cheap quartz is good to about 100 parts in a million; this is ten times worse.
 const WORST_DRIFT_PER_MILLION: u64 = 1000;
@@ -40,6 +41,7 @@ pub(super) struct Process {
     tasks_spawned: Cell<u64>,
     ready: RefCell<VecDeque<usize>>,
     has_turn: Cell<bool>,
+    turns_without_rest: Cell<u32>,
 }
 
 struct Task {
@@ -80,6 +82,7 @@ impl Process {
             tasks_spawned: Cell::new(0),
             ready: RefCell::default(),
             has_turn: Cell::new(false),
+            turns_without_rest: Cell::new(0),
         }
     }
 
@@ -122,9 +125,12 @@ impl Process {
             self.poll(slot);
         }
         self.has_turn.set(false);
-        if !self.ready.borrow().is_empty() {
-            self.ask_for_turn();
+        if self.ready.borrow().is_empty() {
+            return self.turns_without_rest.set(0);
         }
+        self.turns_without_rest.update(|turns| turns + 1);
+        assert!(self.turns_without_rest.get() < MOST_TURNS_WITHOUT_REST, "a task is spinning");
+        self.ask_for_turn();
     }
 
     fn poll(&self, slot: usize) {

@@ -1,0 +1,172 @@
+//! The file system simulation: real nodes below a stand-in kernel, under faults.
+//!
+//! Two kinds of workload share the volume. Each *tenant* has a tree of its own, in which it makes
+//! one call at a time through any node, so that a reference model knows every answer. The *crowd*
+//! makes many calls at once on a few hot inodes, and checks what must hold in any order.
+
+pub mod call;
+mod crowd;
+mod kernel;
+mod model;
+pub mod mount;
+mod tenant;
+mod volume;
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use glockworks_cluster::Incarnation;
+use glockworks_fs::interface::InodeId;
+use glockworks_fs::{JournalRecovery, Settings};
+use glockworks_lock::{ClientSettings, HotPolicy, MasterSettings};
+
+use crate::devices::Host;
+use crate::farm::{Farm, Lives, Plan};
+use crate::world::{note, world};
+use mount::Mount;
+use tenant::Tenant;
+pub use volume::Volume;
+
+const HURRIED_REST: Duration = Duration::from_micros(500);
+
+/// The farm that a run is on.
+#[derive(Clone, Copy, Debug)]
+pub struct Shape {
+    pub nodes: u8,
+    pub policy: HotPolicy,
+    pub volume: Volume,
+    pub memory_bytes: u64,
+    pub cached_locks: usize,
+    pub longest_rest: Duration,
+}
+
+impl Shape {
+    fn draw() -> Self {
+        let world = world();
+        let dice = &world.dice;
+        Self {
+            nodes: dice.pick(&[2, 3, 3, 4, 6]),
+            policy: dice.pick(&[HotPolicy::Defer, HotPolicy::Defer, HotPolicy::Bounce]),
+            volume: Volume::draw(),
+            memory_bytes: dice.pick(&[64 << 10, 1 << 20, 256 << 20]),
+            cached_locks: dice.pick(&[4, 64, 100_000, 100_000]),
+            longest_rest: Duration::from_millis(dice.pick(&[300, 1000, 8000])),
+        }
+    }
+}
+
+pub struct Simulation {
+    pub shape: Shape,
+    pub farm: Rc<Farm>,
+    settings: Settings,
+    mounts: RefCell<BTreeMap<Host, Rc<Mount>>>,
+    root: Cell<InodeId>,
+    is_over: Cell<bool>,
+}
+
+pub async fn simulate() {
+    let world = world();
+    let simulation = Simulation::start(Shape::draw()).await;
+    let empty = simulation.usage().await;
+    // A crowd has no way to tell a lost change from one that a full volume refused.
+    let scenes = if simulation.shape.volume.is_tiny() { 0 } else { world.dice.below(3) };
+    let tenants = world.dice.within(u64::from(scenes == 0)..4);
+    let trouble = async {
+        simulation.farm.tempo.hurry_for(Duration::from_millis(200));
+        simulation.farm.torment(world.dice.within(1..5)).await;
+        simulation.is_over.set(true);
+    };
+    let tenants = join_all((0..tenants).map(|_| Tenant::live(&simulation)));
+    let crowd = join_all((0..scenes).map(|_| crowd::play(&simulation)));
+    let ((), mut tenants, _) = futures::join!(trouble, tenants, crowd);
+
+    simulation.stop().await;
+    simulation.boot().await;
+    for tenant in &mut tenants {
+        tenant.take_stock(None).await;
+    }
+    simulation.check_space_comes_back(empty).await;
+}
+
+impl Simulation {
+    /// Formats a volume, and mounts it on every node.
+    pub async fn start(shape: Shape) -> Rc<Self> {
+        note(format_args!("{shape:?}"));
+        let settings = Settings { memory_bytes: shape.memory_bytes };
+        let plan = Plan {
+            nodes: shape.nodes,
+            masters: 3,
+            slots: Volume::SLOTS,
+            medium: shape.volume.format().await,
+            master_locks: MasterSettings { policy: shape.policy, ..MasterSettings::default() },
+            client_locks: ClientSettings {
+                max_cached_locks: shape.cached_locks,
+                ..ClientSettings::default()
+            },
+            recovery: Rc::new(JournalRecovery),
+            trace: None,
+        };
+        let simulation = Rc::new(Self {
+            shape,
+            farm: Farm::new(plan, Rc::new(Lives::default())),
+            settings,
+            mounts: RefCell::default(),
+            root: Cell::new(InodeId(0)),
+            is_over: Cell::new(false),
+        });
+        simulation.boot().await;
+        simulation
+    }
+
+    async fn boot(self: &Rc<Self>) {
+        let simulation = Rc::clone(self);
+        let mount = move |member, life| Box::pin(Mount::run(simulation.clone(), member, life)) as _;
+        self.farm.boot(Rc::new(mount)).await;
+        for host in self.farm.nodes() {
+            self.mount_where(|mount| mount.life.host == host).await;
+        }
+    }
+
+    pub fn root(&self) -> InodeId {
+        self.root.get()
+    }
+
+    /// Waits for a mount that is up and `is_suitable`, and picks one at random.
+    pub async fn mount_where(&self, is_suitable: impl Fn(&Mount) -> bool) -> Rc<Mount> {
+        let world = world();
+        let deadline = world.now() + Duration::from_secs(300);
+        loop {
+            let mut mounts: Vec<_> = self.mounts.borrow().values().cloned().collect();
+            mounts.retain(|mount| mount.is_up() && is_suitable(mount));
+            if !mounts.is_empty() {
+                return world.dice.pick(&mounts);
+            }
+            assert!(world.now() < deadline, "the nodes have not mounted again");
+            world.sleep(Duration::from_millis(100)).await;
+        }
+    }
+
+    async fn any_mount(&self) -> Rc<Mount> {
+        self.mount_where(|_| true).await
+    }
+
+    fn is_lost(&self, who: Incarnation) -> bool {
+        self.farm.lives.get(who).is_some_and(|life| life.is_lost())
+    }
+
+    async fn rest(&self) {
+        self.farm.tempo.rest(HURRIED_REST, self.shape.longest_rest).await;
+    }
+
+    /// Waits until an interrupted call can no longer be on its way to another node.
+    async fn until_calm(&self) {
+        let world = world();
+        while self.farm.alibis.is_fault_active() {
+            world.sleep(Duration::from_millis(100)).await;
+        }
+        world.sleep(Duration::from_secs(1)).await;
+    }
+}

@@ -1,0 +1,136 @@
+//! One incarnation's mount, as the workloads outside its process see it.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use glockworks_cluster::{Incarnation, Member};
+use glockworks_fs::StartError;
+use glockworks_fs::interface::{Error, Operations};
+
+use super::Simulation;
+use super::call::{Answer, Call};
+use super::kernel::Kernel;
+use crate::farm::{Farm, Life};
+use crate::world::{detail, note, world};
+
+/// Why a call has no answer.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Failure {
+    /// It had no effect.
+    Refused(Error),
+    /// Its node died, or a fault made it fail. It may or may not have taken effect.
+    Interrupted,
+}
+
+pub type Outcome<T = Answer> = Result<T, Failure>;
+
+pub struct Mount {
+    pub life: Rc<Life>,
+    farm: Rc<Farm>,
+    kernel: Rc<Kernel>,
+    calls_under_way: Cell<usize>,
+    is_up: Cell<bool>,
+}
+
+impl Mount {
+    /// Serves until the incarnation is fenced, or has left.
+    pub(super) async fn run(simulation: Rc<Simulation>, member: Rc<Member>, life: Rc<Life>) {
+        let kernel = match Kernel::mount(Rc::clone(&member), simulation.settings).await {
+            Ok(kernel) => kernel,
+            Err(StartError::Failed(Error::Damaged(damage))) => panic!("cannot mount: {damage}"),
+            Err(error) => return member.give_up(&format!("cannot mount: {error}")),
+        };
+        simulation.root.set(kernel.filesystem().root());
+        let (farm, calls_under_way) = (Rc::clone(&simulation.farm), Cell::new(0));
+        let mount = Rc::new(Self { life, farm, kernel, calls_under_way, is_up: Cell::new(true) });
+        simulation.mounts.borrow_mut().insert(mount.life.host, Rc::clone(&mount));
+        tokio::select! {
+            biased;
+            () = mount.unmount_when_asked() => {}
+            () = member.fenced() => {
+                mount.is_up.set(false);
+                mount.kernel.filesystem().abandon();
+            }
+        }
+    }
+
+    async fn unmount_when_asked(&self) {
+        self.life.until_asked_to_leave().await;
+        self.is_up.set(false);
+        while self.calls_under_way.get() > 0 {
+            world().sleep(Duration::from_millis(1)).await;
+        }
+        self.kernel.empty().await;
+        if let Err(error) = self.kernel.filesystem().stop().await {
+            note(format_args!("did not stop cleanly: {error}"));
+        }
+    }
+
+    pub fn who(&self) -> Incarnation {
+        self.life.incarnation
+    }
+
+    /// Whether it takes calls. One that has been fenced and does not know it yet still does.
+    pub fn is_up(&self) -> bool {
+        self.is_up.get() && world().is_alive(self.life.process)
+    }
+
+    pub async fn call(self: &Rc<Self>, call: Call) -> Outcome {
+        self.call_and_watch(call, |_| {}).await
+    }
+
+    /// `watch` sees a successful answer at once, before anything else can happen on any node.
+    pub async fn call_and_watch(
+        self: &Rc<Self>,
+        call: Call,
+        watch: impl FnOnce(&Answer) + 'static,
+    ) -> Outcome {
+        let world = world();
+        if !self.is_up() {
+            world.sleep(Duration::from_micros(10)).await;
+            return Err(Failure::Interrupted);
+        }
+        let (mount, start) = (Rc::clone(self), world.now());
+        self.calls_under_way.update(|calls| calls + 1);
+        world.count("calls", 1);
+        let answer = world.run_in(self.life.process, async move {
+            detail(format_args!("-> {call:x?}"));
+            let result = mount.kernel.perform(&call).await;
+            detail(format_args!("<- {call:x?}: {result:x?}"));
+            mount.calls_under_way.update(|calls| calls - 1);
+            result.inspect(watch).map_err(|error| mount.judge(&call, error, start))
+        });
+        answer.await.unwrap_or(Err(Failure::Interrupted))
+    }
+
+    fn judge(&self, call: &Call, error: Error, start: Duration) -> Failure {
+        match error {
+            Error::Damaged(_) | Error::OnePageAtATime => panic!("{call:x?}: {error}"),
+            Error::Unavailable(_) | Error::Fenced => {
+                let is_excused = self.farm.alibis.may_fail(self.life.host, start);
+                assert!(is_excused, "{call:x?} failed with no fault to excuse it: {error}");
+                note(format_args!("{call:x?}: {error}"));
+                world().count("calls that failed because of a fault", 1);
+                Failure::Interrupted
+            }
+            Error::NoSpace => {
+                world().count("calls refused for lack of space", 1);
+                Failure::Refused(error)
+            }
+            Error::Busy => {
+                world().count("truncations refused as busy", 1);
+                Failure::Refused(error)
+            }
+            _ => Failure::Refused(error),
+        }
+    }
+
+    /// For a call that has no good reason to be refused.
+    pub async fn must(self: &Rc<Self>, call: Call) -> Outcome {
+        match self.call(call.clone()).await {
+            Err(Failure::Refused(error)) => panic!("{call:x?} on {}: {error}", self.life.host),
+            outcome => outcome,
+        }
+    }
+}

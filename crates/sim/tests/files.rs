@@ -1,0 +1,25 @@
+//! A short, fixed set of file system simulations. `docs/simulator.md` says how to run long ones.
+
+mod common;
+
+use glockworks_sim::Subject;
+
+#[test]
+fn files_match_the_model_under_faults() {
+    let tally = common::run_seeds(Subject::Files, 0..60);
+    for what in [
+        "answers from the kernel's caches",
+        "calls refused for lack of space",
+        "crowd scenes",
+        "journals replayed",
+        "pages written back",
+        "trees compared with the model",
+    ] {
+        assert!(tally.get(what) > 0, "the seeds had no {what}");
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    common::check_replay(Subject::Files, 1);
+}
