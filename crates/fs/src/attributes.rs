@@ -157,7 +157,8 @@ impl Node {
         if access.state.is_deferred() {
             let work = |serial| Work::SetAttributes(changes, serial);
             match self.perform_once(&access.state, work).await {
-                Err(Setback::Changed) => {}
+                // A host needs room for a receipt, which the holder of the exclusive lock does not.
+                Err(Setback::Changed | Setback::Failed(Error::NoSpace)) => {}
                 outcome => {
                     let attributes = answer!(Description, outcome?).attributes;
                     return Ok(self.cacheable(&access.state, attributes));

@@ -20,10 +20,10 @@ pub enum Kind {
 }
 
 impl Kind {
-    /// A host works without a holder on its lock, which therefore looks idle however busy it is.
-    /// It goes when its inode's lock does.
+    /// Hosts and allocators work without holders on their locks, which therefore look idle however
+    /// busy they are. A host lock goes with its inode's, and a node keeps only a few groups.
     pub fn is_evictable(self) -> bool {
-        self != Self::Host
+        !matches!(self, Self::Host | Self::Group)
     }
 }
 
