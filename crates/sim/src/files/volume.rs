@@ -13,7 +13,7 @@ use super::call::{Answer, Call, Name};
 use super::mount::{Failure, Mount, Outcome};
 use crate::world::world;
 
-const TINY_BYTES: u64 = 34 << 20;
+const TINY_BYTES: u64 = Volume::TINY.size_bytes;
 
 /// How long freed space may take to show in `statfs`, on a farm with nothing else to do.
 const LONGEST_RETURN_OF_SPACE: Duration = Duration::from_secs(120);
@@ -27,6 +27,9 @@ pub struct Volume {
 
 impl Volume {
     pub const SLOTS: u32 = 12;
+    /// Room for about five megabytes of files.
+    pub const TINY: Self = Self { size_bytes: 34 << 20, sector_bytes: 512, journal_bytes: 1 << 20 };
+    pub const ROOMY: Self = Self { size_bytes: 1 << 30, ..Self::TINY };
 
     pub(super) fn draw() -> Self {
         let world = world();

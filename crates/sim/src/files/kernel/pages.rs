@@ -119,8 +119,12 @@ impl Kernel {
         loop {
             self.until_leased().await?;
             if pages.is_locked(index) {
-                pages.until(|pages| !pages.is_locked(index)).await;
-                continue;
+                // The end of the incarnation cuts recalls short.
+                tokio::select! {
+                    biased;
+                    () = pages.until(|pages| !pages.is_locked(index)) => continue,
+                    () = self.member.fenced() => return Err(Error::Fenced),
+                }
             }
             if let Some(page) = pages.cached.borrow_mut().get_mut(&index)
                 && (page.is_writable || !writable)

@@ -1,5 +1,6 @@
 //! Reads a tenant's whole tree back, for the model to judge.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
@@ -51,11 +52,11 @@ impl Tenant {
     async fn survey(&self, surveyor: &Rc<Mount>) -> Outcome<Survey> {
         let (mut survey, mut waiting) = (Survey::new(), vec![self.model.top]);
         while let Some(id) = waiting.pop() {
-            if !survey.contains_key(&id) {
+            if let Entry::Vacant(unseen) = survey.entry(id) {
                 let found = self.examine(surveyor, id).await?;
                 let entries = found.listing.iter().flat_map(|listing| listing.entries.values());
                 waiting.extend(entries.map(|&(id, _)| id));
-                survey.insert(id, found);
+                unseen.insert(found);
             }
         }
         for (holder, id) in &self.handles {

@@ -1,0 +1,7 @@
+//! Short stories about the file system, each told under several seeds' timings.
+//!
+//! After each, everything is deleted, the space must come back, and fsck must find nothing.
+
+mod races;
+mod regressions;
+mod stage;
