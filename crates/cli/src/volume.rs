@@ -5,7 +5,10 @@ use std::rc::Rc;
 
 use anyhow::{Context, Result, ensure};
 use glockworks_disk::{Disk, StoreClient, StoreSettings};
-use glockworks_format::{Layout, MkfsError, MkfsOptions, Progress, Report, mkfs};
+use glockworks_format::{
+    CLUSTER_AREA, Layout, MkfsError, MkfsOptions, Progress, Report, SuperblockError, VolumeError,
+    mkfs, read_geometry,
+};
 use glockworks_runtime::block_on;
 use serde::Serialize;
 
@@ -40,8 +43,28 @@ pub fn format(arguments: &FormatArguments) -> Result<()> {
     let geometry = block_on(async {
         let disk = Wiring::new(&config, None)?.reach_disk().await?;
         let users = disk.keys().await?.len();
-        ensure!(users == 0, "{users} nodes are using the disk; unmount it everywhere first");
-        anyhow::Ok(mkfs(&*disk, MkfsOptions { force: arguments.force, layout }).await?)
+        ensure!(
+            users == 0,
+            "{users} nodes are using the disk; unmount it everywhere first. If they crashed, mount \
+             and unmount it once, which fences them"
+        );
+        // The cluster's ledger outlives the volume. etcd and the masters remember how far it had
+        // come, and would take a blank one for a disk that has gone back in time.
+        let mut ledger = None;
+        if arguments.force
+            && !matches!(
+                read_geometry(&*disk).await,
+                Err(VolumeError::Superblock(SuperblockError::Foreign))
+            )
+        {
+            let length = (CLUSTER_AREA.end - CLUSTER_AREA.start) as usize;
+            ledger = Some(disk.read(CLUSTER_AREA.start, length).await?);
+        }
+        let geometry = mkfs(&*disk, MkfsOptions { force: arguments.force, layout }).await?;
+        if let Some(ledger) = ledger {
+            disk.write_forced(CLUSTER_AREA.start, ledger).await?;
+        }
+        anyhow::Ok(geometry)
     })?;
     let size = indicatif::HumanBytes(geometry.volume_bytes());
     println!("Formatted {size}, for up to {} nodes.", geometry.slots());

@@ -1,6 +1,7 @@
 //! Tests of the real program: real processes, sockets, etcd and mounts. They need root.
 
 mod commands;
+mod deployment;
 mod farm;
 mod lock_faults;
 mod mishaps;
