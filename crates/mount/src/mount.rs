@@ -83,8 +83,8 @@ impl Mount {
     /// Starts the supervisor, but mounts nothing yet. Call on a thread that lives as long as the
     /// process: the supervisor takes that thread's end for the daemon's.
     ///
-    /// Programs that store to mappings are slowed down when `dirty_bytes` are not yet written back.
-    pub async fn prepare(settings: MountSettings, dirty_bytes: u64) -> Result<Self, MountError> {
+    /// The kernel's dirty pages are limited to `buffer_bytes`, and so is the data read ahead.
+    pub async fn prepare(settings: MountSettings, buffer_bytes: u64) -> Result<Self, MountError> {
         let MountSettings { mount_point, source, supervisor_arguments } = settings;
         let mount_point = mount_point.as_path();
         let failed = |source| MountError::Mount { path: mount_point.into(), source };
@@ -95,14 +95,14 @@ impl Mount {
         let (supervisor, socket) =
             supervisor::start(&supervisor_arguments).map_err(MountError::Supervisor)?;
         let link = Link::new(&device, socket).map_err(MountError::Supervisor)?;
-        let cache = KernelCache::new(device, link, Barrier::new(mount_point.clone()));
+        let cache = KernelCache::new(device, link, Barrier::new(mount_point.clone()), buffer_bytes);
         Ok(Self {
             mount_point,
             source,
             supervisor,
             cache,
             handles: Rc::default(),
-            dirty_bytes,
+            dirty_bytes: buffer_bytes,
             mounted: None,
         })
     }

@@ -13,7 +13,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::{Ended, Membership, Mount, MountError, MountSettings};
 
 /// The kernel may hand us all its dirty pages at once, so they count against the node's memory.
-const DIRTY_SHARE: u64 = 8;
+const BUFFER_SHARE: u64 = 8;
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug)]
@@ -38,8 +38,8 @@ pub async fn run(environment: &Environment, mut settings: NodeSettings) -> Resul
     };
     let stop = stop.shared();
 
-    let dirty_bytes = settings.filesystem.memory_bytes / DIRTY_SHARE;
-    let mut mount = Mount::prepare(settings.mount.clone(), dirty_bytes).await?;
+    let buffer_bytes = settings.filesystem.memory_bytes / BUFFER_SHARE;
+    let mut mount = Mount::prepare(settings.mount.clone(), buffer_bytes).await?;
     let serve = async {
         loop {
             let node = tokio::select! {

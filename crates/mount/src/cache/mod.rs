@@ -6,6 +6,7 @@ mod familiarity;
 mod metadata;
 mod pages;
 mod size;
+mod streams;
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
@@ -26,6 +27,8 @@ use self::familiarity::Familiarity;
 use self::metadata::Metadata;
 use self::pages::Pages;
 use self::size::Size;
+pub use self::streams::Found;
+use self::streams::Streams;
 use crate::kernel::handshake::Kernel;
 use crate::kernel::{Device, abi};
 use crate::supervisor::Link;
@@ -45,6 +48,7 @@ pub struct KernelCache {
     pub root: Cell<InodeId>,
     pub barrier: Barrier,
     pub last_requests: LastRequests,
+    pub streams: RefCell<Streams>,
     inodes: RefCell<FxHashMap<InodeId, Cached>>,
     /// Every key of `inodes` that has no pages, with the time to see whether it can go.
     reviews: RefCell<VecDeque<(Instant, InodeId)>>,
@@ -62,7 +66,7 @@ struct Cached {
 }
 
 impl KernelCache {
-    pub fn new(device: Device, link: Link, barrier: Barrier) -> Rc<Self> {
+    pub fn new(device: Device, link: Link, barrier: Barrier, stream_bytes: u64) -> Rc<Self> {
         Rc::new_cyclic(|this| Self {
             this: Weak::clone(this),
             device,
@@ -71,6 +75,7 @@ impl KernelCache {
             root: Cell::new(InodeId(abi::ROOT_NODE)),
             barrier,
             last_requests: LastRequests::default(),
+            streams: Streams::new(stream_bytes).into(),
             inodes: RefCell::default(),
             reviews: RefCell::default(),
             familiarity: RefCell::default(),
@@ -101,6 +106,7 @@ impl KernelCache {
 
     /// Drops the records that have run out.
     pub fn sweep(&self) {
+        self.streams.borrow_mut().drop_idle();
         let now = now();
         let (mut inodes, mut reviews) = (self.inodes.borrow_mut(), self.reviews.borrow_mut());
         while let Some((_, inode)) = reviews.pop_front_if(|(due, _)| *due <= now) {

@@ -207,6 +207,7 @@ impl KernelCache {
 
     /// The supervisor has emptied the kernel's cache.
     pub fn all_pages_gone(&self) {
+        self.streams.borrow_mut().drop_all();
         let inodes: Vec<_> = self.inodes.borrow().keys().copied().collect();
         for inode in inodes {
             self.change_pages(inode, Pages::clear);
@@ -219,6 +220,9 @@ impl KernelCache {
         range: Range<u64>,
         which: Which,
     ) -> LocalBoxFuture<'static, ()> {
+        if which != Which::Writable {
+            self.streams.borrow_mut().drop_file(inode);
+        }
         let waiting = self.existing(inode, |cached| {
             let pages = cached.pages.as_mut().filter(|_| !range.is_empty())?;
             let recall = self.number();

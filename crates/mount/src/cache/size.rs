@@ -33,6 +33,10 @@ impl KernelCache {
         });
     }
 
+    pub fn reported_size(&self, inode: InodeId) -> u64 {
+        self.existing(inode, |cached| cached.size.reported).unwrap_or(0)
+    }
+
     /// A short read makes the kernel shrink the file.
     pub fn report_end_before(&self, inode: InodeId, end: u64) {
         self.existing(inode, |cached| {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use glockworks_fs::interface::{
-    AttributeChanges, Attributes, NewTime, Operations, PAGE_BYTES, Timestamp,
+    AttributeChanges, Attributes, InodeId, NewTime, Operations, PAGE_BYTES, Result, Timestamp,
 };
 
 use super::Session;
@@ -83,12 +83,19 @@ impl<F: Operations> Session<F> {
         if has(change::HANDLE) {
             self.handles.borrow().check(wanted.handle)?;
         }
-        let attributes = self.filesystem.set_attributes(call.inode, changes).await?;
-        if has(change::SIZE) {
-            self.handles.borrow_mut().changed(call.inode);
-        }
+        let attributes = self.change_attributes(call.inode, changes).await?;
         // The kernel would install these even after a recall, so it may not keep them.
-        call.reply(&attributes_out(self.show(&attributes.value), Duration::ZERO))
+        call.reply(&attributes_out(self.show(&attributes), Duration::ZERO))
+    }
+
+    pub(super) async fn change_attributes(&self, inode: InodeId, changes: AttributeChanges) -> Result<Attributes> {
+        let changed = self.filesystem.set_attributes(inode, changes).await;
+        if changes.size.is_some() {
+            // The kernel drops its own pages past the new end, and no recall comes for ours.
+            self.cache.streams.borrow_mut().drop_file(inode);
+            self.handles.borrow_mut().changed(inode);
+        }
+        Ok(changed?.value)
     }
 
     pub(super) async fn usage(&self, call: &mut Call) -> Outcome {

@@ -1,7 +1,10 @@
 //! Reads and writes, direct and through the page cache.
 
+use std::ops::Range;
+use std::rc::Rc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use glockworks_fs::interface::{
     Error, InodeId, Operations, PAGE_BYTES, Seek, SpaceChange, WriteAt,
 };
@@ -10,11 +13,12 @@ use nix::errno::Errno;
 
 use super::Session;
 use super::call::{Call, Outcome};
+use crate::cache::Found;
 use crate::kernel::Request;
 use crate::kernel::abi::{self, AllocateIn, LengthOut, SeekIn, TransferIn};
 
 impl<F: Operations> Session<F> {
-    pub(super) async fn fill(&self, call: &mut Call) -> Outcome {
+    pub(super) async fn fill(self: &Rc<Self>, call: &mut Call) -> Outcome {
         let inode = call.inode;
         let pages = call.request.pages_to_fill().ok_or(Errno::EPROTO)?;
         let TransferIn { handle, offset, length, .. } = call.request.peek()?;
@@ -23,12 +27,24 @@ impl<F: Operations> Session<F> {
         let can_be_changed = || {
             self.cache.kernel.get().maps_direct_handles && self.handles.borrow().is_mappable(inode)
         };
-        let (data, writable) = loop {
+        if !can_be_changed() {
+            self.read_ahead(inode, &pages);
+        }
+        let ([data, more], writable) = loop {
             let writable = can_be_changed();
+            let found = self.cache.streams.borrow().find(inode, &pages);
+            match found {
+                Found::Data(parts) if !writable && self.cache.link.has_lease() => break (parts, false),
+                Found::Coming(fetch) => {
+                    let _it_may_be_recalled_by_then = fetch.await;
+                    continue;
+                }
+                Found::Data(_) | Found::Nothing => {}
+            }
             // Failing a read of several pages makes the kernel ask for just the one that it needs.
             let data = self.filesystem.fill(inode, pages.clone(), writable).await?;
             if writable || !can_be_changed() {
-                break (data, writable);
+                break ([data, Bytes::new()], writable);
             }
         };
         read.hand_out(writable);
@@ -38,10 +54,25 @@ impl<F: Operations> Session<F> {
             call.leave_unanswered();
             return Ok(());
         }
-        if data.len() < length as usize {
+        if data.len() + more.len() < length as usize {
             self.cache.report_end_before(inode, offset + data.len() as u64);
         }
-        call.reply(&data[..data.len().min(length as usize)])
+        // At the very last offset, the kernel asks for one byte less than a page.
+        call.deliver(&data[..data.len().min(length as usize)], &more);
+        Ok(())
+    }
+
+    fn read_ahead(self: &Rc<Self>, inode: InodeId, read: &Range<u64>) {
+        let size = self.cache.reported_size(inode);
+        let wanted = self.cache.streams.borrow_mut().advance(inode, read, size);
+        for (pages, place) in wanted {
+            let session = Rc::clone(self);
+            self.start(async move {
+                if let Ok(data) = session.filesystem.fill(inode, pages, false).await {
+                    let _recalled_meanwhile = place.send(data);
+                }
+            });
+        }
     }
 
     pub(super) async fn write_back(&self, call: &mut Call) -> Outcome {

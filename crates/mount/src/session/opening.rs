@@ -111,9 +111,8 @@ impl<F: Operations> Session<F> {
                 drop_privileges: how.open_flags & abi::OPEN_DROPS_PRIVILEGES != 0,
                 ..AttributeChanges::default()
             };
-            let truncated = self.filesystem.set_attributes(inode, changes).await;
+            let truncated = self.change_attributes(inode, changes).await;
             truncated.inspect_err(|_| self.filesystem.close(inode))?;
-            self.handles.borrow_mut().changed(inode);
             self.cache.report_size(inode, 0);
             self.cache.attributes_changed(inode);
         }

@@ -81,6 +81,10 @@ impl Link {
         self.0.board.publish_lease(lease_left);
     }
 
+    pub fn has_lease(&self) -> bool {
+        !self.0.board.lease_left().is_zero()
+    }
+
     pub fn list_file(&self, node: u64) -> Listing {
         self.list(node, &Row::File { end: 0 })
     }

@@ -1,7 +1,7 @@
 //! File data, seen from several mounts at once.
 
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{Read, Write};
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
@@ -75,6 +75,28 @@ pub fn a_page_filled_for_a_reader_can_be_changed_through_a_later_mapping() {
     assert_eq!(word_at(&readers[0], 0), 0);
     mapping.word(0).store(7, SeqCst);
     assert_eq!(word_at(&readers[1], 0), 7);
+}
+
+pub fn data_read_ahead_is_dropped_by_any_change() {
+    const MIB: usize = 1 << 20;
+    let farm = Farm::start(2);
+    let changes: [fn(&File); 3] = [
+        |file| file.write_all_at(&[0; 8], 3 * MIB as u64).unwrap(),
+        |file| Mapping::of(file).word(3 * MIB).store(0, SeqCst),
+        |file| [0, 8 * MIB].into_iter().for_each(|size| file.set_len(size as u64).unwrap()),
+    ];
+    for (index, change) in changes.iter().enumerate() {
+        for node in [0, 1] {
+            let name = format!("{index}-{node}");
+            fs::write(farm.path(1, &name), vec![1; 8 * MIB]).unwrap();
+            // A handle that cannot be mapped takes no pages back by being opened.
+            let writer = || File::options().read(index == 1).write(true).open(farm.path(node, &name));
+            let mut reader = File::open(farm.path(0, &name)).unwrap();
+            (0..32).for_each(|_| reader.read_exact(&mut [0; MIB / 16]).unwrap());
+            change(&writer().unwrap());
+            assert_eq!(word_at(&reader, 3 * MIB), 0, "change {index} from node {node}");
+        }
+    }
 }
 
 pub fn appends_are_whole_and_in_order() {
