@@ -12,8 +12,9 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{Ended, Membership, Mount, MountError, MountSettings};
 
-/// The kernel may hand us all its dirty pages at once, so they count against the node's memory.
-const BUFFER_SHARE: u64 = 8;
+/// Of the node's memory: once for data read ahead, and once for the kernel's dirty pages, which it
+/// may hand us all at once.
+const BUFFER_SHARE: u64 = 16;
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug)]

@@ -64,7 +64,8 @@ impl Streams {
         }
         let held: usize = self.streams.iter().map(|stream| stream.chunks.len()).sum();
         let room = self.budget_chunks.saturating_sub(held as u64);
-        let continues = |stream: &&mut Stream| stream.inode == inode && stream.run.end == read.start;
+        let continues =
+            |stream: &&mut Stream| stream.inode == inode && stream.run.end == read.start;
         let Some(stream) = self.streams.iter_mut().find(continues) else {
             self.begin(inode, read.clone());
             return Vec::new();
@@ -92,13 +93,16 @@ impl Streams {
     pub fn find(&self, inode: InodeId, read: &Range<u64>) -> Found {
         let border = (read.start / CHUNK_PAGES + 1) * CHUNK_PAGES;
         let mut parts = [Bytes::new(), Bytes::new()];
-        for (part, pages) in parts.iter_mut().zip([read.start..border.min(read.end), border..read.end]) {
+        for (part, pages) in
+            parts.iter_mut().zip([read.start..border.min(read.end), border..read.end])
+        {
             if pages.is_empty() {
                 break;
             }
             let streams = self.streams.iter().filter(|stream| stream.inode == inode);
             let mut chunks = streams.flat_map(|stream| &stream.chunks);
-            let Some((chunk, fetch)) = chunks.find(|(chunk, _)| *chunk == pages.start / CHUNK_PAGES)
+            let Some((chunk, fetch)) =
+                chunks.find(|(chunk, _)| *chunk == pages.start / CHUNK_PAGES)
             else {
                 return Found::Nothing;
             };

@@ -88,7 +88,11 @@ impl<F: Operations> Session<F> {
         call.reply(&attributes_out(self.show(&attributes), Duration::ZERO))
     }
 
-    pub(super) async fn change_attributes(&self, inode: InodeId, changes: AttributeChanges) -> Result<Attributes> {
+    pub(super) async fn change_attributes(
+        &self,
+        inode: InodeId,
+        changes: AttributeChanges,
+    ) -> Result<Attributes> {
         let changed = self.filesystem.set_attributes(inode, changes).await;
         if changes.size.is_some() {
             // The kernel drops its own pages past the new end, and no recall comes for ours.

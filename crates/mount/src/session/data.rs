@@ -34,7 +34,9 @@ impl<F: Operations> Session<F> {
             let writable = can_be_changed();
             let found = self.cache.streams.borrow().find(inode, &pages);
             match found {
-                Found::Data(parts) if !writable && self.cache.link.has_lease() => break (parts, false),
+                Found::Data(parts) if !writable && self.cache.link.has_lease() => {
+                    break (parts, false);
+                }
                 Found::Coming(fetch) => {
                     let _it_may_be_recalled_by_then = fetch.await;
                     continue;

@@ -3,15 +3,12 @@
 //! The kernel names each lock's owner, but sends no unlock when a file is closed. A process's locks
 //! go with its flush; all others with the release of the handle that they were taken through.
 
-use std::time::Duration;
-
 use futures::future::join_all;
 use glockworks_cluster::RecordCall;
 use glockworks_cluster::records::{
     Family, Owner, Range, RecordError, RecordMode, RecordResult, Target,
 };
 use glockworks_fs::interface::{InodeId, Operations};
-use glockworks_runtime::sleep;
 use nix::errno::Errno;
 use tokio::sync::oneshot;
 
@@ -19,8 +16,6 @@ use super::Session;
 use super::call::{Call, Outcome};
 use super::handles::Locker;
 use crate::kernel::abi::{self, FileLock, LockIn, opcode};
-
-const MASTER_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 struct Wanted {
     target: Target,
@@ -78,8 +73,7 @@ impl<F: Operations> Session<F> {
                 let waits = call.request.header.opcode == opcode::SETLKW;
                 let set = self.records.set(target, owner, mode, range, waits);
                 if waits {
-                    let probe = || self.records.test(target, owner, mode, range);
-                    self.await_lock(call.request.header.unique, set, probe).await
+                    self.interruptibly(call.request.header.unique, set).await
                 } else {
                     set.await
                 }
@@ -104,38 +98,18 @@ impl<F: Operations> Session<F> {
         self.lock_waiters.borrow_mut().remove(&unique);
     }
 
-    /// A wait for another application has no deadline, but a wait for a master must have one.
-    async fn await_lock(
-        &self,
-        unique: u64,
-        mut set: RecordCall,
-        probe: impl Fn() -> RecordCall,
-    ) -> RecordResult {
-        let master_gone = async {
-            loop {
-                sleep(MASTER_CHECK_INTERVAL).await;
-                if probe().await == Err(RecordError::TimedOut) {
-                    return;
-                }
-            }
-        };
+    async fn interruptibly(&self, unique: u64, mut set: RecordCall) -> RecordResult {
         let (signal, signalled) = oneshot::channel();
         self.lock_waiters.borrow_mut().insert(unique, signal);
-        let waited = tokio::select! {
+        tokio::select! {
             biased;
-            outcome = &mut set => Ok(outcome),
-            _dropped = signalled => Err(RecordError::Interrupted),
-            () = master_gone => Err(RecordError::TimedOut),
-        };
-        self.lock_waiters.borrow_mut().remove(&unique);
-        match waited {
-            Ok(outcome) => outcome,
-            Err(reason) => {
-                set.interrupt();
-                set.await
-                    .map_err(|error| if error == RecordError::Interrupted { reason } else { error })
+            outcome = &mut set => {
+                self.lock_waiters.borrow_mut().remove(&unique);
+                return outcome;
             }
+            _dropped = signalled => set.interrupt(),
         }
+        set.await
     }
 
     /// Starts at once, and ends when the other nodes can have the locks.

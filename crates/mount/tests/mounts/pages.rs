@@ -90,7 +90,8 @@ pub fn data_read_ahead_is_dropped_by_any_change() {
             let name = format!("{index}-{node}");
             fs::write(farm.path(1, &name), vec![1; 8 * MIB]).unwrap();
             // A handle that cannot be mapped takes no pages back by being opened.
-            let writer = || File::options().read(index == 1).write(true).open(farm.path(node, &name));
+            let writer =
+                || File::options().read(index == 1).write(true).open(farm.path(node, &name));
             let mut reader = File::open(farm.path(0, &name)).unwrap();
             (0..32).for_each(|_| reader.read_exact(&mut [0; MIB / 16]).unwrap());
             change(&writer().unwrap());
