@@ -118,22 +118,11 @@ fn judge_failure(record: &Record, call: &Call, verdict: &mut Verdict) {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::judge::story::{Story, time};
+    use crate::judge::story::Story;
     use crate::record::{Guard, Object};
 
     const SYNC: Request = Request::Sync(Object::Log(0));
     const COUNTER: Object = Object::Counter(Guard::Flock);
-
-    fn store_outage(from: f64, to: f64) -> Fault {
-        let (active, recovered) = (Span::new(time(from), time(to)), time(to));
-        Fault {
-            active,
-            recovered,
-            reach: Reach::Everyone,
-            prevents_fencing: true,
-            ..Fault::default()
-        }
-    }
 
     #[test]
     fn a_call_must_end_in_thirty_seconds() {
@@ -144,7 +133,7 @@ mod tests {
 
     #[test]
     fn an_outage_excuses_a_long_wait_only_while_a_holder_cannot_be_fenced() {
-        let outage = || Story::new().fault(store_outage(1.0, 41.0)).slow(0, 1.0, 42.0, SYNC);
+        let outage = || Story::new().outage(1.0, 41.0).slow(0, 1.0, 42.0, SYNC);
         outage().breaks(Promise::Timeliness);
         outage().freeze(1, 1.0, 41.0).passes();
     }

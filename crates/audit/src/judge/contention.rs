@@ -75,7 +75,7 @@ fn judge_claim(record: &Record, tries: &[Change], reads: &[&Call], verdict: &mut
         verdict.blame(Promise::Exclusion, "O_EXCL had no winner", &[tries[0].call]);
     }
     let saw_it = tries.iter().map(|it| it.call).filter(|call| call.reply == Reply::Won(false));
-    let mut witnesses = saw_it.filter(|call| !record.is_struck(call.node, call.span));
+    let mut witnesses = saw_it.filter(|call| !record.may_have_lost(call.node, call.span));
     let witness = winners.first().copied().or_else(|| witnesses.next());
     for (read, witness) in reads.iter().filter_map(|&read| Some((read, witness?))) {
         if read.reply == Reply::value(0) && witness.span.to < read.span.from {
@@ -116,7 +116,7 @@ fn judge_holds(record: &Record, verdict: &mut Verdict) {
     let mut latest: Vec<Hold> = Vec::new();
     for hold in holds(record) {
         // A node that is fenced loses its file locks without knowing at once.
-        if record.is_struck(hold.lock.node, hold.believed) {
+        if record.may_have_lost(hold.lock.node, hold.believed) {
             continue;
         }
         verdict.count("file locks");

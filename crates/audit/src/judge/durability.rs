@@ -57,9 +57,8 @@ fn firm_from(record: &Record, call: &Call, object: Object, synced: Option<Nanos>
     let mapped = object.is_stored_through_a_mapping();
     let life = if mapped { Nanos::MAX } else { call.span.to + UNSYNCED_LIFE };
     let exposed = Span::new(call.span.from, life.min(synced.unwrap_or(Nanos::MAX)));
-    let endangered = record.faults.iter().any(|fault| {
-        (fault.strikes(call.node) || fault.fills_volume) && fault.aftermath().overlaps(exposed)
-    });
+    let endangered = record.may_have_lost(call.node, exposed)
+        || record.faults_during(exposed).any(|fault| fault.fills_volume);
     if endangered { synced } else { Some(call.span.to) }
 }
 

@@ -79,7 +79,7 @@ impl Log<'_> {
             let author = line.and_then(|line| self.appends.get(&line)).map(|it| it.call.node);
             // A node that is fenced between its stat and its read may have lost its own lines.
             let may_be_own =
-                author.map_or(record.is_struck(call.node, call.span), |it| it == call.node);
+                author.map_or(record.may_have_lost(call.node, call.span), |it| it == call.node);
             let problem = if count < floor.at(call.span.from) {
                 "was stale"
             } else if size == 0 || may_be_own {

@@ -6,50 +6,17 @@
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, HashMap, HashSet};
-use std::fs::File;
-use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
-use serde::Deserialize;
+use anyhow::Result;
 
 use super::{Promise, Verdict};
+use crate::record::trace::{Happening, Line, Mode, Reader, name_of, node_named};
 use crate::record::{Reach, Record};
 use crate::time::{Nanos, Span};
 
 /// A broken lock manager would otherwise fill memory with violations.
 const MOST_CONFLICTS: usize = 1000;
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
-#[serde(rename_all = "UPPERCASE")]
-enum Mode {
-    #[default]
-    Un,
-    Sh,
-    Df,
-    Ex,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
-#[serde(rename_all = "lowercase")]
-enum Happening {
-    Join,
-    Mode,
-    Leave,
-    Over,
-    Fence,
-}
-
-#[derive(Deserialize)]
-struct Line {
-    ns: Nanos,
-    incarnation: u64,
-    event: Happening,
-    #[serde(default)]
-    lock: String,
-    #[serde(default)]
-    mode: Mode,
-}
 
 pub fn judge(record: &Record, verdict: &mut Verdict) -> Result<()> {
     replay(record, &record.traces, "traced mode changes", verdict)?;
@@ -65,54 +32,25 @@ pub fn judge(record: &Record, verdict: &mut Verdict) -> Result<()> {
     Ok(())
 }
 
-fn name_of(path: &Path) -> String {
-    path.file_stem().unwrap_or_default().to_string_lossy().into_owned()
-}
-
-struct Stream {
-    path: PathBuf,
-    reader: BufReader<File>,
-    text: String,
-    next: Option<Line>,
-}
-
-impl Stream {
-    fn advance(&mut self) -> Result<Option<Nanos>> {
-        self.text.clear();
-        // A kill can leave a line cut short, or a blank one.
-        while !self.text.ends_with("}\n") {
-            self.text.clear();
-            if self.reader.read_line(&mut self.text)? == 0 {
-                return Ok(None);
-            }
-        }
-        let line = serde_json::from_str(&self.text)
-            .with_context(|| format!("{}: {}", self.path.display(), self.text))?;
-        Ok(Some(self.next.insert(line).ns))
-    }
-}
-
 fn replay(record: &Record, paths: &[PathBuf], what: &'static str, out: &mut Verdict) -> Result<()> {
-    let mut streams = Vec::new();
+    let mut readers = paths.iter().map(|path| Reader::open(path)).collect::<Result<Vec<_>>>()?;
+    let mut next = Vec::new();
     let mut due = BinaryHeap::new();
-    for (index, path) in paths.iter().enumerate() {
-        let reader = BufReader::with_capacity(1 << 16, File::open(path)?);
-        streams.push(Stream { path: path.clone(), reader, text: String::new(), next: None });
-        due.extend(streams[index].advance()?.map(|at| Reverse((at, index))));
+    for (index, reader) in readers.iter_mut().enumerate() {
+        next.push(reader.next_line()?);
+        due.extend(next[index].as_ref().map(|line| Reverse((line.ns, index))));
     }
     let (names, ended, locks) = Default::default();
     let mut table = Table { record, names, ended, locks };
     while let Some(Reverse((_, index))) = due.pop()
         && out.violations.len() < MOST_CONFLICTS
+        && let Some(line) = std::mem::replace(&mut next[index], readers[index].next_line()?)
     {
-        let stream = &mut streams[index];
-        if let Some(line) = stream.next.take() {
-            if line.event == Happening::Mode {
-                out.count(what);
-            }
-            table.apply(&stream.path, line, out);
+        if line.event == Happening::Mode {
+            out.count(what);
         }
-        due.extend(stream.advance()?.map(|at| Reverse((at, index))));
+        table.apply(&paths[index], line, out);
+        due.extend(next[index].as_ref().map(|line| Reverse((line.ns, index))));
     }
     Ok(())
 }
@@ -151,7 +89,7 @@ impl Table<'_> {
 
     fn is_struck(&self, incarnation: u64, at: Nanos) -> bool {
         let name = self.names.get(&incarnation);
-        let node = name.and_then(|name| name.strip_prefix("node-")?.parse().ok());
+        let node = name.and_then(|name| node_named(name));
         self.record.faults_during(Span::new(at, at)).any(|fault| match node {
             Some(node) => fault.strikes(node),
             None => fault.reach == Reach::Everyone,

@@ -181,6 +181,13 @@ mod tests {
     }
 
     #[test]
+    fn an_outage_excuses_a_loss_only_if_the_writer_was_fenced() {
+        let lost = || written().join(0, 0.0).outage(2.0, 9.0).sees(1, 30.0, Via::Name, 0);
+        lost().fence(0, 10.0).passes();
+        lost().breaks(Promise::Freshness);
+    }
+
+    #[test]
     fn a_lost_write_must_not_land_later() {
         let lost = written().crash(0, 2.0).sees(1, 4.0, Via::Name, 0);
         lost.sees(2, 5.0, Via::Name, 5).breaks(Promise::Fencing);

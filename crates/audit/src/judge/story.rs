@@ -47,7 +47,7 @@ impl Story {
         self
     }
 
-    pub fn fault(mut self, fault: Fault) -> Self {
+    fn fault(mut self, fault: Fault) -> Self {
         self.record.faults.push(fault);
         self
     }
@@ -55,6 +55,13 @@ impl Story {
     pub fn crash(self, node: Node, at: f64) -> Self {
         let (active, recovered) = (Span::new(time(at), time(at + 1.0)), time(at + 2.0));
         self.fault(Fault { active, recovered, victims: vec![node], ..Fault::default() })
+    }
+
+    /// Something that may strike any node, and during which nobody can be fenced.
+    pub fn outage(self, from: f64, to: f64) -> Self {
+        let (active, recovered, reach) =
+            (Span::new(time(from), time(to)), time(to), Reach::Everyone);
+        self.fault(Fault { active, recovered, reach, prevents_fencing: true, ..Fault::default() })
     }
 
     pub fn freeze(self, node: Node, from: f64, to: f64) -> Self {
@@ -66,6 +73,10 @@ impl Story {
     pub fn mode(self, node: Node, at: f64, mode: &str) -> Self {
         let rest = format!(r#""event":"mode","lock":"Inode/5/0","mode":"{mode}""#);
         self.trace(&format!("node-{node}"), node, at, &rest)
+    }
+
+    pub fn join(self, node: Node, at: f64) -> Self {
+        self.trace(&format!("node-{node}"), node, at, r#""event":"join""#)
     }
 
     pub fn fence(self, node: Node, at: f64) -> Self {
@@ -82,6 +93,7 @@ impl Story {
     fn broken(mut self) -> Vec<Promise> {
         self.record.calls.sort_by_key(|call| call.span.from);
         self.record.traces = files_in(self.traces.path());
+        self.record.fences = trace::fences(&self.record.traces).unwrap();
         judge(&self.record).unwrap().violations.iter().map(|it| it.promise).collect()
     }
 

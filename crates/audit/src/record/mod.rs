@@ -7,6 +7,7 @@
 
 mod call;
 mod event;
+pub mod trace;
 
 use std::fs::{self, File};
 use std::io::Write;
@@ -68,6 +69,7 @@ pub struct Record {
     pub clients: Vec<String>,
     pub traces: Vec<PathBuf>,
     pub holders: Vec<PathBuf>,
+    pub fences: Vec<(Node, Nanos)>,
 }
 
 impl Record {
@@ -77,6 +79,7 @@ impl Record {
             holders: files_in(&folder.join("holders")),
             ..Self::default()
         };
+        record.fences = trace::fences(&record.traces)?;
         let events = fs::read_to_string(folder.join("events.jsonl"))
             .with_context(|| format!("{} holds no record", folder.display()))?;
         for line in events.lines() {
@@ -99,6 +102,16 @@ impl Record {
 
     pub fn is_struck(&self, node: Node, span: Span) -> bool {
         self.faults_during(span).any(|fault| fault.strikes(node))
+    }
+
+    /// A fault that may strike any node costs data and file locks only to those really fenced.
+    pub fn may_have_lost(&self, node: Node, span: Span) -> bool {
+        self.faults_during(span).any(|fault| {
+            let during = |at| fault.aftermath().overlaps(Span::new(at, at));
+            let was_fenced =
+                || self.fences.iter().any(|&(fenced, at)| fenced == node && during(at));
+            fault.victims.contains(&node) || (fault.strikes(node) && was_fenced())
+        })
     }
 
     fn load_client(&mut self, path: &Path) -> Result<()> {
