@@ -130,7 +130,10 @@ pub(crate) fn extended_names(reading: &mut Transaction, inode: InodeId) -> Step<
 
 impl Node {
     pub(crate) async fn describe(self: &Rc<Self>, state: &InodeState) -> Attempt<Description> {
-        let description = answer!(Description, self.perform(state, Work::Describe).await?);
+        let description = match state.deferred().and_then(|deferred| deferred.glimpses.current()) {
+            Some(description) => description,
+            None => answer!(Description, self.perform(state, Work::Describe).await?),
+        };
         if let Some(deferred) = state.deferred() {
             let Attributes { mode, group, .. } = description.attributes;
             deferred.inheritance.set(Some((mode, group)));

@@ -38,7 +38,7 @@ impl Authority {
         parameters.distinguished_name = common_name("Glockworks cluster authority");
         parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
-        Ok(Self(CertifiedIssuer::self_signed(parameters, KeyPair::generate()?)?))
+        Ok(Self(CertifiedIssuer::self_signed(parameters, generate_key()?)?))
     }
 
     /// Good for both accepting and making connections. Only etcd and outside tools look at
@@ -53,13 +53,19 @@ impl Authority {
         parameters.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
         parameters.use_authority_key_identifier_extension = true;
-        let key = KeyPair::generate()?;
+        let key = generate_key()?;
         Ok(Credentials {
             authority_pem: self.0.pem(),
             certificate_pem: parameters.signed_by(&key, &self.0)?.pem(),
             key_pem: key.serialize_pem(),
         })
     }
+}
+
+/// A handshake with P-256 costs a fraction of one with the library's default, P-384, and is as
+/// strong as the cipher that follows it.
+fn generate_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
 
 fn common_name(name: &str) -> DistinguishedName {

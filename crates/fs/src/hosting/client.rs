@@ -6,7 +6,7 @@ use std::time::Duration;
 use glockworks_cluster::{Incarnation, Kind, LockError, Mode, Request, Tenure, Wait};
 use glockworks_runtime::{Instant, now, sleep, timeout};
 
-use super::work::Call;
+use super::work::{Call, Reply};
 use super::{Answer, Deferred, Serial, Site, Work};
 use crate::interface::{InodeId, Result};
 use crate::locking::{InodeState, lock_of, patient};
@@ -89,11 +89,12 @@ impl Node {
             } else if !is_alive || earlier.is_some_and(|earlier| earlier.in_doubt) {
                 sleep(LONG_PAUSE).await;
             } else {
-                let in_doubt = match self.send(peer, Call { inode: state.id, tenure, work }).await {
-                    Some(Err(Setback::NotHost)) => false,
-                    Some(outcome) => return outcome,
-                    None => true,
-                };
+                let in_doubt =
+                    match self.send(peer, deferred, Call { inode: state.id, tenure, work }).await {
+                        Some(Err(Setback::NotHost)) => false,
+                        Some(outcome) => return outcome,
+                        None => true,
+                    };
                 let patience = if in_doubt { SILENCE_PATIENCE } else { REFUSAL_PATIENCE };
                 let take_over_at = earlier.map_or(now() + patience, |earlier| earlier.take_over_at);
                 letdown = Some(Letdown { host: (peer, tenure), take_over_at, in_doubt });
@@ -106,10 +107,18 @@ impl Node {
     }
 
     /// `None` if there was no answer.
-    async fn send(&self, peer: Incarnation, call: Call<&Work>) -> Option<Attempt<Answer>> {
+    async fn send(
+        &self,
+        peer: Incarnation,
+        deferred: &Deferred,
+        call: Call<&Work>,
+    ) -> Option<Attempt<Answer>> {
         let request = postcard::to_stdvec(&call).expect("work can always be encoded");
+        let asked_at = now();
         let reply = timeout(ANSWER_PATIENCE, self.member.call(peer, request.into())).await;
-        postcard::from_bytes(&reply.ok()?.ok()?).ok()
+        let Reply { outcome, glimpse } = postcard::from_bytes(&reply.ok()?.ok()?).ok()?;
+        deferred.glimpses.keep(glimpse, asked_at);
+        Some(outcome)
     }
 
     /// Becomes the host if there is none.

@@ -14,6 +14,7 @@
 mod client;
 mod cooling;
 mod execute;
+mod glimpse;
 mod outbox;
 mod server;
 mod work;
@@ -28,6 +29,7 @@ use tokio::sync::Mutex;
 
 use self::cooling::Activity;
 pub(crate) use self::execute::Site;
+use self::glimpse::Glimpses;
 use self::outbox::Outbox;
 pub(crate) use self::work::{Answer, Description, Segment, Serial, Work, answer};
 use crate::interface::InodeId;
@@ -42,6 +44,7 @@ pub(crate) struct Deferred {
     tenure: Cell<Option<Tenure>>,
     at_work: Turnstile,
     activity: Activity,
+    pub(crate) glimpses: Glimpses,
     /// A host keeps one receipt for each node, so a node sends such work one piece at a time.
     awaiting_receipt: Mutex<()>,
     /// Keeps the end of the file still while the host locks the pages there.
@@ -63,6 +66,7 @@ impl Deferred {
             tenure: Cell::default(),
             at_work: Turnstile::default(),
             activity: Activity::new(),
+            glimpses: Glimpses::default(),
             awaiting_receipt: Mutex::default(),
             appending: Mutex::default(),
             outbox: Outbox::default(),
@@ -86,5 +90,6 @@ impl Deferred {
     pub(crate) async fn resign(&self) {
         self.tenure.set(None);
         self.at_work.emptied().await;
+        self.glimpses.wait_out().await;
     }
 }

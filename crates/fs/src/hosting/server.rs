@@ -6,13 +6,15 @@ use bytes::Bytes;
 use futures::FutureExt;
 use glockworks_cluster::{Deferral, Incarnation, Mode, Request, Tenure, Wait};
 
-use super::work::Call;
+use super::glimpse::Glimpse;
+use super::work::{Call, Reply};
 use super::{Answer, Site, Work};
+use crate::attributes::describe;
 use crate::interface::Error;
 use crate::locking::InodeState;
 use crate::node::Node;
 use crate::setback::{Attempt, Setback};
-use crate::storage::Owner;
+use crate::storage::{Owner, Transaction, View};
 
 impl Node {
     pub(crate) fn start_serving(self: &Rc<Self>) {
@@ -20,24 +22,36 @@ impl Node {
         self.member.serve(Rc::new(move |caller, request: Bytes| {
             let node = node.upgrade();
             async move {
-                let outcome = match (node, postcard::from_bytes(&request)) {
-                    (Some(node), Ok(call)) => node.serve(caller, call).await,
-                    (None, _) => Err(Setback::NotHost),
-                    (_, Err(_)) => Err(Error::Invalid.into()),
+                let reply = match (node, postcard::from_bytes::<Call<Work>>(&request)) {
+                    (Some(node), Ok(call)) => {
+                        let outcome = node.serve(caller, &call).await;
+                        Reply { outcome, glimpse: node.glimpse(&call) }
+                    }
+                    (None, _) => Reply { outcome: Err(Setback::NotHost), glimpse: None },
+                    (_, Err(_)) => Reply { outcome: Err(Error::Invalid.into()), glimpse: None },
                 };
                 // The host's own trouble is not the caller's, and the work may be half committed.
                 // An empty reply leaves it in doubt, so the caller tries again with the next host.
-                if let Err(Setback::Failed(Error::Fenced | Error::Unavailable(_))) = outcome {
+                if let Err(Setback::Failed(Error::Fenced | Error::Unavailable(_))) = reply.outcome {
                     return Bytes::new();
                 }
-                postcard::to_stdvec(&outcome).expect("an answer can always be encoded").into()
+                postcard::to_stdvec(&reply).expect("an answer can always be encoded").into()
             }
             .boxed_local()
         }));
     }
 
-    async fn serve(self: Rc<Self>, caller: Incarnation, call: Call<Work>) -> Attempt<Answer> {
-        let Call { inode, tenure, work } = call;
+    fn glimpse(&self, call: &Call<Work>) -> Option<Glimpse> {
+        let deferred = self.inodes.get(call.inode)?.deferred()?;
+        let _pass = deferred.enter(call.tenure).filter(|_| !self.member.lease_left().is_zero())?;
+        deferred.glimpses.give(|| {
+            let describe = |reading: &mut Transaction| describe(reading, call.inode);
+            self.storage.attempt(View::Durable, &self.space, describe).ok()
+        })
+    }
+
+    async fn serve(self: &Rc<Self>, caller: Incarnation, call: &Call<Work>) -> Attempt<Answer> {
+        let Call { inode, tenure, ref work } = *call;
         let state = self.inodes.get(inode).ok_or(Setback::NotHost)?;
         if state.deferred().is_none_or(|deferred| deferred.tenure.get() != Some(tenure)) {
             return Err(Setback::NotHost);
@@ -48,7 +62,7 @@ impl Node {
             true => Some(self.acquire_inode(inode, request).await.map_err(|_| Setback::NotHost)?),
             false => None,
         };
-        self.host(&state, tenure, caller, &work).await
+        self.host(&state, tenure, caller, work).await
     }
 
     pub(super) async fn host(
@@ -65,6 +79,14 @@ impl Node {
         let outcome = Site::hosted(self, state, &deferred, tenure, caller).execute(work).await;
         if !work.reads_only_metadata() {
             self.storage.commit(Owner::Inode(state.id)).await?;
+        }
+        if work.changes_only_names() {
+            // A refusal changed nothing, so the times are not recent.
+            if outcome.is_ok() {
+                deferred.glimpses.note_change();
+            }
+        } else if work.changes_inode() {
+            deferred.glimpses.wait_out().await;
         }
         // A host that was fenced unawares would answer from a cache that others have moved past.
         self.confirm_lease().await;

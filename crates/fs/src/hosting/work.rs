@@ -6,15 +6,23 @@ use bytes::Bytes;
 use glockworks_cluster::Tenure;
 use serde::{Deserialize, Serialize};
 
+use super::glimpse::Glimpse;
 use crate::data::Layout;
 use crate::interface::{AttributeChanges, Attributes, InodeId, Listed, Result};
 use crate::names::Child;
+use crate::setback::Attempt;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Call<W> {
     pub(super) inode: InodeId,
     pub(super) tenure: Tenure,
     pub(super) work: W,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Reply {
+    pub(super) outcome: Attempt<Answer>,
+    pub(super) glimpse: Option<Glimpse>,
 }
 
 /// Numbers work that must not be done twice. The host's receipt commits with the work itself.
@@ -93,6 +101,16 @@ impl Work {
     /// durable view, because it is changed in place.
     pub(super) fn reads_only_metadata(&self) -> bool {
         !self.changes_inode() && !matches!(self, Self::Locate(_) | Self::Read { .. })
+    }
+
+    /// Whether it changes a directory, but of its attributes only the times and the size.
+    pub(super) fn changes_only_names(&self) -> bool {
+        match self {
+            Self::Insert { child, .. }
+            | Self::Remove { child, .. }
+            | Self::Rename { child, .. } => !child.is_directory(),
+            _ => false,
+        }
     }
 
     pub(super) fn locks_pages(&self) -> bool {

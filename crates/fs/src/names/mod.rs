@@ -35,7 +35,7 @@ pub(crate) struct Child {
 }
 
 impl Child {
-    fn is_directory(self) -> bool {
+    pub(crate) fn is_directory(self) -> bool {
         self.file_type == FileType::Directory.mode_bits()
     }
 }
@@ -65,9 +65,12 @@ impl Node {
         let outcome = self.transact(body).await;
         drop(passes);
         // Other nodes see only what is durable of a deferred inode.
-        for state in locks.states().filter(|state| state.is_deferred()) {
-            self.storage.commit(Owner::Inode(state.id)).await?;
-            self.confirm_lease().await;
+        for state in locks.states() {
+            if let Some(deferred) = state.deferred() {
+                self.storage.commit(Owner::Inode(state.id)).await?;
+                deferred.glimpses.wait_out().await;
+                self.confirm_lease().await;
+            }
         }
         outcome
     }

@@ -3,22 +3,29 @@
 //! Each commit has two steps, and the first is durable before the second starts:
 //!
 //! 1. Its file data, and blocks of *earlier* commits that are due to be written in place.
-//! 2. Its journal record, and perhaps a header that moves the journal's tail.
+//! 2. Its journal record.
 //!
 //! So data is on the disk before the metadata that points to it, and a block is in place before
 //! the journal forgets it. Whatever is changed meanwhile gathers into the next commit.
+//!
+//! A commit with only a little data, such as an append, takes both steps at once. Its record
+//! carries a copy of the data, which the next record cancels. Replaying that copy can undo only
+//! writes of the next commit, which nobody has been told are durable.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::future::{try_join, try_join_all};
 use glockworks_disk::DiskError;
+use glockworks_format::BLOCK_BYTES;
 use glockworks_format::journal::{Mark, RecordBuilder, Ring, Write};
 
-use super::{Owner, Settling, Storage};
+use super::{BLOCK, Owner, Settling, Storage};
 
 /// Up to this many writes are each forced, which saves the round trip of a flush.
 const FORCED_WRITES_MAX: usize = 16;
+/// Copying more data than this into a record would cost more than the round trip that it saves.
+const COPIED_DATA_BYTES_MAX: usize = 32 << 10;
 /// Placing old blocks rides along with commits that callers wait for, so it goes in small loads.
 const BACKGROUND_PLACEMENTS: usize = 32;
 
@@ -59,11 +66,13 @@ pub(crate) struct Committer<'a> {
     ring: Ring,
     /// Where the record of each commit after the tail starts.
     starts: VecDeque<(u64, Mark)>,
+    /// The data blocks that the last record has copies of.
+    copied: Vec<u64>,
 }
 
 impl<'a> Committer<'a> {
     pub(crate) fn new(storage: &'a Storage, ring: Ring) -> Self {
-        Self { storage, ring, starts: VecDeque::new() }
+        Self { storage, ring, starts: VecDeque::new(), copied: Vec::new() }
     }
 
     /// Returns only if the disk fails, after which this node must never let a lock go.
@@ -73,7 +82,7 @@ impl<'a> Committer<'a> {
             // Lets the other requests that arrived in this turn of the event loop join in.
             glockworks_runtime::yield_now().await;
             let emptying = self.storage.demand.borrow().emptying;
-            if let Err(error) = self.commit().await {
+            if let Err(error) = self.commit_and_move_tail().await {
                 return error;
             }
             if emptying {
@@ -94,9 +103,27 @@ impl<'a> Committer<'a> {
             || cache.oldest_unplaced().is_some_and(|commit| commit < demand.place_before)
     }
 
+    /// The new header goes out beside the commit, so that moving the tail delays nobody.
+    async fn commit_and_move_tail(&mut self) -> Result<(), DiskError> {
+        let roomy = self.ring.free_bytes() >= self.ring.record_bytes_max();
+        let Some((commit, mark)) = self.worthwhile_tail() else { return self.commit().await };
+        let Write { address, bytes } = self.ring.header(mark);
+        let written = self.storage.disk.write_forced(address, bytes);
+        // A commit that runs out of room writes a header of its own, which must not race this one.
+        if roomy {
+            try_join(written, self.commit()).await?;
+            self.note_tail(commit, mark);
+            return Ok(());
+        }
+        written.await?;
+        self.note_tail(commit, mark);
+        self.commit().await
+    }
+
     async fn commit(&mut self) -> Result<(), DiskError> {
         let storage = self.storage;
         let mut record = RecordBuilder::new();
+        self.copied.drain(..).for_each(|address| record.forget(address));
         let mut placing = self.background_placements();
         let forgetting = self.plan_settling(&mut placing, &mut record);
         let number = storage.cache.borrow().gathering();
@@ -104,35 +131,40 @@ impl<'a> Committer<'a> {
         let data = storage.buffer.borrow_mut().seal();
         storage.progress.raise();
 
-        self.write_first_step(data, placing).await?;
-        storage.buffer.borrow_mut().note_written();
-
-        let mut writes = Vec::new();
-        let new_tail = self.worthwhile_tail();
-        writes.extend(new_tail.map(|(_, mark)| self.ring.header(mark)));
-        let new_tail = match (record.is_empty(), self.append(number, &record)) {
-            (true, _) => new_tail,
-            (false, Some(write)) => {
-                writes.push(write);
-                new_tail
-            }
-            (false, None) => {
+        let data_bytes: usize = data.iter().map(|(_, bytes)| bytes.len()).sum();
+        let at_once = forgetting.is_empty()
+            && data_bytes <= COPIED_DATA_BYTES_MAX
+            && (record.len() + 2 * data_bytes) as u64 + BLOCK_BYTES <= self.ring.free_bytes();
+        if at_once {
+            self.copy_data(&data, &mut record);
+            let write = self.append(number, &record);
+            try_join(self.write_first_step(data, placing), self.write_forced(write)).await?;
+        } else {
+            self.write_first_step(data, placing).await?;
+            let mut write = self.append(number, &record);
+            if write.is_none() && !record.is_empty() {
                 self.place_everything().await?;
-                writes = vec![self.append(number, &record).expect("commits are kept small")];
-                None
+                write = Some(self.append(number, &record).expect("commits are kept small"));
             }
-        };
-        self.write_forced(writes).await?;
-
-        if let Some((commit, mark)) = new_tail {
-            self.note_tail(commit, mark);
+            self.write_forced(write).await?;
         }
+
+        storage.buffer.borrow_mut().note_written();
         let mut cache = storage.cache.borrow_mut();
         for (owner, address) in forgetting {
             cache.note_forgotten(owner, address);
         }
         cache.note_durable(number, changes);
         Ok(())
+    }
+
+    fn copy_data(&mut self, data: &[(u64, Bytes)], record: &mut RecordBuilder) {
+        for (start, bytes) in data {
+            for (address, block) in (*start..).step_by(BLOCK).zip(bytes.chunks(BLOCK)) {
+                record.change(address, None, block);
+                self.copied.push(address);
+            }
+        }
     }
 
     fn background_placements(&self) -> BTreeSet<u64> {
