@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use glockworks_cluster::RecordLocks;
 use glockworks_fs::interface::{Error, Operations, UpperCache};
-use glockworks_runtime::{now, sleep, timeout};
+use glockworks_runtime::{now, sleep, timeout, when_woken};
 use nix::errno::Errno;
 
 use crate::cache::{Barrier, KernelCache};
@@ -133,7 +133,7 @@ impl Mount {
         }
         let outcome = tokio::select! {
             biased;
-            never = keep_house(&session, &link, membership) => match never {},
+            never = when_woken(keep_house(&session, &link, membership)) => match never {},
             outcome = self.serve_until(&session, membership, stop) => outcome,
         };
         session.abandon();
@@ -187,9 +187,9 @@ impl Mount {
         let (mut unmounted, mut outcome) = (false, Ok(Ended::Stopped));
         tokio::select! {
             biased;
-            () = membership.fenced() => return Ok(Ended::Fenced),
-            () = stop => {}
-            () = link.gone() => outcome = Err(MountError::SupervisorGone),
+            () = when_woken(membership.fenced()) => return Ok(Ended::Fenced),
+            () = when_woken(stop) => {}
+            () = when_woken(link.gone()) => outcome = Err(MountError::SupervisorGone),
             () = &mut serving => unmounted = true,
         }
 
@@ -227,7 +227,7 @@ async fn serve_requests<F: Operations>(
     loop {
         tokio::select! {
             biased;
-            () = link.covering() => {}
+            () = when_woken(link.covering()) => {}
             outcome = dispatch_requests(reader, session, link) => if outcome.is_err() { return },
         }
         while membership.lease_left() < 2 * LEASE_MARGIN {

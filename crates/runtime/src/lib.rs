@@ -9,6 +9,7 @@
 
 mod tasks;
 mod time;
+mod woken;
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -18,6 +19,7 @@ use futures::future::LocalBoxFuture;
 
 pub use tasks::{Tasks, spawn, yield_now};
 pub use time::{Instant, TimedOut, now, sleep, sleep_until, timeout, timeout_at, wall_clock};
+pub use woken::when_woken;
 
 /// What the simulator supplies in place of the machine.
 pub trait Simulation {
@@ -51,7 +53,8 @@ pub fn block_on<T>(main: impl Future<Output = T>) -> T {
         .enable_all()
         .build()
         .expect("cannot create an event loop; raise the limit on open files");
-    tokio::task::LocalSet::new().block_on(&runtime, main)
+    // The set would otherwise poll `main` each time that any task runs.
+    tokio::task::LocalSet::new().block_on(&runtime, when_woken(main))
 }
 
 pub fn random() -> u64 {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::{BufMut, Bytes};
 use futures::FutureExt;
 use glockworks_net::{NetError, Outbox, Stream};
-use glockworks_runtime::{Instant, now, random, sleep, timeout};
+use glockworks_runtime::{Instant, now, random, sleep, timeout, when_woken};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::sync::oneshot;
 
@@ -136,8 +136,8 @@ impl Session {
         let outcome = tokio::select! {
             biased;
             outcome = outbox.write_to(writer, || ()) => outcome,
-            outcome = self.receive(reader, run) => outcome,
-            outcome = self.watch(&outbox) => outcome,
+            outcome = when_woken(self.receive(reader, run)) => outcome,
+            outcome = when_woken(self.watch(&outbox)) => outcome,
         };
         self.outbox.take();
         outcome
