@@ -20,7 +20,6 @@ mod server;
 mod work;
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use glockworks_cluster::{Incarnation, Tenure};
@@ -33,6 +32,7 @@ use self::glimpse::Glimpses;
 use self::outbox::Outbox;
 pub(crate) use self::work::{Answer, Description, Segment, Serial, Work, answer};
 use crate::interface::InodeId;
+use crate::locking::PageLocks;
 use crate::signal::{Pass, Turnstile};
 
 /// What a node keeps about an inode while it holds the inode's lock deferred.
@@ -50,8 +50,7 @@ pub(crate) struct Deferred {
     /// Keeps the end of the file still while the host locks the pages there.
     pub(crate) appending: Mutex<()>,
     pub(crate) outbox: Outbox,
-    pub(crate) locked_pages: RefCell<BTreeSet<u64>>,
-    pub(crate) has_filled: Cell<bool>,
+    pub(crate) pages: PageLocks,
     /// A directory's mode and group, which only an exclusive lock can change.
     pub(crate) inheritance: Cell<Option<(u32, u32)>>,
     /// Which inodes may know their names in this directory. See [`crate::names::KnownName`].
@@ -70,8 +69,7 @@ impl Deferred {
             awaiting_receipt: Mutex::default(),
             appending: Mutex::default(),
             outbox: Outbox::default(),
-            locked_pages: RefCell::default(),
-            has_filled: Cell::default(),
+            pages: PageLocks::default(),
             inheritance: Cell::default(),
             name_hints: RefCell::default(),
         }

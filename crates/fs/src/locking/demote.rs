@@ -54,13 +54,8 @@ impl Node {
             Kind::Page => {
                 let state = inode()?;
                 let deferred = state.deferred()?;
-                if to == Mode::Unlocked {
-                    deferred.locked_pages.borrow_mut().remove(&lock.index);
-                }
-                let pages = lock.index..lock.index + 1;
                 async move {
-                    self.recall_pages(&state, pages, to == Mode::Shared).await;
-                    deferred.outbox.drain().await;
+                    self.demote_page(&state, &deferred, lock.index, to).await;
                     Ok(())
                 }
                 .boxed_local()

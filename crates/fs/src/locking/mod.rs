@@ -13,6 +13,7 @@ use glockworks_runtime::now;
 use smallvec::SmallVec;
 
 pub(crate) use self::demote::Demotions;
+pub(crate) use self::pages::PageLocks;
 pub(crate) use self::state::{InodeState, InodeTable};
 use crate::interface::{InodeId, Result};
 use crate::node::Node;

@@ -3,16 +3,53 @@
 //! There is one for each page, so nodes that share no page never disturb each other. All those of
 //! a call travel in one message, so their number costs no round trips.
 
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::rc::Rc;
+use std::time::Duration;
 
 use futures::future::join_all;
 use glockworks_cluster::{Holder, Kind, LockError, LockId, Mode, Request, Wait};
+use glockworks_runtime::{Instant, now, yield_now};
 
 use super::{ALL_PAGES, InodeState, patient};
 use crate::hosting::Deferred;
 use crate::interface::{Error, InodeId, Result};
 use crate::node::Node;
+
+/// A guess may take this many pages from other nodes, and only a few guesses in a while may.
+/// Nodes that keep working side by side thus soon leave each other alone.
+const CLAIMED_PAGES_MAX: u64 = 32;
+const CLAIMS_PER_WHILE: u32 = 4;
+const CLAIM_WHILE: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub(crate) struct PageLocks {
+    cached: RefCell<BTreeSet<u64>>,
+    /// Pages whose demotes began in this turn of the event loop.
+    leaving: RefCell<Vec<u64>>,
+    has_filled: Cell<bool>,
+    /// The page after the last one that was asked for alone, and so was certainly used.
+    after_fault: Cell<Option<u64>>,
+    claims: Cell<(Instant, u32)>,
+}
+
+impl PageLocks {
+    /// Whether a guess goes on from a page in use, as when a process works its way through a range.
+    fn may_claim(&self, pages: &Range<u64>) -> bool {
+        if self.after_fault.get() != Some(pages.start)
+            || pages.end - pages.start > CLAIMED_PAGES_MAX
+        {
+            return false;
+        }
+        let (since, claims) = Some(self.claims.get())
+            .filter(|(since, _)| since.elapsed() < CLAIM_WHILE)
+            .unwrap_or((now(), 0));
+        self.claims.set((since, claims + 1));
+        claims < CLAIMS_PER_WHILE
+    }
+}
 
 fn page_lock(inode: InodeId, page: u64) -> LockId {
     LockId::new(Kind::Page, inode.0, page)
@@ -33,7 +70,7 @@ impl Node {
         for (page, answer) in pages.zip(asked) {
             match answer.await {
                 Ok(holder) => {
-                    deferred.locked_pages.borrow_mut().insert(page);
+                    deferred.pages.cached.borrow_mut().insert(page);
                     holders.extend(unbroken.then_some(holder));
                 }
                 Err(LockError::WouldBlock { .. }) => unbroken = false,
@@ -65,12 +102,12 @@ impl Node {
                 return Ok(holders);
             }
             holders.push(self.member.acquire(page_lock(state.id, next), patient(mode)).await?);
-            deferred.locked_pages.borrow_mut().insert(next);
+            deferred.pages.cached.borrow_mut().insert(next);
         }
     }
 
     /// As [`Self::lock_pages`], but several pages are only a guess at what will be used, and are
-    /// never taken from another node.
+    /// not as a rule taken from another node.
     pub(crate) async fn lock_pages_to_fill(
         &self,
         state: &InodeState,
@@ -78,9 +115,12 @@ impl Node {
         mode: Mode,
     ) -> Result<Vec<Holder>> {
         let Some(deferred) = state.deferred() else { return Ok(Vec::new()) };
-        deferred.has_filled.set(true);
+        deferred.pages.has_filled.set(true);
         let count = pages.end - pages.start;
         if count <= 1 {
+            deferred.pages.after_fault.set(Some(pages.end));
+        }
+        if count <= 1 || deferred.pages.may_claim(&pages) {
             return self.lock_pages(state, pages, mode).await;
         }
         let request = Request::new(mode, Wait::Try);
@@ -103,8 +143,31 @@ impl Node {
         });
     }
 
+    pub(super) async fn demote_page(
+        &self,
+        state: &InodeState,
+        deferred: &Deferred,
+        page: u64,
+        to: Mode,
+    ) {
+        let PageLocks { cached, leaving, .. } = &deferred.pages;
+        // Another node mostly wants a run of pages, and one recall of it is far cheaper than many.
+        if to == Mode::Unlocked && cached.borrow_mut().remove(&page) {
+            leaving.borrow_mut().push(page);
+            yield_now().await;
+            let mut pages = leaving.take();
+            pages.sort_unstable();
+            let runs = pages.chunk_by(|page, next| page + 1 == *next);
+            let recall =
+                |run: &[u64]| self.recall_pages(state, run[0]..run[run.len() - 1] + 1, false);
+            join_all(runs.map(recall)).await;
+        }
+        self.recall_pages(state, page..page + 1, to == Mode::Shared).await;
+        deferred.outbox.drain().await;
+    }
+
     pub(super) fn release_pages(&self, inode: InodeId, deferred: &Deferred) {
-        for page in deferred.locked_pages.take() {
+        for page in deferred.pages.cached.take() {
             drop(self.member.release(page_lock(inode, page)));
         }
     }
@@ -112,7 +175,8 @@ impl Node {
     /// On a hot file, the next to want these pages is probably another node. Giving them back now
     /// spares it a callback.
     pub(crate) fn give_back_pages(self: &Rc<Self>, state: Rc<InodeState>) {
-        let Some(deferred) = state.deferred().filter(|deferred| deferred.has_filled.take()) else {
+        let Some(deferred) = state.deferred().filter(|deferred| deferred.pages.has_filled.take())
+        else {
             return;
         };
         let node = Rc::clone(self);
