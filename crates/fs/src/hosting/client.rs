@@ -8,7 +8,7 @@ use glockworks_runtime::{Instant, now, sleep, timeout};
 
 use super::work::{Call, Reply};
 use super::{Answer, Deferred, Serial, Site, Work};
-use crate::interface::{InodeId, Result};
+use crate::interface::{Error, InodeId, Result};
 use crate::locking::{InodeState, lock_of, patient};
 use crate::node::Node;
 use crate::setback::{Attempt, Setback};
@@ -170,6 +170,14 @@ impl Node {
             return Ok(deferred.at_work.enter());
         }
         Ok(self.acquire_host_lock(inode, deferred, patient(Mode::Exclusive)).await?.1)
+    }
+
+    /// Ends when all work that this node has sent to a host has taken effect or never will, or
+    /// when this node has been fenced.
+    pub(crate) async fn end_doubt(&self, inode: InodeId, deferred: &Deferred) {
+        while self.become_host(inode, deferred).await.is_err_and(|error| error != Error::Fenced) {
+            sleep(LONG_PAUSE).await;
+        }
     }
 
     async fn acquire_host_lock(

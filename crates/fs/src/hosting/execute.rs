@@ -8,10 +8,11 @@ use glockworks_format::receipts::{self, Receipt};
 use super::{Answer, Deferred, Serial, Work};
 use crate::interface::{Error, InodeId};
 use crate::locking::InodeState;
+use crate::names::Child;
 use crate::node::Node;
 use crate::setback::{Attempt, Setback};
 use crate::signal::Pass;
-use crate::storage::{Step, Transaction, View};
+use crate::storage::{Owner, Step, Transaction, View};
 use crate::{attributes, data, names};
 
 /// Where work is being done, and for whom.
@@ -55,9 +56,27 @@ impl<'a> Site<'a> {
                     |reading: &mut Transaction| data::locate(reading, inode, pages.clone());
                 self.inspect(View::Current, locate).await.map(Answer::Layout)
             }
+            Work::Find(name) if self.hosting.is_some() => {
+                self.find_settled(name).await.map(Answer::Found)
+            }
             _ if work.changes_inode() => self.transact(|change| self.step(change, work)).await,
             _ => self.inspect(view, |reading| self.step(reading, work)).await,
         }
+    }
+
+    /// What `name` durably stands for, once any change to it that has been made is durable too.
+    ///
+    /// The asker may hold the named inode's lock, and then takes the answer to be final. But a
+    /// rename outlives that lock's last holder, if that died or ran out of time.
+    async fn find_settled(&self, name: &[u8]) -> Attempt<Option<Child>> {
+        let inode = self.state.id;
+        let find = |reading: &mut Transaction| names::entries::find(reading, inode, name);
+        let durable = self.inspect(View::Durable, find).await?;
+        let current = self.inspect(View::Current, find).await?;
+        if current != durable {
+            self.node.storage.commit(Owner::Inode(inode)).await?;
+        }
+        Ok(current)
     }
 
     /// The kinds of work that are one transaction.

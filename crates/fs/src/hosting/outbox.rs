@@ -81,7 +81,11 @@ impl Node {
                 match self.perform_at_host(&state, &deferred, &work).await {
                     Ok(outcomes) => break answer!(Written, outcomes),
                     Err(Setback::Failed(Error::Fenced)) => return,
-                    Err(_) => sleep(RETRY_PAUSE).await,
+                    Err(_) => {
+                        // Otherwise the first copy could arrive late, and undo newer writes.
+                        self.end_doubt(state.id, &deferred).await;
+                        sleep(RETRY_PAUSE).await;
+                    }
                 }
             };
             outbox.bytes.update(|queued| queued - bytes);

@@ -51,6 +51,8 @@ pub(crate) struct InodeState {
     granted_at: Cell<Instant>,
     /// Counts the demotes that have started, so that a caller can tell that none did meanwhile.
     demotes: Cell<u32>,
+    /// From the start of a demote until the mode is lowered, which is later than the recall's end.
+    demoting: Cell<bool>,
     recalling: Cell<bool>,
     recall_started: Signal,
     ahead_of_demote: Turnstile,
@@ -77,6 +79,7 @@ impl InodeState {
             mode: Cell::default(),
             granted_at: Cell::default(),
             demotes: Cell::default(),
+            demoting: Cell::default(),
             recalling: Cell::default(),
             recall_started: Signal::default(),
             ahead_of_demote: Turnstile::default(),
@@ -119,6 +122,7 @@ impl InodeState {
     pub(super) fn start_recall(&self) {
         self.demotes.update(|count| count.wrapping_add(1));
         self.only_here.set(false);
+        self.demoting.set(true);
         self.recalling.set(true);
         self.recall_started.raise();
     }
@@ -130,6 +134,7 @@ impl InodeState {
 
     pub(super) fn lower_mode(&self, mode: Mode) {
         self.mode.set(mode);
+        self.demoting.set(false);
         self.deferred.take();
     }
 
@@ -170,7 +175,7 @@ impl Node {
     /// For an answer that was read just now under the inode's lock.
     pub(crate) fn cacheable<T>(&self, state: &InodeState, value: T) -> Cacheable<T> {
         let caching = matches!(state.mode(), Mode::Shared | Mode::Exclusive);
-        let keep_for = if caching && !state.recalling.get() {
+        let keep_for = if caching && !state.demoting.get() {
             self.member.lease_left().saturating_sub(LEASE_MARGIN)
         } else {
             Duration::ZERO

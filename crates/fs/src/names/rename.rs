@@ -101,6 +101,32 @@ fn note_moved(change: &mut Transaction, child: Child, parent: InodeId) -> Step<(
     Ok(())
 }
 
+/// The locks of a rename that a host may yet do, though the call has run out of time.
+///
+/// No unsure link tells the inode's next holder of such a rename, so the locks stay until it is
+/// over. That holder would otherwise trust the old name, and could free the inode by removing it.
+struct SentRename<'a> {
+    node: &'a Rc<Node>,
+    rename: Rename<'a>,
+    locks: LockSet,
+    in_doubt: bool,
+}
+
+impl Drop for SentRename<'_> {
+    fn drop(&mut self) {
+        let (directory, inodes) = (self.rename.to.0, self.rename.inodes());
+        if self.in_doubt
+            && let Some(deferred) = self.locks.get(directory).deferred()
+        {
+            let (node, locks) = (Rc::clone(self.node), std::mem::take(&mut self.locks));
+            self.node.tasks.spawn(async move {
+                let _changing = node.changing_names(&locks, inodes);
+                node.end_doubt(directory, &deferred).await;
+            });
+        }
+    }
+}
+
 impl Node {
     pub(crate) async fn rename(
         self: &Rc<Self>,
@@ -144,7 +170,11 @@ impl Node {
                 return Ok(());
             }
             let _changing = self.changing_names(&locks, rename.inodes());
-            match self.rename_through_host(directory, &rename).await? {
+            let mut sent = SentRename { node: self, rename, locks, in_doubt: true };
+            let directory = sent.locks.get(to.0);
+            let outcome = self.rename_through_host(directory, &rename).await;
+            sent.in_doubt = matches!(outcome, Err(Setback::Failed(Error::Unavailable(_))));
+            match outcome? {
                 Answer::Occupied(found) => other = found,
                 _ => {
                     self.remember_name(directory, to.1, child);

@@ -7,6 +7,7 @@ use std::time::Duration;
 use glockworks_cluster::{Incarnation, Member};
 use glockworks_fs::StartError;
 use glockworks_fs::interface::{Error, Operations};
+use glockworks_runtime::timeout;
 
 use super::Simulation;
 use super::call::{Answer, Call};
@@ -102,6 +103,13 @@ impl Mount {
             result.inspect(watch).map_err(|error| mount.judge(&call, error, start))
         });
         answer.await.unwrap_or(Err(Failure::Interrupted))
+    }
+
+    /// Drops `call` after `patience`, as its deadline would, at whatever it is waiting for.
+    pub async fn cut_short(self: &Rc<Self>, call: Call, patience: Duration) {
+        let mount = Rc::clone(self);
+        let cut = async move { _ = timeout(patience, mount.kernel.perform(&call)).await };
+        world().run_in(self.life.process, cut).await;
     }
 
     fn judge(&self, call: &Call, error: Error, start: Duration) -> Failure {

@@ -212,7 +212,7 @@ impl Kernel {
         let has_dirty_pages = pages.cached.borrow().values().any(|page| page.is_dirty);
         let is_needless = matches!(result, Err(Error::Busy)) && !has_dirty_pages;
         assert!(!is_needless, "{id:x?} is too busy to truncate, with nothing to write back");
-        result?;
+        self.keep_attributes(result?, self.local_changes.get());
         pages.cut_at(size);
         // Linux waits for each page that is being filled, and drops what it is filled with.
         let filling: Vec<u64> =

@@ -1,0 +1,124 @@
+//! Bugs that need a call to outlast the lock that it began under. Random seeds seldom get there.
+
+use std::time::Duration;
+
+use futures::join;
+use glockworks_fs::interface::{InodeId, RenameMode};
+use glockworks_sim::files::call::{Answer, Call, Name};
+use glockworks_sim::world::world;
+
+use crate::stage::{Node, ROOMY, bytes, seconds, tell};
+
+const MOMENT: Duration = Duration::from_millis(200);
+
+#[test]
+fn a_truncate_that_overtakes_a_demote_leaves_no_size_cached() {
+    tell(ROOMY, async |simulation, [a, b, _]| {
+        for round in 0..20 {
+            let file = b.make_file(round, bytes(1, 5000)).await;
+            // Leaves the last block on the disk, so that making the file longer must wait for it.
+            a.write(file, 0, bytes(2, 4096)).await;
+            a.does(Call::Open(file)).await;
+            seconds(3).await;
+
+            simulation.farm.disk.stall();
+            let truncate = async {
+                world().sleep(Duration::from_micros(200 * round)).await;
+                a.does(Call::Truncate(file, 6000)).await;
+            };
+            let resume = async {
+                world().sleep(MOMENT).await;
+                simulation.farm.disk.resume();
+            };
+            join!(b.write(file, 0, bytes(3, 1)), truncate, resume);
+
+            b.write(file, 6000, bytes(4, 1000)).await;
+            assert_eq!(a.does(Call::Stat(file)).await.status().size, 7000);
+            a.does(Call::Close(file)).await;
+        }
+    });
+}
+
+/// Each node renames in turn, so that one of them is the host.
+#[test]
+fn a_rename_that_times_out_before_its_commit_takes_the_old_name_away() {
+    tell(ROOMY, async |simulation, nodes| {
+        for renamer in &nodes {
+            let rename = Rename::prepare(renamer, &nodes).await;
+            simulation.farm.disk.stall();
+            rename.cut_short(renamer).await;
+            rename.look_while(renamer, || simulation.farm.disk.resume()).await;
+            rename.check_one_name_is_left(renamer).await;
+        }
+    });
+}
+
+#[test]
+fn a_rename_that_reaches_its_host_after_timing_out_takes_the_old_name_away() {
+    tell(ROOMY, async |simulation, nodes| {
+        for (renamer, observer) in [(0, 1), (1, 2), (2, 0)].map(|(a, b)| (&nodes[a], &nodes[b])) {
+            let rename = Rename::prepare(renamer, &nodes).await;
+            let links = &simulation.farm.links;
+            let routes = nodes.each_ref().map(|node| (renamer.host.address(), node.host.address()));
+            let cut = async {
+                // Late enough, now and then, for the lookups that come first to have been answered.
+                world().sleep(world().dice.duration(Duration::ZERO..MOMENT / 400)).await;
+                routes.iter().for_each(|&route| links.cut(route));
+            };
+            join!(rename.cut_short(renamer), cut);
+            let mend = || routes.iter().for_each(|&route| links.mend(route));
+            rename.look_while(observer, mend).await;
+            rename.check_one_name_is_left(observer).await;
+        }
+    });
+}
+
+struct Rename {
+    from: Name,
+    to: Name,
+}
+
+impl Rename {
+    async fn prepare(renamer: &Node, nodes: &[Node; 3]) -> Self {
+        let directory = hot_directory(renamer, nodes).await;
+        let (from, to) = (Name::new(directory, "from"), Name::new(directory, "to"));
+        let file = renamer.does(Call::create(from.clone(), libc::S_IFREG)).await.status().inode;
+        renamer.does(Call::Sync(file)).await;
+        Self { from, to }
+    }
+
+    async fn cut_short(&self, renamer: &Node) {
+        let call = Call::Rename(self.from.clone(), self.to.clone(), RenameMode::Replace);
+        renamer.mount.cut_short(call, MOMENT).await;
+    }
+
+    /// A second lookup finds the inode's lock cached, and so may remember the name under it.
+    async fn look_while(&self, observer: &Node, mend: impl FnOnce()) {
+        let look = async {
+            for _ in 0..2 {
+                observer.does(Call::Lookup(self.from.clone())).await;
+            }
+        };
+        let mend = async {
+            world().sleep(MOMENT).await;
+            mend();
+        };
+        join!(look, mend);
+        seconds(2).await;
+    }
+
+    async fn check_one_name_is_left(&self, observer: &Node) {
+        let is_missing = async |name: &Name| {
+            matches!(observer.does(Call::Lookup(name.clone())).await, Answer::Missing)
+        };
+        assert_ne!(is_missing(&self.from).await, is_missing(&self.to).await);
+    }
+}
+
+async fn hot_directory(maker: &Node, nodes: &[Node; 3]) -> InodeId {
+    let directory = maker.make_directory(maker.host).await;
+    for (number, node) in nodes.iter().cycle().take(9).enumerate() {
+        node.does(Call::create(Name::new(directory, number.to_string()), libc::S_IFREG)).await;
+    }
+    directory
+}
