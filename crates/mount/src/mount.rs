@@ -236,6 +236,9 @@ async fn serve_requests<F: Operations>(
         link.publish_lease(|| membership.lease_left());
         link.take_back().await;
         session.store_kept_pages().await;
+        if link.take_refusal() {
+            session.end_lock_calls().await;
+        }
         link.resume().into_iter().for_each(|request| session.dispatch(request));
         tracing::info!("serving calls again");
     }

@@ -7,7 +7,7 @@ use glockworks_fs::interface::PAGE_BYTES;
 use nix::errno::Errno;
 use zerocopy::{FromBytes, IntoBytes};
 
-use super::abi::{self, InHeader, TransferIn, opcode};
+use super::abi::{self, InHeader, LockIn, TransferIn, opcode};
 
 #[derive(Clone)]
 pub struct Request {
@@ -55,6 +55,15 @@ impl Request {
     pub fn is_write_back(&self) -> bool {
         self.transfer(opcode::WRITE)
             .is_some_and(|write| write.transfer_flags & abi::WRITE_FROM_CACHE != 0)
+    }
+
+    pub fn drops_locks(&self) -> bool {
+        match self.header.opcode {
+            opcode::SETLK | opcode::SETLKW => {
+                self.peek().is_ok_and(|set: LockIn| set.lock.kind == libc::F_UNLCK as u32)
+            }
+            code => code == opcode::FLUSH,
+        }
     }
 
     fn transfer(&self, opcode: u32) -> Option<TransferIn> {

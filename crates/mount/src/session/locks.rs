@@ -3,12 +3,15 @@
 //! The kernel names each lock's owner, but sends no unlock when a file is closed. A process's locks
 //! go with its flush; all others with the release of the handle that they were taken through.
 
+use std::time::Duration;
+
 use futures::future::join_all;
 use glockworks_cluster::RecordCall;
 use glockworks_cluster::records::{
     Family, Owner, Range, RecordError, RecordMode, RecordResult, Target,
 };
 use glockworks_fs::interface::{InodeId, Operations};
+use glockworks_runtime::sleep;
 use nix::errno::Errno;
 use tokio::sync::oneshot;
 
@@ -64,8 +67,16 @@ impl<F: Operations> Session<F> {
     }
 
     pub(super) async fn set_lock(&self, call: &mut Call) -> Outcome {
+        self.lock_calls.update(|count| count + 1);
+        let outcome = self.change_lock(call).await;
+        self.lock_calls.update(|count| count - 1);
+        outcome
+    }
+
+    async fn change_lock(&self, call: &mut Call) -> Outcome {
         let request: LockIn = call.request.take()?;
         let Wanted { target, owner, mode, range } = Wanted::new(call.inode, request);
+        let held_before = self.records.holds_any(target, owner.id);
         let outcome = match mode {
             None => self.records.unlock(target, owner, range).await,
             Some(mode) => {
@@ -89,7 +100,21 @@ impl<F: Operations> Session<F> {
             self.handles.borrow_mut().add_locker(request.handle, locker);
         }
         outcome.map_err(errno)?;
-        call.reply(&())
+        // A caller that was told of an error will not unlock, unless it held something already.
+        if !call.deliver(&[], &[]) && !held_before {
+            let locker = self.handles.borrow_mut().remove_locker(call.inode, locker);
+            self.drop_locks(call.inode, locker).await;
+        }
+        Ok(())
+    }
+
+    /// The supervisor has failed all the calls in progress. Those for locks must be undone before
+    /// their owners are heard again.
+    pub async fn end_lock_calls(&self) {
+        self.lock_waiters.take();
+        while self.lock_calls.get() > 0 {
+            sleep(Duration::from_millis(1)).await;
+        }
     }
 
     /// A signal has come for the caller of that request. Only a wait for a lock gives way to it:

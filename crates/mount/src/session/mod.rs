@@ -41,6 +41,7 @@ pub struct Session<F> {
     parked: Tasks,
     parked_count: Cell<usize>,
     write_backs: Cell<usize>,
+    lock_calls: Cell<usize>,
     closing: Cell<bool>,
 }
 
@@ -62,6 +63,7 @@ impl<F: Operations> Session<F> {
             parked: Tasks::default(),
             parked_count: Cell::new(0),
             write_backs: Cell::new(0),
+            lock_calls: Cell::new(0),
             closing: Cell::new(false),
         })
     }

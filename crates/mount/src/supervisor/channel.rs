@@ -31,6 +31,8 @@ pub enum Order {
 pub enum Report {
     Covering,
     Purged,
+    /// Every call that the daemon had in progress has been failed.
+    Refused,
     /// A request that has not been answered.
     Held(Bytes),
     /// A write of dirty pages that the kernel believes to be done.

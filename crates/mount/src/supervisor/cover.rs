@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use nix::errno::Errno;
+use rustc_hash::FxHashSet;
 
 use super::board::Board;
 use super::channel::Report;
@@ -19,6 +20,8 @@ pub struct Cover {
     pub purge: Purge,
     held: Vec<Request>,
     kept: Vec<Request>,
+    /// What the failed requests among `held` say, so that retries do not pile up.
+    unlocks: FxHashSet<(u64, Bytes)>,
     /// Once set, calls fail at once, so that those queued behind them in the kernel end too.
     refusal: Option<Errno>,
 }
@@ -27,7 +30,14 @@ impl Cover {
     pub fn begin(device: Device, board: &Board) -> Self {
         board.set_covering(true);
         let purge = Purge::new(device.clone(), board);
-        Self { device, purge, held: Vec::new(), kept: Vec::new(), refusal: None }
+        Self {
+            device,
+            purge,
+            held: Vec::new(),
+            kept: Vec::new(),
+            unlocks: FxHashSet::default(),
+            refusal: None,
+        }
     }
 
     pub fn purge_afresh(&mut self, board: &Board) {
@@ -57,7 +67,13 @@ impl Cover {
                 }
                 self.held.push(request);
             }
-            (_, Some(error)) => self.device.fail(unique, error),
+            (_, Some(error)) => {
+                self.device.fail(unique, error);
+                // Nobody retries a close, and few an unlock, so they must still take effect.
+                if request.drops_locks() && self.unlocks.insert((node, request.body.clone())) {
+                    self.held.push(request);
+                }
+            }
         }
     }
 

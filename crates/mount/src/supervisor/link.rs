@@ -31,6 +31,7 @@ struct State {
     catching_up: Cell<bool>,
     held: RefCell<VecDeque<Request>>,
     kept: RefCell<VecDeque<Request>>,
+    refused: Cell<bool>,
     gone: Cell<bool>,
     changed: Notify,
 }
@@ -49,6 +50,7 @@ impl Link {
             catching_up: Cell::new(false),
             held: RefCell::default(),
             kept: RefCell::default(),
+            refused: Cell::new(false),
             gone: Cell::new(false),
             changed: Notify::new(),
         }));
@@ -57,6 +59,7 @@ impl Link {
             while let Some(report) = reports.recv().await {
                 match report {
                     Report::Covering => {}
+                    Report::Refused => state.refused.set(true),
                     Report::Held(message) => {
                         state.held.borrow_mut().extend(Request::parse(message))
                     }
@@ -124,6 +127,11 @@ impl Link {
     pub async fn take_back(&self) {
         self.0.catching_up.set(true);
         self.ask(Order::HandBack).await;
+    }
+
+    /// Whether the supervisor has failed the calls in progress since this was last asked.
+    pub fn take_refusal(&self) -> bool {
+        self.0.refused.take()
     }
 
     pub fn next_kept(&self) -> Option<Request> {

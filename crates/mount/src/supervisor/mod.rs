@@ -156,6 +156,7 @@ impl Supervisor {
                 () = sleep_until(refuse_at), if !cover.is_refusing() => {
                     tracing::error!("the node still has no lease; failing calls until it has");
                     cover.refuse(Errno::EIO);
+                    self.report(Report::Refused);
                 }
                 () = cover.purge.advance(), if !cover.purge.is_done() => {
                     cover.fail_truncates_in_the_way();

@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::process::Command;
-use std::thread::sleep;
+use std::thread::{scope, sleep};
 use std::time::Duration;
 
 use nix::errno::Errno;
@@ -65,6 +65,30 @@ pub fn a_signal_ends_a_wait_and_leaves_no_lock() {
     assert_eq!(waiter.unwrap().code(), Some(1));
     holder.unlock().unwrap();
     holder.try_lock().unwrap();
+}
+
+/// Late in a long outage the supervisor fails calls that the daemon has yet to finish, or to see.
+pub fn calls_that_failed_in_an_outage_leave_no_lock_behind() {
+    let farm = Farm::start(2);
+    let [(awaited, closed), (their_awaited, their_closed)] = [0, 1]
+        .map(|node| (open_both(farm.path(node, "awaited")), open_both(farm.path(node, "closed"))));
+    let whole = bytes(libc::F_WRLCK, 0, 0);
+    fcntl(&closed, FcntlArg::F_SETLK(&whole)).unwrap();
+    their_awaited.lock().unwrap();
+    scope(|scope| {
+        let waiter = scope.spawn(|| awaited.lock());
+        sleep(Duration::from_millis(200));
+        farm.set_frozen(0, true);
+        assert!(waiter.join().unwrap().is_err());
+    });
+    drop(closed.try_clone().unwrap());
+    farm.set_frozen(0, false);
+    eventually("the mount works again", || awaited.metadata().is_ok());
+    their_awaited.unlock().unwrap();
+    eventually("the failed wait holds nothing", || their_awaited.try_lock().is_ok());
+    eventually("the close has unlocked", || {
+        fcntl(&their_closed, FcntlArg::F_SETLK(&whole)).is_ok()
+    });
 }
 
 pub fn a_handle_that_lost_its_lock_to_fencing_fails() {

@@ -9,21 +9,24 @@ mod names;
 mod pages;
 mod tools;
 
-use libtest_mimic::{Arguments, Trial};
+use std::process::Command;
+
+use libtest_mimic::{Arguments, Failed, Trial};
 
 macro_rules! trials {
     ($($test:path,)*) => {
-        vec![$(Trial::test(stringify!($test), || { $test(); Ok(()) })),*]
+        [$((stringify!($test), $test as fn())),*]
     };
 }
 
+/// In a shared process, one test's children would inherit another's open files, and wait for that
+/// test's frozen mount when they close them.
+fn run_apart(name: &str) -> Result<(), Failed> {
+    let status = Command::new(std::env::current_exe()?).args(["trial", name]).status()?;
+    if status.success() { Ok(()) } else { Err(status.into()) }
+}
+
 fn main() {
-    let mut arguments = std::env::args().skip(1);
-    match arguments.next().as_deref() {
-        Some("supervise") => return glockworks_mount::supervise().unwrap(),
-        Some("daemons") => return farm::run_daemons(arguments.map(Into::into).collect()),
-        _ => {}
-    }
     let trials = trials![
         pages::a_mapped_counter_is_exact,
         pages::mappings_writes_and_cached_reads_agree,
@@ -40,6 +43,7 @@ fn main() {
         locks::closing_any_descriptor_drops_a_process_lock_at_once,
         locks::a_description_lock_lasts_until_its_last_descriptor_is_closed,
         locks::a_signal_ends_a_wait_and_leaves_no_lock,
+        locks::calls_that_failed_in_an_outage_leave_no_lock_behind,
         locks::a_handle_that_lost_its_lock_to_fencing_fails,
         failures::stores_survive_a_freeze_that_is_not_fenced,
         failures::purging_many_dirty_pages_takes_few_threads,
@@ -47,6 +51,17 @@ fn main() {
         failures::calls_on_a_frozen_daemon_end_in_time_even_when_queued_behind_each_other,
         failures::a_dead_daemon_leaves_no_mount_and_no_cached_page,
     ];
+    let mut arguments = std::env::args().skip(1);
+    match arguments.next().as_deref() {
+        Some("supervise") => return glockworks_mount::supervise().unwrap(),
+        Some("daemons") => return farm::run_daemons(arguments.map(Into::into).collect()),
+        Some("trial") => {
+            let wanted = arguments.next().unwrap();
+            return trials.into_iter().find(|(name, _)| *name == wanted).unwrap().1();
+        }
+        _ => {}
+    }
+    let trials = trials.map(|(name, _)| Trial::test(name, move || run_apart(name))).into();
     let mut arguments = Arguments::from_args();
     arguments.test_threads.get_or_insert(2);
     libtest_mimic::run(&arguments, trials).exit();
