@@ -1,0 +1,36 @@
+# Recalling names from the kernel
+
+**The problem.** Removing a name from the kernel's cache needs the directory's kernel lock, and a local
+create that holds it may be waiting for the glock that we are giving up. Then only the timeout helps, and
+every node waits for it. Attributes are easy: their notification takes no such lock.
+
+**Remove or expire?** Removing a name detaches what lies beneath it. With removal, a directory that was
+merely open showed as deleted once another node created a file beside it
+(`a_recall_leaves_a_directory_in_use_attached` fails), and a working directory would do the same. So names
+are expired (cfb23f7).
+
+**But expiry loses a race.** The kernel installs our reply when the calling thread next runs, which can be
+after the expiry. No fixed delay is both short and safe on a busy machine, so a recall waits until each
+recent caller has provably run: it has sent another request, or `/proc` shows it asleep or using time.
+Without this, `a_file_that_is_being_replaced_is_never_missing_or_old` read an old file in 1 run of 3. The
+wait ends after a second regardless, which is a gap, and is documented.
+
+**A wrong guess.** At first a thread in uninterruptible sleep counted as "may still be in the call". That
+is also how threads queue for a directory, behind the very create that waits for us, so such recalls took
+the full second. The longest wait in `hotdir` on 8 nodes was 1,149 ms; after b3e3b35 it was 78 ms (one run
+each, at loads of 345 and 134).
+
+**Names earn their timeouts.** A name is cached for four times as long as it has been in use, within the
+lease. The name of a file that is about to be created is asked for once, gets nothing, and so never holds
+up a recall. Reasoned, not measured against full timeouts.
+
+**`ESTALE`.** The inode that a lookup found may be gone by the next request. The kernel starts over only
+once, so on that second round we hold open what the thread looks up. In 12 s of replacing, unlinking,
+opening and listing the same names from four nodes, no caller saw it. No test yet fails without the hold.
+
+**Known gap.** A rename carries the kernel's entry, with its timeout, into another directory. We expire it
+as the rename returns. If that directory is hot, a lookup in between could miss a remote change to that name.
+
+**The next idea**, not built. Every path walk checks its directory's attributes. So names could outlast the
+lease, guarded by those attributes, and a recall would be one call that never blocks. We estimate 6 fewer
+requests of 84 for each task. The catch is that the holder of the kernel lock makes the same check.

@@ -1,0 +1,33 @@
+# Recalling pages from the kernel
+
+**The problem.** A notification blocks on a page whose read we have not answered, and that read may be
+waiting for the very lock that is being given up. Earlier experiments had shown the way out: such a read
+proves that the kernel has no copy. They notified one page at a time, which would take a quarter of a
+million system calls for a clean file of 1 GiB.
+
+**Chosen** (cfb23f7). A recall is one notification for the whole span, gaps included, less the pages with
+unanswered reads. A read that lands in a span cuts it in two, and both halves are sent again. Since
+notifying too much is harmless, the record may be coarse: two sets of runs for each file. Recalls of
+neighbouring pages in one turn of the loop share a notification (0a0aef7). One page at a time was not
+built here.
+
+**A size that `stat` has shown may not be the kernel's.** It drops the attributes in a reply if anything
+touched the inode since it asked, yet shows them to the caller. In the main job, that would be a process
+that sees a full frame, skips the truncate, and gets `SIGBUS`. We found this by reading, not by failing.
+The only notification that raises the size stores a byte, which could overwrite a dirty one or make a
+page valid behind our back. So we offer a byte at an unreadable address: the size rises, and the copy
+fails. With this switched off, `a_size_that_stat_has_shown_can_be_read` failed 3 runs of 3. It leans on
+the order of two steps in the kernel, and that test is what will tell us if the order changes.
+
+**Threads: a wrong guess.** The first pool was tokio's, with a thread for every notification that found
+none idle. We had reasoned that at most about one would block for each waiting process. But one that
+waits for a processor looks just like one that is blocked; see `the-supervisor.md` for the result. The
+pool now grows past eight only while its queue stands still.
+
+**Dirty pages are the daemon's memory.** The kernel may hand over all of them at once. In the audit's
+memory scenario, with a budget of 64 MiB, daemons peaked at 66 to 71 MiB with the kernel limited to an
+eighth of it. With a sixteenth (2206b64, and other changes in between) the same seed passed.
+
+**Not tested.** Before 6.16 a notification does not wait for writeback under way, so we read each page
+back through our own mount. We ran that path only by forcing it on under 6.18, where the page tests pass
+with it. That shows that it does no harm, not that it is enough.
