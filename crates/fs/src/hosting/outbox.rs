@@ -54,7 +54,7 @@ impl Outbox {
 }
 
 impl Node {
-    /// Queues `segment`. If nobody waits for its outcome, a failure is left for the next sync.
+    /// Queues `segment`. If it comes from a mapping, a failure is left for the next sync.
     pub(crate) fn post(
         self: &Rc<Self>,
         state: &Rc<InodeState>,
@@ -75,6 +75,7 @@ impl Node {
         while outbox.delivered.get() < outbox.posted.get() {
             let (segments, waiters) = outbox.next_batch();
             let bytes: usize = segments.iter().map(|segment| segment.data.len()).sum();
+            let are_mapped: Vec<bool> = segments.iter().map(|segment| !segment.may_grow).collect();
             let work = Work::Write(segments);
             // Never gives up: the pages' locks must not move while a write to them is in doubt.
             let outcomes = loop {
@@ -90,8 +91,11 @@ impl Node {
             };
             outbox.bytes.update(|queued| queued - bytes);
             outbox.delivered.update(|delivered| delivered + waiters.len() as u64);
-            for (waiter, outcome) in waiters.into_iter().zip(outcomes) {
-                if let Err(Err(error)) = waiter.send(outcome) {
+            for ((waiter, outcome), is_mapped) in waiters.into_iter().zip(outcomes).zip(are_mapped)
+            {
+                if let Err(Err(error)) = waiter.send(outcome)
+                    && is_mapped
+                {
                     state.write_error.replace(Some(error));
                 }
             }

@@ -77,6 +77,8 @@ pub(super) fn make_unsure(
     name: (InodeId, &[u8]),
 ) -> Step<()> {
     count_one_less(change, inode)?;
+    // A block for each such inode would soon use up the reserve, which deleting cannot do without.
+    change.may_use_reserve = false;
     add_unsure(change, inode, name)
 }
 

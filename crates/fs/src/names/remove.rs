@@ -49,11 +49,19 @@ impl Node {
         let _changing = self.changing_names(&locks, [child.inode]);
 
         if directory.is_deferred() {
-            self.transact(|change| links::make_unsure(change, child.inode, (parent, name))).await?;
-            let work = Work::Remove { name: Bytes::copy_from_slice(name), child };
-            return self.change_name_at_host(directory, child.inode, work, false).await.map(drop);
+            let doubt = self.transact(|at| links::make_unsure(at, child.inode, (parent, name)));
+            match doubt.await {
+                Ok(()) => {
+                    let work = Work::Remove { name: Bytes::copy_from_slice(name), child };
+                    let removed = self.change_name_at_host(directory, child.inode, work, false);
+                    return removed.await.map(drop);
+                }
+                // As the host, this node has no doubt to find room for.
+                Err(Setback::Failed(Error::NoSpace)) => {}
+                Err(setback) => return Err(setback),
+            }
         }
-        self.transact(|change| {
+        self.transact_on(&locks, |change| {
             links::drop_link(change, child.inode)?;
             entries::set(change, parent, name, None)
         })

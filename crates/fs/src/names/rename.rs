@@ -135,7 +135,7 @@ impl Node {
         mode: RenameMode,
     ) -> Attempt<()> {
         check_name(from.1).and(check_name(to.1))?;
-        let hosts_can_do_it = from.0 == to.0 && mode != RenameMode::Exchange;
+        let mut hosts_can_do_it = from.0 == to.0 && mode != RenameMode::Exchange;
         let mut ancestry = None;
         // A host is first asked on the guess that the new name is free, and tells if it is not.
         let mut other = None;
@@ -174,6 +174,11 @@ impl Node {
             let directory = sent.locks.get(to.0);
             let outcome = self.rename_through_host(directory, &rename).await;
             sent.in_doubt = matches!(outcome, Err(Setback::Failed(Error::Unavailable(_))));
+            if matches!(outcome, Err(Setback::Failed(Error::NoSpace))) {
+                // As the host, this node has no doubt to find room for.
+                hosts_can_do_it = false;
+                continue;
+            }
             match outcome? {
                 Answer::Occupied(found) => other = found,
                 _ => {
