@@ -93,7 +93,8 @@ impl Progress {
         }
         if self.last_shown.elapsed() > PROGRESS_INTERVAL {
             self.last_shown = Instant::now();
-            println!("{} seeds have passed, and {} failed", self.passed, self.failed.len());
+            println!("{}", self.tally);
+            println!("so far, {} seeds have passed and {} failed", self.passed, self.failed.len());
         }
         Ok(())
     }

@@ -54,6 +54,8 @@ struct Cut {
 
 pub struct Links {
     usual_delay: Duration,
+    /// A straggler may take as long as in a congestion, and so is overtaken by whole exchanges.
+    odds_of_straggling: u64,
     /// While this is above zero, a packet may take up to `CONGESTED_DELAY`.
     congestions: Cell<u32>,
     cuts: RefCell<BTreeMap<Route, Cut>>,
@@ -62,8 +64,13 @@ pub struct Links {
 const CONGESTED_DELAY: Duration = Duration::from_millis(100);
 
 impl Links {
-    pub fn new(usual_delay: Duration) -> Rc<Self> {
-        Rc::new(Self { usual_delay, congestions: Cell::new(0), cuts: RefCell::default() })
+    pub fn new(usual_delay: Duration, odds_of_straggling: u64) -> Rc<Self> {
+        Rc::new(Self {
+            usual_delay,
+            odds_of_straggling,
+            congestions: Cell::new(0),
+            cuts: RefCell::default(),
+        })
     }
 
     /// Calls `arrive` after the route's delay, or else soon after the route has been mended.
@@ -71,8 +78,7 @@ impl Links {
     pub fn carry(self: &Rc<Self>, route: Route, arrive: impl FnOnce() + 'static) {
         let world = world();
         let extra = match self.congestions.get() {
-            0 if !world.dice.one_in(64) => self.usual_delay,
-            0 => 20 * self.usual_delay,
+            0 if !world.dice.one_in(self.odds_of_straggling) => self.usual_delay,
             _ => CONGESTED_DELAY,
         };
         let links = Rc::clone(self);

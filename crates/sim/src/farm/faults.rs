@@ -18,6 +18,8 @@ pub enum Fault {
     /// The machine vanishes without a word.
     PowerOff(Host),
     Pause(Host),
+    /// The node's demotes make no progress, though it goes on sending heartbeats.
+    Hang(Host),
     Isolate(Host),
     /// The host hears everyone, and nobody hears it.
     Mute(Host),
@@ -52,7 +54,7 @@ impl Fault {
         let master = || Host::Master(dice.below(farm.plan.masters.into()) as u8);
         let process = || if dice.percent(55) { node() } else { master() };
         let machine = || dice.pick(&[node(), master(), master(), Host::Disk, Host::ViewStore]);
-        match dice.below(32) {
+        match dice.below(34) {
             0..4 => Self::Kill(process()),
             4 => Self::PowerOff(process()),
             5..8 => Self::Pause(process()),
@@ -72,7 +74,8 @@ impl Fault {
             28 => Self::StallDisk,
             29 => Self::LoseQuorum,
             30 => Self::EraseView,
-            _ => Self::RestoreOldView,
+            31 => Self::RestoreOldView,
+            _ => Self::Hang(node()),
         }
     }
 
@@ -93,6 +96,13 @@ impl Fault {
                 let process = farm.process(host).inspect(|&process| world.pause(process));
                 wait.await;
                 process.inspect(|&process| world.resume(process));
+            }
+            Self::Hang(host) => {
+                let mut lives = farm.lives.unfinished();
+                lives.retain(|life| life.host == host);
+                lives.iter().for_each(|life| life.is_hung.set(true));
+                wait.await;
+                lives.iter().for_each(|life| life.is_hung.set(false));
             }
             Self::Isolate(_) | Self::Mute(_) | Self::Deafen(_) => wait.await,
             Self::CutLink(..) | Self::CutOneWay(..) | Self::Partition => wait.await,

@@ -3,6 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
+use std::time::Duration;
 
 use glockworks_cluster::{Incarnation, Member};
 use glockworks_disk::Key;
@@ -29,6 +30,7 @@ pub struct Life {
     pub stage: Cell<Stage>,
     pub is_asked_to_leave: Cell<bool>,
     asked_to_leave: Notify,
+    pub(super) is_hung: Cell<bool>,
     member: Weak<Member>,
     disk: Rc<SharedDisk>,
 }
@@ -41,6 +43,17 @@ impl Life {
 
     pub async fn until_asked_to_leave(&self) {
         self.asked_to_leave.notified().await;
+    }
+
+    pub fn is_hung(&self) -> bool {
+        self.is_hung.get()
+    }
+
+    /// A program calls this wherever a bug or a stuck kernel could keep it from giving up a lock.
+    pub async fn unless_hung(&self) {
+        while self.is_hung() {
+            world().sleep(Duration::from_millis(100)).await;
+        }
     }
 
     pub fn is_preempted(&self) -> bool {
@@ -95,6 +108,7 @@ impl Lives {
             stage: Cell::new(Stage::Joined),
             is_asked_to_leave: Cell::new(false),
             asked_to_leave: Notify::new(),
+            is_hung: Cell::new(false),
             member: Rc::downgrade(member),
             disk: Rc::clone(disk),
         });

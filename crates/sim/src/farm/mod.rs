@@ -68,7 +68,10 @@ pub struct Farm {
 impl Farm {
     pub fn new(plan: Plan, lives: Rc<Lives>) -> Rc<Self> {
         let world = world();
-        let links = Links::new(Duration::from_micros(world.dice.pick(&[20, 100, 500])));
+        let links = Links::new(
+            Duration::from_micros(world.dice.pick(&[20, 100, 500])),
+            world.dice.pick(&[16, 128, 1024]),
+        );
         let longest_service = Duration::from_micros(world.dice.pick(&[100, 2000, 10_000]));
         Rc::new(Self {
             lives,

@@ -30,6 +30,7 @@ use mount::Mount;
 use tenant::Tenant;
 pub use volume::Volume;
 
+const LONGEST_FIRST_RUSH: Duration = Duration::from_secs(3);
 const HURRIED_REST: Duration = Duration::from_micros(500);
 
 /// The farm that a run is on.
@@ -48,7 +49,7 @@ impl Shape {
         let world = world();
         let dice = &world.dice;
         Self {
-            nodes: dice.pick(&[2, 3, 3, 4, 6]),
+            nodes: dice.pick(&[2, 3, 3, 4, 6, 10]),
             policy: dice.pick(&[HotPolicy::Defer, HotPolicy::Defer, HotPolicy::Bounce]),
             volume: Volume::draw(),
             memory_bytes: dice.pick(&[64 << 10, 1 << 20, 256 << 20]),
@@ -65,6 +66,8 @@ pub struct Simulation {
     mounts: RefCell<BTreeMap<Host, Rc<Mount>>>,
     root: Cell<InodeId>,
     is_over: Cell<bool>,
+    /// If set, one in so many of the calls that change something is timed out early.
+    pub odds_of_timeout: Rc<Cell<Option<u64>>>,
 }
 
 pub async fn simulate() {
@@ -75,8 +78,10 @@ pub async fn simulate() {
     let scenes = if simulation.shape.volume.is_tiny() { 0 } else { world.dice.below(3) };
     let tenants = world.dice.within(u64::from(scenes == 0)..4);
     let trouble = async {
-        simulation.farm.tempo.hurry_for(Duration::from_millis(200));
+        simulation.odds_of_timeout.set(world.dice.pick(&[None, None, Some(10), Some(100)]));
+        simulation.farm.tempo.hurry_for(world.dice.delay(LONGEST_FIRST_RUSH));
         simulation.farm.torment(world.dice.within(1..5)).await;
+        simulation.odds_of_timeout.set(None);
         simulation.is_over.set(true);
     };
     let tenants = join_all((0..tenants).map(|_| Tenant::live(&simulation)));
@@ -116,6 +121,7 @@ impl Simulation {
             mounts: RefCell::default(),
             root: Cell::new(InodeId(0)),
             is_over: Cell::new(false),
+            odds_of_timeout: Rc::default(),
         });
         simulation.boot().await;
         simulation

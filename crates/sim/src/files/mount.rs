@@ -11,7 +11,7 @@ use glockworks_runtime::timeout;
 
 use super::Simulation;
 use super::call::{Answer, Call};
-use super::kernel::Kernel;
+use super::kernel::{Kernel, cut_short};
 use crate::farm::{Farm, Life};
 use crate::world::{detail, note, world};
 
@@ -37,11 +37,15 @@ pub struct Mount {
 impl Mount {
     /// Serves until the incarnation is fenced, or has left.
     pub(super) async fn run(simulation: Rc<Simulation>, member: Rc<Member>, life: Rc<Life>) {
-        let kernel = match Kernel::mount(Rc::clone(&member), simulation.settings).await {
-            Ok(kernel) => kernel,
-            Err(StartError::Failed(Error::Damaged(damage))) => panic!("cannot mount: {damage}"),
-            Err(error) => return member.give_up(&format!("cannot mount: {error}")),
-        };
+        let odds = Rc::clone(&simulation.odds_of_timeout);
+        let kernel =
+            match Kernel::mount(Rc::clone(&member), Rc::clone(&life), simulation.settings, odds)
+                .await
+            {
+                Ok(kernel) => kernel,
+                Err(StartError::Failed(Error::Damaged(damage))) => panic!("cannot mount: {damage}"),
+                Err(error) => return member.give_up(&format!("cannot mount: {error}")),
+            };
         simulation.root.set(kernel.filesystem().root());
         let (farm, calls_under_way) = (Rc::clone(&simulation.farm), Cell::new(0));
         let mount = Rc::new(Self { life, farm, kernel, calls_under_way, is_up: Cell::new(true) });
@@ -115,6 +119,10 @@ impl Mount {
     fn judge(&self, call: &Call, error: Error, start: Duration) -> Failure {
         match error {
             Error::Damaged(_) | Error::OnePageAtATime => panic!("{call:x?}: {error}"),
+            _ if error == cut_short() => {
+                world().count("calls cut short", 1);
+                Failure::Interrupted
+            }
             Error::Unavailable(_) | Error::Fenced => {
                 let is_excused = self.farm.alibis.may_fail(self.life.host, start);
                 assert!(is_excused, "{call:x?} failed with no fault to excuse it: {error}");

@@ -262,12 +262,14 @@ impl Demoter for Flusher {
     ) -> Option<LocalBoxFuture<'static, Result<(), DemoteFailed>>> {
         let client = self.0.upgrade()?;
         let (who, simulation) = (client.life.incarnation, Rc::clone(&client.simulation));
-        if !client.world.dice.percent(simulation.shape.slow_demotes_percent) {
+        let is_slow = client.world.dice.percent(simulation.shape.slow_demotes_percent);
+        if !is_slow && !client.life.is_hung() {
             simulation.referee.demote_ended(who, lock, to);
             return None;
         }
         simulation.referee.demote_began(who, lock, to);
         Some(Box::pin(async move {
+            client.life.unless_hung().await;
             client.write_back(lock).await?;
             simulation.referee.demote_ended(who, lock, to);
             Ok(())

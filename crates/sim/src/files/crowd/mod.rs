@@ -3,6 +3,7 @@
 //! No model can say in which order they take effect, so each scene checks only what must hold in
 //! every order. A scene is played in a fresh directory, which is deleted while it is still hot.
 
+mod churn;
 mod counters;
 mod exclusive;
 mod log;
@@ -23,6 +24,7 @@ use crate::world::{detail, world};
 
 #[derive(Clone, Copy, Debug)]
 pub enum Scene {
+    Churn,
     Counters,
     ExclusiveCreates,
     Log,
@@ -32,9 +34,9 @@ pub enum Scene {
 
 /// Plays scenes until the trouble is over.
 pub async fn play(simulation: &Rc<Simulation>) {
-    use Scene::{Counters, CrossedRenames, ExclusiveCreates, Log, Replacements};
+    use Scene::{Churn, Counters, CrossedRenames, ExclusiveCreates, Log, Replacements};
     while !simulation.is_over.get() {
-        let scenes = [Counters, ExclusiveCreates, Log, CrossedRenames, Replacements];
+        let scenes = [Churn, Counters, ExclusiveCreates, Log, CrossedRenames, Replacements];
         world().dice.pick(&scenes).play(simulation).await;
     }
 }
@@ -45,6 +47,7 @@ impl Scene {
         detail(format_args!("{self:?} in {directory:x?}"));
         let stage = Stage { simulation, directory, was_interrupted: Cell::new(false) };
         match self {
+            Self::Churn => churn::play(&stage).await,
             Self::Counters => counters::play(&stage).await,
             Self::ExclusiveCreates => exclusive::play(&stage).await,
             Self::Log => log::play(&stage).await,

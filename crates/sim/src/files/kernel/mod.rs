@@ -9,6 +9,7 @@ mod pages;
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeMap;
+use std::fmt::Debug;
 use std::ops::Range;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
@@ -17,25 +18,35 @@ use bytes::Bytes;
 use futures::future::LocalBoxFuture;
 use glockworks_cluster::Member;
 use glockworks_fs::interface::{
-    AttributeChanges, Attributes, Cacheable, InodeId, Operations, PAGE_BYTES, Result, UpperCache,
+    AttributeChanges, Attributes, Cacheable, Error, InodeId, Operations, PAGE_BYTES, Result,
+    UpperCache,
 };
 use glockworks_fs::{Filesystem, Settings, StartError};
 use glockworks_runtime::{Instant, now};
 use tokio::sync::{Mutex, RwLock};
 
 use super::call::{Answer, Call, Data};
-use crate::farm::in_time;
+use crate::farm::{Life, in_time};
 use crate::world::{detail, world};
 
 const LONGEST_RECALL: Duration = Duration::from_millis(2);
 
+const LONGEST_CUT_SHORT: Duration = Duration::from_millis(20);
+
+/// The error of a call that the simulation has timed out on purpose.
+pub fn cut_short() -> Error {
+    Error::Unavailable("cut short".into())
+}
+
 pub struct Kernel {
     member: Rc<Member>,
+    life: Rc<Life>,
     filesystem: OnceCell<Filesystem>,
     inodes: RefCell<BTreeMap<InodeId, Rc<CachedInode>>>,
     /// Linux lets one rename between directories run at a time.
     renaming: Mutex<()>,
     local_changes: Cell<u64>,
+    odds_of_timeout: Rc<Cell<Option<u64>>>,
 }
 
 #[derive(Default)]
@@ -53,10 +64,20 @@ struct CachedInode {
 impl Kernel {
     pub async fn mount(
         member: Rc<Member>,
+        life: Rc<Life>,
         settings: Settings,
+        odds_of_timeout: Rc<Cell<Option<u64>>>,
     ) -> std::result::Result<Rc<Self>, StartError> {
         let (filesystem, inodes, renaming, local_changes) = Default::default();
-        let kernel = Rc::new(Self { member, filesystem, inodes, renaming, local_changes });
+        let kernel = Rc::new(Self {
+            member,
+            life,
+            filesystem,
+            inodes,
+            renaming,
+            local_changes,
+            odds_of_timeout,
+        });
         let recalls = Rc::new(Recalls(Rc::downgrade(&kernel)));
         let filesystem = Filesystem::start(Rc::clone(&kernel.member), recalls, settings).await?;
         kernel.filesystem.get_or_init(|| filesystem);
@@ -114,7 +135,7 @@ impl Kernel {
             Call::List(directory) => self.list(directory).await.map(Answer::Listing),
             Call::ReadLink(inode) => in_time(call, files.read_link(inode)).await.map(data),
             Call::Open(inode) => {
-                in_time(call, files.open(inode)).await?;
+                self.ask(call, files.open(inode)).await?;
                 self.inode(inode).handles.update(|handles| handles + 1);
                 Ok(Answer::Done)
             }
@@ -136,13 +157,15 @@ impl Kernel {
             }
             Call::Sync(inode) => {
                 self.clean_pages(inode, 0..u64::MAX).await?;
-                in_time(call, files.sync(inode)).await.map(done)
+                self.ask(call, files.sync(inode)).await.map(done)
             }
             Call::ChangeSpace(inode, bytes, change) => {
                 self.change(call, inode, files.change_space(inode, bytes, change)).await.map(done)
             }
             Call::Seek(inode, offset, to) => {
-                self.change(call, inode, files.seek(inode, offset, to)).await.map(Answer::Number)
+                let cached = self.inode(inode);
+                let _locked = cached.lock.write().await;
+                in_time(call, files.seek(inode, offset, to)).await.map(Answer::Number)
             }
             Call::GetExtended(inode, name) => {
                 in_time(call, files.extended_attribute(inode, &name)).await.map(data)
@@ -168,10 +191,30 @@ impl Kernel {
         Rc::clone(self.inodes.borrow_mut().entry(id).or_default())
     }
 
-    async fn change<T>(&self, call: &Call, id: InodeId, work: impl Future<Output = T>) -> T {
+    /// For calls that change something. A call's deadline drops its work at whatever it is waiting
+    /// for, but that takes a long fault to bring about, so this does the same at will.
+    async fn ask<T>(&self, what: impl Debug, work: impl Future<Output = Result<T>>) -> Result<T> {
+        let world = world();
+        let odds = self.odds_of_timeout.get();
+        if !odds.is_some_and(|odds| world.dice.one_in(odds)) {
+            return in_time(what, work).await;
+        }
+        tokio::select! {
+            biased;
+            result = work => result,
+            () = world.sleep(world.dice.delay(LONGEST_CUT_SHORT)) => Err(cut_short()),
+        }
+    }
+
+    async fn change<T>(
+        &self,
+        call: &Call,
+        id: InodeId,
+        work: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
         let inode = self.inode(id);
         let _locked = inode.lock.write().await;
-        let result = in_time(call, work).await;
+        let result = self.ask(call, work).await;
         self.forget_attributes(id);
         result
     }
@@ -231,6 +274,7 @@ impl UpperCache for Recalls {
         Box::pin(async move {
             let (Some(kernel), world) = (kernel, world()) else { return };
             world.sleep(world.dice.delay(LONGEST_RECALL)).await;
+            kernel.life.unless_hung().await;
             let inode = kernel.inode(id);
             inode.attributes.take();
             inode.names.take();

@@ -95,7 +95,7 @@ impl Kernel {
                 });
             }
         }
-        let result = in_time(call, work).await;
+        let result = self.ask(call, work).await;
         for at in names {
             directories[&at.directory].names.borrow_mut().remove(&at.name);
         }

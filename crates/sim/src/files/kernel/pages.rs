@@ -174,7 +174,7 @@ impl Kernel {
     ) -> Result<()> {
         pages.filling.borrow_mut().extend(range.clone());
         let what = ("fill", id, range.clone(), is_writable);
-        let filled = in_time(&what, self.filesystem().fill(id, range.clone(), is_writable)).await;
+        let filled = self.ask(&what, self.filesystem().fill(id, range.clone(), is_writable)).await;
         detail(format_args!("kernel: {what:x?}: {:?}", filled.as_ref().map(Bytes::len)));
         pages.filling.borrow_mut().retain(|index| !range.contains(index));
         pages.changed.notify_waiters();
@@ -193,7 +193,7 @@ impl Kernel {
         }
         let inode = self.inode(id);
         let _locked = inode.lock.read().await;
-        let written = in_time(call, write).await;
+        let written = self.ask(call, write).await;
         self.forget_attributes(id);
         written
     }
@@ -205,13 +205,18 @@ impl Kernel {
         pages.until(|pages| pages.writing_back.borrow().is_empty()).await;
         let changes = AttributeChanges { size: Some(size), ..AttributeChanges::default() };
         let call = Call::Truncate(id, size);
-        let result = in_time(call, self.filesystem().set_attributes(id, changes)).await;
+        let result = self.ask(call, self.filesystem().set_attributes(id, changes)).await;
         self.forget_attributes(id);
         pages.is_truncating.set(false);
         pages.changed.notify_waiters();
         let has_dirty_pages = pages.cached.borrow().values().any(|page| page.is_dirty);
         let is_needless = matches!(result, Err(Error::Busy)) && !has_dirty_pages;
         assert!(!is_needless, "{id:x?} is too busy to truncate, with nothing to write back");
+        if let Err(Error::Unavailable(_)) = result {
+            // It may have happened. Linux drops the pages as soon as it sees that the size changed.
+            pages.until(|pages| pages.filling.borrow().is_empty()).await;
+            self.drop_pages(id, pages.cached(0..u64::MAX, false)).await;
+        }
         self.keep_attributes(result?, self.local_changes.get());
         pages.cut_at(size);
         // Linux waits for each page that is being filled, and drops what it is filled with.
@@ -267,7 +272,9 @@ impl Kernel {
         pages.writing_back.borrow_mut().remove(&index);
         pages.changed.notify_waiters();
         world().count("pages written back", 1);
-        if let Err(error) = &result {
+        if let Err(error) = &result
+            && *error != Error::NoSpace
+        {
             // Stores were lost, which no model can allow for in a node that lives on.
             note(format_args!("{what:x?} failed: {error}"));
             self.member.give_up("a dirty page could not be written back");

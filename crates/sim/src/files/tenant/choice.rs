@@ -26,6 +26,8 @@ pub struct Habits {
     longest_write: u64,
     /// Where writes usually fall.
     span_bytes: u64,
+    /// Otherwise files are left to gather fragments.
+    truncates_often: bool,
     /// A store to a mapping has nowhere to report that the volume is full.
     maps_files: bool,
 }
@@ -45,6 +47,7 @@ impl Habits {
                 dice.pick(&[600, 9000, 200_000])
             },
             span_bytes: dice.pick(&[1000, 20_000, 4 << 20]),
+            truncates_often: dice.one_in(2),
             maps_files: !must_fill_volume,
         }
     }
@@ -162,8 +165,10 @@ impl Tenant {
                 Call::Store(inode, offset, data(end - offset))
             }
             10..21 => Call::Read { inode, bytes, cached: dice.percent(70) },
-            21..23 => Call::Truncate(inode, dice.pick(&[0, offset, offset, size])),
-            23..26 => {
+            21..23 if self.habits.truncates_often || dice.one_in(16) => {
+                Call::Truncate(inode, dice.pick(&[0, offset, offset, size]))
+            }
+            21..26 => {
                 let keep_size = dice.one_in(2);
                 use SpaceChange::{Allocate, PunchHole, Zero};
                 let changes = [Allocate { keep_size }, PunchHole, Zero { keep_size }];

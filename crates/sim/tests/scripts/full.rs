@@ -1,0 +1,72 @@
+//! A full volume loses nothing, hangs nothing, and still lets files be deleted.
+
+use futures::future::join_all;
+use glockworks_fs::interface::WriteAt;
+use glockworks_sim::files::call::{Call, Data, Name};
+
+use crate::stage::{NO_SPACE, Node, TINY, bytes, heat, tell};
+
+async fn fill(node: &Node) {
+    node.fill_volume(node.make_file("filler", bytes(1, 4096)).await).await;
+}
+
+#[test]
+fn a_store_to_a_hole_fails_at_the_next_sync() {
+    tell(TINY, async |_, [a, b, _]| {
+        let file = a.make_file("sparse", bytes(1, 4096)).await;
+        a.does(Call::Truncate(file, 1 << 20)).await;
+        fill(&a).await;
+        heat(file, [&b, &a]).await;
+        a.does(Call::Store(file, 8192, Data(bytes(2, 8)))).await;
+        assert_eq!(a.mount.call(Call::Sync(file)).await, Err(NO_SPACE));
+    });
+}
+
+#[test]
+fn a_write_that_timed_out_does_not_fail_the_next_sync() {
+    tell(TINY, async |simulation, [a, b, _]| {
+        let file = a.make_file("hot", bytes(1, 4096)).await;
+        fill(&a).await;
+        heat(file, [&b, &a]).await;
+        simulation.odds_of_timeout.set(Some(1));
+        for _ in 0..10 {
+            let write = Call::Write(file, WriteAt::Offset(8192), Data(bytes(2, 8)));
+            assert!(a.mount.call(write).await.is_err());
+        }
+        simulation.odds_of_timeout.set(None);
+        a.does(Call::Sync(file)).await;
+    });
+}
+
+/// Under deferral each such inode needs a block of its own, to note which name is going.
+#[test]
+fn small_files_with_long_names_can_be_deleted_from_a_hot_directory() {
+    tell(TINY, async |_, nodes| {
+        let name = |number| format!("{number:0250}");
+        for number in 0..200 {
+            nodes[0].make_file(name(number), bytes(1, 256)).await;
+        }
+        fill(&nodes[0]).await;
+        for (number, node) in (0..200).zip(nodes.iter().cycle()) {
+            node.unlink(name(number)).await;
+        }
+    });
+}
+
+/// The list of blocks to free takes blocks itself.
+#[test]
+fn fragmented_files_can_be_truncated_and_deleted() {
+    tell(TINY, async |_, [a, b, c]| {
+        let directory = a.make_directory("fragments").await;
+        let names = (0..4).map(|number| Name::new(directory, number.to_string()));
+        let create = async |name| a.does(Call::create(name, libc::S_IFREG)).await.status().inode;
+        let files = join_all(names.clone().map(create)).await;
+        for &file in files.iter().cycle() {
+            if a.append(file, bytes(1, 4096)).await == Err(NO_SPACE) {
+                break;
+            }
+        }
+        futures::join!(b.does(Call::Truncate(files[0], 0)), c.does(Call::Truncate(files[2], 0)));
+        join_all(names.map(|name| b.does(Call::Unlink(name)))).await;
+    });
+}
