@@ -1,0 +1,46 @@
+# Bugs found by the simulator
+
+The file system was first run here, minutes after it first compiled. Seeds are not given where the
+code has changed since, because they no longer deal the same cards. The regression tests are in
+`crates/sim/tests/scripts`.
+
+| What was seen | Cause | Fix | Test |
+|---|---|---|---|
+| A read or append on a hot file spun for 26 s and gave `EIO`, with no fault. 12 of 263 seeds, and 8 more ran out of real time. In 3 others a healthy node was fenced; those were not traced, and stopped with this fix. | A host works without a holder on its host lock, so the lock looked idle. When page locks had filled the lock cache, it was evicted as soon as it was granted, and the work was refused again and again. | Host locks are not evicted alone; they go with their inode's. | `a_host_keeps_its_lock_while_page_locks_fill_the_cache` |
+| The same for a large write on a volume with small groups. 2 of 200 seeds. | The same for allocation groups: taking the second evicted the first. | Groups are not evicted either. A node keeps at most twelve anyway. | `a_write_that_needs_several_groups_keeps_them_in_a_full_cache` |
+| A node never yielded again, on a nearly full volume. | A write larger than the room in the node's groups searched for room, found that same room, and tried again. | Found on real mounts in the same minutes, and fixed in a1bd3a6. | `allocator_reaps_orphan` fills volumes this way |
+| `EBUSY` from a truncate on a node with no dirty page. | "Stuck on my own dirty pages" was guessed from the lock not having moved for 3 s, which is also what waiting for a fencing looks like. | Recalls are counted, and only one that is really stuck gives `EBUSY`. | `a_truncate_that_only_waits_for_a_fencing_is_not_busy` |
+| `ENOSPC` from `chmod` of a hot file. 1 of 200 seeds. | The host needed a block for the receipt. | It falls back to the exclusive lock, which needs none. | `the_owner_of_a_hot_file_can_be_changed_on_a_full_volume` |
+| `ENOSPC` from `fsync`, with nothing to write. 4 of 1,500 seeds. | A write that had timed out, and so had reported an error already, then failed at the host, and that was kept for the next sync. | Only stores to mappings leave their errors to a sync. | `a_write_that_timed_out_does_not_fail_the_next_sync` |
+| `ENOSPC` from `unlink` on a full volume. Found by a script written on suspicion; 1,500 seeds had missed it. | In a hot directory an inode first notes which name is going. With a long name and inline data that takes a block, and those blocks used up the reserve that deleting depends on. | The note may not use the reserve. Without room for it, the node becomes the host and needs none. | `small_files_with_long_names_can_be_deleted_from_a_hot_directory` |
+| A seed failed, and then passed when replayed. | The member waited on `tokio::sync::watch`, which wakes its waiters in a random order. | `Notify` (ef65ce8). | `a_seed_replays_exactly` |
+
+The lock simulation found no bug in the lock machines, and none in the cluster but that last one.
+
+## One that it missed
+
+Reading the code found that a hosted rename which timed out could land after its inode's lock had
+moved, so that an unlink of the old name freed an inode that still had the new one (fixed in 17db031).
+1,500 seeds with calls timed out at random had not found it: every workload waited for calm after an
+interrupted call, to keep its own checks simple, and the race needs the next call within milliseconds.
+
+The `Churn` scene was added, whose callers go straight on. It missed the bug too, in 400 seeds. Once
+its callers also unlinked a name of the interrupted call, as a program that cleans up does, it found
+the bug in 4 of 700 seeds on the code before the fix. What a workload does *after* an error matters
+as much as the error.
+
+## Mistakes in the simulator itself
+
+Each failed a run that was right, or never ended.
+
+- Two increments that were answered in one turn reached the checker in the wrong order. The check now
+  runs in the node, at the instant of the store.
+- A page whose recall was cut short by fencing stayed locked in the stand-in kernel for ever.
+- The wait for the farm to settle never ended if a node had been killed half way through a clean leave,
+  since nobody needs to replay such a node.
+- One node's `statfs` was taken as proof that space had come back, though it counts others' late. Now
+  every node's must, and fsck's counts too.
+- Journals of 512 KiB are too small for a 64 KiB extended attribute, which is refused with `ENOSPC` and a
+  log line. The simulator now uses 1 MiB or more, which is the least that `format` chooses by itself.
+- The model refused `EBUSY` for shortening a hot file with dirty mapped pages, which `docs/semantics.md`
+  allows. It now allows it in that case only.

@@ -1,0 +1,60 @@
+# The simulator: how it judges, and what it has run
+
+## Judging a crash
+
+A model that takes one call at a time knows every answer, until a node crashes and may or may not lose
+its last changes. Three ways to allow for that were reasoned about, and only the last was built.
+
+- Sync after every call. Nothing would be lost, and nothing tested.
+- Accept any prefix of the dead node's calls. That is stricter than the promise, and false of data,
+  which is written in place ahead of its commit.
+- Keep, for each name, size, attribute and page, the values that it has had since it was last synced or
+  seen by another node. After a crash, read the whole tree, and accept only those. That is the promise
+  itself, and is about a hundred lines (`files/model/fact.rs`).
+
+A call that is waiting on a survivor while the dead node's changes are undone has no known starting
+state. The model gives up on just what that call touches, apart from checking that no foreign bytes show.
+
+One call at a time cannot find races within an inode, so crowds run beside the model, with checks that
+hold in any order. Searching their histories for a linearisation was considered; unique values and exact
+counters say the same for these workloads, and name the line or the counter that is wrong.
+
+## Can the checks fail?
+
+The first hundred lock seeds all passed, which was suspicious. So bugs were planted, one at a time. A
+run stopped after three failures, with those under way left to end.
+
+| Planted | Caught by | Failed, of seeds run |
+|---|---|---|
+| The last holder leaves without acting on a pending demote | A healthy node fenced; requests timing out with no fault | 8 of 8 |
+| A grant that crosses a cancel is dropped | A healthy node fenced | 8 of 8 |
+| A dead node's locks are freed before its replay | Conflicting grant | 6 of 9 |
+| A rebuild does not wait for the dead | Conflicting grant | 3 of 22 |
+| The ledger's check for a forked view is skipped | **Not caught** | 0 of 40 |
+| Forced writes are not forced | Checksums, fsck, a lost inode | 5 of 8 |
+| Names and attributes are not recalled | The model; a stale name | 6 of 6 |
+| The journal does not forget blocks that are handed on | The model; checksums | 4 of 10 |
+| A host ignores its receipts | An append done twice | 1 of 60 |
+
+A fork needs the view store to go back and then be written to before any master that remembers has
+mended it. That is rare here, so the cluster's own tests must carry that case. A tenth bug, halving
+the wait for the lease, gave no result: the run was cut off by a time limit, before the simulator's
+endless settling loop had been found.
+
+## Runs
+
+| Commit | What | Result |
+|---|---|---|
+| 340c873 | `locks`, from seed 0, stopped to free the machine | 1,909 seeds passed, none failed. The totals were not printed. A hundred earlier seeds averaged 185,000 requests answered by a master, which would make this about 350 million. |
+
+Requests that reach a master are counted from outside, as grants plus refusals that name a holder.
+Requests that end as cancelled are left out, so the count is a lower bound. Those answered from the
+node's cache are counted apart, and are about 8% of all.
+
+## Seen, and left
+
+- A holder that hangs while still sending heartbeats costs its waiters about 14 s: 12 s of patience and
+  then the fencing. That is within the 30 s, and over the 10 s that a crash may cost. No other lone failure
+  of a node or master made a call on another node take 10 s, in the 300 seeds in which that was measured.
+- Shortening a hot file fails with `EBUSY` if the same node has stores to it that are not written back.
+  It is documented, and the workloads here meet it about twice a seed.
