@@ -15,6 +15,7 @@ test: lint build
 	@scripts/install-missing test
 	cargo test --workspace --locked --no-run
 	scripts/isolated cargo test --workspace --locked --offline --no-fail-fast
+	scripts/isolated target/release/audit short
 
 # Faults from fresh seeds, checked against the promises (docs/promises.md).
 MINUTES ?= 60
