@@ -32,7 +32,7 @@ Before the file system could be mounted, the audit ran against four links to one
 
 ## What the first runs found
 
-All on one machine of 32 cores that was shared with other work, at load averages of 70 to 270.
+All on one machine of 32 cores that was shared with other work, at load averages of 30 to 270.
 
 | Scenario | Commit | Finding |
 |---|---|---|
@@ -43,6 +43,8 @@ All on one machine of 32 cores that was shared with other work, at load averages
 | `outages` | 70828c6 | A `flock` whose file was closed while the store was away was never freed. Every node then hung on it |
 | `memory` | 70828c6 | Daemons reached 65 to 70 MiB on a budget of 64 |
 | `hot-directory`, bounce | 70828c6 | The slowest of 96 nodes made 12 files, against a mean of 102 |
+| `exhaustion`, bounce | dacab82 | On a full volume each mapped page took up to a second to fail, and a healthy node was fenced |
+| `clocks`, bounce | dacab82 | The slow state on 4 nodes again: an `open` waited 13.1 s |
 
 `lock-races` passed at its first attempt (53f3804): 30 minutes at 26,632 requests a second, 97.8 million
 records, no conflict and no failure. Its longest wait, 9.86 s, was only just inside the limit.
