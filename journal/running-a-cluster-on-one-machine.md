@@ -48,6 +48,17 @@ That is safe only because the disk's ledger exposes an empty etcd.
 mount then refused the disk as one that had gone back in time. Walking through docs/deployment.md in
 a test found it. `format` now carries the ledger over.
 
+## A dead node's bare mount point
+
+The test that kills a node under `bench render` failed with 16 wrong answers, all "no such shader",
+all on the killed node. Its supervisor had freed the mount, as docs/semantics.md says, so those
+answers came from the empty folder underneath. The benchmark was wrong to charge them to the file
+system. A worker now checks that its mount is still there before it notes a wrong answer, and counts
+an error if it is not. The test's limits and assertions are unchanged.
+
+The hazard is real all the same: a program on a dead node sees an empty folder, not an error. Leaving
+the dead mount in place would give `ENOTCONN`; we have not tried that.
+
 ## Leaving nothing behind
 
 `make test` runs in its own pid, mount and network namespaces (`scripts/isolated`). Cleaning up by

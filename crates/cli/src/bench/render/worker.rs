@@ -3,11 +3,11 @@
 use std::collections::VecDeque;
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, ErrorKind, Read, Write};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::Zipf;
@@ -34,12 +34,14 @@ pub fn work(arguments: &WorkerArguments) -> Result<()> {
     let notebook = Notebook(arguments.notebook.clone());
     let job = notebook.job()?;
     let pen = notebook.pen(arguments.worker)?;
+    let device = device_of(&job, arguments.worker)?;
     io::stdout().write_all(b"\n")?;
     nix::unistd::dup2_stdout(File::open("/dev/null")?)?;
     io::stdin().read_to_end(&mut Vec::new())?;
 
     let mut worker = Worker {
         number: arguments.worker,
+        device,
         paths: job.seen_from(job.node_of(arguments.worker)),
         random: SmallRng::seed_from_u64(!job.seed ^ arguments.worker),
         start_ns: notebook.start_ns()?,
@@ -57,6 +59,7 @@ pub fn work(arguments: &WorkerArguments) -> Result<()> {
 
 struct Worker {
     number: u64,
+    device: u64,
     job: Job,
     paths: Paths,
     pen: Pen,
@@ -112,7 +115,14 @@ impl Worker {
     }
 
     fn expect(&mut self, right: bool, complaint: impl FnOnce() -> String) -> Result<()> {
-        if right { Ok(()) } else { self.pen.write(&Note::Wrong(complaint())) }
+        if right { Ok(()) } else { self.note_answer(&Note::Wrong(complaint())) }
+    }
+
+    /// A dead node's mount is taken away, and "no such file" then comes from the bare folder under
+    /// it. That is a failure of the node, and no answer of the file system's.
+    fn note_answer(&mut self, note: &Note) -> Result<()> {
+        ensure!(device_of(&self.job, self.number)? == self.device, "the mount has gone");
+        self.pen.write(note)
     }
 
     fn find_shader(&mut self) -> Result<()> {
@@ -209,9 +219,13 @@ impl Worker {
                 let right = output == self.job.output(task);
                 self.expect(right, || format!("the output of {task:?} differs"))
             }
-            None => self.pen.write(&Note::OutputGone { task, seen_ns: now_ns() }),
+            None => self.note_answer(&Note::OutputGone { task, seen_ns: now_ns() }),
         }
     }
+}
+
+fn device_of(job: &Job, worker: u64) -> io::Result<u64> {
+    Ok(job.mounts[job.node_of(worker)].metadata()?.dev())
 }
 
 pub fn if_present<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
