@@ -13,9 +13,10 @@ code has changed since, because they no longer deal the same cards. The regressi
 | `ENOSPC` from `chmod` of a hot file. 1 of 200 seeds. | The host needed a block for the receipt. | It falls back to the exclusive lock, which needs none. | `the_owner_of_a_hot_file_can_be_changed_on_a_full_volume` |
 | `ENOSPC` from `fsync`, with nothing to write. 4 of 1,500 seeds. | A write that had timed out, and so had reported an error already, then failed at the host, and that was kept for the next sync. | Only stores to mappings leave their errors to a sync. | `a_write_that_timed_out_does_not_fail_the_next_sync` |
 | `ENOSPC` from `unlink` on a full volume. Found by a script written on suspicion; 1,500 seeds had missed it. | In a hot directory an inode first notes which name is going. With a long name and inline data that takes a block, and those blocks used up the reserve that deleting depends on. | The note may not use the reserve. Without room for it, the node becomes the host and needs none. | `small_files_with_long_names_can_be_deleted_from_a_hot_directory` |
+| With one node hung but still sending heartbeats, requests on other nodes timed out after 25 s, and the hung node was not fenced. 1 of 200 lock seeds. | Any long wait on a node excused all its late demotes. The hung node waited for an inode that its own victim held, so each excused the other. | A demote that has started is not excused by a wait for an inode or the rename lock, which no demote needs. A *holder* that hangs in such a cycle is still excused until the waits time out. | `a_hung_demote_is_not_excused_by_a_wait_for_its_own_victim`, in `crates/lock` |
 | A seed failed, and then passed when replayed. | The member waited on `tokio::sync::watch`, which wakes its waiters in a random order. | `Notify` (ef65ce8). | `a_seed_replays_exactly` |
 
-The lock simulation found no bug in the lock machines, and none in the cluster but that last one.
+Only the last two came from the lock layer or the cluster. No run found a conflicting grant.
 
 ## One that it missed
 

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-/// What a lock protects. The lock layer treats all kinds alike, but for [`Kind::is_evictable`].
+/// What a lock protects. The lock layer treats all kinds alike, but for the methods below.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Kind {
     Inode,
@@ -20,6 +20,12 @@ pub enum Kind {
 }
 
 impl Kind {
+    /// No demote waits for these, since they come first in the order of locks. A node whose demotes
+    /// have hung must not be excused by its callers' waits for them, which may be waits for itself.
+    pub fn may_hold_up_a_demote(self) -> bool {
+        !matches!(self, Self::Inode | Self::Rename)
+    }
+
     /// Hosts and allocators work without holders on their locks, which therefore look idle however
     /// busy they are. A host lock goes with its inode's, and a node keeps only a few groups.
     pub fn is_evictable(self) -> bool {

@@ -43,8 +43,9 @@ use crate::{MemberState, TraceEvent, View};
 pub trait Demoter {
     /// Called for every loss of rights, after local holders have left and before the master is
     /// told. It is never called from inside another call to the member. `None` means that there is
-    /// nothing to do. The future may take other locks and make calls. If it fails, the member
-    /// gives up and is fenced.
+    /// nothing to do. The future may make calls, and take other locks if their kind
+    /// [may hold up a demote](crate::Kind::may_hold_up_a_demote). If it fails, the member gives up
+    /// and is fenced.
     fn demote(
         &self,
         lock: LockId,

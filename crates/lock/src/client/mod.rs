@@ -349,19 +349,22 @@ impl Client {
         }
     }
 
-    /// The table cannot tell which task waits for what, so any long wait on the node excuses all
-    /// of its late demotes. That errs towards not fencing, and the master bounds the error.
+    /// The table cannot tell which task waits for what, so any long wait on the node excuses each
+    /// late answer that it could explain. That errs towards not fencing, and the master bounds it.
     fn send_excuses(&mut self, now: Instant) {
         let is_old = |since: Instant| now - since >= EXCUSE_PERIOD;
         // Two, because a wait for a lock is no excuse for keeping that same lock.
-        let awaited: Vec<LockId> = (self.context.alarms.iter())
-            .map(|&(_, lock)| lock)
-            .filter(|lock| self.glocks[lock].awaits_master_since(&self.context).is_some_and(is_old))
-            .take(2)
-            .collect();
+        let awaited = (self.context.alarms.iter()).map(|&(_, lock)| lock).filter(|lock| {
+            self.glocks[lock].awaits_master_since(&self.context).is_some_and(is_old)
+        });
+        let by_holders: Vec<LockId> = awaited.clone().take(2).collect();
+        let by_demotes: Vec<LockId> =
+            awaited.filter(|lock| lock.kind.may_hold_up_a_demote()).take(2).collect();
         let excuses: Vec<(LockId, Blocked)> = (self.context.called_back.iter())
             .filter(|&(_, &since)| is_old(since))
             .filter_map(|(&lock, _)| {
+                let is_demoting = self.glocks.get(&lock).is_some_and(Glock::is_demoting);
+                let awaited = if is_demoting { &by_demotes } else { &by_holders };
                 let other = awaited.iter().find(|&&other| other != lock);
                 Some((lock, self.blocked.or(other.copied().map(Blocked::Lock))?))
             })

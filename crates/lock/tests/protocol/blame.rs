@@ -1,6 +1,6 @@
 //! Who is reported for fencing, and above all who is not.
 
-use glockworks_lock::{Blocked, Fault};
+use glockworks_lock::{Blocked, Fault, Kind, LockId};
 
 use crate::rig::*;
 
@@ -44,6 +44,19 @@ fn waiting_for_a_lock_is_no_excuse_for_keeping_that_lock() {
     rig.ask(B, EX);
     rig.pass(seconds(13));
     assert_eq!(rig.blamed, [(B, Fault::IgnoredCallback(LOCK))]);
+}
+
+#[test]
+fn a_hung_demote_is_not_excused_by_a_wait_for_its_own_victim() {
+    let other = LockId::new(Kind::Inode, 8, 0);
+    let mut rig = Rig::new(2);
+    rig.cache(A, LOCK, EX);
+    rig.request(B, other, rig.waiting_for(EX));
+    rig.run();
+    rig.ask(B, EX);
+    rig.request(A, other, rig.waiting_for(EX));
+    rig.pass(seconds(13));
+    assert_eq!(rig.blamed, [(A, Fault::IgnoredCallback(LOCK))]);
 }
 
 #[test]

@@ -341,6 +341,10 @@ impl Glock {
             && self.demote.is_none()
     }
 
+    pub fn is_demoting(&self) -> bool {
+        self.demote.is_some()
+    }
+
     /// No different from a new one.
     pub fn is_blank(&self) -> bool {
         self.mode == Mode::Unlocked && !self.stuck && self.is_idle()
