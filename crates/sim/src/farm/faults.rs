@@ -3,6 +3,8 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::future::join_all;
+
 use super::{Farm, eventually};
 use crate::devices::{Host, Route};
 use crate::world::{fault, world};
@@ -10,6 +12,9 @@ use crate::world::{fault, world};
 /// How long the workers hurry before a fault, and after it begins or ends.
 const LONGEST_RUN_UP: Duration = Duration::from_millis(200);
 pub(super) const AFTERMATH: Duration = Duration::from_millis(50);
+
+/// Long enough for a part of the farm to give up on the rest.
+const TIME_TO_TAKE_OVER: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
@@ -44,6 +49,9 @@ pub enum Fault {
     LoseQuorum,
     EraseView,
     RestoreOldView,
+    /// The view store goes back while all who know better are cut off from it, though not from the
+    /// disk. The rest restart, and go on from the old view.
+    ForkView,
 }
 
 impl Fault {
@@ -54,7 +62,7 @@ impl Fault {
         let master = || Host::Master(dice.below(farm.plan.masters.into()) as u8);
         let process = || if dice.percent(55) { node() } else { master() };
         let machine = || dice.pick(&[node(), master(), master(), Host::Disk, Host::ViewStore]);
-        match dice.below(34) {
+        match dice.below(36) {
             0..4 => Self::Kill(process()),
             4 => Self::PowerOff(process()),
             5..8 => Self::Pause(process()),
@@ -75,6 +83,7 @@ impl Fault {
             29 => Self::LoseQuorum,
             30 => Self::EraseView,
             31 => Self::RestoreOldView,
+            32..34 => Self::ForkView,
             _ => Self::Hang(node()),
         }
     }
@@ -127,6 +136,7 @@ impl Fault {
             Self::KillAtWrite => kill_at_write(farm, duration).await,
             Self::KillWithReplayer(host) => kill_with_replayer(farm, host, duration).await,
             Self::PowerCut => power_cut(farm, duration).await,
+            Self::ForkView => fork_view(farm, duration).await,
             Self::StallDisk => {
                 farm.disk.stall();
                 wait.await;
@@ -213,6 +223,23 @@ async fn kill_with_replayer(farm: &Rc<Farm>, host: Host, duration: Duration) {
         }
     };
     futures::join!(kill_for(farm, host, duration), strike_replayer);
+}
+
+async fn fork_view(farm: &Rc<Farm>, duration: Duration) {
+    let world = world();
+    let (restarted, knowing): (Vec<Host>, Vec<Host>) =
+        farm.nodes().chain(farm.masters()).partition(|_| world.dice.one_in(2));
+    fault(format_args!("only {knowing:?} remember the latest view"));
+    let mut routes = Vec::new();
+    for one in knowing.iter().map(|host| host.address()) {
+        let others = restarted.iter().chain([&Host::ViewStore]).map(|host| host.address());
+        routes.extend(others.flat_map(|other| [(one, other), (other, one)]));
+    }
+    routes.iter().for_each(|&route| farm.links.cut(route));
+    farm.view_store.restore_backup();
+    join_all(restarted.into_iter().map(|host| kill_for(farm, host, Duration::ZERO))).await;
+    world.sleep(duration + TIME_TO_TAKE_OVER).await;
+    routes.iter().for_each(|&route| farm.links.mend(route));
 }
 
 async fn power_cut(farm: &Rc<Farm>, duration: Duration) {

@@ -86,7 +86,9 @@ impl Farm {
             Fault::Partition | Fault::KillWithReplayer(_) | Fault::PowerCut => {
                 (self.nodes().collect(), true)
             }
-            Fault::EraseView | Fault::RestoreOldView => (self.nodes().collect(), true),
+            Fault::EraseView | Fault::RestoreOldView | Fault::ForkView => {
+                (self.nodes().collect(), true)
+            }
         };
         self.episode(suspects, excuses_errors, fault.inflict(self, duration)).await;
     }
