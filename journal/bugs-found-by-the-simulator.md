@@ -18,7 +18,16 @@ code has changed since, because they no longer deal the same cards. The regressi
 
 Only the last two came from the lock layer or the cluster. No run found a conflicting grant.
 
-## One that it missed
+But for the search that never yielded and the seed that did not replay, each of these tests has been
+seen to fail with its fix taken out, or before the fix was made.
+
+## Two that it missed
+
+The audit found that a full volume could get a healthy node fenced. Each dirty mapped page of a demote
+made its own search for room, which waits for the reaper. Random seeds map no files on a full volume,
+because the model cannot tell which stores were refused. A script then reproduced it: 99 pages took 1.3
+to 5.3 s, and 999 got the node fenced. Now a recall, or a host's batch, searches once
+(`a_demote_whose_pages_find_no_room_does_not_get_its_node_fenced`).
 
 Reading the code found that a hosted rename which timed out could land after its inode's lock had
 moved, so that an unlink of the old name freed an inode that still had the new one (fixed in 17db031).

@@ -15,7 +15,7 @@ use crate::interface::{Error, InodeId, PAGE_BYTES, Result, WriteAt};
 use crate::node::Node;
 use crate::setback::{Attempt, Setback};
 use crate::space::{self, Room};
-use crate::storage::{Step, Transaction, View};
+use crate::storage::{Step, Stop, Transaction, View, Want};
 
 /// Leaves room in an inode for a name in doubt, or a receipt or two.
 const INLINE_BYTES_MAX: u64 = 256;
@@ -147,6 +147,20 @@ fn write_segment(change: &mut Transaction, inode: InodeId, segment: &Segment) ->
     Ok(())
 }
 
+/// A search of a full volume is slow, and a demote may be waiting for a thousand pages. So once
+/// one page has found that it `is_full`, the rest make do with the room at hand.
+fn write_one_of_many(
+    change: &mut Transaction,
+    inode: InodeId,
+    segment: &Segment,
+    is_full: bool,
+) -> Step<()> {
+    match write_segment(change, inode, segment) {
+        Err(Stop::Wants(Want::Room(_))) if is_full => Err(Error::NoSpace.into()),
+        step => step,
+    }
+}
+
 fn write_blocks(
     change: &mut Transaction,
     inode: InodeId,
@@ -218,8 +232,15 @@ impl Node {
                 drop(self.post(state, &deferred, segment));
                 Ok(())
             }
-            Some((_, Mode::Exclusive, _)) => {
-                self.transact(|change| write_segment(change, inode, &segment)).await
+            Some((state, Mode::Exclusive, _)) => {
+                let recall = state.oldest_page_recall();
+                let is_full = recall.is_some() && recall == state.recall_without_room.get();
+                let write = |at: &mut Transaction| write_one_of_many(at, inode, &segment, is_full);
+                let written = self.transact(write).await;
+                if matches!(written, Err(Setback::Failed(Error::NoSpace))) {
+                    state.recall_without_room.set(recall);
+                }
+                written
             }
             _ => {
                 tracing::error!(inode = inode.0, offset, "refused a page written without its lock");
@@ -280,12 +301,14 @@ impl Site<'_> {
     /// One segment's lack of space is not the others', so each has its own outcome.
     pub(crate) async fn write(&self, segments: &[Segment]) -> Attempt<Vec<Result<()>>> {
         let mut outcomes = Vec::with_capacity(segments.len());
+        let mut is_full = false;
         for segment in segments {
-            match self.transact(|change| write_segment(change, self.inode(), segment)).await {
+            match self.transact(|at| write_one_of_many(at, self.inode(), segment, is_full)).await {
                 Ok(()) => outcomes.push(Ok(())),
                 Err(Setback::Failed(error))
                     if !matches!(error, Error::Fenced | Error::Unavailable(_)) =>
                 {
+                    is_full |= error == Error::NoSpace && !segment.may_grow;
                     outcomes.push(Err(error));
                 }
                 Err(setback) => return Err(setback),

@@ -1,7 +1,7 @@
 //! A full volume loses nothing, hangs nothing, and still lets files be deleted.
 
 use futures::future::join_all;
-use glockworks_fs::interface::WriteAt;
+use glockworks_fs::interface::{Seek, WriteAt};
 use glockworks_sim::files::call::{Call, Data, Name};
 
 use crate::stage::{NO_SPACE, Node, TINY, bytes, heat, tell};
@@ -68,5 +68,23 @@ fn fragmented_files_can_be_truncated_and_deleted() {
         }
         futures::join!(b.does(Call::Truncate(files[0], 0)), c.does(Call::Truncate(files[2], 0)));
         join_all(names.map(|name| b.does(Call::Unlink(name)))).await;
+    });
+}
+
+/// An orphan that is open elsewhere gives the reaper work, which each search for room waits for.
+#[test]
+fn a_demote_whose_pages_find_no_room_does_not_get_its_node_fenced() {
+    tell(TINY, async |_, [a, b, c]| {
+        let file = a.make_file("sparse", bytes(1, 4096)).await;
+        a.does(Call::Truncate(file, 1000 * 4096)).await;
+        let orphan = c.make_file("orphan", bytes(1, 1)).await;
+        c.does(Call::Open(orphan)).await;
+        a.unlink("orphan").await;
+        fill(&a).await;
+        for page in 1..1000 {
+            a.does(Call::Store(file, page * 4096, Data(bytes(2, 8)))).await;
+        }
+        assert_eq!(b.does(Call::Seek(file, 0, Seek::Hole)).await.number(), 4096);
+        c.does(Call::Close(orphan)).await;
     });
 }
