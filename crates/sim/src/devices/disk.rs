@@ -20,6 +20,7 @@ use super::links::{Host, Links};
 use crate::world::{ProcessId, detail, world};
 
 const LATEST_WRITE_OF_THE_DEAD: Duration = Duration::from_secs(20);
+const LATEST_NEWS_OF_FENCING: Duration = Duration::from_secs(4);
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Told which process made the write that set it off.
@@ -114,11 +115,21 @@ impl Client {
         let serve = Box::new(move |client: Rc<Self>| {
             let result = perform(&client).now_or_never().expect("memory answers at once");
             let links = Rc::clone(&client.disk.links);
-            links.carry((Host::Disk.address(), client.address), move || {
+            let route = (Host::Disk.address(), client.address);
+            let is_fenced = matches!(result, Err(DiskError::Fenced));
+            let deliver = move || {
                 client.in_flight.set(client.in_flight.get() - 1);
                 client.last_progress.set(crate::world::world().now());
                 drop(answer.send(result));
-            });
+            };
+            if is_fenced {
+                // Only the lease stops a node that is slow to learn of its fencing.
+                let world = crate::world::world();
+                let wait = world.dice.duration(Duration::ZERO..LATEST_NEWS_OF_FENCING);
+                world.after(wait, move || links.carry(route, deliver));
+            } else {
+                links.carry(route, deliver);
+            }
         });
         let client = Rc::clone(self);
         self.disk.links.carry((self.address, Host::Disk.address()), move || {
