@@ -30,22 +30,24 @@ run stopped after three failures, with those under way left to end.
 | A grant that crosses a cancel is dropped | A healthy node fenced | 8 of 8 |
 | A dead node's locks are freed before its replay | Conflicting grant | 6 of 9 |
 | A rebuild does not wait for the dead | Conflicting grant | 3 of 22 |
-| The ledger's check for a forked view is skipped | **Not caught** | 0 of 40 |
+| The ledger's check for a forked view is skipped | **Missed at first**; then a replay under a live owner | 0 of 40, then 3 of 100 |
+| Only half of the lease is waited out | **Missed at first**; then the same | 0 of 100, then 3 of 15 |
 | Forced writes are not forced | Checksums, fsck, a lost inode | 5 of 8 |
 | Names and attributes are not recalled | The model; a stale name | 6 of 6 |
 | The journal does not forget blocks that are handed on | The model; checksums | 4 of 10 |
 | A host ignores its receipts | An append done twice | 1 of 60 |
 
-A fork needs the view store to go back and then be written to before any master that remembers has
-mended it. That is rare here, so the cluster's own tests must carry that case. A tenth bug, halving
-the wait for the lease, gave no result: the run was cut off by a time limit, before the simulator's
-endless settling loop had been found.
+Both misses showed a world that was too kind. A fork needs the view store to go back and be written
+to before any master that remembers has mended it, which random faults hardly ever arranged; `ForkView`
+now does. And a fenced node that could reach the disk learnt of it within half a second, and gave its
+lease up by itself, so the wait never mattered; the disk's refusals may now take 4 s to arrive.
 
 ## Runs
 
 | Commit | What | Result |
 |---|---|---|
 | 340c873 | `locks`, from seed 0, stopped to free the machine | 1,909 seeds passed, none failed. The totals were not printed. A hundred earlier seeds averaged 185,000 requests answered by a master, which would make this about 350 million. |
+| fb7f12c | `locks` 0..4000 | One failure, seed 1186, after a hang. It passes after 7788c09, which mends how a hung node was excused. |
 
 Requests that reach a master are counted from outside, as grants plus refusals that name a holder.
 Requests that end as cancelled are left out, so the count is a lower bound. Those answered from the
