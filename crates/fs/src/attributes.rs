@@ -147,7 +147,7 @@ impl Node {
     ) -> Attempt<Cacheable<Attributes>> {
         let held = self.lock(inode, Mode::Shared).await?;
         let attributes = self.describe(&held).await?.attributes;
-        Ok(self.cacheable(&held, attributes))
+        Ok(self.cacheable_attributes(&held, attributes))
     }
 
     pub(crate) async fn set_attributes(

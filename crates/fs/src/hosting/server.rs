@@ -83,7 +83,7 @@ impl Node {
         if work.changes_only_names() {
             // A refusal changed nothing, so the times are not recent.
             if outcome.is_ok() {
-                deferred.glimpses.note_change();
+                deferred.glimpses.note_change(caller);
             }
         } else if work.changes_inode() {
             deferred.glimpses.wait_out().await;

@@ -10,7 +10,7 @@ use glockworks_runtime::{Instant, now, wall_clock};
 use rustc_hash::FxHashMap;
 
 use crate::hosting::Deferred;
-use crate::interface::{Cacheable, Error, InodeId};
+use crate::interface::{Attributes, Cacheable, Error, InodeId};
 use crate::names::KnownName;
 use crate::node::Node;
 use crate::signal::{Pass, Signal, Turnstile};
@@ -183,6 +183,20 @@ impl Node {
         } else {
             Duration::ZERO
         };
+        Cacheable { value, keep_for }
+    }
+
+    /// As [`Self::cacheable`], but the attributes of a deferred directory last as its glimpse does.
+    pub(crate) fn cacheable_attributes(
+        &self,
+        state: &InodeState,
+        attributes: Attributes,
+    ) -> Cacheable<Attributes> {
+        let glimpse = state.deferred().filter(|_| !state.demoting.get()).and_then(|deferred| {
+            Some((deferred.glimpses.current()?.attributes, deferred.glimpses.time_left()))
+        });
+        let Some((value, time_left)) = glimpse else { return self.cacheable(state, attributes) };
+        let keep_for = time_left.min(self.member.lease_left()).saturating_sub(LEASE_MARGIN);
         Cacheable { value, keep_for }
     }
 

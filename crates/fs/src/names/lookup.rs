@@ -61,7 +61,7 @@ impl Node {
                 self.remember_name(&directory, name, child);
             }
             let mut entry =
-                self.cacheable_name(&directory, Some(self.cacheable(&held, attributes)));
+                self.cacheable_name(&directory, Some(self.cacheable_attributes(&held, attributes)));
             if directory.demotes() != demotes {
                 entry.keep_for = Duration::ZERO;
             }
