@@ -82,6 +82,7 @@ impl Filesystem {
             member,
             upper,
             geometry,
+            settings,
             storage: Storage::new(disk, geometry, &settings),
             space: Space::new(&geometry, slot),
             inodes: Default::default(),

@@ -8,6 +8,7 @@ use glockworks_cluster::Member;
 use glockworks_format::Geometry;
 use glockworks_runtime::{Instant, Tasks, now, sleep, timeout_at, yield_now};
 
+use crate::Settings;
 use crate::interface::{Error, Result, UpperCache};
 use crate::locking::InodeTable;
 use crate::setback::{Attempt, Setback};
@@ -28,6 +29,7 @@ pub(crate) struct Node {
     pub(crate) member: Rc<Member>,
     pub(crate) upper: Rc<dyn UpperCache>,
     pub(crate) geometry: Geometry,
+    pub(crate) settings: Settings,
     pub(crate) storage: Storage,
     pub(crate) space: Space,
     pub(crate) inodes: InodeTable,

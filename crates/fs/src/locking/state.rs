@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 
 use crate::hosting::Deferred;
 use crate::interface::{Attributes, Cacheable, Error, InodeId};
-use crate::names::KnownName;
+use crate::names::{KnownName, Scout};
 use crate::node::Node;
 use crate::signal::{Pass, Signal, Turnstile};
 
@@ -71,6 +71,7 @@ pub(crate) struct InodeState {
     /// Why data that was accepted could not be written. The next sync reports it.
     pub(crate) write_error: RefCell<Option<Error>>,
     pub(crate) name: KnownName,
+    pub(crate) scout: Scout,
     deferred: RefCell<Option<Rc<Deferred>>>,
 }
 
@@ -93,6 +94,7 @@ impl InodeState {
             open_holder: RefCell::default(),
             write_error: RefCell::default(),
             name: KnownName::default(),
+            scout: Scout::default(),
             deferred: RefCell::default(),
         }
     }

@@ -42,6 +42,9 @@ impl Node {
             };
             // The order of locks is by id, so the directory's cannot be kept.
             drop(held);
+            if self.inodes.get(child.inode).is_none() {
+                self.note_cold_lookup(&directory);
+            }
             let held = self.lock(child.inode, Mode::Shared).await?;
             let attributes = match self.describe(&held).await {
                 Ok(description) if description.attributes.links > 0 => description.attributes,
@@ -76,6 +79,7 @@ impl Node {
         limit: usize,
     ) -> Attempt<Vec<Listed>> {
         let held = self.lock(directory, Mode::Shared).await?;
+        held.scout.note_listing(position);
         let work = Work::List { position, limit: limit.min(4096) };
         Ok(answer!(Listed, self.perform(&held, work).await?))
     }

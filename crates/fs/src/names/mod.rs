@@ -12,6 +12,7 @@ mod links;
 mod lookup;
 mod remove;
 mod rename;
+mod scout;
 
 use std::rc::Rc;
 
@@ -20,6 +21,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::known::KnownName;
 pub(crate) use self::links::require_sure;
+pub(crate) use self::scout::Scout;
 use crate::interface::{Error, InodeId, Result};
 use crate::locking::LockSet;
 use crate::node::Node;
