@@ -6,6 +6,7 @@
 //! The bytes past a file's size in its last block are garbage, so whatever makes a file longer
 //! clears them first. A tiny file's bytes lie *inline*, in its inode, in place of its first block.
 
+mod fill;
 mod open;
 mod read;
 mod shape;
@@ -15,6 +16,7 @@ use std::ops::Range;
 
 use glockworks_format::{FileType, Inode};
 
+pub(crate) use self::fill::Guesses;
 pub(crate) use self::read::{Layout, locate};
 pub(crate) use self::shape::{drop_last_extents, resize};
 use crate::interface::{Error, InodeId, PAGE_BYTES};
@@ -24,7 +26,7 @@ const PAGE: usize = PAGE_BYTES as usize;
 const SIZE_MAX: u64 = i64::MAX as u64;
 
 /// The pages that some bytes touch.
-fn pages_of(offset: u64, length: usize) -> Range<u64> {
+pub(crate) fn pages_of(offset: u64, length: usize) -> Range<u64> {
     offset / PAGE_BYTES..offset.saturating_add(length as u64).div_ceil(PAGE_BYTES)
 }
 

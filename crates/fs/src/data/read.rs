@@ -69,7 +69,7 @@ impl Node {
     }
 
     /// The caller holds whatever locks cover the pages.
-    async fn read_locked(
+    pub(super) async fn read_locked(
         self: &Rc<Self>,
         state: &InodeState,
         offset: u64,
@@ -96,22 +96,6 @@ impl Node {
         let _pages =
             self.lock_pages(&held, pages_of(offset, length as usize), Mode::Shared).await?;
         self.read_locked(&held, offset, length.into()).await
-    }
-
-    pub(crate) async fn fill(
-        self: &Rc<Self>,
-        inode: InodeId,
-        pages: Range<u64>,
-        writable: bool,
-    ) -> Attempt<Bytes> {
-        let mode = if writable { Mode::Exclusive } else { Mode::Shared };
-        let held = self.lock(inode, mode).await?;
-        let _pages = self.lock_pages_to_fill(&held, pages.clone(), mode).await?;
-        let length = (pages.end - pages.start) * PAGE_BYTES;
-        let data = self.read_locked(&held, pages.start * PAGE_BYTES, length).await?;
-        // Pages have no timeout, so they must not be handed out after the lease has lapsed.
-        self.confirm_lease().await;
-        Ok(data)
     }
 
     pub(crate) async fn seek(

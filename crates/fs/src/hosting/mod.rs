@@ -31,6 +31,7 @@ pub(crate) use self::execute::Site;
 use self::glimpse::Glimpses;
 use self::outbox::Outbox;
 pub(crate) use self::work::{Answer, Description, Segment, Serial, Work, answer};
+use crate::data::Guesses;
 use crate::interface::InodeId;
 use crate::locking::PageLocks;
 use crate::signal::{Pass, Turnstile};
@@ -51,6 +52,7 @@ pub(crate) struct Deferred {
     pub(crate) appending: Mutex<()>,
     pub(crate) outbox: Outbox,
     pub(crate) pages: PageLocks,
+    pub(crate) guesses: Guesses,
     /// A directory's mode and group, which only an exclusive lock can change.
     pub(crate) inheritance: Cell<Option<(u32, u32)>>,
     /// Which inodes may know their names in this directory. See [`crate::names::KnownName`].
@@ -70,6 +72,7 @@ impl Deferred {
             appending: Mutex::default(),
             outbox: Outbox::default(),
             pages: PageLocks::default(),
+            guesses: Guesses::default(),
             inheritance: Cell::default(),
             name_hints: RefCell::default(),
         }

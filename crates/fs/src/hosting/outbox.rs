@@ -12,6 +12,7 @@ use glockworks_runtime::sleep;
 use tokio::sync::oneshot;
 
 use super::{Deferred, Segment, Work, answer};
+use crate::data::pages_of;
 use crate::interface::{Error, Result};
 use crate::locking::InodeState;
 use crate::node::Node;
@@ -62,6 +63,7 @@ impl Node {
         segment: Segment,
     ) -> oneshot::Receiver<Result<()>> {
         let (outbox, (sender, outcome)) = (&deferred.outbox, oneshot::channel());
+        deferred.guesses.spoil(pages_of(segment.offset, segment.data.len()));
         outbox.bytes.update(|bytes| bytes + segment.data.len());
         outbox.queue.borrow_mut().push_back((segment, sender));
         if outbox.posted.replace(outbox.posted.get() + 1) == outbox.delivered.get() {

@@ -7,22 +7,15 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::rc::Rc;
-use std::time::Duration;
 
 use futures::future::join_all;
 use glockworks_cluster::{Holder, Kind, LockError, LockId, Mode, Request, Wait};
-use glockworks_runtime::{Instant, now, yield_now};
+use glockworks_runtime::yield_now;
 
 use super::{ALL_PAGES, InodeState, patient};
 use crate::hosting::Deferred;
 use crate::interface::{Error, InodeId, Result};
 use crate::node::Node;
-
-/// A guess may take this many pages from other nodes, and only a few guesses in a while may.
-/// Nodes that keep working side by side thus soon leave each other alone.
-const CLAIMED_PAGES_MAX: u64 = 32;
-const CLAIMS_PER_WHILE: u32 = 4;
-const CLAIM_WHILE: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(crate) struct PageLocks {
@@ -30,24 +23,11 @@ pub(crate) struct PageLocks {
     /// Pages whose demotes began in this turn of the event loop.
     leaving: RefCell<Vec<u64>>,
     has_filled: Cell<bool>,
-    /// The page after the last one that was asked for alone, and so was certainly used.
-    after_fault: Cell<Option<u64>>,
-    claims: Cell<(Instant, u32)>,
 }
 
 impl PageLocks {
-    /// Whether a guess goes on from a page in use, as when a process works its way through a range.
-    fn may_claim(&self, pages: &Range<u64>) -> bool {
-        if self.after_fault.get() != Some(pages.start)
-            || pages.end - pages.start > CLAIMED_PAGES_MAX
-        {
-            return false;
-        }
-        let (since, claims) = Some(self.claims.get())
-            .filter(|(since, _)| since.elapsed() < CLAIM_WHILE)
-            .unwrap_or((now(), 0));
-        self.claims.set((since, claims + 1));
-        claims < CLAIMS_PER_WHILE
+    pub(crate) fn note_fill(&self) {
+        self.has_filled.set(true);
     }
 }
 
@@ -106,25 +86,17 @@ impl Node {
         }
     }
 
-    /// As [`Self::lock_pages`], but several pages are only a guess at what will be used, and are
-    /// not as a rule taken from another node.
-    pub(crate) async fn lock_pages_to_fill(
+    /// As [`Self::lock_pages`], for a guess: it takes nothing from another node.
+    pub(crate) async fn try_all_pages(
         &self,
-        state: &InodeState,
+        inode: InodeId,
+        deferred: &Deferred,
         pages: Range<u64>,
         mode: Mode,
     ) -> Result<Vec<Holder>> {
-        let Some(deferred) = state.deferred() else { return Ok(Vec::new()) };
-        deferred.pages.has_filled.set(true);
         let count = pages.end - pages.start;
-        if count <= 1 {
-            deferred.pages.after_fault.set(Some(pages.end));
-        }
-        if count <= 1 || deferred.pages.may_claim(&pages) {
-            return self.lock_pages(state, pages, mode).await;
-        }
         let request = Request::new(mode, Wait::Try);
-        let holders = self.try_pages((state.id, &deferred), pages, request).await?;
+        let holders = self.try_pages((inode, deferred), pages, request).await?;
         if holders.len() as u64 == count { Ok(holders) } else { Err(Error::OnePageAtATime) }
     }
 
@@ -151,6 +123,7 @@ impl Node {
         to: Mode,
     ) {
         let PageLocks { cached, leaving, .. } = &deferred.pages;
+        deferred.guesses.spoil(page..page + 1);
         // Another node mostly wants a run of pages, and one recall of it is far cheaper than many.
         if to == Mode::Unlocked && cached.borrow_mut().remove(&page) {
             leaving.borrow_mut().push(page);
@@ -179,6 +152,7 @@ impl Node {
         else {
             return;
         };
+        deferred.guesses.start_afresh();
         let node = Rc::clone(self);
         self.tasks.spawn(async move {
             node.recall_pages(&state, ALL_PAGES, false).await;
