@@ -26,8 +26,9 @@ seen to fail with its fix taken out, or before the fix was made.
 The audit found that a full volume could get a healthy node fenced. Each dirty mapped page of a demote
 made its own search for room, which waits for the reaper. Random seeds map no files on a full volume,
 because the model cannot tell which stores were refused. A script then reproduced it: 99 pages took 1.3
-to 5.3 s, and 999 got the node fenced. Now a recall, or a host's batch, searches once
-(`a_demote_whose_pages_find_no_room_does_not_get_its_node_fenced`).
+to 5.3 s, and 999 got the node fenced. The test is
+`a_demote_whose_pages_find_no_room_does_not_get_its_node_fenced`, and the fix is in
+[searching-a-full-volume.md](searching-a-full-volume.md).
 
 Reading the code found that a hosted rename which timed out could land after its inode's lock had
 moved, so that an unlink of the old name freed an inode that still had the new one (fixed in 17db031).

@@ -18,3 +18,8 @@ ways in, and each script fails when only its own fix is taken out:
 
 The other option, reasoned about but not built, was an unsure link for every rename. It would add a
 commit to each task of the main job, for a case that needs a fault.
+
+Two scripts came later, and each was seen to fail with its fix taken out.
+`a_rename_whose_caller_dies_before_its_commit_takes_the_old_name_away` covers the first way in for a dead
+caller. `a_write_in_doubt_cannot_land_after_a_newer_one` covers the same commit's fix for data: a batch that
+was sent again under the same tenure let its first copy, held up on a cut link, undo a newer write.

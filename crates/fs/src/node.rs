@@ -14,7 +14,7 @@ use crate::locking::InodeTable;
 use crate::setback::{Attempt, Setback};
 use crate::signal::Signal;
 use crate::space::Space;
-use crate::storage::{Step, Stop, Storage, Transaction, View, Want};
+use crate::storage::{Owner, Step, Stop, Storage, Transaction, View, Want};
 
 /// Under the promised 30 s, and over the wait for one lock, whose failure says more.
 const CALL_DEADLINE: Duration = Duration::from_secs(26);
@@ -166,13 +166,14 @@ impl Node {
             match want {
                 Want::Block(place) => self.storage.load(place).await?,
                 Want::Edge { inode, block } => self.storage.load_edge(inode, block).await?,
+                Want::Commit(inode) => self.storage.commit(Owner::Inode(inode)).await?,
                 Want::Group(number) => {
                     drop(group.take());
                     group = Some(Box::pin(self.take_group(number)).await?);
                 }
-                Want::Room(room) => {
+                Want::Room(room, search) => {
                     drop(group.take());
-                    group = Box::pin(self.find_room(room, &mut scraps)).await?;
+                    group = Box::pin(self.find_room(room, search, &mut scraps)).await?;
                 }
             }
         }

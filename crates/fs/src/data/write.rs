@@ -14,8 +14,8 @@ use crate::hosting::{Segment, Serial, Site, Work, answer};
 use crate::interface::{Error, InodeId, PAGE_BYTES, Result, WriteAt};
 use crate::node::Node;
 use crate::setback::{Attempt, Setback};
-use crate::space::{self, Room};
-use crate::storage::{Step, Stop, Transaction, View, Want};
+use crate::space::{self, Room, Search};
+use crate::storage::{Step, Transaction, View};
 
 /// Leaves room in an inode for a name in doubt, or a receipt or two.
 const INLINE_BYTES_MAX: u64 = 256;
@@ -93,10 +93,14 @@ pub(super) fn store_pages(
     first: u64,
     pages: Vec<(Bytes, bool)>,
 ) -> Step<()> {
+    let (size, written) = (change.inode(inode)?.size.get(), first..first + pages.len() as u64);
+    if !size.is_multiple_of(PAGE_BYTES) && written.contains(&(size / PAGE_BYTES)) {
+        change.require_shrink_committed(inode)?;
+    }
     if first == 0 {
         inline::write(change, change.tree(inode), &[])?;
     }
-    let mapped = allocate_pages(change, inode, first..first + pages.len() as u64)?;
+    let mapped = allocate_pages(change, inode, written)?;
     let blocks = mapped.into_iter().flat_map(|extent| extent.physical..extent.run().end());
     for (block, (page, is_edge)) in blocks.zip(pages) {
         change.write_data(inode, block, page, is_edge);
@@ -113,6 +117,7 @@ pub(super) fn clear_tail(change: &mut Transaction, inode: InodeId, size: u64) ->
         && change.edge(inode, extent.physical)?[used..].iter().any(|&byte| byte != 0)
         && let Some(contents) = page_contents(change, inode, page, size)?
     {
+        change.require_shrink_committed(inode)?;
         change.write_data(inode, extent.physical, contents.freeze(), true);
     }
     Ok(())
@@ -122,6 +127,9 @@ fn write_segment(change: &mut Transaction, inode: InodeId, segment: &Segment) ->
     let size = regular_file(change, inode)?.size.get();
     let (offset, mut data) = (segment.offset, segment.data.clone());
     if !segment.may_grow {
+        if change.search == Search::Always {
+            change.search = Search::UnlessJustFailed;
+        }
         data.truncate(size.saturating_sub(offset).try_into().unwrap_or(usize::MAX));
     }
     if data.is_empty() {
@@ -145,20 +153,6 @@ fn write_segment(change: &mut Transaction, inode: InodeId, segment: &Segment) ->
         drop_privileges(stored);
     }
     Ok(())
-}
-
-/// A search of a full volume is slow, and a demote may be waiting for a thousand pages. So once
-/// one page has found that it `is_full`, the rest make do with the room at hand.
-fn write_one_of_many(
-    change: &mut Transaction,
-    inode: InodeId,
-    segment: &Segment,
-    is_full: bool,
-) -> Step<()> {
-    match write_segment(change, inode, segment) {
-        Err(Stop::Wants(Want::Room(_))) if is_full => Err(Error::NoSpace.into()),
-        step => step,
-    }
 }
 
 fn write_blocks(
@@ -232,15 +226,8 @@ impl Node {
                 drop(self.post(state, &deferred, segment));
                 Ok(())
             }
-            Some((state, Mode::Exclusive, _)) => {
-                let recall = state.oldest_page_recall();
-                let is_full = recall.is_some() && recall == state.recall_without_room.get();
-                let write = |at: &mut Transaction| write_one_of_many(at, inode, &segment, is_full);
-                let written = self.transact(write).await;
-                if matches!(written, Err(Setback::Failed(Error::NoSpace))) {
-                    state.recall_without_room.set(recall);
-                }
-                written
+            Some((_, Mode::Exclusive, _)) => {
+                self.transact(|change| write_segment(change, inode, &segment)).await
             }
             _ => {
                 tracing::error!(inode = inode.0, offset, "refused a page written without its lock");
@@ -301,14 +288,21 @@ impl Site<'_> {
     /// One segment's lack of space is not the others', so each has its own outcome.
     pub(crate) async fn write(&self, segments: &[Segment]) -> Attempt<Vec<Result<()>>> {
         let mut outcomes = Vec::with_capacity(segments.len());
-        let mut is_full = false;
+        let mut search = Search::Always;
         for segment in segments {
-            match self.transact(|at| write_one_of_many(at, self.inode(), segment, is_full)).await {
+            let write = |change: &mut Transaction| {
+                change.search = search;
+                write_segment(change, self.inode(), segment)
+            };
+            match self.transact(write).await {
                 Ok(()) => outcomes.push(Ok(())),
                 Err(Setback::Failed(error))
                     if !matches!(error, Error::Fenced | Error::Unavailable(_)) =>
                 {
-                    is_full |= error == Error::NoSpace && !segment.may_grow;
+                    // A page of a mapping may have failed on the strength of an older search.
+                    if error == Error::NoSpace && segment.may_grow {
+                        search = Search::Never;
+                    }
                     outcomes.push(Err(error));
                 }
                 Err(setback) => return Err(setback),

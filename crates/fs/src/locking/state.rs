@@ -58,8 +58,6 @@ pub(crate) struct InodeState {
     ahead_of_demote: Turnstile,
     /// The recalls of pages that have not ended, by number, oldest first.
     page_recalls: RefCell<Vec<u64>>,
-    /// The last of them in which a page found the volume full.
-    pub(crate) recall_without_room: Cell<Option<u64>>,
     /// Made here, and the lock has never been anywhere else.
     pub(crate) only_here: Cell<bool>,
     /// When the inode last changed by the wall clock, if it has been read. Only ever a hint.
@@ -87,7 +85,6 @@ impl InodeState {
             recall_started: Signal::default(),
             ahead_of_demote: Turnstile::default(),
             page_recalls: RefCell::default(),
-            recall_without_room: Cell::default(),
             only_here: Cell::default(),
             modified_seconds: Cell::new(i64::MAX),
             opens: Cell::default(),
@@ -143,7 +140,7 @@ impl InodeState {
         self.deferred.take();
     }
 
-    pub(crate) fn oldest_page_recall(&self) -> Option<u64> {
+    pub(super) fn oldest_page_recall(&self) -> Option<u64> {
         self.page_recalls.borrow().first().copied()
     }
 

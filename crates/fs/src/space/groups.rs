@@ -7,9 +7,9 @@ use bytes::Bytes;
 use futures::future::join_all;
 use glockworks_cluster::{Holder, Kind, LockError, LockId, Mode, Request, Wait};
 use glockworks_format::{BLOCK_BYTES, GroupHeader, GroupMap, Place, seal};
-use glockworks_runtime::timeout;
+use glockworks_runtime::{now, timeout};
 
-use super::{Room, rooms};
+use super::{Room, Search, Space, rooms};
 use crate::interface::{Error, Result};
 use crate::locking::patient;
 use crate::node::Node;
@@ -60,37 +60,67 @@ impl Node {
     pub(crate) async fn find_room(
         self: &Rc<Self>,
         room: Room,
+        search: Search,
         scraps: &mut usize,
     ) -> Attempt<Option<Holder>> {
+        let Space { searching, shortage, reaper, .. } = &self.space;
+        let is_hopeless = match search {
+            Search::Always => false,
+            Search::UnlessJustFailed => shortage.has_just_failed(reaper.has_litter()),
+            Search::Never => true,
+        };
+        if is_hopeless && room == Room::Blocks {
+            return Err(Error::NoSpace.into());
+        }
         let at_hand = || {
             self.inspect(View::Current, move |reading| {
                 Ok(rooms(reading, room)?.iter().map(|(_, free)| free).sum::<u32>())
             })
         };
-        let (too_little, mut reaped) = (at_hand().await?, false);
+        let (started, too_little, mut reaped) = (now(), at_hand().await?, false);
         loop {
             {
-                let _searching = self.space.searching.lock().await;
+                let asked = self.next_number();
+                let _searching = searching.lock().await;
                 if at_hand().await? > too_little {
                     return Ok(None);
                 }
-                for round in [Round::Unused, Round::Ample] {
-                    if let Some(holder) = self.search(room, round, u32::MAX).await? {
-                        return Ok(Some(holder));
-                    }
-                }
-                if *scraps < GROUPS_KEPT
-                    && let Some(holder) = self.search(room, Round::Scraps, u32::MAX).await?
+                if !shortage.was_empty_since(room, asked)
+                    && let Some(holder) = self.pass_over_groups(room, scraps).await?
                 {
-                    *scraps += 1;
                     return Ok(Some(holder));
                 }
             }
             if room == Room::Reserve || std::mem::replace(&mut reaped, true) {
+                if room == Room::Blocks {
+                    shortage.note_failure(search, started);
+                }
                 return Err(Error::NoSpace.into());
             }
-            _ = timeout(REAPING_PATIENCE, self.space.reaper.hurry()).await;
+            _ = timeout(REAPING_PATIENCE, reaper.hurry()).await;
         }
+    }
+
+    async fn pass_over_groups(
+        self: &Rc<Self>,
+        room: Room,
+        scraps: &mut usize,
+    ) -> Result<Option<Holder>> {
+        let started = self.next_number();
+        for round in [Round::Unused, Round::Ample] {
+            if let Some(holder) = self.search(room, round, u32::MAX).await? {
+                return Ok(Some(holder));
+            }
+        }
+        if *scraps >= GROUPS_KEPT {
+            return Ok(None);
+        }
+        let found = self.search(room, Round::Scraps, u32::MAX).await?;
+        match found {
+            Some(_) => *scraps += 1,
+            None => self.space.shortage.note_empty_pass(room, started),
+        }
+        Ok(found)
     }
 
     async fn search(
@@ -119,6 +149,9 @@ impl Node {
                 if u64::from(guess) < enough || self.space.groups.borrow().contains(&group) {
                     continue;
                 }
+                if self.space.is_damaged(group) {
+                    continue;
+                }
                 let request = patient(Mode::Exclusive);
                 let request = Request { wait: wait.unwrap_or(request.wait), ..request };
                 let holder = match self.member.acquire(group_lock(group), request).await {
@@ -126,7 +159,10 @@ impl Node {
                     acquired => acquired?,
                 };
                 match self.open_group(group, holder, room).await {
-                    Ok((_, 0)) | Err(Error::Damaged(_)) => {}
+                    Ok((_, 0)) => {}
+                    Err(Error::Damaged(_)) => {
+                        _ = self.space.damaged_groups.borrow_mut().insert(group)
+                    }
                     Ok((holder, _)) => return Ok(Some(holder)),
                     Err(error) => return Err(error),
                 }

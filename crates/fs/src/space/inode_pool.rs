@@ -9,7 +9,7 @@ use std::rc::Rc;
 
 use glockworks_cluster::{Kind, Mode, Request, Wait};
 
-use super::{Room, header, rooms};
+use super::{Room, Search, header, rooms};
 use crate::interface::InodeId;
 use crate::locking::lock_of;
 use crate::node::Node;
@@ -38,7 +38,7 @@ impl InodePool {
         let going_on = rooms.iter().any(|&(group, _)| group == last_group)
             && header(reading, last_group)?.next_free_inode(next_index).is_some();
         let (group, mut index) = match rooms.iter().max_by_key(|(_, free)| free) {
-            None => return Err(Stop::Wants(Want::Room(Room::Inodes))),
+            None => return Err(Stop::Wants(Want::Room(Room::Inodes, Search::Always))),
             Some(_) if going_on => (last_group, next_index),
             Some(&(emptiest, _)) => (emptiest, 0),
         };

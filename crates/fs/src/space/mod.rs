@@ -8,14 +8,18 @@
 mod groups;
 mod inode_pool;
 mod reaper;
+mod shortage;
 mod usage;
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 
 use glockworks_format::{Blocks, BlocksMut, Geometry, GroupHeader, Run};
 
 use self::inode_pool::InodePool;
 use self::reaper::Reaper;
+pub(crate) use self::shortage::Search;
+use self::shortage::Shortage;
 use self::usage::OthersUsage;
 use crate::interface::InodeId;
 use crate::signal::Signal;
@@ -47,11 +51,14 @@ pub(crate) struct Space {
     slot_inode: InodeId,
     /// The groups whose locks this node has and is not giving up, oldest first.
     groups: RefCell<Vec<u32>>,
+    /// Groups that are left alone, for fsck to mend.
+    damaged_groups: RefCell<BTreeSet<u32>>,
     /// The end of the last allocation, where the next new file goes.
     next_block: Cell<u64>,
     /// Where the search for a group goes on. It starts at a different place for each slot.
     next_group: Cell<u32>,
     searching: tokio::sync::Mutex<()>,
+    shortage: Shortage,
     running_low: Cell<bool>,
     ran_low: Signal,
     pool: InodePool,
@@ -66,9 +73,11 @@ impl Space {
         Self {
             slot_inode: InodeId(geometry.slot_inode(slot)),
             groups: RefCell::default(),
+            damaged_groups: RefCell::default(),
             next_block: Cell::default(),
             next_group: Cell::new(home as u32),
             searching: tokio::sync::Mutex::default(),
+            shortage: Shortage::default(),
             running_low: Cell::new(true),
             ran_low: Signal::default(),
             pool: InodePool::new(),
@@ -79,6 +88,10 @@ impl Space {
 
     pub(crate) fn slot_inode(&self) -> InodeId {
         self.slot_inode
+    }
+
+    fn is_damaged(&self, group: u32) -> bool {
+        self.damaged_groups.borrow().contains(&group)
     }
 
     pub(crate) fn lose_group(&self, group: u32) {
@@ -134,7 +147,7 @@ pub(crate) fn allocate(
         .and_then(near)
         .or_else(|| near(space.next_block.get()))
         .or_else(|| rooms.iter().max_by_key(|(_, free)| free).map(|&found| (found, 0)))
-        .ok_or(Stop::Wants(Want::Room(room)))?;
+        .ok_or(Stop::Wants(Want::Room(room, transaction.search)))?;
     let run = header_mut(transaction, group)?
         .allocate(goal, wanted.min(free))
         .expect("a verified header's free count is right");

@@ -30,6 +30,8 @@ const PAUSE: Duration = Duration::from_millis(500);
 const BATCH: usize = 256;
 const ITEMS_PER_TRANSACTION: usize = 16;
 const CARETAKER_PAUSE: Duration = Duration::from_secs(2);
+/// For each list of a vacant slot. A new node may be waiting for the slot meanwhile.
+const CARETAKER_TURN: Duration = Duration::from_secs(1);
 /// Whoever has this lock looks after the slots that no node has.
 const CARETAKER: LockId = LockId::new(Kind::Slot, u64::MAX, 0);
 
@@ -45,6 +47,10 @@ pub(super) struct Reaper {
 }
 
 impl Reaper {
+    pub(super) fn has_litter(&self) -> bool {
+        self.littered.get() || self.rounds_started.get() > self.rounds_ended.get()
+    }
+
     /// Ends when a whole round has been made, unless there is nothing to free.
     pub(super) async fn hurry(&self) {
         let round = self.rounds_started.get() + u64::from(self.littered.get());
@@ -71,7 +77,7 @@ impl Node {
             _ = timeout(PAUSE, reaper.changed.until(|| reaper.hurried.take())).await;
             reaper.littered.set(false);
             reaper.rounds_started.update(|rounds| rounds + 1);
-            if !self.reap(self.space.slot_inode, usize::MAX).await {
+            if !self.reap(self.space.slot_inode, None).await {
                 self.space.note_litter();
             }
             reaper.rounds_ended.update(|rounds| rounds + 1);
@@ -109,8 +115,7 @@ impl Node {
             for slot in littered {
                 let lock = LockId::new(Kind::Slot, slot.into(), 0);
                 if let Ok(holder) = self.member.acquire(lock, attempt).await {
-                    // Only a little at a time, since a new node may be waiting for the slot.
-                    self.reap(InodeId(self.geometry.slot_inode(slot)), 16).await;
+                    self.reap(InodeId(self.geometry.slot_inode(slot)), Some(CARETAKER_TURN)).await;
                     drop(holder);
                     self.member.release(lock).await;
                 }
@@ -118,41 +123,36 @@ impl Node {
         }
     }
 
-    /// Makes one round, of at most so many batches of each list. True if it left nothing.
-    async fn reap(self: &Rc<Self>, slot: InodeId, batches: usize) -> bool {
-        let round = async {
-            let left = self.reap_orphans(slot, batches).await?;
-            let mut groups = self.clear_pending_inodes(slot, batches).await?;
-            groups.extend(self.clear_pending_frees(slot, batches).await?);
-            // Nodes in search of room read the headers in place.
-            for group in groups {
-                self.storage.commit(Owner::Group(group)).await?;
+    /// Makes one round, spending at most `turn` on each list. True if there is nothing to try again.
+    async fn reap(self: &Rc<Self>, slot: InodeId, turn: Option<Duration>) -> bool {
+        let mut groups = BTreeSet::new();
+        let mut done = take_turn(turn, self.reap_orphans(slot)).await;
+        done &= take_turn(turn, self.clear_pending_inodes(slot, &mut groups)).await;
+        done &= take_turn(turn, self.clear_pending_frees(slot, &mut groups)).await;
+        // Nodes in search of room read the headers in place.
+        for group in groups {
+            if self.storage.commit(Owner::Group(group)).await.is_ok() {
                 self.storage.publish(Owner::Group(group));
             }
-            Attempt::Ok(left == 0)
-        };
-        round.await.unwrap_or_else(|setback| {
-            tracing::warn!(?setback, "could not free deleted space yet");
-            false
-        })
+        }
+        done
     }
 
-    /// Returns how many must be tried again.
-    async fn reap_orphans(self: &Rc<Self>, slot: InodeId, batches: usize) -> Attempt<usize> {
-        let (tree, mut from, mut left) = (self.geometry.tree(slot.0), 0, 0);
-        for _ in 0..batches {
+    /// False if some must be tried again.
+    async fn reap_orphans(self: &Rc<Self>, slot: InodeId) -> Attempt<bool> {
+        let (tree, mut from, mut done) = (self.geometry.tree(slot.0), 0, true);
+        loop {
             let listed =
                 self.inspect(View::Current, |at| orphans::list(at, tree, from, BATCH)).await?;
             let each = listed.iter().map(|&inode| {
                 self.call_patiently(async move || self.reap_orphan(tree, InodeId(inode)).await)
             });
-            left += join_all(each).await.iter().filter(|reaped| **reaped != Ok(true)).count();
+            done &= join_all(each).await.iter().all(|reaped| *reaped == Ok(true));
             match listed.last() {
                 Some(last) if listed.len() == BATCH => from = last.saturating_add(1),
-                _ => break,
+                _ => return Ok(done),
             }
         }
-        Ok(left)
     }
 
     async fn reap_orphan(self: &Rc<Self>, slot: Tree, inode: InodeId) -> Attempt<bool> {
@@ -199,64 +199,92 @@ impl Node {
         }
     }
 
-    /// Returns the groups that it changed.
     async fn clear_pending_inodes(
         self: &Rc<Self>,
         slot: InodeId,
-        batches: usize,
-    ) -> Attempt<BTreeSet<u32>> {
-        let (tree, mut groups) = (self.geometry.tree(slot.0), BTreeSet::new());
-        for _ in 0..batches {
-            let mut listed =
-                self.inspect(View::Current, |at| pending_inodes::list(at, tree, 0, BATCH)).await?;
+        changed: &mut BTreeSet<u32>,
+    ) -> Attempt<bool> {
+        let (tree, mut from) = (self.geometry.tree(slot.0), Some(0));
+        while let Some(first) = from {
+            let list = |at: &mut Transaction| pending_inodes::list(at, tree, first, BATCH);
+            let mut listed = self.inspect(View::Current, list).await?;
+            from = listed.get(BATCH - 1).and_then(|last| last.checked_add(1));
             // The sector's next user may be on another node, so this one must be done with it.
             let each = listed.iter().map(|&inode| self.hand_over(Owner::Inode(InodeId(inode))));
             join_all(each).await.into_iter().collect::<Result<()>>()?;
             listed.sort_by_key(|&inode| self.geometry.inode_address(inode));
             for &inode in &listed {
                 let group = self.geometry.group_of_inode(inode).expect("the item was verified");
-                groups.insert(group);
-                self.transact(|change| {
+                self.free_in_group(group, changed, |change| {
                     pending_inodes::remove(change, tree, inode)?;
                     header_mut(change, group)?.free_inode(inode)?;
                     count_usage(change, 0, -1)
                 })
                 .await?;
             }
-            if listed.len() < BATCH {
-                break;
-            }
         }
-        Ok(groups)
+        Ok(true)
     }
 
-    /// Returns the groups that it changed.
     async fn clear_pending_frees(
         self: &Rc<Self>,
         slot: InodeId,
-        batches: usize,
-    ) -> Attempt<BTreeSet<u32>> {
-        let (tree, mut groups) = (self.geometry.tree(slot.0), BTreeSet::new());
-        for _ in 0..batches {
+        changed: &mut BTreeSet<u32>,
+    ) -> Attempt<bool> {
+        let (tree, mut from) = (self.geometry.tree(slot.0), Some(0));
+        while let Some(first) = from {
             // Blocks whose release a crash could undo must not be written to.
             self.storage.commit(Owner::Inode(slot)).await?;
-            let listed =
-                self.inspect(View::Durable, |at| pending_frees::list(at, tree, 0, BATCH)).await?;
+            let list = |at: &mut Transaction| pending_frees::list(at, tree, first, BATCH);
+            let listed = self.inspect(View::Durable, list).await?;
+            from = listed.get(BATCH - 1).map(|last| last.end());
             for &run in &listed {
                 let group = self.geometry.group_of_block(run.start).expect("the item was verified");
-                groups.insert(group);
-                self.transact(|change| {
+                self.free_in_group(group, changed, |change| {
                     header_mut(change, group)?.free(run)?;
                     pending_frees::remove(change, tree, run.start)?;
                     count_usage(change, -i64::from(run.length), 0)
                 })
                 .await?;
             }
-            if listed.len() < BATCH {
-                break;
-            }
         }
-        Ok(groups)
+        Ok(true)
+    }
+
+    /// What belongs to a damaged group stays listed, and is passed over.
+    async fn free_in_group(
+        self: &Rc<Self>,
+        group: u32,
+        changed: &mut BTreeSet<u32>,
+        free: impl FnMut(&mut Transaction) -> Step<()>,
+    ) -> Attempt<()> {
+        if !self.space.is_damaged(group) {
+            match self.transact(free).await {
+                Ok(()) => changed.insert(group),
+                Err(Setback::Failed(Error::Damaged(_))) => {
+                    self.space.damaged_groups.borrow_mut().insert(group)
+                }
+                Err(setback) => return Err(setback),
+            };
+        }
+        Ok(())
+    }
+}
+
+/// Works through one list, for at most `turn`. True if there is nothing to try again.
+async fn take_turn(turn: Option<Duration>, work: impl Future<Output = Attempt<bool>>) -> bool {
+    let outcome = match turn {
+        Some(turn) => timeout(turn, work).await.unwrap_or(Ok(false)),
+        None => work.await,
+    };
+    match outcome {
+        Ok(done) => done,
+        // It has been logged, and will be no better in half a second.
+        Err(Setback::Failed(Error::Damaged(_))) => true,
+        Err(setback) => {
+            tracing::warn!(?setback, "could not free deleted space yet");
+            false
+        }
     }
 }
 

@@ -110,6 +110,11 @@ impl Cache {
         }
     }
 
+    /// The block as a crash would leave it, if the commit being gathered wrote its data and no more.
+    pub(super) fn sealed(&self, place: Place) -> Option<&Bytes> {
+        self.blocks.get(&place.address)?.sealed.as_ref()
+    }
+
     pub(super) fn join_load(&mut self, place: Place, start: impl FnOnce() -> Loading) -> Loading {
         let loading = &mut self.owners.entry(Owner::of(place)).or_default().loading;
         if let Some((_, running)) = loading.iter().find(|(address, _)| *address == place.address) {

@@ -16,7 +16,7 @@ use super::cache::Cache;
 use super::{Owner, View};
 use crate::interface::{Error, InodeId};
 use crate::setback::Setback;
-use crate::space::{Room, Space};
+use crate::space::{Room, Search, Space};
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Want {
@@ -25,10 +25,12 @@ pub(crate) enum Want {
         inode: InodeId,
         block: u64,
     },
+    /// That all changes so far to this inode be durable.
+    Commit(InodeId),
     /// The lock of this allocation group.
     Group(u32),
     /// The lock of any group that has such room.
-    Room(Room),
+    Room(Room, Search),
 }
 
 pub(crate) enum Stop {
@@ -70,6 +72,7 @@ pub(crate) struct Transaction<'a> {
     pub(crate) space: &'a Space,
     /// Whether the last few blocks of a full volume may be used, as they may to delete something.
     pub(crate) may_use_reserve: bool,
+    pub(crate) search: Search,
     view: View,
     cache: &'a Cache,
     buffer: &'a DataBuffer,
@@ -87,7 +90,8 @@ impl<'a> Transaction<'a> {
         space: &'a Space,
     ) -> Self {
         let (changes, to_free) = Default::default();
-        Self { geometry, space, may_use_reserve: false, view, cache, buffer, changes, to_free }
+        let (may_use_reserve, search) = (false, Search::Always);
+        Self { geometry, space, may_use_reserve, search, view, cache, buffer, changes, to_free }
     }
 
     pub(crate) fn tree(&self, inode: InodeId) -> Tree {
@@ -120,6 +124,19 @@ impl<'a> Transaction<'a> {
         let own = self.changes.data.iter().rfind(|write| write.block == block);
         let page = own.map(|write| &write.page).or_else(|| self.buffer.get(inode, block));
         page.cloned().ok_or(Stop::Wants(Want::Edge { inode, block }))
+    }
+
+    /// Call before writing the block in which a file ends.
+    ///
+    /// Data reaches the disk before the record of its commit. If that record also made the file
+    /// shorter, a crash between the two would bring back the old size without the old bytes.
+    pub(crate) fn require_shrink_committed(&mut self, inode: InodeId) -> Step<()> {
+        let size = self.inode(inode)?.size.get();
+        let sealed = self.cache.sealed(self.geometry.inode_place(inode.0));
+        match sealed.is_some_and(|sector| Inode::view(sector).size.get() > size) {
+            true => Err(Stop::Wants(Want::Commit(inode))),
+            false => Ok(()),
+        }
     }
 
     pub(crate) fn write_data(&mut self, inode: InodeId, block: u64, page: Bytes, is_edge: bool) {

@@ -35,7 +35,7 @@ pub struct Alibis {
 }
 
 impl Alibis {
-    pub(super) fn suspect(&self, host: Host) {
+    pub fn suspect(&self, host: Host) {
         self.suspects.borrow_mut().insert(host);
     }
 

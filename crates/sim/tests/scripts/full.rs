@@ -1,8 +1,11 @@
 //! A full volume loses nothing, hangs nothing, and still lets files be deleted.
 
+use std::time::Duration;
+
 use futures::future::join_all;
 use glockworks_fs::interface::{Seek, WriteAt};
 use glockworks_sim::files::call::{Call, Data, Name};
+use glockworks_sim::world::world;
 
 use crate::stage::{NO_SPACE, Node, TINY, bytes, heat, tell};
 
@@ -86,5 +89,48 @@ fn a_demote_whose_pages_find_no_room_does_not_get_its_node_fenced() {
         }
         assert_eq!(b.does(Call::Seek(file, 0, Seek::Hole)).await.number(), 4096);
         c.does(Call::Close(orphan)).await;
+    });
+}
+
+/// A congested network makes each search for room slow, as a busy cluster does.
+#[test]
+fn many_stores_to_holes_do_not_hold_up_a_demote() {
+    tell(TINY, async |simulation, [a, b, _]| {
+        let file = a.make_file("sparse", bytes(1, 4096)).await;
+        a.does(Call::Truncate(file, 1 << 20)).await;
+        fill(&a).await;
+        heat(file, [&b, &a]).await;
+        a.does(Call::Open(file)).await;
+        // An orphan that stays open keeps the reaper busy.
+        let orphan = a.make_file("orphan", bytes(1, 1)).await;
+        a.does(Call::Open(orphan)).await;
+        a.unlink("orphan").await;
+        for page in 1..256 {
+            a.does(Call::Store(file, page * 4096, Data(bytes(2, 8)))).await;
+        }
+
+        simulation.farm.links.congest();
+        let start = world().now();
+        b.does(Call::Seek(file, 0, Seek::Data)).await;
+        assert!(world().now() - start < Duration::from_secs(5));
+        simulation.farm.links.decongest();
+
+        assert_eq!(b.word(file, 255 * 4096).await, 0);
+        a.does(Call::Close(file)).await;
+        a.does(Call::Close(orphan)).await;
+    });
+}
+
+#[test]
+fn a_store_finds_the_room_that_a_delete_has_just_made() {
+    tell(TINY, async |_, [a, _, _]| {
+        let file = a.make_file("sparse", bytes(1, 4096)).await;
+        a.does(Call::Truncate(file, 1 << 20)).await;
+        fill(&a).await;
+        a.does(Call::Store(file, 8192, Data(bytes(2, 8)))).await;
+        assert_eq!(a.mount.call(Call::Sync(file)).await, Err(NO_SPACE));
+        a.unlink("filler").await;
+        a.does(Call::Store(file, 8192, Data(bytes(2, 8)))).await;
+        a.does(Call::Sync(file)).await;
     });
 }

@@ -2,8 +2,10 @@
 //!
 //! After each, everything is deleted, the space must come back, and fsck must find nothing.
 
+mod crashes;
 mod full;
 mod overlaps;
 mod races;
+mod reaping;
 mod regressions;
 mod stage;

@@ -3,13 +3,18 @@
 use std::time::Duration;
 
 use futures::join;
-use glockworks_fs::interface::{InodeId, RenameMode};
-use glockworks_sim::files::call::{Answer, Call, Name};
+use glockworks_fs::interface::{InodeId, RenameMode, WriteAt};
+use glockworks_sim::devices::Host;
+use glockworks_sim::files::Simulation;
+use glockworks_sim::files::call::{Answer, Call, Data, Name};
 use glockworks_sim::world::world;
 
-use crate::stage::{Node, ROOMY, bytes, seconds, tell};
+use crate::stage::{Node, ROOMY, bytes, heat, seconds, tell};
 
 const MOMENT: Duration = Duration::from_millis(200);
+/// A killed node's locks have moved, and a node that is cut off from the disk is not yet fenced.
+const PAST_RECOVERY: Duration = Duration::from_millis(4500);
+const ORDERS: [[usize; 3]; 6] = [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]];
 
 #[test]
 fn a_truncate_that_overtakes_a_demote_leaves_no_size_cached() {
@@ -73,6 +78,60 @@ fn a_rename_that_reaches_its_host_after_timing_out_takes_the_old_name_away() {
     });
 }
 
+/// The host cannot commit until the dead renamer's locks have moved. Every node plays every part,
+/// so that the host plays its own.
+#[test]
+fn a_rename_whose_caller_dies_before_its_commit_takes_the_old_name_away() {
+    tell(ROOMY, async |simulation, _| {
+        let farm = &simulation.farm;
+        for (round, parts) in ORDERS.into_iter().enumerate() {
+            let nodes = all_nodes(simulation).await;
+            let [renamer, host, observer] = parts.map(|index| &nodes[index]);
+            let rename = Rename::prepare_in(round, renamer, &nodes).await;
+            let route = (host.host.address(), Host::Disk.address());
+            farm.links.cut(route);
+            rename.cut_short(renamer).await;
+            farm.kill(renamer.host);
+            rename.look_for(observer, PAST_RECOVERY, || farm.links.mend(route)).await;
+            rename.check_one_name_is_left(observer).await;
+            farm.start(renamer.host);
+        }
+    });
+}
+
+/// The first copy of a write is held up on its link, and the writer cannot take the host's place
+/// while the masters are away. When they are back, they could relay a second copy.
+#[test]
+fn a_write_in_doubt_cannot_land_after_a_newer_one() {
+    tell(ROOMY, async |simulation, _| {
+        let farm = &simulation.farm;
+        for (round, [writer, host]) in [[0, 1], [1, 0]].into_iter().enumerate() {
+            let nodes = all_nodes(simulation).await;
+            let file = nodes[0].make_file(round, bytes(0, 1)).await;
+            heat(file, [&nodes[1], &nodes[0]]).await;
+            let (writer, host) = (&nodes[writer], &nodes[host]);
+            writer.write(file, 0, bytes(1, 1)).await;
+
+            let write = |value| Call::Write(file, WriteAt::Offset(0), Data(bytes(value, 1)));
+            let route = (writer.host.address(), host.host.address());
+            farm.links.cut(route);
+            farm.masters().for_each(|master| farm.kill(master));
+            writer.mount.cut_short(write(2), MOMENT).await;
+            seconds(35).await;
+            farm.masters().for_each(|master| farm.start(master));
+            writer.does(write(3)).await;
+            farm.links.mend(route);
+            seconds(2).await;
+            assert_eq!(nodes[2].read(file).await, bytes(3, 1));
+        }
+    });
+}
+
+async fn all_nodes(simulation: &Simulation) -> [Node; 3] {
+    let node = async |index| Node::on(simulation, Host::Node(index)).await;
+    [node(0).await, node(1).await, node(2).await]
+}
+
 struct Rename {
     from: Name,
     to: Name,
@@ -80,7 +139,11 @@ struct Rename {
 
 impl Rename {
     async fn prepare(renamer: &Node, nodes: &[Node; 3]) -> Self {
-        let directory = hot_directory(renamer, nodes).await;
+        Self::prepare_in(renamer.host, renamer, nodes).await
+    }
+
+    async fn prepare_in(directory: impl ToString, renamer: &Node, nodes: &[Node; 3]) -> Self {
+        let directory = hot_directory(directory, renamer, nodes).await;
         let (from, to) = (Name::new(directory, "from"), Name::new(directory, "to"));
         let file = renamer.does(Call::create(from.clone(), libc::S_IFREG)).await.status().inode;
         renamer.does(Call::Sync(file)).await;
@@ -94,13 +157,17 @@ impl Rename {
 
     /// A second lookup finds the inode's lock cached, and so may remember the name under it.
     async fn look_while(&self, observer: &Node, mend: impl FnOnce()) {
+        self.look_for(observer, MOMENT, mend).await;
+    }
+
+    async fn look_for(&self, observer: &Node, duration: Duration, mend: impl FnOnce()) {
         let look = async {
             for _ in 0..2 {
                 observer.does(Call::Lookup(self.from.clone())).await;
             }
         };
         let mend = async {
-            world().sleep(MOMENT).await;
+            world().sleep(duration).await;
             mend();
         };
         join!(look, mend);
@@ -115,8 +182,8 @@ impl Rename {
     }
 }
 
-async fn hot_directory(maker: &Node, nodes: &[Node; 3]) -> InodeId {
-    let directory = maker.make_directory(maker.host).await;
+async fn hot_directory(name: impl ToString, maker: &Node, nodes: &[Node; 3]) -> InodeId {
+    let directory = maker.make_directory(name).await;
     for (number, node) in nodes.iter().cycle().take(9).enumerate() {
         node.does(Call::create(Name::new(directory, number.to_string()), libc::S_IFREG)).await;
     }

@@ -1,0 +1,89 @@
+//! One thing that cannot be freed must not hold up anything else.
+
+use std::time::Duration;
+
+use futures::join;
+use glockworks_disk::{Disk, Key};
+use glockworks_format::{BLOCK_BYTES, read_geometry};
+use glockworks_fs::interface::ExtendedAttributeMode::Set;
+use glockworks_sim::farm::Fault;
+use glockworks_sim::files::Simulation;
+use glockworks_sim::files::call::{Call, Data};
+use glockworks_sim::world::world;
+
+use crate::stage::{Node, ROOMY, bytes, seconds, tell};
+
+/// Each node's file is in a group of its own. Whichever is listed first, it is damaged in one round.
+#[test]
+fn a_damaged_group_does_not_keep_other_groups_space() {
+    tell(ROOMY, async |simulation, [a, b, c]| {
+        let medium = &simulation.farm.plan.medium;
+        let geometry = read_geometry(&*medium.open()).await.unwrap();
+        for damaged in 0..2 {
+            let mut files = Vec::new();
+            for (name, node) in [&b, &c].into_iter().enumerate() {
+                let node = Node::on(simulation, node.host).await;
+                files.push(node.make_file(name, bytes(1, 1 << 20)).await);
+            }
+            for node in [&b, &c] {
+                remount(simulation, node).await;
+            }
+            let a = Node::on(simulation, a.host).await;
+            let group = geometry.group_of_inode(files[damaged].0).unwrap();
+            let address = geometry.group_place(group).address;
+            let disk = medium.open();
+            disk.register(Key(a.mount.who().0)).await.unwrap();
+            let header = disk.read(address, BLOCK_BYTES as usize).await.unwrap();
+            disk.write_forced(address, bytes(7, header.len())).await.unwrap();
+
+            let before = a.does(Call::Usage).await.usage();
+            a.unlink(0).await;
+            a.unlink(1).await;
+            seconds(5).await;
+            let after = a.does(Call::Usage).await.usage();
+            assert_eq!(after.free_bytes, before.free_bytes + (1 << 20));
+            assert_eq!(after.free_inodes, before.free_inodes + 1);
+
+            disk.write_forced(address, header).await.unwrap();
+            remount(simulation, &a).await;
+            // What was passed over is freed now, and must not count towards the next round.
+            seconds(5).await;
+        }
+    });
+}
+
+/// Whichever node looks after vacant slots, in one round the other has the orphan's lock.
+#[test]
+fn an_orphan_that_cannot_be_locked_does_not_keep_a_node_from_its_slot() {
+    tell(ROOMY, async |simulation, [a, b, c]| {
+        for holder in [b.host, c.host] {
+            let (a, holder) =
+                (Node::on(simulation, a.host).await, Node::on(simulation, holder).await);
+            let file = a.make_file("orphan", bytes(1, 10)).await;
+            holder.does(Call::Open(file)).await;
+            a.unlink("orphan").await;
+            seconds(1).await;
+            holder.does(Call::SetExtended(file, bytes(b'x', 1), Data(bytes(1, 1)), Set)).await;
+
+            let rejoin = async {
+                seconds(1).await;
+                simulation.farm.kill(a.host);
+                seconds(7).await;
+                let start = world().now();
+                simulation.farm.start(a.host);
+                let again = Node::on(simulation, a.host).await;
+                assert_eq!(again.mount.life.slot, a.mount.life.slot);
+                assert!(world().now() - start < Duration::from_secs(4));
+            };
+            let hang = Fault::Hang(holder.host);
+            join!(simulation.farm.suffer(hang, Duration::from_secs(20)), rejoin);
+            _ = holder.mount.call(Call::Close(file)).await;
+        }
+    });
+}
+
+async fn remount(simulation: &Simulation, node: &Node) {
+    let life = &Node::on(simulation, node.host).await.mount.life;
+    life.ask_to_leave();
+    simulation.mount_where(|new| new.life.host == life.host && new.who() != life.incarnation).await;
+}
