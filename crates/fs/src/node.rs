@@ -10,7 +10,7 @@ use glockworks_runtime::{Instant, Tasks, now, sleep, timeout_at, yield_now};
 
 use crate::Settings;
 use crate::interface::{Error, Result, UpperCache};
-use crate::locking::InodeTable;
+use crate::locking::{InodeTable, LostDirectories};
 use crate::setback::{Attempt, Setback};
 use crate::signal::Signal;
 use crate::space::Space;
@@ -33,6 +33,7 @@ pub(crate) struct Node {
     pub(crate) storage: Storage,
     pub(crate) space: Space,
     pub(crate) inodes: InodeTable,
+    pub(crate) lost_directories: LostDirectories,
     pub(crate) tasks: Tasks,
     pub(crate) lifetime: Lifetime,
 }

@@ -149,6 +149,11 @@ impl Member {
         self.core.locks.client.borrow().cached_mode(lock)
     }
 
+    /// Whether another node is waiting for the lock.
+    pub fn is_called_back(&self, lock: LockId) -> bool {
+        self.core.locks.client.borrow().is_called_back(lock)
+    }
+
     pub fn tenure(&self, lock: LockId) -> Option<Tenure> {
         self.core.locks.client.borrow().tenure(lock).filter(|_| !self.core.is_over())
     }

@@ -109,6 +109,7 @@ impl Node {
         }
         self.forget_name(&state);
         let (settled, protected) = join(self.hand_over(owner), self.protect_if_open(&state)).await;
+        self.note_if_directory_is_lost(&state);
         state.lower_mode(Mode::Unlocked);
         self.inodes.remove_if_unused(&state);
         settled.and(protected)

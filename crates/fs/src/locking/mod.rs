@@ -1,6 +1,7 @@
 //! Taking the locks of inodes and their pages, and giving them up when another node asks.
 
 mod demote;
+mod name_timeouts;
 mod pages;
 mod resize;
 mod state;
@@ -13,6 +14,7 @@ use glockworks_runtime::now;
 use smallvec::SmallVec;
 
 pub(crate) use self::demote::Demotions;
+pub(crate) use self::name_timeouts::LostDirectories;
 pub(crate) use self::pages::PageLocks;
 pub(crate) use self::state::{InodeState, InodeTable};
 use crate::interface::{InodeId, Result};

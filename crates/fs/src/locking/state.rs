@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use glockworks_cluster::{Holder, Mode};
-use glockworks_runtime::{Instant, now, wall_clock};
+use glockworks_runtime::{Instant, now};
 use rustc_hash::FxHashMap;
 
 use crate::hosting::Deferred;
@@ -17,8 +17,6 @@ use crate::signal::{Pass, Signal, Turnstile};
 
 /// The kernel's timers start late and overshoot.
 const LEASE_MARGIN: Duration = Duration::from_millis(50);
-/// A directory that has not changed for this long is unlikely to be wanted by a writer.
-const QUIET: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(crate) struct InodeTable(RefCell<FxHashMap<InodeId, Rc<InodeState>>>);
@@ -48,7 +46,9 @@ pub(crate) struct InodeState {
     pub(crate) id: InodeId,
     /// The rights that this node may use. During a demote they end before the lock does.
     mode: Cell<Mode>,
-    granted_at: Cell<Instant>,
+    pub(super) granted_at: Cell<Instant>,
+    /// Names have been looked up in it under the present lock.
+    pub(super) searched: Cell<bool>,
     /// Counts the demotes that have started, so that a caller can tell that none did meanwhile.
     demotes: Cell<u32>,
     /// From the start of a demote until the mode is lowered, which is later than the recall's end.
@@ -79,6 +79,7 @@ impl InodeState {
             id,
             mode: Cell::default(),
             granted_at: Cell::default(),
+            searched: Cell::default(),
             demotes: Cell::default(),
             demoting: Cell::default(),
             recalling: Cell::default(),
@@ -197,18 +198,5 @@ impl Node {
         let Some((value, time_left)) = glimpse else { return self.cacheable(state, attributes) };
         let keep_for = time_left.min(self.member.lease_left()).saturating_sub(LEASE_MARGIN);
         Cacheable { value, keep_for }
-    }
-
-    /// A name can sometimes be recalled only by waiting out its time, so in a directory that other
-    /// nodes may soon want, that time grows with how long they have left it alone.
-    pub(crate) fn cacheable_name<T>(&self, directory: &InodeState, value: T) -> Cacheable<T> {
-        let mut answer = self.cacheable(directory, value);
-        let age = (wall_clock().as_secs() as i64).saturating_sub(directory.modified_seconds.get());
-        if age < QUIET.as_secs() as i64 {
-            let head_start = Duration::from_millis(if directory.only_here.get() { 40 } else { 0 });
-            let undisturbed = directory.granted_at.get().elapsed() + head_start;
-            answer.keep_for = answer.keep_for.min(undisturbed / 2);
-        }
-        answer
     }
 }

@@ -34,7 +34,7 @@ const EXCUSE_PERIOD: Duration = Duration::from_secs(1);
 pub struct ClientSettings {
     /// Beyond this many, the idle locks that were used longest ago are given back.
     pub max_cached_locks: usize,
-    /// The longest that a lock in use is kept after its grant, against a callback.
+    /// The longest that a lock in use is kept after its first use, against a callback.
     pub max_hold: Duration,
     /// A wait that times out after at least this long makes later ones fail at once, until the
     /// lock moves. A shorter one says more about the caller's patience than about the lock.
@@ -250,6 +250,11 @@ impl Client {
 
     pub fn tenure(&self, lock: LockId) -> Option<Tenure> {
         Some(self.glocks.get(&lock)?.held()?.tenure)
+    }
+
+    /// Whether another node is waiting for this one to give up the lock, or some of it.
+    pub fn is_called_back(&self, lock: LockId) -> bool {
+        self.context.called_back.contains_key(&lock)
     }
 
     /// When the oldest callback came that is not yet answered.

@@ -8,4 +8,5 @@ mod races;
 mod records;
 mod remastering;
 mod rig;
+mod rounds;
 mod waiting;

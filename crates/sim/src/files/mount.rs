@@ -10,7 +10,7 @@ use glockworks_fs::interface::{Error, Operations};
 use glockworks_runtime::timeout;
 
 use super::Simulation;
-use super::call::{Answer, Call};
+use super::call::{Answer, Call, Name};
 use super::kernel::{Kernel, cut_short};
 use crate::farm::{Farm, Life};
 use crate::world::{detail, note, world};
@@ -79,6 +79,13 @@ impl Mount {
     /// Whether it takes calls. One that has been fenced and does not know it yet still does.
     pub fn is_up(&self) -> bool {
         self.is_up.get() && world().is_alive(self.life.process)
+    }
+
+    /// Whether the kernel would answer a lookup by itself.
+    pub async fn has_cached(&self, name: Name) -> bool {
+        let kernel = Rc::clone(&self.kernel);
+        let look = async move { kernel.cached_name(&name).is_some() };
+        world().run_in(self.life.process, look).await == Some(true)
     }
 
     pub async fn call(self: &Rc<Self>, call: Call) -> Outcome {

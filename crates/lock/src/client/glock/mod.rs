@@ -7,6 +7,7 @@
 mod settle;
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use glockworks_runtime::Instant;
 
@@ -24,6 +25,10 @@ pub(super) struct Glock {
     mode: Mode,
     tenure: Tenure,
     granted_at: Instant,
+    /// When the grant's first holder left. It had to fill the caches, so the hold starts only then.
+    warm_at: Option<Instant>,
+    /// There has been an exclusive holder since the lock was last given away.
+    wrote: bool,
     holders: u32,
     /// Means nothing while there are no holders.
     holders_mode: Mode,
@@ -50,6 +55,7 @@ enum Claim {
     None,
     Asking {
         id: RequestId,
+        /// What the first waiter needs. The master may have been asked for more.
         ask: Ask,
     },
     /// Not `None` yet: a grant may already be on the wire.
@@ -66,8 +72,8 @@ struct Recall {
     by_master: bool,
     /// Someone waits for [`ClientAction::Released`].
     awaited: bool,
-    /// The end of the minimum hold.
-    hold_until: Instant,
+    /// The minimum hold.
+    hold: Duration,
     /// Set while the lock is kept, unused, for a caller who is expected back.
     linger_until: Option<Instant>,
 }
@@ -108,6 +114,8 @@ impl Glock {
             mode: Mode::Unlocked,
             tenure: Tenure::default(),
             granted_at: Instant::ORIGIN,
+            warm_at: None,
+            wrote: false,
             holders: 0,
             holders_mode: Mode::Unlocked,
             waiters: VecDeque::new(),
@@ -158,6 +166,7 @@ impl Glock {
 
     pub fn unhold(&mut self, context: &mut Context) {
         self.holders = self.holders.checked_sub(1).expect("a holder left twice");
+        self.warm_at.get_or_insert(context.now.min(self.granted_at + self.forecast.warm_up()));
         if self.holders == 0 {
             self.stuck = false;
             self.settle(context);
@@ -169,11 +178,12 @@ impl Glock {
         context.departing -= usize::from(to == Mode::Unlocked);
         self.set_mode(to, context);
         context.tell_master(self.lock, FromGlock::Demoted { to });
+        let wrote = (to == Mode::Unlocked).then(|| std::mem::take(&mut self.wrote));
         // The recall may have deepened while the demote ran. If so, it stands.
         if let Some(recall) = self.recall.take_if(|recall| recall.to.covers(to)) {
             if recall.by_master {
                 context.called_back.remove(&self.lock);
-                context.handoffs.record(self.lock, started, context.now);
+                context.handoffs.record(self.lock, self.forecast, wrote, (started, context.now));
             }
             if recall.awaited {
                 context.emit(ClientAction::Released { lock: self.lock });
@@ -186,7 +196,7 @@ impl Glock {
         if self.mode == Mode::Unlocked {
             return true;
         }
-        self.recall_to(Mode::Unlocked, Instant::ORIGIN).awaited = true;
+        self.recall_to(Mode::Unlocked, Duration::ZERO).awaited = true;
         self.settle(context);
         false
     }
@@ -196,7 +206,7 @@ impl Glock {
         self.stuck = false;
         if self.mode != Mode::Unlocked {
             context.counters.evictions += 1;
-            self.recall_to(Mode::Unlocked, Instant::ORIGIN);
+            self.recall_to(Mode::Unlocked, Duration::ZERO);
             self.settle(context);
         }
     }
@@ -258,7 +268,10 @@ impl Glock {
             Outcome::Granted(mode) => {
                 assert!(self.demote.is_none(), "{} was granted during a demote", self.lock);
                 self.tenure = id;
-                self.granted_at = context.now;
+                (self.granted_at, self.warm_at) = (context.now, None);
+                if let Some(first) = self.waiters.front() {
+                    self.forecast.note_wait(context.now - first.since);
+                }
                 self.set_mode(mode, context);
                 // Before any recall is looked at, so that every grant is used.
                 self.admit_in_order(context);
@@ -283,16 +296,20 @@ impl Glock {
             return;
         }
         let hold = self.forecast.hold(waiting, context.settings.max_hold);
-        self.recall_to(to, self.granted_at + hold).by_master = true;
+        self.recall_to(to, hold).by_master = true;
         context.called_back.entry(self.lock).or_insert(context.now);
     }
 
-    fn recall_to(&mut self, to: Mode, hold_until: Instant) -> &mut Recall {
-        let first = Recall { to, by_master: false, awaited: false, hold_until, linger_until: None };
+    fn recall_to(&mut self, to: Mode, hold: Duration) -> &mut Recall {
+        let first = Recall { to, by_master: false, awaited: false, hold, linger_until: None };
         let recall = self.recall.get_or_insert(first);
         recall.to = recall.to.meet(to);
-        recall.hold_until = recall.hold_until.min(hold_until);
+        recall.hold = recall.hold.min(hold);
         recall
+    }
+
+    fn end_of_hold(&self, recall: Recall) -> Instant {
+        self.warm_at.unwrap_or(self.granted_at) + recall.hold
     }
 
     fn set_mode(&mut self, to: Mode, context: &mut Context) {

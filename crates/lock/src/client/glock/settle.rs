@@ -7,7 +7,7 @@ use glockworks_runtime::Instant;
 use super::{Claim, Demote, Glock, Recall};
 use crate::client::ClientAction;
 use crate::client::context::Context;
-use crate::message::{FromGlock, IfBusy};
+use crate::message::{Ask, FromGlock, IfBusy};
 use crate::{Deferral, LockError, Mode, Request, RequestId};
 
 impl Glock {
@@ -39,7 +39,7 @@ impl Glock {
             && match self.recall {
                 None => self.waiters.is_empty(),
                 Some(_) if request.ahead_of_demote => true,
-                Some(recall) => now < recall.hold_until && self.waiters.is_empty(),
+                Some(recall) => now < self.end_of_hold(recall) && self.waiters.is_empty(),
             }
     }
 
@@ -62,6 +62,7 @@ impl Glock {
     pub(super) fn add_holder(&mut self, mode: Mode) {
         self.holders += 1;
         self.holders_mode = mode;
+        self.wrote |= mode == Mode::Exclusive;
         if let Some(recall) = &mut self.recall {
             recall.linger_until = None;
         }
@@ -71,7 +72,7 @@ impl Glock {
         if self.demote.is_some() {
             return;
         }
-        if self.recall.is_none_or(|recall| context.now < recall.hold_until) {
+        if self.recall.is_none_or(|recall| context.now < self.end_of_hold(recall)) {
             self.admit_in_order(context);
         }
         if self.recall.is_some() {
@@ -122,7 +123,7 @@ impl Glock {
         }
         let linger_until = (recall.linger_until)
             .unwrap_or_else(|| context.now + self.forecast.linger())
-            .min(recall.hold_until);
+            .min(self.end_of_hold(recall));
         if self.waiters.is_empty() && context.now < linger_until {
             self.recall = Some(Recall { linger_until: Some(linger_until), ..recall });
             self.wake_by(linger_until, context);
@@ -140,12 +141,26 @@ impl Glock {
                     let id = RequestId(context.next_number());
                     self.claim = Claim::Asking { id, ask };
                     self.forecast = context.handoffs.forecast(self.lock, context.now);
+                    let ask = self.looking_ahead(ask);
                     context.counters.requests += 1;
                     context.tell_master(self.lock, FromGlock::Request { id, ask });
                 }
             }
             (Mode::Exclusive, wanted) => self.start_demote(wanted, context),
             (Mode::Shared | Mode::Deferred, _) => self.start_demote(Mode::Unlocked, context),
+        }
+    }
+
+    /// A reader that is followed by a writer would otherwise wait for one round of the other nodes
+    /// to read, and for another to write. A caller that refuses deferral gets just what it asks.
+    fn looking_ahead(&self, ask: Ask) -> Ask {
+        let may_rise = ask.mode == Mode::Shared
+            && ask.if_busy == IfBusy::Queue
+            && ask.deferral == Deferral::Accept;
+        if may_rise && self.forecast.expects_write() {
+            Ask { mode: Mode::Exclusive, ..ask }
+        } else {
+            ask
         }
     }
 

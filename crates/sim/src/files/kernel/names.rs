@@ -24,7 +24,7 @@ impl Kernel {
         Ok(found.map_or(Answer::Missing, |attributes| Answer::Status(attributes.into())))
     }
 
-    fn cached_name(&self, at: &Name) -> Option<Option<InodeId>> {
+    pub(in crate::files) fn cached_name(&self, at: &Name) -> Option<Option<InodeId>> {
         let cached = self.inode(at.directory).names.borrow().get(&at.name).copied();
         cached.filter(|(_, until)| now() < *until).map(|(target, _)| target)
     }

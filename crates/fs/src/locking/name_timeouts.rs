@@ -1,0 +1,81 @@
+//! How long the kernel may keep a name.
+//!
+//! While a local call waits in a directory, its names can be recalled only by waiting out their
+//! time, and every other node waits too. So in a directory that they may soon want, that time
+//! grows with how long they have left it alone.
+
+use std::cell::{Cell, RefCell};
+use std::time::Duration;
+
+use glockworks_cluster::Kind;
+use glockworks_runtime::{Instant, now, wall_clock};
+use rustc_hash::FxHashMap;
+
+use super::{InodeState, lock_of};
+use crate::interface::{Cacheable, InodeId};
+use crate::node::Node;
+
+/// A directory that has not changed for this long is unlikely to be wanted by a writer.
+const QUIET: Duration = Duration::from_secs(10);
+/// The kernel rounds even the least timeout up to several handoffs' worth. So a directory that was
+/// lately taken away must be left alone for this long before its names get any.
+const PROBATION: Duration = Duration::from_millis(100);
+/// Lets a directory that was made here have names cached from the start.
+const HEAD_START: Duration = Duration::from_millis(40);
+
+/// When other nodes last took each directory from this one. A directory's own time of change
+/// cannot tell that: it was stamped by another node's clock, and may have been set to anything.
+#[derive(Default)]
+pub(crate) struct LostDirectories {
+    times: RefCell<FxHashMap<InodeId, Instant>>,
+    next_sweep: Cell<Instant>,
+}
+
+impl LostDirectories {
+    fn note(&self, directory: InodeId) {
+        let mut times = self.times.borrow_mut();
+        if now() >= self.next_sweep.get() {
+            times.retain(|_, lost| lost.elapsed() < QUIET);
+            self.next_sweep.set(now() + QUIET);
+        }
+        times.insert(directory, now());
+    }
+
+    fn was_lost_lately(&self, directory: InodeId) -> bool {
+        self.times.borrow().get(&directory).is_some_and(|lost| lost.elapsed() < QUIET)
+    }
+}
+
+impl Node {
+    /// For a name that was read just now under the directory's lock.
+    pub(crate) fn cacheable_name<T>(&self, directory: &InodeState, value: T) -> Cacheable<T> {
+        directory.searched.set(true);
+        let mut answer = self.cacheable(directory, value);
+        let undisturbed = directory.granted_at.get().elapsed();
+        let age = (wall_clock().as_secs() as i64).saturating_sub(directory.modified_seconds.get());
+        let earned = if self.is_wanted_elsewhere(directory) {
+            Duration::ZERO
+        } else if self.lost_directories.was_lost_lately(directory.id) {
+            undisturbed.saturating_sub(PROBATION)
+        } else if age >= QUIET.as_secs() as i64 {
+            return answer;
+        } else if directory.only_here.get() {
+            undisturbed + HEAD_START
+        } else {
+            undisturbed
+        };
+        answer.keep_for = answer.keep_for.min(earned / 2);
+        answer
+    }
+
+    /// For the end of a demote that keeps nothing.
+    pub(super) fn note_if_directory_is_lost(&self, state: &InodeState) {
+        if state.searched.take() && self.is_wanted_elsewhere(state) {
+            self.lost_directories.note(state.id);
+        }
+    }
+
+    fn is_wanted_elsewhere(&self, state: &InodeState) -> bool {
+        self.member.is_called_back(lock_of(Kind::Inode, state.id))
+    }
+}

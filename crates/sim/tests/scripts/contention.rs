@@ -1,0 +1,42 @@
+//! Nodes that take turns in a directory must not have to wait out each other's cached names.
+
+use std::time::Duration;
+
+use glockworks_sim::files::call::{Call, Name};
+use glockworks_sim::world::world;
+
+use crate::stage::{Node, ROOMY, seconds, tell};
+
+async fn check_names_after_a_write(writer: &Node, reader: &Node, name: &str) {
+    let directory = writer.make_directory(name).await;
+    let missing = Name::new(directory, "missing");
+    let is_kept = async || {
+        reader.does(Call::Lookup(missing.clone())).await;
+        reader.mount.has_cached(missing.clone()).await
+    };
+    is_kept().await;
+    // So that the directory does not turn hot.
+    seconds(3).await;
+    writer.does(Call::create(Name::new(directory, "new"), libc::S_IFREG)).await;
+    is_kept().await;
+    world().sleep(Duration::from_millis(20)).await;
+    assert!(!is_kept().await, "the directory was taken away only just now");
+    seconds(1).await;
+    assert!(is_kept().await, "the directory has been left alone since");
+}
+
+#[test]
+fn a_directory_that_was_just_taken_away_has_its_names_cached_only_later() {
+    tell(ROOMY, async |_, [a, b, _]| check_names_after_a_write(&a, &b, "out").await);
+}
+
+#[test]
+fn clocks_that_disagree_do_not_make_a_busy_directory_look_quiet() {
+    tell(ROOMY, async |_, [a, b, _]| {
+        world().jump_wall_clock(a.mount.life.process);
+        // One of the two finds the other's changes years old.
+        check_names_after_a_write(&a, &b, "first").await;
+        seconds(3).await;
+        check_names_after_a_write(&b, &a, "second").await;
+    });
+}
