@@ -25,7 +25,7 @@ use crate::setback::Attempt;
 const CLAIM_PAGES: u64 = 16;
 /// A claim may overshoot into another node's pages. Rationing claims makes nodes that keep working
 /// side by side soon leave each other alone.
-const CLAIMS_PER_WHILE: u32 = 4;
+const CLAIMS_PER_WHILE: u32 = 8;
 const CLAIM_WHILE: Duration = Duration::from_millis(100);
 /// The kernel reads a further window as soon as one is touched, and the third is seldom used.
 const WINDOWS_ON_TRUST: u32 = 2;
@@ -106,12 +106,12 @@ impl Node {
     ) -> Attempt<Bytes> {
         let guesses = &deferred.guesses;
         let pages = page..page + guesses.pages_for_fault(page);
-        let _pages = self.lock_pages(state, pages.clone(), mode).await?;
+        let holders = self.claim_pages(state, deferred, pages, mode).await?;
         if let Some(ready) = guesses.ready.borrow_mut().remove(&page) {
             return Ok(ready);
         }
         let spoilings = guesses.spoilings.get();
-        let mut rest = self.read_pages(state, pages).await?;
+        let mut rest = self.read_pages(state, page..page + holders.len() as u64).await?;
         let wanted = rest.split_to(rest.len().min(PAGE));
         if guesses.spoilings.get() == spoilings {
             // Only whole pages, which neither an append nor a longer size can change.

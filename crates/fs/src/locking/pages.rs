@@ -86,6 +86,28 @@ impl Node {
         }
     }
 
+    /// Takes the first of `pages`, and as many of the next as their holders give up meanwhile. It
+    /// waits holding nothing, or a row of neighbours would each wait for all those after it.
+    pub(crate) async fn claim_pages(
+        &self,
+        state: &InodeState,
+        deferred: &Deferred,
+        pages: Range<u64>,
+        mode: Mode,
+    ) -> Result<Vec<Holder>> {
+        let (file, rest) = ((state.id, deferred), pages.start + 1..pages.end);
+        if !rest.is_empty() {
+            let nudge = Request::new(mode, Wait::TryAndNudge);
+            let holders = self.try_pages(file, pages.clone(), nudge).await?;
+            if !holders.is_empty() {
+                return Ok(holders);
+            }
+        }
+        let mut holders = self.lock_pages(state, pages.start..rest.start, mode).await?;
+        holders.extend(self.try_pages(file, rest, Request::new(mode, Wait::Try)).await?);
+        Ok(holders)
+    }
+
     /// As [`Self::lock_pages`], for a guess: it takes nothing from another node.
     pub(crate) async fn try_all_pages(
         &self,
