@@ -19,6 +19,21 @@ never taken from another node. If one is refused the read fails, and the kernel 
 page that it needs, which does wait. A node gives its pages back at its last close, so the next node's
 try usually succeeds.
 
+**When neighbours work at once**, as they do at saturation, the tries fail and every page costs a callback
+and three round trips. The mapping step's p99 was 1.1 to 1.5 s. Saturated `render` on 24 nodes and 96 processes,
+on a busy machine, alternately:
+
+| Change | Before, tasks/s | After |
+|---|---|---|
+| Let a window that follows a faulted page take its locks (`b779f4a`) | not measured alone | |
+| In its place, claim 16 pages at the second fault in a row, and keep their bytes ready; refuse a third window (`d6fb553`) | 272, 264 | 367, 474 |
+| Claim without holding some pages while waiting for others (`f98fcb7`) | 660, 545, 524 | 661, 636, 602 |
+
+The first was a wrong guess. I believed that after a refused window the kernel would try another from the
+next page on. It keeps the failed pages in its cache and asks for each alone, so the rule hardly ever applied.
+A claim can overshoot and flush a neighbour once; claims are rationed so that this cannot go on. The step's
+p99 is still about 0.5 s in those runs, and I do not know all of why.
+
 **Writes go through the host.** Nearly every write to a hot file allocates, and all of them change its
 time, so the host is involved anyway. Sending it the bytes makes that one round trip and one commit,
 in place of allocate, write, flush and confirm. The price is that one host bounds a hot file's write
