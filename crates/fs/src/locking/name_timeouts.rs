@@ -51,20 +51,20 @@ impl Node {
     pub(crate) fn cacheable_name<T>(&self, directory: &InodeState, value: T) -> Cacheable<T> {
         directory.searched.set(true);
         let mut answer = self.cacheable(directory, value);
-        let undisturbed = directory.granted_at.get().elapsed();
+        let undisturbed = directory.undisturbed_since.get().elapsed();
         let age = (wall_clock().as_secs() as i64).saturating_sub(directory.modified_seconds.get());
         let earned = if self.is_wanted_elsewhere(directory) {
             Duration::ZERO
         } else if self.lost_directories.was_lost_lately(directory.id) {
-            undisturbed.saturating_sub(PROBATION)
+            undisturbed.saturating_sub(PROBATION) / 8
         } else if age >= QUIET.as_secs() as i64 {
             return answer;
         } else if directory.only_here.get() {
-            undisturbed + HEAD_START
+            (undisturbed + HEAD_START) / 2
         } else {
-            undisturbed
+            undisturbed / 2
         };
-        answer.keep_for = answer.keep_for.min(earned / 2);
+        answer.keep_for = answer.keep_for.min(earned);
         answer
     }
 

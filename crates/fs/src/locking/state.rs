@@ -46,7 +46,8 @@ pub(crate) struct InodeState {
     pub(crate) id: InodeId,
     /// The rights that this node may use. During a demote they end before the lock does.
     mode: Cell<Mode>,
-    pub(super) granted_at: Cell<Instant>,
+    /// Since when no other node has asked for the lock.
+    pub(super) undisturbed_since: Cell<Instant>,
     /// Names have been looked up in it under the present lock.
     pub(super) searched: Cell<bool>,
     /// Counts the demotes that have started, so that a caller can tell that none did meanwhile.
@@ -78,7 +79,7 @@ impl InodeState {
         Self {
             id,
             mode: Cell::default(),
-            granted_at: Cell::default(),
+            undisturbed_since: Cell::default(),
             searched: Cell::default(),
             demotes: Cell::default(),
             demoting: Cell::default(),
@@ -116,7 +117,7 @@ impl InodeState {
 
     pub(super) fn note_grant(&self, mode: Mode, number: impl FnOnce() -> u64) {
         if self.mode.replace(mode) == Mode::Unlocked {
-            self.granted_at.set(now());
+            self.undisturbed_since.set(now());
             self.name.forget(number());
             self.deferred.replace((mode == Mode::Deferred).then(|| Rc::new(Deferred::new())));
         }
@@ -125,6 +126,7 @@ impl InodeState {
     pub(super) fn start_recall(&self) {
         self.demotes.update(|count| count.wrapping_add(1));
         self.only_here.set(false);
+        self.undisturbed_since.set(now());
         self.demoting.set(true);
         self.recalling.set(true);
         self.recall_started.raise();

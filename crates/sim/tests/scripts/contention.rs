@@ -40,3 +40,15 @@ fn clocks_that_disagree_do_not_make_a_busy_directory_look_quiet() {
         check_names_after_a_write(&b, &a, "second").await;
     });
 }
+
+#[test]
+fn the_maker_of_a_directory_keeps_names_only_briefly_once_others_come_to_it() {
+    tell(ROOMY, async |_, [a, b, _]| {
+        let missing = Name::new(a.make_directory("frames").await, "missing");
+        seconds(3).await;
+        b.does(Call::Lookup(missing.clone())).await;
+        a.does(Call::Lookup(missing.clone())).await;
+        world().sleep(Duration::from_millis(200)).await;
+        assert!(!a.mount.has_cached(missing).await);
+    });
+}
