@@ -109,9 +109,14 @@ impl Node {
                     Err(Setback::Failed(error)) => return Err(error),
                     Err(Setback::Changed | Setback::NotHost) => yield_now().await,
                     Err(Setback::Unsure(inode)) => {
-                        if let Err(setback) = Box::pin(self.settle_unsure_link(inode)).await {
-                            outcome = Err(setback);
-                            continue;
+                        match Box::pin(self.settle_unsure_link(inode)).await {
+                            // Another node may have settled it first, and freed the inode. Only a
+                            // fresh attempt can tell whether that matters to this call.
+                            Ok(()) | Err(Setback::Failed(Error::Stale)) => {}
+                            Err(setback) => {
+                                outcome = Err(setback);
+                                continue;
+                            }
                         }
                     }
                 }

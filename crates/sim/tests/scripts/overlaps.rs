@@ -132,6 +132,30 @@ async fn all_nodes(simulation: &Simulation) -> [Node; 3] {
     [node(0).await, node(1).await, node(2).await]
 }
 
+/// The lookup finds a link in doubt, and queues to settle it. The reaper gets there first.
+#[test]
+fn a_lookup_does_not_fail_when_the_inode_that_it_would_settle_is_freed() {
+    tell(ROOMY, async |_, nodes| {
+        let [a, b, _] = &nodes;
+        let directory = hot_directory("hot", a, &nodes).await;
+        let within = |limit| world().dice.duration(Duration::ZERO..Duration::from_millis(limit));
+        for round in 0..200 {
+            let name = Name::new(directory, format!("doomed-{round}"));
+            seconds(1).await;
+            // This sets the reaper going, for half a second from now.
+            let reaping = world().now() + Duration::from_millis(500);
+            a.does(Call::create(name.clone(), libc::S_IFREG)).await;
+            a.mount.cut_short(Call::Unlink(name.clone()), Duration::from_micros(20)).await;
+            world().sleep((reaping - within(40)).saturating_sub(world().now())).await;
+            let unlink = async {
+                world().sleep(within(10)).await;
+                _ = a.mount.call(Call::Unlink(name.clone())).await;
+            };
+            join!(b.does(Call::Lookup(name.clone())), unlink);
+        }
+    });
+}
+
 struct Rename {
     from: Name,
     to: Name,
