@@ -39,6 +39,22 @@ impl Node {
         directory_expected: bool,
     ) -> Attempt<()> {
         check_name(name)?;
+        match self.remove_at_once(parent, name, directory_expected).await {
+            // Earlier deletions have used up the reserve, and give it back when they are reaped.
+            Err(Setback::Failed(Error::NoSpace)) => {
+                self.wait_for_reaper().await;
+                Box::pin(self.remove_at_once(parent, name, directory_expected)).await
+            }
+            outcome => outcome,
+        }
+    }
+
+    async fn remove_at_once(
+        self: &Rc<Self>,
+        parent: InodeId,
+        name: &[u8],
+        directory_expected: bool,
+    ) -> Attempt<()> {
         let mut locks = LockSet::default();
         self.lock_more(&mut locks, [(parent, Deferral::Accept)]).await?;
         let child = self.find(locks.get(parent), name).await?.ok_or(Error::NotFound)?;

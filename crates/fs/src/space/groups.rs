@@ -97,8 +97,12 @@ impl Node {
                 }
                 return Err(Error::NoSpace.into());
             }
-            _ = timeout(REAPING_PATIENCE, reaper.hurry()).await;
+            self.wait_for_reaper().await;
         }
+    }
+
+    pub(crate) async fn wait_for_reaper(&self) {
+        _ = timeout(REAPING_PATIENCE, self.space.reaper.hurry()).await;
     }
 
     async fn pass_over_groups(
