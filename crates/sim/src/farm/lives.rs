@@ -29,6 +29,8 @@ pub struct Life {
     pub slot: u32,
     pub stage: Cell<Stage>,
     pub is_asked_to_leave: Cell<bool>,
+    /// A write of mapped pages timed out, so the stand-in kernel has ended this incarnation.
+    pub has_lost_stores: Cell<bool>,
     asked_to_leave: Notify,
     pub(super) is_hung: Cell<bool>,
     member: Weak<Member>,
@@ -107,6 +109,7 @@ impl Lives {
             slot: member.slot(),
             stage: Cell::new(Stage::Joined),
             is_asked_to_leave: Cell::new(false),
+            has_lost_stores: Cell::new(false),
             asked_to_leave: Notify::new(),
             is_hung: Cell::new(false),
             member: Rc::downgrade(member),

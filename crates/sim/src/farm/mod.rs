@@ -178,7 +178,11 @@ impl Farm {
             if life.stage.get() != Stage::Left {
                 world().count("incarnations fenced alive", 1);
                 let reason = member.end_reason().unwrap_or_default();
-                assert!(self.alibis.may_be_fenced(host), "healthy {host} was fenced: {reason}");
+                // That is a failed call, not a fencing, and needs the excuse of one.
+                let call_failed =
+                    life.has_lost_stores.get() && self.alibis.may_fail(host, world().now());
+                let is_excused = call_failed || self.alibis.may_be_fenced(host);
+                assert!(is_excused, "healthy {host} was fenced: {reason}");
             }
         }
     }

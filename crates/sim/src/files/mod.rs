@@ -24,7 +24,7 @@ use glockworks_fs::{JournalRecovery, Settings};
 use glockworks_lock::{ClientSettings, HotPolicy, MasterSettings};
 
 use crate::devices::Host;
-use crate::farm::{Farm, Lives, Plan};
+use crate::farm::{Farm, Life, Lives, Plan};
 use crate::world::{note, world};
 use mount::Mount;
 use tenant::Tenant;
@@ -170,7 +170,10 @@ impl Simulation {
     /// Waits until an interrupted call can no longer be on its way to another node.
     async fn until_calm(&self) {
         let world = world();
-        while self.farm.alibis.is_fault_active() {
+        // A write that is queued for a dead host goes to the next, once the dead one is replayed.
+        let is_due = |life: &Rc<Life>| life.is_lost() && !life.is_asked_to_leave.get();
+        let awaits_replay = || self.farm.lives.unfinished().iter().any(is_due);
+        while self.farm.alibis.is_fault_active() || awaits_replay() {
             world.sleep(Duration::from_millis(100)).await;
         }
         world.sleep(Duration::from_secs(1)).await;

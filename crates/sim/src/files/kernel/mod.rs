@@ -293,8 +293,14 @@ impl UpperCache for Recalls {
             let (Some(kernel), world) = (kernel, world()) else { return };
             let cached = kernel.inode(id).pages.cached(pages, writable_only);
             if !cached.is_empty() {
-                world.sleep(world.dice.delay(LONGEST_RECALL)).await;
-                kernel.drop_pages(id, cached).await;
+                // As in Linux, it goes on even if the call that asked for it runs out of time.
+                let process = kernel.life.process;
+                let delay = world.sleep(world.dice.delay(LONGEST_RECALL));
+                let recall = async move {
+                    delay.await;
+                    kernel.drop_pages(id, cached).await;
+                };
+                world.run_in(process, recall).await;
             }
         })
     }

@@ -277,6 +277,9 @@ impl Kernel {
         {
             // Stores were lost, which no model can allow for in a node that lives on.
             note(format_args!("{what:x?} failed: {error}"));
+            if matches!(error, Error::Unavailable(_)) {
+                self.life.has_lost_stores.set(true);
+            }
             self.member.give_up("a dirty page could not be written back");
         }
         result
