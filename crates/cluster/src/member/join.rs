@@ -162,6 +162,11 @@ impl Member {
         core.tasks.spawn(Rc::clone(&core).ring_lock_alarms());
         core.tasks.spawn(Rc::clone(&core).accept_peers(listener));
 
+        // Masters that cannot admit this member cannot free its predecessor's slot either.
+        let is_admitted = || core.is_over() || core.view.borrow().is_live(incarnation);
+        while timeout(SLOT_PATIENCE, core.until(is_admitted)).await.is_err() {
+            tracing::warn!(node = settings.name, "no master has admitted this node yet");
+        }
         let ready = || core.anchor.epoch().is_some() && !core.lease.left().is_zero();
         while timeout(SLOT_PATIENCE, core.until(|| core.is_over() || ready())).await.is_err() {
             let view = core.view();
@@ -170,8 +175,7 @@ impl Member {
                 core.give_up("there is no slot for it");
                 return Err(JoinError::NoSlot(settings.slots));
             }
-            let (node, admitted) = (&settings.name, view.is_live(incarnation));
-            tracing::warn!(node, admitted, "still joining; `glockworks status` may show why");
+            tracing::warn!(node = settings.name, "still joining; `glockworks status` may show why");
         }
         let Some(slot) = core.slot().filter(|_| !core.is_over()) else { return Ok(None) };
         member.slot = slot;

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use futures::join;
 use glockworks_sim::farm::Fault;
-use glockworks_sim::files::Shape;
 use glockworks_sim::files::call::{Call, FIRST_OWNERSHIP};
+use glockworks_sim::files::{Shape, Volume};
 
 use crate::stage::{ROOMY, TINY, bytes, heat, seconds, tell};
 
@@ -53,5 +53,18 @@ fn the_owner_of_a_hot_file_can_be_changed_on_a_full_volume() {
         for node in nodes.iter().cycle().take(12) {
             node.does(Call::SetOwnership(file, FIRST_OWNERSHIP)).await;
         }
+    });
+}
+
+/// Its predecessor still has a slot, which only the masters can free.
+#[test]
+fn a_node_that_restarts_in_a_full_farm_waits_for_the_masters() {
+    tell(Shape { nodes: Volume::SLOTS as u8, ..ROOMY }, async |simulation, [a, ..]| {
+        let farm = &simulation.farm;
+        farm.masters().chain([a.host]).for_each(|host| farm.kill(host));
+        farm.start(a.host);
+        seconds(30).await;
+        farm.masters().for_each(|master| farm.start(master));
+        farm.until_whole().await;
     });
 }
