@@ -56,8 +56,10 @@ answers came from the empty folder underneath. The benchmark was wrong to charge
 system. A worker now checks that its mount is still there before it notes a wrong answer, and counts
 an error if it is not. The test's limits and assertions are unchanged.
 
-The hazard is real all the same: a program on a dead node sees an empty folder, not an error. Leaving
-the dead mount in place would give `ENOTCONN`; we have not tried that.
+The hazard was real all the same: a program on a dead node saw an empty folder, not an error, and its
+writes went to the local disk. So the supervisor now cuts the connection and leaves the mount, which gives
+`ENOTCONN`. It forces an unmount while it holds the mount point open, which needs no `fusectl`. The next
+daemon removes the dead mount only when it has joined, just before it mounts.
 
 ## Leaving nothing behind
 

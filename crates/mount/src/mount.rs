@@ -71,6 +71,8 @@ pub struct Mount {
     cache: Rc<KernelCache>,
     handles: Rc<RefCell<Handles>>,
     dirty_bytes: u64,
+    /// The connection of a dead mount, which stays until this one is ready to take its place.
+    predecessor: Option<u64>,
     mounted: Option<Mounted>,
 }
 
@@ -89,7 +91,7 @@ impl Mount {
         let mount_point = mount_point.as_path();
         let failed = |source| MountError::Mount { path: mount_point.into(), source };
         let mount_point = resolve(mount_point).map_err(failed)?;
-        clear_predecessor(&mount_point).await.map_err(failed)?;
+        let predecessor = dead_predecessor(&mount_point).await.map_err(failed)?;
         tuning::join_the_writeback_path();
         let device = Device::open().map_err(MountError::Device)?;
         let (supervisor, socket) =
@@ -103,6 +105,7 @@ impl Mount {
             cache,
             handles: Rc::default(),
             dirty_bytes: buffer_bytes,
+            predecessor,
             mounted: None,
         })
     }
@@ -149,11 +152,20 @@ impl Mount {
     }
 
     /// Frees whatever is left of the mount. Calls on files that are still open fail from now on.
-    pub async fn close(mut self) {
+    pub async fn close(self) {
+        self.end(mount_table::abort).await;
+    }
+
+    /// As [`Self::close`], for a node that has failed: its paths give errors until the next mount.
+    pub async fn fail(self) {
+        self.end(mount_table::sever).await;
+    }
+
+    async fn end(mut self, end_mount: fn(&Path, u64) -> io::Result<()>) {
         self.cache.link.dismiss();
         let _abort_regardless = timeout(PREDECESSOR_PATIENCE, self.cache.link.gone()).await;
         if let Some(Mounted { connection, .. }) = self.mounted.take() {
-            let _already_gone = mount_table::abort(&self.mount_point, connection);
+            let _already_gone = end_mount(&self.mount_point, connection);
         }
         let _stuck_or_reaped =
             timeout(PREDECESSOR_PATIENCE, blocking::start(move || self.supervisor.wait())).await;
@@ -161,6 +173,9 @@ impl Mount {
 
     async fn mount(&self) -> io::Result<Mounted> {
         let device = &self.cache.device;
+        if let Some(dead) = self.predecessor {
+            mount_table::abort(&self.mount_point, dead)?;
+        }
         let connection = mount_table::mount(device, &self.source, &self.mount_point)?;
         let mut reader = Reader::new(device.clone())?;
         let kernel = handshake::answer(device, reader.next().await?)?;
@@ -195,9 +210,12 @@ impl Mount {
 
         tracing::info!("unmounting");
         let (mount_point, connection) = (self.mount_point.clone(), *connection);
+        let was_asked = outcome.is_ok();
         let leave = async {
-            let _already_gone =
-                blocking::start(move || mount_table::detach(&mount_point, connection)).await;
+            if was_asked {
+                let _already_gone =
+                    blocking::start(move || mount_table::detach(&mount_point, connection)).await;
+            }
             tokio::select! {
                 biased;
                 () = membership.fenced() => return Err(MountError::Stop(Error::Fenced)),
@@ -295,8 +313,8 @@ fn resolve(path: &Path) -> io::Result<PathBuf> {
     path.canonicalize()
 }
 
-/// Unmounts what is left when a daemon and its supervisor die together, and refuses a live mount.
-async fn clear_predecessor(mount_point: &Path) -> io::Result<()> {
+/// Finds the mount that a dead node has left, and refuses a live one.
+async fn dead_predecessor(mount_point: &Path) -> io::Result<Option<u64>> {
     let started = now();
     while let Some(connection) = mount_table::connection_at(mount_point)? {
         if started.elapsed() > PREDECESSOR_PATIENCE {
@@ -305,9 +323,9 @@ async fn clear_predecessor(mount_point: &Path) -> io::Result<()> {
         let path = mount_point.to_owned();
         let probe = blocking::start(move || nix::sys::statvfs::statvfs(&path));
         match timeout(PREDECESSOR_PATIENCE, probe).await {
-            Ok(Err(Errno::ENOTCONN)) => drop(mount_table::abort(mount_point, connection)),
+            Ok(Err(Errno::ENOTCONN)) => return Ok(Some(connection)),
             _ => sleep(ANXIOUS_INTERVAL).await,
         }
     }
-    Ok(())
+    Ok(None)
 }

@@ -58,7 +58,10 @@ pub async fn run(environment: &Environment, mut settings: NodeSettings) -> Resul
         }
     };
     let outcome = serve.await;
-    mount.close().await;
+    match outcome {
+        Ok(()) => mount.close().await,
+        Err(_) => mount.fail().await,
+    }
     outcome
 }
 

@@ -129,19 +129,21 @@ impl Folder {
         Ok(write_whole(&self.run_file(service, "pid"), &process.pid.to_string())?)
     }
 
-    /// Kills what is left of `services` and frees their mounts. Returns those that would not die.
+    /// Kills what is left of `services`. Returns those that would not die.
     fn clear(&self, services: &[Service]) -> Result<Vec<Service>> {
         let daemons = services.iter().filter_map(|&service| self.daemon(service));
         daemons.for_each(|daemon| daemon.signal(Signal::SIGKILL));
         let mut left = self.processes(services);
-        // A supervisor empties the kernel's caches before it frees the mount, which we cannot.
+        // A supervisor empties the kernel's caches before it ends, which we cannot.
         wait_until_gone(&mut left, Duration::from_secs(1));
         left.iter().for_each(|(_, process)| process.signal(Signal::SIGKILL));
         let mount = |service: &Service| match service {
             Service::Node(node) => Some(self.mount(*node)),
             _ => None,
         };
-        mounts::force_off(&services.iter().filter_map(mount).collect::<Vec<_>>())?;
+        // The other mounts are dead, and give errors until new ones take their places.
+        let stuck_on: Vec<_> = left.iter().filter_map(|(service, _)| mount(service)).collect();
+        mounts::force_off(&stuck_on)?;
 
         let stuck = wait_until_gone(&mut left, Duration::from_secs(10));
         for &service in services.iter().filter(|service| !stuck.contains(service)) {

@@ -143,7 +143,7 @@ impl Up {
         let stuck = self.folder.clear(&missing)?;
         ensure!(stuck.is_empty(), "what is left of {} will not die", some_of(&stuck));
 
-        let mut etcd_members = Vec::new();
+        let (mut etcd_members, mounted) = (Vec::new(), mounts::all()?);
         for service in missing {
             let mut command = Command::new(std::env::current_exe()?);
             match service {
@@ -155,7 +155,9 @@ impl Up {
                 Service::Store => command.args(["store", "--create"]),
                 Service::Master(index) => command.arg("master").arg(format!("--index={index}")),
                 Service::Node(index) => {
-                    fs::create_dir_all(self.folder.mount(index))?;
+                    if !mounted.contains(&self.folder.mount(index)) {
+                        fs::create_dir_all(self.folder.mount(index))?;
+                    }
                     command.arg("mount").arg(self.folder.mount(index));
                     command.arg(format!("--name={service}"));
                     command.arg(format!("--address={}", self.block.of(service)))

@@ -5,7 +5,9 @@ use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
+use nix::fcntl::OFlag;
 use nix::mount::{MntFlags, MsFlags};
+use nix::sys::stat::Mode;
 use nix::unistd::{getegid, geteuid};
 
 use super::Device;
@@ -47,6 +49,20 @@ pub fn detach(path: &Path, connection: u64) -> io::Result<()> {
 /// As [`detach`], and ends every call on the mount with an error, now and later.
 pub fn abort(path: &Path, connection: u64) -> io::Result<()> {
     unmount(path, connection, MntFlags::MNT_DETACH | MntFlags::MNT_FORCE)
+}
+
+/// Ends every call on the mount with `ENOTCONN`, now and later, but leaves it in place. Without it,
+/// programs would take the bare mount point for an empty volume, and write to the local disk.
+pub fn sever(path: &Path, connection: u64) -> io::Result<()> {
+    if connection_at(path)? != Some(connection) {
+        return Ok(());
+    }
+    // A forced unmount cuts the connection first, and then gives up on a mount that is in use.
+    let _in_use = nix::fcntl::open(path, OFlag::O_PATH | OFlag::O_CLOEXEC, Mode::empty())?;
+    match unmount(path, connection, MntFlags::MNT_FORCE) {
+        Err(error) if error.kind() == io::ErrorKind::ResourceBusy => Ok(()),
+        outcome => outcome,
+    }
 }
 
 fn unmount(path: &Path, connection: u64, flags: MntFlags) -> io::Result<()> {

@@ -3,8 +3,8 @@
 //! Mappings and `sendfile` use cached pages without asking, so those must be gone before the lease
 //! is. When the lease is about to end, because the daemon is frozen or cut off, the supervisor
 //! *covers*: it takes the kernel's requests and empties its cache. It keeps the dirty pages and
-//! holds the calls for the daemon, which may yet wake unfenced. When the daemon dies, it frees the
-//! mount.
+//! holds the calls for the daemon, which may yet wake unfenced. When the daemon dies, it makes
+//! every call on the mount fail.
 
 mod board;
 mod channel;
@@ -90,7 +90,7 @@ async fn supervise_over(socket: UnixStream, died: impl Future<Output = ()>) -> i
     }
     // After an abort no notification works, and mappings would stay readable for good.
     let _abort_regardless = timeout(LAST_PURGE_LIMIT, supervisor.purge_for_the_last_time()).await;
-    mount_table::abort(&mount_point, connection)
+    mount_table::sever(&mount_point, connection)
 }
 
 struct Supervisor {

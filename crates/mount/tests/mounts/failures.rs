@@ -1,11 +1,13 @@
 //! Daemons that freeze, are fenced or die.
 
 use std::fs::{self, File};
+use std::io::ErrorKind;
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::Ordering::SeqCst;
 use std::thread::{scope, sleep};
 use std::time::{Duration, Instant};
 
+use nix::mount::{MntFlags, umount2};
 use nix::sys::sendfile::sendfile;
 use nix::sys::signal::Signal;
 
@@ -88,13 +90,21 @@ pub fn calls_on_a_frozen_daemon_end_in_time_even_when_queued_behind_each_other()
     eventually("the mount works again", || File::create(farm.path(0, "folder/later")).is_ok());
 }
 
-pub fn a_dead_daemon_leaves_no_mount_and_no_cached_page() {
+pub fn a_dead_daemon_leaves_only_errors_and_no_cached_page() {
     let farm = Farm::start(1);
     fs::write(farm.path(0, "file"), [1; PAGE]).unwrap();
     let (file, sink) =
         (File::open(farm.path(0, "file")).unwrap(), File::create("/dev/null").unwrap());
     assert_eq!(sendfile(&sink, &file, Some(&mut 0), 1), Ok(1));
     farm.signal_all(Signal::SIGKILL);
-    eventually("the mount is freed", || !is_mounted(&farm.root(0)));
-    assert!(sendfile(&sink, &file, Some(&mut 0), 1).is_err());
+    eventually("calls fail", || {
+        let failure = fs::read_dir(farm.root(0)).err();
+        failure.is_some_and(|error| error.kind() == ErrorKind::NotConnected)
+            && sendfile(&sink, &file, Some(&mut 0), 1).is_err()
+    });
+    drop(file);
+    sleep(Duration::from_secs(1));
+    assert!(is_mounted(&farm.root(0)));
+    assert_eq!(File::create(farm.path(0, "new")).unwrap_err().kind(), ErrorKind::NotConnected);
+    umount2(&farm.root(0), MntFlags::MNT_DETACH).unwrap();
 }

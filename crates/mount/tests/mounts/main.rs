@@ -49,7 +49,7 @@ fn main() {
         failures::purging_many_dirty_pages_takes_few_threads,
         failures::a_fenced_node_shows_nothing_old_and_writes_nothing_late,
         failures::calls_on_a_frozen_daemon_end_in_time_even_when_queued_behind_each_other,
-        failures::a_dead_daemon_leaves_no_mount_and_no_cached_page,
+        failures::a_dead_daemon_leaves_only_errors_and_no_cached_page,
     ];
     let mut arguments = std::env::args().skip(1);
     match arguments.next().as_deref() {
