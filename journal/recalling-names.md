@@ -13,7 +13,7 @@ are expired (cfb23f7).
 after the expiry. No fixed delay is both short and safe on a busy machine, so a recall waits until each
 recent caller has provably run: it has sent another request, or `/proc` shows it asleep or using time.
 Without this, `a_file_that_is_being_replaced_is_never_missing_or_old` read an old file in 1 run of 3. The
-wait ends after a second regardless, which is a gap, and is documented.
+wait ends after a second regardless: see below.
 
 **A wrong guess.** At first a thread in uninterruptible sleep counted as "may still be in the call". That
 is also how threads queue for a directory, behind the very create that waits for us, so such recalls took
@@ -28,8 +28,22 @@ up a recall. Reasoned, not measured against full timeouts.
 once, so on that second round we hold open what the thread looks up. In 12 s of replacing, unlinking,
 opening and listing the same names from four nodes, no caller saw it. No test yet fails without the hold.
 
-**Known gap.** A rename carries the kernel's entry, with its timeout, into another directory. We expire it
-as the rename returns. If that directory is hot, a lookup in between could miss a remote change to that name.
+**A starved caller.** A thread that ran only after that second installed an old name, with a fresh timeout.
+`a_lookup_that_is_starved_past_a_recall_leaves_no_old_name` showed it, with a real-time thread as the hog.
+Three cures were rejected by reasoning. Waiting for good lets one starved program get its node fenced.
+Removing the name, or starting a new epoch, is safe against a late reply but detaches mounts, and the
+first can block. What was built: the lock goes, and the directory is *guarded*. Each walk checks the
+directory's permissions before it looks at a name, so holding back that answer holds back every use of the
+name, on this node only, until the thread has run and the name is expired. Callers that we cannot see in
+`/proc` used to get 50 ms on trust, and now get no timeouts.
+
+**A rename into a hot directory.** A rename carries the kernel's entry, with its timeout, into another
+directory. We expire it as the rename returns, but that queues for the directory's kernel lock, and a hot
+directory is never recalled. `a_name_that_is_renamed_into_a_hot_directory_is_not_left_cached` saw the old
+name. A guard would close this too, but a local create that holds the kernel lock would wait for the guard,
+and the guard for it, until the timeout: too dear for every such rename (reasoned, not measured). Instead
+the expiry is tied to the *renamed inode's* recall. Nobody can change the name without that inode's lock,
+so only a node that really wants it waits.
 
 **The next idea**, not built. Every path walk checks its directory's attributes. So names could outlast the
 lease, guarded by those attributes, and a recall would be one call that never blocks. We estimate 6 fewer

@@ -142,6 +142,7 @@ impl Mount {
         session.abandon();
         if let Ok(Ended::Fenced) = outcome {
             membership.abandon();
+            self.cache.guard_against_all_awaited();
             tokio::select! {
                 biased;
                 () = link.purge() => self.cache.all_pages_gone(),

@@ -4,14 +4,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::{LocalBoxFuture, Shared, ready};
+use futures::future::{LocalBoxFuture, Shared, join, join_all, ready};
 use glockworks_fs::interface::InodeId;
 use glockworks_runtime::{Instant, now, spawn, timeout_at};
 use nix::errno::Errno;
 use rustc_hash::FxHashMap;
 
 use super::KernelCache;
-use super::callers::{Caller, Callers, LONGEST_RECEIPT};
+use super::callers::{Caller, USUAL_RECEIPT};
+use super::receipts::Answer;
 use crate::blocking;
 use crate::kernel::abi;
 
@@ -22,20 +23,32 @@ const ROUNDING: Duration = Duration::from_millis(21);
 pub struct Metadata {
     attributes: Option<Given>,
     names: FxHashMap<Bytes, Given>,
-    callers: Callers,
     recall: Option<Shared<LocalBoxFuture<'static, ()>>>,
 }
 
 #[derive(Clone, Copy)]
-struct Given {
+pub(super) struct Given {
     at: Instant,
     timeout: Duration,
+    /// What a name stands for.
+    child: Option<InodeId>,
+    /// A rename has brought the name from the directory that it was given in.
+    is_stray: bool,
 }
 
 impl Given {
+    fn new(timeout: Duration, child: Option<InodeId>) -> Self {
+        Self { at: now(), timeout, child, is_stray: false }
+    }
+
+    pub fn again(self, at: Instant) -> Self {
+        Self { at, ..self }
+    }
+
     /// The timeout runs from when the caller took the answer in, which it had by `received_by`.
+    /// What a straggler was given is recorded again.
     fn end(self, received_by: Instant) -> Instant {
-        received_by.min(self.at + LONGEST_RECEIPT) + self.timeout + ROUNDING
+        received_by.min(self.at + USUAL_RECEIPT) + self.timeout + ROUNDING
     }
 
     fn may_be_cached(self, now: Instant) -> bool {
@@ -45,7 +58,7 @@ impl Given {
     /// Replies can be taken in out of order, so the older one may be the one that stays.
     fn renewed(self, newer: Self) -> Self {
         let left = (self.at + self.timeout) - newer.at;
-        Self { at: newer.at, timeout: newer.timeout.max(left) }
+        Self { timeout: newer.timeout.max(left), ..newer }
     }
 }
 
@@ -58,10 +71,6 @@ impl Metadata {
         self.recall.take_if(|recall| recall.peek().is_some());
         self.attributes.is_some() || !self.names.is_empty() || self.recall.is_some()
     }
-
-    fn note_name(&mut self, name: &Bytes, given: Given) {
-        self.names.entry(name.clone()).and_modify(|old| *old = old.renewed(given)).or_insert(given);
-    }
 }
 
 /// Leaves room for the kernel's rounding and the caller's delay before the lease ends.
@@ -73,49 +82,98 @@ impl KernelCache {
     /// Notes that `caller` is being given attributes, and returns the timeout to give with them.
     pub fn give_attributes(&self, inode: InodeId, keep_for: Duration, caller: Caller) -> Duration {
         let timeout = with_margin(keep_for);
-        if !timeout.is_zero() {
-            let given = Given { at: now(), timeout };
-            self.record(inode, given.at, |cached| {
-                let metadata = &mut cached.metadata;
-                metadata.attributes = Some(metadata.attributes.unwrap_or(given).renewed(given));
-                metadata.callers.note(caller, given.at);
-            });
+        if timeout.is_zero() || !caller.can_be_watched() || self.guard_of(inode).is_some() {
+            return Duration::ZERO;
         }
+        let given = Given::new(timeout, None);
+        self.note_attributes(inode, given);
+        self.await_receipt_of(caller, |answer| answer.attributes = Some((inode, given)));
         timeout
     }
 
-    /// As [`Self::give_attributes`], for a name or its absence.
+    /// As [`Self::give_attributes`], for the name of `child`, or a name's absence.
     pub fn give_name(
         &self,
-        directory: InodeId,
-        name: &Bytes,
+        (directory, name): (InodeId, &Bytes),
+        child: Option<InodeId>,
         keep_for: Duration,
         caller: Caller,
     ) -> Duration {
-        if keep_for.is_zero() {
-            return keep_for;
+        if keep_for.is_zero() || !caller.can_be_watched() {
+            return Duration::ZERO;
         }
-        let at = now();
-        let earned = self.familiarity.borrow_mut().earned(directory, name, at);
+        let earned = self.familiarity.borrow_mut().earned(directory, name, now());
         let timeout = with_margin(keep_for).min(earned);
         if !timeout.is_zero() {
-            self.record(directory, at, |cached| {
-                cached.metadata.note_name(name, Given { at, timeout });
-                cached.metadata.callers.note(caller, at);
-            });
+            let given = Given::new(timeout, child);
+            self.note_name(directory, name, given);
+            let name = Some((directory, name.clone(), given));
+            self.await_receipt_of(caller, |answer| answer.name = name);
         }
         timeout
     }
 
-    /// A rename carries the kernel's entry to its new name, timeout and all, although the new
-    /// directory promised nothing. Call before the reply, so that the expiry queues behind it.
-    pub fn name_moves(&self, from: (InodeId, &Bytes), to: (InodeId, &Bytes)) {
-        let now = now();
-        let given = self.existing(from.0, |cached| cached.metadata.names.get(from.1).copied());
-        let Some(given) = given.flatten().filter(|given| given.may_be_cached(now)) else { return };
-        self.record(to.0, now, |cached| cached.metadata.note_name(to.1, given));
-        if from.0 != to.0 {
-            drop(self.expire_names(to.0, vec![to.1.clone()]));
+    /// Records an answer as if it were being given now.
+    pub(super) fn renew(&self, answer: &Answer) {
+        if let Some((directory, name, given)) = &answer.name {
+            self.note_name(*directory, name, given.again(now()));
+        }
+        if let Some((inode, given)) = answer.attributes {
+            self.note_attributes(inode, given.again(now()));
+        }
+    }
+
+    fn note_attributes(&self, inode: InodeId, given: Given) {
+        self.record(inode, now(), |cached| {
+            let attributes = &mut cached.metadata.attributes;
+            *attributes = Some(attributes.unwrap_or(given).renewed(given));
+        });
+    }
+
+    fn note_name(&self, directory: InodeId, name: &Bytes, given: Given) {
+        self.record(directory, now(), |cached| {
+            let entry = cached.metadata.names.entry(name.clone());
+            entry.and_modify(|old| *old = old.renewed(given)).or_insert(given);
+        });
+    }
+
+    /// A rename carries the kernel's entry to its new name, timeout and all. Call before the
+    /// reply, so that an expiry queues behind it.
+    ///
+    /// Another directory has promised nothing, and if it is hot, no recall will come for it. But
+    /// whoever changes the name must take the lock of the inode that it stands for, which the
+    /// rename has left here. So that inode's recall waits for the entry to go.
+    pub fn rename(&self, from: (InodeId, &Bytes), to: (InodeId, &Bytes), exchange: bool) {
+        let moves = [(from, to), (to, from)];
+        let moves = &moves[..1 + usize::from(exchange)];
+        let is_for = |answer: &Answer, place: (InodeId, &Bytes)| {
+            answer.name.as_ref().is_some_and(|(directory, name, _)| (*directory, name) == place)
+        };
+        self.awaited(|answer| moves.iter().any(|&(from, _)| is_for(answer, from)));
+        let carried = moves.iter().filter_map(|&(from, to)| {
+            let given = self.existing(from.0, |cached| cached.metadata.names.get(from.1).copied());
+            let given = given.flatten().filter(|given| given.may_be_cached(now()))?;
+            Some((to, Given { is_stray: given.is_stray || from.0 != to.0, ..given }))
+        });
+        let carried: Vec<_> = carried.collect();
+        let awaited = self.awaited(|answer| {
+            let moved = moves.iter().find(|&&(from, _)| is_for(answer, from));
+            if let (Some(&(_, to)), Some((directory, name, given))) = (moved, &mut answer.name) {
+                given.is_stray |= *directory != to.0;
+                (*directory, *name) = (to.0, to.1.clone());
+            }
+            moved.is_some()
+        });
+        for ((directory, name), given) in carried {
+            self.note_name(directory, name, given);
+            if let Some(child) = given.child.filter(|_| given.is_stray) {
+                let (cache, awaited) = (self.shared(), awaited.clone());
+                let names = FxHashMap::from_iter([(name.clone(), given)]);
+                drop(self.start_recall(child, async move {
+                    cache.see_in(awaited).await;
+                    cache.expire_or_outlast(directory, names).await;
+                }));
+            }
         }
     }
 
@@ -128,44 +186,62 @@ impl KernelCache {
     }
 
     pub(super) fn take_back_metadata(&self, inode: InodeId) -> LocalBoxFuture<'static, ()> {
+        let mut awaited =
+            self.awaited(|answer| answer.has_name_in(inode) || answer.has_attributes_of(inode));
         let outstanding = self.existing(inode, |cached| {
-            cached.metadata.prune(now()).then(|| std::mem::take(&mut cached.metadata))
+            let metadata = &mut cached.metadata;
+            metadata.prune(now());
+            let names = std::mem::take(&mut metadata.names);
+            (metadata.attributes.take(), names, metadata.recall.is_some())
         });
-        let Some(Metadata { attributes, names, callers, recall: earlier }) = outstanding.flatten()
-        else {
-            return ready(()).boxed_local();
-        };
+        let (attributes, names, is_recalling) = outstanding.unwrap_or_default();
         let node = self.node_of(inode);
         // An inode that the kernel does not know may be on its way in, with these attributes.
         let arriving =
             attributes.is_some() && self.device.invalidate_attributes(node) == Err(Errno::ENOENT);
         if arriving {
             self.existing(inode, |cached| cached.size.doubt());
-        } else if names.is_empty() && earlier.is_none() {
+        } else if names.is_empty() && !is_recalling {
             return ready(()).boxed_local();
         }
 
+        awaited.retain(|answer| arriving || answer.has_name_in(inode));
         let cache = self.shared();
-        let recall = async move {
-            callers.await_receipt(&cache.last_requests).await;
-            let received_by = now();
+        self.start_recall(inode, async move {
+            cache.see_in(awaited).await;
             if arriving {
                 let _not_cached = cache.device.invalidate_attributes(node);
             }
-            if let Some(end) = names.values().map(|given| given.end(received_by)).max() {
-                // The notification waits for the directory's kernel lock, whose holder may be
-                // waiting for the very glock that is being given up.
-                let expiry = cache.expire_names(inode, names.into_keys().collect());
-                let _either_will_do = timeout_at(end, expiry).await;
-            }
-            if let Some(earlier) = earlier {
-                earlier.await;
-            }
-        };
-        let recall = recall.boxed_local().shared();
-        self.existing(inode, |cached| cached.metadata.recall = Some(recall.clone()));
+            cache.expire_or_outlast(inode, names).await;
+        })
+    }
+
+    /// Starts `work`, which later recalls of `inode` wait for too. Ends after the earlier ones.
+    fn start_recall(
+        &self,
+        inode: InodeId,
+        work: impl Future<Output = ()> + 'static,
+    ) -> LocalBoxFuture<'static, ()> {
+        let recall = self.record(inode, now(), |cached| {
+            let all = join(work, join_all(cached.metadata.recall.take()));
+            cached.metadata.recall.insert(all.map(drop).boxed_local().shared()).clone()
+        });
         spawn(recall.clone());
         recall.boxed_local()
+    }
+
+    /// Ends when `names`, which their callers have taken in by now, are no longer cached.
+    pub(super) async fn expire_or_outlast(
+        &self,
+        directory: InodeId,
+        names: FxHashMap<Bytes, Given>,
+    ) {
+        if let Some(end) = names.values().map(|given| given.end(now())).max() {
+            // The notification waits for the directory's kernel lock, whose holder may be
+            // waiting for the very glock that is being given up.
+            let expiry = self.expire_names(directory, names.into_keys().collect());
+            let _either_will_do = timeout_at(end, expiry).await;
+        }
     }
 
     /// Expiring a name, unlike removing it, spares the working directories, mounts and cached

@@ -5,6 +5,7 @@ mod callers;
 mod familiarity;
 mod metadata;
 mod pages;
+mod receipts;
 mod size;
 mod streams;
 
@@ -22,10 +23,10 @@ use rustc_hash::FxHashMap;
 
 pub use self::barrier::Barrier;
 pub use self::callers::Caller;
-use self::callers::LastRequests;
 use self::familiarity::Familiarity;
 use self::metadata::Metadata;
 use self::pages::Pages;
+use self::receipts::Receipts;
 use self::size::Size;
 pub use self::streams::Found;
 use self::streams::Streams;
@@ -47,12 +48,12 @@ pub struct KernelCache {
     pub kernel: Cell<Kernel>,
     pub root: Cell<InodeId>,
     pub barrier: Barrier,
-    pub last_requests: LastRequests,
     pub streams: RefCell<Streams>,
     inodes: RefCell<FxHashMap<InodeId, Cached>>,
     /// Every key of `inodes` that has no pages, with the time to see whether it can go.
     reviews: RefCell<VecDeque<(Instant, InodeId)>>,
     familiarity: RefCell<Familiarity>,
+    receipts: Receipts,
     next_number: Cell<u64>,
 }
 
@@ -74,7 +75,7 @@ impl KernelCache {
             kernel: Cell::default(),
             root: Cell::new(InodeId(abi::ROOT_NODE)),
             barrier,
-            last_requests: LastRequests::default(),
+            receipts: Receipts::default(),
             streams: Streams::new(stream_bytes).into(),
             inodes: RefCell::default(),
             reviews: RefCell::default(),

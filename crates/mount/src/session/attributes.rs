@@ -5,6 +5,8 @@ use std::time::Duration;
 use glockworks_fs::interface::{
     AttributeChanges, Attributes, InodeId, NewTime, Operations, PAGE_BYTES, Result, Timestamp,
 };
+use glockworks_runtime::timeout;
+use nix::errno::Errno;
 
 use super::Session;
 use super::call::{Call, Outcome};
@@ -12,6 +14,8 @@ use crate::kernel::abi::{AttributesOut, SetAttributesIn, Stat, UsageOut, change}
 
 /// Each write through a direct handle is a request, so programs should make them large.
 const PREFERRED_TRANSFER_BYTES: u32 = 64 << 10;
+/// Nothing bounds how long a thread can be starved, but every call must end.
+const GUARD_PATIENCE: Duration = Duration::from_secs(20);
 const LONGEST_NAME: u32 = 255;
 
 pub fn has_type(attributes: &Attributes, file_type: u32) -> bool {
@@ -51,6 +55,9 @@ impl<F: Operations> Session<F> {
     }
 
     pub(super) async fn get_attributes(&self, call: &mut Call) -> Outcome {
+        if let Some(guard) = self.cache.guard_of(call.inode) {
+            timeout(GUARD_PATIENCE, guard).await.or(Err(Errno::EIO))?;
+        }
         let attributes = self.filesystem.attributes(call.inode).await?;
         let timeout = self.cache.give_attributes(call.inode, attributes.keep_for, call.caller());
         let stat = self.show(&attributes.value);

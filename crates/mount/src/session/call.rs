@@ -44,7 +44,7 @@ impl Call {
     }
 
     pub fn caller(&self) -> Caller {
-        Caller { thread: self.thread(), may_block: false }
+        Caller { thread: self.thread(), inode: self.inode, may_block: false }
     }
 
     pub fn reply(&mut self, message: &(impl IntoBytes + Immutable + ?Sized)) -> Outcome {

@@ -80,7 +80,7 @@ impl<F: Operations> Session<F> {
         }
         let inode = self.cache.inode_of(request.header.node);
         let mut call = Call::new(request, inode, self.cache.device.clone());
-        self.cache.last_requests.note(call.thread());
+        self.cache.heard_from(call.thread());
         if !self.cache.kernel.get().invalidation_awaits_writeback
             && self.cache.barrier.is_caller(call.thread())
             && self.answer_barrier(&mut call)

@@ -39,7 +39,9 @@ impl<F: Operations> Session<F> {
     /// the name.
     pub(super) fn new_entry(&self, call: &Call, name: &Bytes, entry: &Entry) -> EntryOut {
         self.cache.attributes_changed(call.inode);
-        let timeout = self.cache.give_name(call.inode, name, entry.keep_for, call.caller());
+        let child = Some(entry.value.value.inode);
+        let timeout =
+            self.cache.give_name((call.inode, name), child, entry.keep_for, call.caller());
         self.entry(&entry.value.value, timeout)
     }
 
@@ -51,8 +53,12 @@ impl<F: Operations> Session<F> {
             let attributes = match found.value {
                 Some(attributes) => attributes,
                 None => {
-                    let timeout =
-                        self.cache.give_name(call.inode, &name, found.keep_for, call.caller());
+                    let timeout = self.cache.give_name(
+                        (call.inode, &name),
+                        None,
+                        found.keep_for,
+                        call.caller(),
+                    );
                     return call.reply(&missing_entry(timeout));
                 }
             };
@@ -66,8 +72,9 @@ impl<F: Operations> Session<F> {
                 let attributes = self.filesystem.attributes(inode).await?;
                 return call.reply(&self.entry(&attributes.value, Duration::ZERO));
             }
-            let caller = Caller { thread, may_block: self.cache.has_pages(inode) };
-            let name_timeout = self.cache.give_name(call.inode, &name, found.keep_for, caller);
+            let caller = Caller { may_block: self.cache.has_pages(inode), ..call.caller() };
+            let name_timeout =
+                self.cache.give_name((call.inode, &name), Some(inode), found.keep_for, caller);
             let timeout = self.cache.give_attributes(inode, attributes.keep_for, caller);
             return call.reply(&EntryOut {
                 attributes_seconds: timeout.as_secs(),
@@ -128,10 +135,7 @@ impl<F: Operations> Session<F> {
         let from = (call.inode, &call.request.take_name()?);
         let to = (new_directory, &call.request.take_name()?);
         self.filesystem.rename((from.0, from.1), (to.0, to.1), mode).await?;
-        self.cache.name_moves(from, to);
-        if mode == RenameMode::Exchange {
-            self.cache.name_moves(to, from);
-        }
+        self.cache.rename(from, to, mode == RenameMode::Exchange);
         self.cache.attributes_changed(from.0);
         if to.0 != from.0 {
             self.cache.attributes_changed(to.0);

@@ -1,4 +1,7 @@
 //! A volume in memory, shared by several nodes, with one bouncing lock for each inode.
+//!
+//! Calls on names that start with `slow` take a while. A directory renamed to `hot` is as if deferred:
+//! its names may not be cached, and so are never recalled.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -24,6 +27,7 @@ struct Inode {
     data: Vec<u8>,
     names: BTreeMap<Bytes, InodeId>,
     opens: usize,
+    is_hot: bool,
     /// The nodes that hold the lock, and whether exclusively.
     holders: Arc<Mutex<Vec<(Node, bool)>>>,
 }
@@ -52,7 +56,9 @@ impl Volume {
             changed: time,
         };
         let (data, names, holders) = Default::default();
-        self.0.borrow_mut().insert(inode, Inode { attributes, data, names, opens: 0, holders });
+        self.0
+            .borrow_mut()
+            .insert(inode, Inode { attributes, data, names, opens: 0, is_hot: false, holders });
         inode
     }
 
@@ -71,6 +77,12 @@ struct State {
     upper: Rc<dyn UpperCache>,
     frozen_since: Rc<Cell<Option<Instant>>>,
     fenced: Cell<bool>,
+}
+
+async fn dawdle(name: &[u8]) {
+    if name.starts_with(b"slow") {
+        sleep(Duration::from_millis(if name.starts_with(b"slower") { 600 } else { 50 })).await;
+    }
 }
 
 type Held = OwnedMutexGuard<Vec<(Node, bool)>>;
@@ -92,7 +104,7 @@ impl Node {
         for (holder, held_exclusive) in std::mem::take(&mut *holders) {
             if Rc::ptr_eq(&holder.0, &self.0) {
                 mine |= held_exclusive;
-            } else if exclusive || held_exclusive {
+            } else if (exclusive || held_exclusive) && !volume.with(inode, |it| it.is_hot) {
                 holder.demote(inode).await;
             } else {
                 holders.push((holder, false));
@@ -176,11 +188,16 @@ impl Operations for Node {
         directory: InodeId,
         name: &[u8],
     ) -> Result<Cacheable<Option<Cacheable<Attributes>>>> {
+        dawdle(name).await;
         let _held = self.lock(directory, false).await?;
-        Ok(match self.0.volume.with(directory, |it| it.names.get(name).copied()) {
+        let mut found = match self.0.volume.with(directory, |it| it.names.get(name).copied()) {
             Some(inode) => self.keep(Some(self.attributes(inode).await?)),
             None => self.keep(None),
-        })
+        };
+        if self.0.volume.with(directory, |it| it.is_hot) {
+            found.keep_for = Duration::ZERO;
+        }
+        Ok(found)
     }
 
     async fn attributes(&self, inode: InodeId) -> Result<Cacheable<Attributes>> {
@@ -226,11 +243,14 @@ impl Operations for Node {
         to: (InodeId, &[u8]),
         _: RenameMode,
     ) -> Result<()> {
+        dawdle(to.1).await;
         let _first = self.lock(from.0.min(to.0), true).await?;
         let _second =
             if from.0 == to.0 { None } else { Some(self.lock(from.0.max(to.0), true).await?) };
         let volume = &self.0.volume;
         let inode = volume.with(from.0, |it| it.names.remove(from.1)).ok_or(Error::NotFound)?;
+        drop(self.lock(inode, true).await?);
+        volume.with(inode, |it| it.is_hot = to.1 == b"hot");
         match volume.with(to.0, |it| it.names.insert(Bytes::copy_from_slice(to.1), inode)) {
             None => Ok(()),
             replaced => self.drop_link(replaced).await,

@@ -39,6 +39,8 @@ fn main() {
         names::racing_creates_all_open_the_file_and_exclusive_ones_have_one_winner,
         names::a_renamed_entry_is_recalled_with_its_new_directory,
         names::a_recall_leaves_a_directory_in_use_attached,
+        names::a_name_that_is_renamed_into_a_hot_directory_is_not_left_cached,
+        names::a_lookup_that_is_starved_past_a_recall_leaves_no_old_name,
         locks::a_total_kept_under_flock_is_exact,
         locks::closing_any_descriptor_drops_a_process_lock_at_once,
         locks::a_description_lock_lasts_until_its_last_descriptor_is_closed,

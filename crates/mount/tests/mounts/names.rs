@@ -4,9 +4,11 @@ use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::os::fd::AsRawFd;
 use std::path::Path;
+use std::process::Command;
 use std::sync::Barrier;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
+use std::thread::{scope, sleep};
 use std::time::Duration;
 
 use crate::farm::Farm;
@@ -15,7 +17,7 @@ use crate::tools::{rounds, together};
 /// Asks for a name until it has earned a long timeout.
 fn make_familiar(path: &Path) -> bool {
     let _first_sighting = path.exists();
-    std::thread::sleep(Duration::from_millis(200));
+    sleep(Duration::from_millis(200));
     path.exists()
 }
 
@@ -89,4 +91,69 @@ pub fn a_recall_leaves_a_directory_in_use_attached() {
     fs::write(farm.path(0, "neighbour"), "").unwrap();
     let shown = fs::read_link(format!("/proc/self/fd/{}", home.as_raw_fd())).unwrap();
     assert_eq!(shown, farm.path(1, "home"));
+}
+
+/// The expiry of the new name queues for the directory's kernel lock, behind a slow call.
+pub fn a_name_that_is_renamed_into_a_hot_directory_is_not_left_cached() {
+    let farm = Farm::start(2);
+    fs::create_dir(farm.path(0, "cold")).unwrap();
+    fs::rename(farm.path(0, "cold"), farm.path(0, "hot")).unwrap();
+    File::create(farm.path(0, "file")).unwrap();
+    assert!(make_familiar(&farm.path(0, "file")));
+    scope(|scope| {
+        scope.spawn(|| {
+            // Between the rename's lookup of its new name and its end.
+            sleep(Duration::from_millis(25));
+            fs::remove_dir(farm.path(0, "hot/slower")).unwrap_err();
+        });
+        fs::rename(farm.path(0, "file"), farm.path(0, "hot/slow")).unwrap();
+        fs::rename(farm.path(1, "hot/slow"), farm.path(1, "hot/elsewhere")).unwrap();
+        assert!(!farm.path(0, "hot/slow").exists());
+    });
+}
+
+/// A thread of higher priority takes the looker's only processor while its lookup is out.
+pub fn a_lookup_that_is_starved_past_a_recall_leaves_no_old_name() {
+    let farm = Farm::start(2);
+    File::create(farm.path(0, "slower")).unwrap();
+    assert!(make_familiar(&farm.path(1, "slower")));
+    sleep(Duration::from_millis(400));
+    let (start, renamed) = (Barrier::new(3), AtomicU64::new(0));
+    together(3, |part| {
+        if part > 0 {
+            run_in_real_time(part);
+        }
+        start.wait();
+        match part {
+            0 => {
+                sleep(Duration::from_millis(800));
+                fs::rename(farm.path(0, "slower"), farm.path(0, "other")).unwrap();
+                renamed.store(1, SeqCst);
+            }
+            1 => {
+                assert!(farm.path(1, "slower").exists());
+                assert!(renamed.load(SeqCst) == 1, "the recall waited for the starved thread");
+                assert!(!farm.path(1, "slower").exists());
+            }
+            _ => {
+                sleep(Duration::from_millis(300));
+                rounds(4).for_each(drop);
+            }
+        }
+    });
+}
+
+/// Also ties the calling thread to the first processor that it may use.
+fn run_in_real_time(priority: usize) {
+    let thread = nix::unistd::gettid().to_string();
+    let status = fs::read_to_string("/proc/self/status").unwrap();
+    let allowed = status.split("Cpus_allowed_list:").nth(1).unwrap().trim_start();
+    let processor = allowed.split(|letter: char| !letter.is_ascii_digit()).next().unwrap();
+    for (program, flags, value) in
+        [("taskset", "-pc", processor), ("chrt", "-fp", &priority.to_string())]
+    {
+        assert!(
+            Command::new(program).args([flags, value, &thread]).output().unwrap().status.success()
+        );
+    }
 }

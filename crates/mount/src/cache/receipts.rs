@@ -1,0 +1,154 @@
+//! The answers that may not have reached the kernel's cache yet, and what is done about late ones.
+//!
+//! A recall waits for these, but not for a straggler: one starved program must not get its node
+//! fenced. Instead it *guards* the straggler's directory. Every walk through a directory checks
+//! its permissions before it looks at a name, and for a guarded one that check waits until the
+//! straggler has run and its name has been expired.
+
+use std::cell::{Cell, RefCell};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{LocalBoxFuture, Shared, join_all};
+use glockworks_fs::interface::InodeId;
+use glockworks_runtime::{now, sleep, spawn};
+use rustc_hash::FxHashMap;
+
+use super::KernelCache;
+use super::callers::{Caller, Watch};
+use super::metadata::Given;
+use crate::blocking;
+
+/// Three of these, which a busy thread needs, are less than a straggler's delay.
+const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub struct Receipts {
+    /// By thread. Its next request is the usual proof of receipt.
+    awaited: RefCell<FxHashMap<u32, Answer>>,
+    is_reviewing: Cell<bool>,
+    guards: RefCell<FxHashMap<InodeId, Shared<LocalBoxFuture<'static, ()>>>>,
+}
+
+#[derive(Clone)]
+pub(super) struct Answer {
+    watch: Watch,
+    /// With its directory.
+    pub name: Option<(InodeId, Bytes, Given)>,
+    pub attributes: Option<(InodeId, Given)>,
+}
+
+impl Answer {
+    pub fn has_name_in(&self, directory: InodeId) -> bool {
+        self.name.as_ref().is_some_and(|(of, ..)| *of == directory)
+    }
+
+    pub fn has_attributes_of(&self, inode: InodeId) -> bool {
+        self.attributes.is_some_and(|(of, _)| of == inode)
+    }
+}
+
+impl KernelCache {
+    /// Call for every request.
+    pub fn heard_from(&self, thread: u32) {
+        let answer = self.receipts.awaited.borrow_mut().remove(&thread);
+        if let Some(late) = answer.filter(|answer| answer.watch.is_straggler()) {
+            if let Some((inode, _)) = late.attributes {
+                let _not_cached = self.device.invalidate_attributes(self.node_of(inode));
+            }
+            self.renew(&late);
+        }
+    }
+
+    /// Ends when a walk may go through `directory`. `None` if one may now.
+    pub fn guard_of(&self, directory: InodeId) -> Option<impl Future<Output = ()> + use<>> {
+        let guards = self.receipts.guards.borrow();
+        guards.get(&directory).filter(|guard| guard.peek().is_none()).cloned()
+    }
+
+    /// After a fencing, timeouts are all that ends a name's life, and a straggler's has not begun.
+    pub fn guard_against_all_awaited(&self) {
+        let awaited: Vec<_> = self.receipts.awaited.borrow().values().cloned().collect();
+        awaited.into_iter().for_each(|answer| self.guard(answer));
+    }
+
+    pub(super) fn await_receipt_of(&self, caller: Caller, fill: impl FnOnce(&mut Answer)) {
+        let blank = || Answer { watch: Watch::new(caller, now()), name: None, attributes: None };
+        fill(self.receipts.awaited.borrow_mut().entry(caller.thread).or_insert_with(blank));
+        if !self.receipts.is_reviewing.replace(true) {
+            let cache = self.shared();
+            spawn(async move { cache.review_quiet_callers().await });
+        }
+    }
+
+    /// The answers that `matter`. Their timeouts may not have begun, so they are recorded afresh.
+    pub(super) fn awaited(&self, mut matter: impl FnMut(&mut Answer) -> bool) -> Vec<Answer> {
+        let mut awaited = self.receipts.awaited.borrow_mut();
+        let chosen = awaited.values_mut().filter_map(|it| matter(it).then(|| it.clone()));
+        chosen.inspect(|answer| self.renew(answer)).collect()
+    }
+
+    /// Ends when each of `answers` has been taken in, or is guarded against.
+    pub(super) async fn see_in(&self, mut answers: Vec<Answer>) {
+        if !answers.is_empty() {
+            let stragglers = blocking::start(move || {
+                // All are looked at first, so that their counts of ticks run side by side.
+                answers.retain_mut(|answer| !answer.watch.has_run());
+                answers.retain_mut(|answer| !answer.watch.wait(Watch::is_straggler));
+                answers
+            });
+            stragglers.await.into_iter().for_each(|answer| self.guard(answer));
+        }
+    }
+
+    fn guard(&self, answer: Answer) {
+        let Answer { mut watch, name, attributes } = answer;
+        let directory = name.as_ref().map_or(watch.caller.inode, |(directory, ..)| *directory);
+        let (cache, earlier) = (self.shared(), self.guard_of(directory));
+        let guard = async move {
+            blocking::start(move || watch.wait(|_| false)).await;
+            if let Some((inode, _)) = attributes {
+                let _not_cached = cache.device.invalidate_attributes(cache.node_of(inode));
+            }
+            if let Some((_, name, given)) = name {
+                let names = FxHashMap::from_iter([(name, given.again(now()))]);
+                cache.expire_or_outlast(directory, names).await;
+            }
+            join_all(earlier).await;
+        };
+        let guard = guard.boxed_local().shared();
+        let mut guards = self.receipts.guards.borrow_mut();
+        guards.retain(|_, guard| guard.peek().is_none());
+        guards.insert(directory, guard.clone());
+        spawn(guard);
+        let _not_cached = self.device.invalidate_attributes(self.node_of(directory));
+    }
+
+    async fn review_quiet_callers(&self) {
+        let awaited = &self.receipts.awaited;
+        while !awaited.borrow().is_empty() {
+            let quiet_since = now();
+            sleep(REVIEW_INTERVAL).await;
+            let mut quiet: Vec<_> = awaited.borrow().values().map(|answer| answer.watch).collect();
+            quiet.retain(|watch| watch.answered <= quiet_since);
+            if quiet.is_empty() {
+                continue;
+            }
+            let look = |mut watch: Watch| (watch.has_run(), watch);
+            let seen = blocking::start(move || quiet.into_iter().map(look).collect::<Vec<_>>());
+            for (has_run, watch) in seen.await {
+                let is_current = awaited
+                    .borrow_mut()
+                    .get_mut(&watch.caller.thread)
+                    .filter(|answer| answer.watch.answered == watch.answered)
+                    .map(|answer| answer.watch = watch)
+                    .is_some();
+                if is_current && has_run {
+                    self.heard_from(watch.caller.thread);
+                }
+            }
+        }
+        self.receipts.is_reviewing.set(false);
+    }
+}
