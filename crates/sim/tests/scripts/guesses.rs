@@ -1,0 +1,65 @@
+//! What a node keeps of a hot inode, only to save round trips, must never show in an answer.
+
+use std::time::Duration;
+
+use glockworks_fs::interface::PAGE_BYTES;
+use glockworks_sim::devices::Host;
+use glockworks_sim::files::Shape;
+use glockworks_sim::files::call::{Call, Name};
+use glockworks_sim::world::world;
+
+use crate::stage::{Node, ROOMY, bytes, heat, tell};
+
+const PAGES: u64 = 24;
+
+#[test]
+fn claimed_pages_show_later_writes_from_any_node() {
+    tell(ROOMY, async |_, [a, b, _]| {
+        for (name, writer) in [("here", &a), ("there", &b)] {
+            let file = a.make_file(name, bytes(0, (PAGES * PAGE_BYTES) as usize)).await;
+            heat(file, [&a, &b]).await;
+            // With all the pages elsewhere, every window is refused and they are asked for singly.
+            b.write(file, 0, bytes(0, (PAGES * PAGE_BYTES) as usize)).await;
+            for page in 0..PAGES {
+                let offset = page * PAGE_BYTES;
+                // The last page read has brought this one's old bytes along.
+                let value = page + 1;
+                if page % 3 == 2 {
+                    writer.write(file, offset, value.to_le_bytes().to_vec().into()).await;
+                }
+                let expected = if page % 3 == 2 { value } else { 0 };
+                assert_eq!(a.word(file, offset).await, expected, "page {page}, written {name}");
+                // Keeps the next window from being granted.
+                if page + 2 < PAGES {
+                    b.write(file, offset + 2 * PAGE_BYTES + 8, bytes(1, 1)).await;
+                }
+            }
+        }
+    });
+}
+
+#[test]
+fn a_crowded_directory_has_the_right_link_count_on_every_node() {
+    const NODES: u8 = 10;
+    tell(Shape { nodes: NODES, ..ROOMY }, async |simulation, [a, _, _]| {
+        let mut nodes = Vec::new();
+        for index in 0..NODES {
+            nodes.push(Node::on(simulation, Host::Node(index)).await);
+        }
+        let directory = a.make_directory("crowded").await;
+        let create = |name: String, file_type| Call::create(Name::new(directory, name), file_type);
+        for round in 0..4 {
+            for turn in 0..3 * nodes.len() {
+                let node = &nodes[turn % nodes.len()];
+                node.does(create(format!("{round}.{turn}"), libc::S_IFREG)).await;
+                node.does(Call::Stat(directory)).await;
+                world().sleep(Duration::from_millis(20)).await;
+            }
+            nodes[round].does(create(format!("{round}"), libc::S_IFDIR)).await;
+            for node in &nodes {
+                let links = node.does(Call::Stat(directory)).await.status().links;
+                assert_eq!(links as usize, 3 + round);
+            }
+        }
+    });
+}
