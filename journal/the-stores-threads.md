@@ -13,6 +13,7 @@ Conditions are as in `making-the-stores-writes-durable.md`: a saturated machine,
 Fewer threads batch more and wake less. Four would do at the peak, but reads alone took 4.7 cores at three
 times that, so we use eight. Reads that hit the page cache and short writes are done on the loop itself; the
 rest go to workers. The profile is flat: no symbol has a tenth of the loops' time.
+Later, eight became the most, and the number in use follows the load: see `the-stores-processor-time.md`.
 
 ## Priority
 

@@ -16,7 +16,7 @@ use std::{env, fs, thread};
 
 use bytes::Bytes;
 use clap::Parser;
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use glockworks_disk::{Disk, DiskError, Store, StoreClient, StoreSettings};
 use glockworks_net::{Authority, Credentials, Tls, Transport};
 use glockworks_runtime::{block_on, sleep, spawn};
@@ -39,10 +39,10 @@ struct Options {
     directory: PathBuf,
     #[arg(long, default_value_t = 96)]
     nodes: u64,
-    /// Tile reads per second. There are as many small reads.
+    /// Tile reads per second. There are half as many small reads.
     #[arg(long, default_value_t = 12_000.0)]
     reads: f64,
-    /// Commits per second: a write, a flush, and a forced journal record.
+    /// Commits per second: a journal record, often with data, all forced and sent together.
     #[arg(long, default_value_t = 8_000.0)]
     commits: f64,
     /// Meanwhile, one more client writes this many MiB as fast as it can, and reads them back.
@@ -195,7 +195,7 @@ impl Node {
         let arrivals = async |kind, rate: f64| self.arrivals(kind, rate, options.seconds).await;
         futures::join!(
             arrivals("tile read", options.reads / nodes),
-            arrivals("small read", options.reads / nodes),
+            arrivals("small read", options.reads / nodes / 2.0),
             arrivals("commit", options.commits / nodes),
             arrivals("lease", 2.0),
         );
@@ -229,30 +229,30 @@ impl Node {
         let somewhere = random_range(0..LIBRARY_BYTES / (4 * KIB) - 32) * 4 * KIB;
         match kind {
             "tile read" => self.disk.read(somewhere, random_range(16..=32) << 12).await.map(drop),
-            "small read" => self.disk.read(somewhere, random_range(1..=8) << 9).await.map(drop),
+            "small read" => self.disk.read(somewhere, 512).await.map(drop),
             "lease" => self.disk.write_forced(self.area - 512, self.noise.slice(..512)).await,
             _ => self.commit().await,
         }
     }
 
-    /// Of a render task's four commits, one is a tile, one an output, and two rewrite a log's tail.
+    /// Of a render task's ten commits, one carries a tile, one an output, and three a log's tail.
     async fn commit(&self) -> Result<(), DiskError> {
-        let (length, advance) = match random_range(0..4) {
+        let (length, advance) = match random_range(0..10) {
             0 => (random_range(4..=28) * 4 * KIB, true),
             1 => (16 * KIB, true),
-            _ => (4 * KIB, false),
+            2..=4 => (4 * KIB, false),
+            _ => (0, false),
         };
         let offset = self.next_unwritten.get() + if advance { 4 * KIB } else { 0 };
         if advance {
             self.next_unwritten.set(offset + length - 4 * KIB);
         }
-        self.disk.write(offset, self.noise.slice(..length as usize)).await?;
-        self.disk.flush().await?;
-
-        let record = self.noise.slice(..random_range(1..=8) << 9);
-        let head = self.journal_head.get() % (JOURNAL_BYTES - 4 * KIB);
+        let record = self.noise.slice(..random_range(1..=16) << 9);
+        let head = self.journal_head.get() % (JOURNAL_BYTES - 16 * KIB);
         self.journal_head.set(head + record.len() as u64);
-        self.disk.write_forced(self.area + head, record).await
+        let writes = [(offset, self.noise.slice(..length as usize)), (self.area + head, record)];
+        let writes = writes.into_iter().filter(|(_, data)| !data.is_empty());
+        try_join_all(writes.map(|(at, data)| self.disk.write_forced(at, data))).await.map(drop)
     }
 }
 

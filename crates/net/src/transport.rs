@@ -99,7 +99,7 @@ impl Transport {
     /// The server's side of [`Self::secure_outgoing`].
     pub async fn secure_incoming(
         &self,
-        socket: TcpStream,
+        socket: impl Duplex + 'static,
         buffer_bytes: usize,
     ) -> Result<Stream, NetError> {
         let socket = BufReader::with_capacity(buffer_bytes, socket);

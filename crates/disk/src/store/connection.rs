@@ -9,14 +9,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use glockworks_net::{NetError, Outbox, Stream};
-use glockworks_runtime::{spawn, timeout};
+use glockworks_runtime::{Instant, now, spawn, timeout, when_woken};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
 
 use super::access::Gate;
 use super::buffer::Buffer;
+use super::burst::Burst;
 use super::export::Export;
+use super::loops::{Loops, Message};
 use super::negotiation::{Choice, answer_attach, negotiate};
 use crate::Key;
 use crate::extents::{Content, split};
@@ -30,41 +32,89 @@ const REQUEST_OVERHEAD_BYTES: usize = 4096;
 /// After taking on this much work, a connection lets the others on its thread have a turn.
 const TURN_BYTES: usize = 256 << 10;
 const ZEROS_BYTES: u64 = 1 << 20;
+/// A connection moves to another loop while it has no request open. If no such moment comes in this
+/// time, it is not read until one does; but for no longer than this again, since pings wait too.
+const MOVE_PATIENCE: Duration = Duration::from_millis(100);
+const MOVE_RETRY_PAUSE: Duration = Duration::from_secs(1);
 
-pub async fn serve(export: Arc<Export>, socket: TcpStream, peer: SocketAddr) {
-    let (stream, gate) = match admit(&export, socket).await {
-        Ok(Some(admitted)) => admitted,
-        Ok(None) => return,
-        Err(error) => return tracing::warn!(%peer, %error, "refused a connection"),
-    };
-    let connection = Rc::new(Connection {
-        export,
-        gate,
-        outbox: Outbox::default(),
-        open_bytes: Cell::new(0),
-        memory_freed: Notify::new(),
-        written_until: Cell::new(0),
-    });
-    let (reader, writer) = tokio::io::split(stream);
-    let outcome = tokio::select! {
-        biased;
-        // First, so that a client that has been hung up on is sent nothing more.
-        () = connection.gate.hung_up() => Ok(()),
-        outcome = connection.outbox.write_to(writer, || connection.memory_freed.notify_waiters()) => outcome,
-        Err(error) = connection.receive(reader) => Err(error),
-    };
-    match outcome {
-        Err(error) if error.kind() == io::ErrorKind::InvalidData => {
-            tracing::warn!(%peer, %error, "closing a connection");
+/// The event loop that a connection is on.
+pub struct Host {
+    pub export: Arc<Export>,
+    pub loops: Arc<Loops>,
+    pub index: usize,
+}
+
+/// All there is to a connection that has no request open, in a form that can move to another loop.
+pub struct Client {
+    stream: Stream,
+    peer: SocketAddr,
+    gate: Arc<Gate>,
+    history: History,
+    /// Its header has been read, and nothing else done about it.
+    next_request: Option<Request>,
+}
+
+#[derive(Default)]
+struct History {
+    /// The log position that covers every change that this client has been told is complete.
+    written_until: Cell<u64>,
+    burst: Burst,
+}
+
+impl Host {
+    pub async fn welcome(self, socket: std::net::TcpStream, peer: SocketAddr) {
+        match admit(&self.export, socket).await {
+            Ok(Some((stream, gate))) => {
+                let history = History::default();
+                self.serve(Client { stream, peer, gate, history, next_request: None }).await;
+            }
+            Ok(None) => {}
+            Err(error) => tracing::warn!(%peer, %error, "refused a connection"),
         }
-        outcome => tracing::debug!(%peer, ?outcome, "a connection ended"),
+    }
+
+    /// Until the connection ends, or moves to another loop.
+    pub async fn serve(self, client: Client) {
+        let Client { stream, peer, gate, history, next_request } = client;
+        let connection = Rc::new(Connection {
+            host: self,
+            gate,
+            history,
+            outbox: Outbox::default(),
+            open_bytes: Cell::new(0),
+            memory_freed: Notify::new(),
+        });
+        let (mut reader, mut writer) = tokio::io::split(stream);
+        let on_progress = || connection.memory_freed.notify_waiters();
+        let outcome = tokio::select! {
+            biased;
+            // First, so that a client that has been hung up on is sent nothing more.
+            () = when_woken(connection.gate.hung_up()) => Ok(None),
+            outcome = connection.outbox.write_to(&mut writer, on_progress) => outcome.map(|()| None),
+            outcome = when_woken(connection.receive(&mut reader, next_request)) => outcome.map(Some),
+        };
+        match outcome {
+            Ok(next_request @ Some(_)) => {
+                let Connection { host, gate, history, .. } =
+                    Rc::into_inner(connection).expect("it moves only with no request open");
+                let home = host.loops.home(gate.id);
+                let client =
+                    Client { stream: reader.unsplit(writer), peer, gate, history, next_request };
+                host.loops.send(home, Message::Moved(client));
+            }
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                tracing::warn!(%peer, %error, "closing a connection");
+            }
+            outcome => tracing::debug!(%peer, ?outcome, "a connection ended"),
+        }
     }
 }
 
 async fn admit(
     export: &Export,
-    socket: TcpStream,
+    socket: std::net::TcpStream,
 ) -> Result<Option<(Stream, Arc<Gate>)>, NetError> {
+    let socket = TcpStream::from_std(socket)?;
     let negotiated = timeout(HANDSHAKE_TIMEOUT, negotiate(export, socket)).await;
     let (mut stream, choice) =
         negotiated.map_err(|_| io::Error::from(io::ErrorKind::TimedOut))??;
@@ -77,25 +127,35 @@ async fn admit(
 }
 
 struct Connection {
-    export: Arc<Export>,
+    host: Host,
     gate: Arc<Gate>,
+    history: History,
     outbox: Outbox,
     /// Memory held by requests that are not yet answered.
     open_bytes: Cell<usize>,
     memory_freed: Notify,
-    /// The log position that covers every change that this client has been told is complete.
-    written_until: Cell<u64>,
 }
 
 impl Connection {
-    async fn receive(self: &Rc<Self>, mut stream: impl AsyncRead + Unpin) -> io::Result<()> {
-        let mut turn_bytes = 0;
+    /// Returns when the connection is ready to move, with the request to carry on from.
+    async fn receive(
+        self: &Rc<Self>,
+        mut stream: impl AsyncRead + Unpin,
+        mut next_request: Option<Request>,
+    ) -> io::Result<Request> {
+        let (mut turn_bytes, mut move_by) = (0, None);
         loop {
-            let request = Request::read(&mut stream).await?;
+            let request = match next_request.take() {
+                Some(request) => request,
+                None => Request::read(&mut stream).await?,
+            };
+            if self.is_ready_to_move(&mut move_by).await {
+                return Ok(request);
+            }
             if request.command == command::DISCONNECT {
                 self.wait_until(|| self.open_bytes.get() == 0).await;
                 self.outbox.finish();
-                return Ok(());
+                return std::future::pending().await;
             }
             let transfers = matches!(request.command, command::READ | command::WRITE);
             let transfer_bytes = if transfers { request.length } else { 0 };
@@ -128,6 +188,20 @@ impl Connection {
         }
     }
 
+    async fn is_ready_to_move(&self, move_by: &mut Option<Instant>) -> bool {
+        let is_idle = || self.open_bytes.get() == 0 && self.outbox.queued_bytes() == 0;
+        if self.host.loops.home(self.gate.id) == self.host.index {
+            *move_by = None;
+            return false;
+        }
+        if *move_by.get_or_insert(now() + MOVE_PATIENCE) <= now() {
+            // A slow disk or a client that does not read only puts the move off.
+            let _ = timeout(MOVE_PATIENCE, self.wait_until(is_idle)).await;
+            *move_by = Some(now() + MOVE_RETRY_PAUSE);
+        }
+        is_idle()
+    }
+
     async fn wait_until(&self, condition: impl Fn() -> bool) {
         while !condition() {
             self.memory_freed.notified().await;
@@ -142,7 +216,7 @@ impl Connection {
         let reply = Reply {
             error,
             cookie: request.cookie,
-            position: self.export.volume.witness().position,
+            position: self.host.export.volume.witness().position,
             payload_bytes: payload.len() as u32,
         };
         self.outbox.append(|buffer| reply.encode(self.gate.is_attached(), buffer));
@@ -152,7 +226,7 @@ impl Connection {
     }
 
     async fn perform(&self, request: Request, payload: Bytes) -> Result<Bytes, u32> {
-        let (export, gate) = (&self.export, &self.gate);
+        let (export, gate) = (&self.host.export, &self.gate);
         let Request { offset, length, flags, .. } = request;
         let end = offset.saturating_add(length.into());
         let inside = length > 0 && end <= export.volume.size_bytes();
@@ -169,7 +243,7 @@ impl Connection {
             command::TRIM | command::WRITE_ZEROES if inside => {
                 self.change(offset, Content::Zeros(length.into()), flags).await?;
             }
-            command::FLUSH => export.flush(gate, self.written_until.get()).await?,
+            command::FLUSH => export.flush(gate, self.history.written_until.get()).await?,
             _ if !gate.is_attached() => return Err(nbd::error::INVALID),
             command::REGISTER => export.register(gate, Key(offset)).await?,
             command::PREEMPT => export.preempt(gate, Key(offset)).await?,
@@ -186,8 +260,9 @@ impl Connection {
 
     async fn change(&self, offset: u64, content: Content, flags: u16) -> Result<(), u32> {
         let forced = flags & command_flag::FORCE != 0;
-        let position = self.export.change(&self.gate, offset, content, forced).await?;
-        self.written_until.set(self.written_until.get().max(position));
+        let route = self.history.burst.route(&content, now());
+        let position = self.host.export.change(&self.gate, offset, content, forced, route).await?;
+        self.history.written_until.set(self.history.written_until.get().max(position));
         Ok(())
     }
 }

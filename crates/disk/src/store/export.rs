@@ -9,12 +9,13 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use glockworks_net::Transport;
+use glockworks_runtime::yield_now;
 use rustix::time::{ClockId, clock_gettime};
 
 use super::access::{Access, Gate};
 use super::error::{AtPath, StoreError};
 use super::volatile::VolatileCache;
-use super::volume::{Lane, Volume};
+use super::volume::{Lane, Route, Volume};
 use super::{StoreSettings, host};
 use crate::Key;
 use crate::extents::{Content, Extent};
@@ -117,17 +118,20 @@ impl Export {
         offset: u64,
         content: Content,
         forced: bool,
+        route: Route,
     ) -> Result<u64, u32> {
         let inside = self.access.enter(gate).await?;
         let lane =
             if forced && content.length() <= URGENT_BYTES { Lane::Urgent } else { Lane::Bulk };
         let applied = match &self.volatile {
             Some(cache) => cache.change(Extent { offset, content, tag: gate.id }, forced).await,
-            None => self.volume.change(offset, content, lane).await,
+            None => self.volume.change(offset, content, lane, route).await,
         };
         drop(inside);
         let position = applied.map_err(error_code)?;
         if forced {
+            // Writes that came together then share one batch.
+            yield_now().await;
             self.volume.commit(position).await;
         }
         Ok(position)

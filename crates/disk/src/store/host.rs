@@ -55,14 +55,23 @@ pub fn allow_many_files() {
     }
 }
 
-/// Writes through the result are durable on return. They also skip the page cache, if the file
-/// system allows that.
-pub fn open_direct(path: &Path) -> io::Result<File> {
+/// Opens for reading and writing. Keeping access times would dirty the inode after every write, but
+/// only the file's owner may decline to.
+pub fn open(path: &Path, flags: OFlags) -> io::Result<File> {
     let open = |flags: OFlags| {
         OpenOptions::new().read(true).write(true).custom_flags(flags.bits() as i32).open(path)
     };
-    open(OFlags::DSYNC | OFlags::DIRECT).or_else(|error| match error.kind() {
-        io::ErrorKind::InvalidInput => open(OFlags::DSYNC),
+    open(flags | OFlags::NOATIME).or_else(|error| match error.kind() {
+        io::ErrorKind::PermissionDenied => open(flags),
+        _ => Err(error),
+    })
+}
+
+/// Writes through the result are durable on return. They also skip the page cache, if the file
+/// system allows that.
+pub fn open_direct(path: &Path) -> io::Result<File> {
+    open(path, OFlags::DSYNC | OFlags::DIRECT).or_else(|error| match error.kind() {
+        io::ErrorKind::InvalidInput => open(path, OFlags::DSYNC),
         _ => Err(error),
     })
 }

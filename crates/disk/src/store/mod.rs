@@ -1,30 +1,34 @@
 //! The block store: a process that plays the shared disk. See `docs/block-store.md`.
 //!
-//! A few event loops share the clients. A request goes from its [`connection`] to the [`export`],
+//! A few event [`loops`] share the clients. A request goes from its [`connection`] to the [`export`],
 //! which asks [`access`] whether it may, and has the [`volume`] do it. There is no clean shutdown:
 //! every start is a recovery, so that path is the well-trodden one.
 
 mod access;
 mod buffer;
+mod burst;
 mod connection;
 mod error;
 mod export;
 mod host;
+mod loops;
 mod negotiation;
+mod socket;
 mod volatile;
 mod volume;
 
-use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::net::{SocketAddr, TcpListener};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
 use glockworks_net::{NetError, Transport};
-use glockworks_runtime::{block_on, spawn};
-use tokio::sync::{mpsc, oneshot};
+use glockworks_runtime::block_on;
+use tokio::sync::oneshot;
 
 pub use self::error::StoreError;
 use self::export::Export;
+use self::loops::{Loops, Message};
 
 const MOST_EVENT_LOOPS: usize = 8;
 
@@ -46,12 +50,11 @@ pub struct StoreSettings {
 pub struct Store {
     address: SocketAddr,
     export: Arc<Export>,
+    loops: Arc<Loops>,
     keep_accepting: Option<oneshot::Sender<()>>,
     network_threads: Vec<JoinHandle<()>>,
     volume_threads: Vec<JoinHandle<()>>,
 }
-
-type Accepted = (TcpStream, SocketAddr);
 
 impl Store {
     /// Returns once the disk is recovered and clients can connect.
@@ -61,9 +64,12 @@ impl Store {
         let export = Arc::new(Export::open(settings)?);
         let listener = Transport::bind(wanted_address)?;
         let (keep_accepting, stopped) = oneshot::channel();
+        let cores = thread::available_parallelism().map_or(1, usize::from);
+        let (loops, inboxes) = Loops::new(cores.min(MOST_EVENT_LOOPS));
         let mut store = Self {
             address: listener.local_addr().map_err(NetError::from)?,
             export: Arc::clone(&export),
+            loops: Arc::clone(&loops),
             keep_accepting: Some(keep_accepting),
             network_threads: Vec::new(),
             volume_threads: Vec::new(),
@@ -78,16 +84,21 @@ impl Store {
             .volume_threads
             .push(host::spawn_thread("store-sync", move || volume.run_checkpointer())?);
 
-        let cores = thread::available_parallelism().map_or(1, usize::from);
-        let mut loops = Vec::new();
-        for _ in 0..cores.min(MOST_EVENT_LOOPS) {
-            let (sender, accepted) = mpsc::unbounded_channel();
-            let export = Arc::clone(&export);
-            let event_loop = move || block_on(serve(export, accepted));
+        for (index, inbox) in inboxes.into_iter().enumerate() {
+            let (loops, export) = (Arc::clone(&loops), Arc::clone(&export));
+            let event_loop = move || block_on(loops.run(index, export, inbox));
             store.network_threads.push(host::spawn_thread("store-loop", event_loop)?);
-            loops.push(sender);
         }
-        let acceptor = move || block_on(accept(listener, &loops, stopped));
+        let acceptor = move || {
+            block_on(async {
+                tokio::select! {
+                    biased;
+                    _ = stopped => {}
+                    () = accept(listener, &loops) => {}
+                    () = loops.balance() => {}
+                }
+            });
+        };
         store.network_threads.push(host::spawn_thread("store-accept", acceptor)?);
         tracing::info!(address = %store.address, "the block store is ready");
         Ok(store)
@@ -109,38 +120,20 @@ impl Drop for Store {
     fn drop(&mut self) {
         // A thread that panicked has already said so.
         self.keep_accepting = None;
+        self.loops.stop();
         self.network_threads.drain(..).for_each(|thread| drop(thread.join()));
         self.export.volume.stop();
         self.volume_threads.drain(..).for_each(|thread| drop(thread.join()));
     }
 }
 
-async fn accept(
-    listener: TcpListener,
-    loops: &[mpsc::UnboundedSender<Accepted>],
-    mut stopped: oneshot::Receiver<()>,
-) {
+async fn accept(listener: TcpListener, loops: &Loops) {
     let listener = tokio::net::TcpListener::from_std(listener)
         .unwrap_or_else(|error| error::crash("starting to listen", &error));
-    for event_loop in loops.iter().cycle() {
-        let (socket, peer) = tokio::select! {
-            biased;
-            _ = &mut stopped => return,
-            accepted = Transport::accept(&listener) => accepted,
-        };
+    for serial in 0..u64::MAX {
+        let (socket, peer) = Transport::accept(&listener).await;
         match socket.into_std() {
-            Ok(socket) => {
-                event_loop.send((socket, peer)).expect("event loops outlive the acceptor")
-            }
-            Err(error) => tracing::warn!(%peer, %error, "cannot accept a connection"),
-        }
-    }
-}
-
-async fn serve(export: Arc<Export>, mut accepted: mpsc::UnboundedReceiver<Accepted>) {
-    while let Some((socket, peer)) = accepted.recv().await {
-        match tokio::net::TcpStream::from_std(socket) {
-            Ok(socket) => spawn(connection::serve(Arc::clone(&export), socket, peer)),
+            Ok(socket) => loops.send(loops.home(serial), Message::Accepted(socket, peer)),
             Err(error) => tracing::warn!(%peer, %error, "cannot accept a connection"),
         }
     }

@@ -10,7 +10,7 @@ use rand::Rng;
 use tokio::sync::RwLock;
 
 use super::buffer::Buffer;
-use super::volume::{Lane, Volume};
+use super::volume::{Lane, Route, Volume};
 use crate::extents::{Content, Extent, ExtentMap};
 use crate::nbd::SECTOR_BYTES;
 
@@ -84,7 +84,10 @@ impl VolatileCache {
     async fn pass_on(&self, state: &mut State, extents: Vec<Extent>) -> io::Result<()> {
         for extent in extents {
             let range = extent.range();
-            let position = self.volume.change(extent.offset, extent.content, Lane::Bulk).await?;
+            let position = self
+                .volume
+                .change(extent.offset, extent.content, Lane::Bulk, Route::Direct)
+                .await?;
             state.position = state.position.max(position);
             state.held.clear(range);
         }

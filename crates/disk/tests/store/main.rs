@@ -2,5 +2,6 @@
 
 mod durability;
 mod fencing;
+mod moving;
 mod rig;
 mod standard_tools;

@@ -131,6 +131,10 @@ impl Relay {
         Self { client, accepted, held, _tasks: tasks }
     }
 
+    pub fn connections_made(&self) -> u32 {
+        self.accepted.get()
+    }
+
     pub fn hold(&self) {
         self.held.set(self.accepted.get());
     }

@@ -20,8 +20,9 @@ const LANE_BYTES: [usize; 2] = [4 << 20, 1 << 20];
 const BATCH_BYTES: usize = LANE_BYTES[0] + LANE_BYTES[1] + 2 * ALIGNMENT;
 /// A batch this long is written even if nobody is waiting for it.
 const FULL_BATCH_BYTES: usize = 512 << 10;
-/// Small, so that each file's share is a short burst.
-const CHECKPOINT_AFTER_BYTES: u64 = 16 << 20;
+/// A checkpoint syncs every file, however little each has to write, so rare ones are cheaper. This
+/// much leaves it time to finish before the ring fills.
+const CHECKPOINT_AFTER_SIXTEENTHS: u64 = 3;
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -225,7 +226,7 @@ impl Log {
     }
 
     fn is_checkpoint_due(&self, state: &State) -> bool {
-        self.durable() - state.checkpoint >= CHECKPOINT_AFTER_BYTES.min(self.ring.capacity / 4)
+        self.durable() - state.checkpoint >= self.ring.capacity / 16 * CHECKPOINT_AFTER_SIXTEENTHS
     }
 
     fn give_back_room(&self, state: &mut State) {

@@ -2,7 +2,7 @@
 //!
 //! They live in sparse files ([`stripes`]). A short write goes to the page cache and to a
 //! write-ahead [`log`], so a flush costs one sequential write however scattered the data is. A long
-//! one goes straight to the disk if [`regions`] allows, so streams are not written twice.
+//! one skips the log if [`regions`] allows, so streams are not written twice.
 
 mod log;
 mod manifest;
@@ -26,6 +26,7 @@ use self::log::Log;
 use self::manifest::Manifest;
 use self::regions::Regions;
 use self::ring::{Cursor, Record, Ring};
+pub use self::stripes::Route;
 use self::stripes::{STRIPE_BYTES, Stripes};
 use super::buffer::{ALIGNMENT, Buffer};
 use super::error::{AtPath, StoreError};
@@ -36,7 +37,7 @@ use crate::nbd::{Refusal, Witness};
 const MANIFEST_FILE: &str = "manifest";
 const LOG_FILE: &str = "log";
 /// Transfers this long are taken to be parts of a stream.
-const STREAMING_BYTES: usize = 256 << 10;
+pub const STREAMING_BYTES: usize = 256 << 10;
 /// The log's writes queue behind these at the device, so allow only enough to keep it busy.
 const MOST_DIRECT_TRANSFERS: usize = 8;
 const REMEMBERED_READS: usize = 1 << 16;
@@ -161,24 +162,26 @@ impl Volume {
     }
 
     /// Returns the position to [commit](Self::commit) in order to make the change durable. Like
-    /// every change, it must be run to its end and not dropped.
+    /// every change, it must be run to its end and not dropped. `lane` matters if it is logged, and
+    /// `route` if it is not.
     pub async fn change(
         self: &Arc<Self>,
         offset: u64,
         content: Content,
         lane: Lane,
+        route: Route,
     ) -> io::Result<u64> {
         let data = match content {
             Content::Data(data) => data,
             Content::Zeros(length) => return self.discard(offset, length as u32).await,
         };
-        let streaming = is_streaming(offset, &data);
+        let route = is_streaming(offset, &data).then_some(route);
         if offset % STRIPE_BYTES + data.len() as u64 <= STRIPE_BYTES {
-            return self.write_part(offset, data, streaming, lane).await;
+            return self.write_part(offset, data, route, lane).await;
         }
         let parts = split(offset..offset + data.len() as u64, STRIPE_BYTES).map(|part| {
             let data = data.slice((part.start - offset) as usize..(part.end - offset) as usize);
-            self.write_part(part.start, data, streaming, lane)
+            self.write_part(part.start, data, route, lane)
         });
         join_all(parts).await.into_iter().try_fold(0, |latest, part| Ok(part?.max(latest)))
     }
@@ -187,16 +190,18 @@ impl Volume {
         self: &Arc<Self>,
         offset: u64,
         data: Bytes,
-        streaming: bool,
+        route: Option<Route>,
         lane: Lane,
     ) -> io::Result<u64> {
         let place = self.stripes.place(offset);
-        if streaming {
+        if let Some(route) = route {
             let _turn = self.direct_transfers.acquire().await;
-            if self.regions.try_begin_direct(place, &(offset..offset + data.len() as u64)) {
+            let range = offset..offset + data.len() as u64;
+            if let Some(route) = self.regions.try_begin_unlogged(place, &range, route) {
                 let volume = Arc::clone(self);
-                let written = blocking(move || volume.stripes.write_direct(place, &data)).await;
-                self.regions.end_direct(place);
+                let write = move || volume.stripes.write_unlogged(place, &data, route);
+                let written = blocking(write).await;
+                self.regions.end_unlogged(place);
                 written?;
                 return Ok(self.mark().await);
             }

@@ -1,8 +1,8 @@
-//! Decides where a long write may go straight to the disk, past the log and the page cache.
+//! Decides where a long write may go straight to the disk, past the log.
 //!
 //! It may not where the log still holds an older change, which a replay would put back over it. Nor
-//! may it run beside a cached write to the same folio, because the kernel then cannot drop the
-//! stale page.
+//! may one that skips the page cache run beside a cached write to the same folio, because the kernel
+//! then cannot drop the stale page.
 
 use std::ops::Range;
 
@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 
-use super::stripes::Place;
+use super::stripes::{Place, Route};
 
 /// The largest folio.
 const REGION_BYTES: u64 = 2 << 20;
@@ -18,7 +18,7 @@ const REGION_BYTES: u64 = 2 << 20;
 #[derive(Default)]
 pub struct Regions {
     state: Mutex<State>,
-    direct_write_ended: Notify,
+    unlogged_write_ended: Notify,
 }
 
 #[derive(Default)]
@@ -31,7 +31,9 @@ struct State {
 
 #[derive(Default)]
 struct Region {
-    direct_writers: u32,
+    unlogged_writers: u32,
+    /// The one that all of them take.
+    route: Option<Route>,
     logged_writers: u32,
     /// The position after its last record, or zero if a checkpoint has passed that.
     logged_until: u64,
@@ -50,32 +52,43 @@ impl State {
 }
 
 impl Regions {
-    /// `range` is on the disk and starts at `place`.
-    pub fn try_begin_direct(&self, place: Place, range: &Range<u64>) -> bool {
+    /// `range` is on the disk and starts at `place`. Returns the route to take, which is the
+    /// `preferred` one unless neighbours are under way on the other.
+    pub fn try_begin_unlogged(
+        &self,
+        place: Place,
+        range: &Range<u64>,
+        preferred: Route,
+    ) -> Option<Route> {
         let mut state = self.state.lock();
         let overlaps = |other: &Range<u64>| other.start < range.end && range.start < other.end;
         let discarded = state.discards.iter().any(|(discard, _)| overlaps(discard));
         let region = state.region(place);
-        let allowed = !discarded && !region.is_logged();
-        region.direct_writers += u32::from(allowed);
-        allowed
+        if discarded || region.is_logged() {
+            return None;
+        }
+        if region.unlogged_writers == 0 {
+            region.route = Some(preferred);
+        }
+        region.unlogged_writers += 1;
+        region.route
     }
 
-    pub fn end_direct(&self, place: Place) {
-        self.state.lock().region(place).direct_writers -= 1;
-        self.direct_write_ended.notify_waiters();
+    pub fn end_unlogged(&self, place: Place) {
+        self.state.lock().region(place).unlogged_writers -= 1;
+        self.unlogged_write_ended.notify_waiters();
     }
 
-    /// Shuts out new direct writes at once, and waits for those under way.
+    /// Shuts out new unlogged writes at once, and waits for those under way.
     pub async fn begin_logged(&self, place: Place) {
         let mut arriving = 1;
         loop {
-            let ended = self.direct_write_ended.notified();
+            let ended = self.unlogged_write_ended.notified();
             {
                 let mut state = self.state.lock();
                 let region = state.region(place);
                 region.logged_writers += std::mem::take(&mut arriving);
-                if region.direct_writers == 0 {
+                if region.unlogged_writers == 0 {
                     return;
                 }
             }
@@ -102,7 +115,7 @@ impl Regions {
             if region.logged_until <= checkpoint {
                 region.logged_until = 0;
             }
-            region.is_logged() || region.direct_writers > 0
+            region.is_logged() || region.unlogged_writers > 0
         });
     }
 }

@@ -1,7 +1,7 @@
 //! The sparse files, and where in them each byte of the disk lives.
 
 use std::collections::BTreeSet;
-use std::fs::{File, OpenOptions};
+use std::fs::File;
 use std::io::{self, IoSliceMut};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::{iter, thread};
 
 use parking_lot::Mutex;
-use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
+use rustix::fs::{Advice, FallocateFlags, OFlags, fadvise, fallocate};
 use rustix::io::{ReadWriteFlags, preadv2};
 
 use super::manifest::Manifest;
@@ -29,12 +29,22 @@ pub struct Place {
     pub offset: u64,
 }
 
+/// How a write that is not logged gets to the host's disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Route {
+    /// It leaves a copy in the page cache.
+    ThroughCache,
+    Direct,
+}
+
 pub struct Stripes {
     files: Vec<Backing>,
 }
 
 struct Backing {
     cached: File,
+    /// Cached too, but writes through it are durable on return.
+    through: File,
     direct: File,
     /// `None` if nothing has changed since the last sync. Otherwise, the granules written since.
     dirty: Mutex<Option<BTreeSet<u64>>>,
@@ -68,15 +78,16 @@ impl Stripes {
 
     pub fn open(directory: &Path, manifest: &Manifest) -> Result<Self, StoreError> {
         let open = |path: PathBuf| {
-            let cached = OpenOptions::new().read(true).write(true).open(&path).at(&path)?;
+            let cached = host::open(&path, OFlags::empty()).at(&path)?;
             if cached.metadata().at(&path)?.len() != file_bytes(manifest) {
                 return Err(StoreError::Damaged(path));
             }
             // Clients do their own reading ahead, and a file's next stripe is not the disk's.
             fadvise(&cached, 0, None, Advice::Random).map_err(io::Error::from).at(&path)?;
+            let through = host::open(&path, OFlags::DSYNC).at(&path)?;
             let direct = host::open_direct(&path).at(&path)?;
             // A store that was killed may have left dirty pages.
-            Ok(Backing { cached, direct, dirty: Mutex::new(Some(BTreeSet::new())) })
+            Ok(Backing { cached, through, direct, dirty: Mutex::new(Some(BTreeSet::new())) })
         };
         Ok(Self { files: paths(directory, manifest).map(open).collect::<Result<_, _>>()? })
     }
@@ -125,10 +136,13 @@ impl Stripes {
     }
 
     /// Durable on return.
-    pub fn write_direct(&self, place: Place, data: &[u8]) -> io::Result<()> {
+    pub fn write_unlogged(&self, place: Place, data: &[u8], route: Route) -> io::Result<()> {
         let backing = &self.files[place.file];
         backing.allocate_exactly(place.offset, data.len() as u64);
-        backing.direct.write_all_at(data, place.offset)
+        match route {
+            Route::ThroughCache => backing.through.write_all_at(data, place.offset),
+            Route::Direct => backing.direct.write_all_at(data, place.offset),
+        }
     }
 
     pub fn punch(&self, range: Range<u64>) -> io::Result<()> {

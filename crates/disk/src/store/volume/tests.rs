@@ -4,14 +4,17 @@
 use std::fs::{self, OpenOptions};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::process::Command;
 use std::sync::Arc;
 use std::thread;
 
 use futures::FutureExt;
+use futures::future::join_all;
 use glockworks_runtime::block_on;
+use rustix::fs::Advice;
 use tempfile::TempDir;
 
-use super::{Buffer, Content, LOG_FILE, Lane, Volume};
+use super::{Buffer, Content, LOG_FILE, Lane, Route, Volume};
 
 const MIB: usize = 1 << 20;
 /// A disk this small has one file, with every byte at its own offset, and a log of 32 MiB.
@@ -38,9 +41,26 @@ fn run<T>(directory: &TempDir, script: impl AsyncFnOnce(&Arc<Volume>) -> T) -> T
 async fn write(volume: &Arc<Volume>, offset: usize, length: usize, byte: u8, lane: Lane) -> u64 {
     let mut data = Buffer::new(length);
     data.fill(byte);
-    let position = volume.change(offset as u64, Content::Data(data.freeze()), lane).await.unwrap();
+    let position = volume
+        .change(offset as u64, Content::Data(data.freeze()), lane, Route::Direct)
+        .await
+        .unwrap();
     volume.commit(position).await;
     position
+}
+
+async fn write_long(volume: &Arc<Volume>, offset: usize, length: usize, byte: u8, route: Route) {
+    let mut data = Buffer::new(length);
+    data.fill(byte);
+    let content = Content::Data(data.freeze());
+    volume.commit(volume.change(offset as u64, content, Lane::Bulk, route).await.unwrap()).await;
+}
+
+fn cached_bytes(directory: &TempDir) -> usize {
+    let mut fincore = Command::new("fincore");
+    fincore.args(["--bytes", "--noheadings", "--output=RES"]);
+    let output = fincore.arg(directory.path().join("stripes-000")).output().unwrap();
+    String::from_utf8(output.stdout).unwrap().trim().parse().unwrap()
 }
 
 fn overwrite(path: &Path, offset: usize, data: &[u8]) {
@@ -63,7 +83,10 @@ fn the_log_restores_what_the_page_cache_lost_lap_after_lap() {
                 write(volume, offset, PIECE, lap + (offset / PIECE) as u8, Lane::Bulk).await;
                 model[offset..][..PIECE].fill(lap + (offset / PIECE) as u8);
             }
-            let discard = volume.change(3 << 20, Content::Zeros(1024), Lane::Bulk).await.unwrap();
+            let discard = volume
+                .change(3 << 20, Content::Zeros(1024), Lane::Bulk, Route::Direct)
+                .await
+                .unwrap();
             volume.commit(discard).await;
             model[3 << 20..][..1024].fill(0);
         });
@@ -74,13 +97,53 @@ fn the_log_restores_what_the_page_cache_lost_lap_after_lap() {
 
 #[test]
 fn replay_never_puts_an_older_change_over_a_long_write() {
+    for route in [Route::Direct, Route::ThroughCache] {
+        let directory = new_disk();
+        run(&directory, async |volume| {
+            write(volume, 4096, 512, 1, Lane::Bulk).await;
+            volume.change(5 << 20, Content::Zeros(512), Lane::Bulk, route).await.unwrap();
+            write_long(volume, 0, 8 * MIB, 2, route).await;
+        });
+        assert!(recover(&directory)[..8 * MIB].iter().all(|byte| *byte == 2));
+    }
+}
+
+/// No replay can restore it, so it must be on the host's disk by the time that it is answered.
+#[test]
+fn a_long_write_through_the_cache_is_cached_and_clean_and_not_logged() {
     let directory = new_disk();
     run(&directory, async |volume| {
-        write(volume, 4096, 512, 1, Lane::Bulk).await;
-        volume.change(5 << 20, Content::Zeros(512), Lane::Bulk).await.unwrap();
-        write(volume, 0, 8 * MIB, 2, Lane::Bulk).await;
+        let before = volume.witness().position;
+        write_long(volume, 0, 4 * MIB, 1, Route::ThroughCache).await;
+        assert!(volume.witness().position - before < 64 << 10);
+        // Tests of the page cache mean nothing where the file lives in it.
+        let file = fs::File::open(directory.path().join("stripes-000")).unwrap();
+        if rustix::fs::fstatfs(&file).unwrap().f_type == libc::TMPFS_MAGIC {
+            return;
+        }
+        assert_eq!(cached_bytes(&directory), 4 * MIB);
+        // This drops only the pages that are clean.
+        rustix::fs::fadvise(&file, 0, None, Advice::DontNeed).unwrap();
+        assert_eq!(cached_bytes(&directory), 0);
     });
-    assert!(recover(&directory)[..8 * MIB].iter().all(|byte| *byte == 2));
+}
+
+#[test]
+fn neighbouring_long_writes_by_both_routes_leave_no_stale_page() {
+    const PIECE: usize = 256 << 10;
+    run(&new_disk(), async |volume| {
+        for round in 0..20 {
+            let writes = (0..16).map(|piece| {
+                let route = [Route::Direct, Route::ThroughCache][(piece + round / 2 * round) % 2];
+                write_long(volume, piece * PIECE, PIECE, round as u8, route)
+            });
+            join_all(writes).await;
+            for offset in (0..16 * PIECE).step_by(PIECE / 2) {
+                let data = volume.read(1, offset as u64, PIECE / 2).await.unwrap();
+                assert!(data.iter().all(|byte| *byte == round as u8), "round {round}");
+            }
+        }
+    });
 }
 
 #[test]
@@ -103,7 +166,9 @@ fn records_after_a_torn_one_are_never_replayed_even_by_a_later_run() {
 fn leases_are_renewed_while_bulk_waits_for_a_checkpoint() {
     run(&new_disk(), async |volume| {
         let data = Content::Data(vec![1; 128 << 10].into());
-        let bulk = || tokio::task::unconstrained(volume.change(0, data.clone(), Lane::Bulk));
+        let bulk = || {
+            tokio::task::unconstrained(volume.change(0, data.clone(), Lane::Bulk, Route::Direct))
+        };
         let mut accepted = 0;
         while let Some(position) = bulk().now_or_never() {
             volume.commit(position.unwrap()).await;
