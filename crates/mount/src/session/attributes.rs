@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use glockworks_fs::interface::{
-    AttributeChanges, Attributes, InodeId, NewTime, Operations, PAGE_BYTES, Result, Timestamp,
+    AttributeChanges, Attributes, Error, InodeId, NewTime, Operations, PAGE_BYTES, Result,
+    Timestamp, UpperCache,
 };
 use glockworks_runtime::timeout;
 use nix::errno::Errno;
@@ -17,6 +18,8 @@ const PREFERRED_TRANSFER_BYTES: u32 = 64 << 10;
 /// Nothing bounds how long a thread can be starved, but every call must end.
 const GUARD_PATIENCE: Duration = Duration::from_secs(20);
 const LONGEST_NAME: u32 = 255;
+/// Dirty pages cannot be recalled until the truncate has been answered.
+const RECALL_PATIENCE: Duration = Duration::from_millis(500);
 
 pub fn has_type(attributes: &Attributes, file_type: u32) -> bool {
     attributes.mode & libc::S_IFMT == file_type
@@ -105,8 +108,19 @@ impl<F: Operations> Session<F> {
             // The kernel drops its own pages past the new end, and no recall comes for ours.
             self.cache.streams.borrow_mut().drop_file(inode);
             self.handles.borrow_mut().changed(inode);
+            if let Err(Error::Unavailable(_) | Error::NoSpace | Error::Damaged(_)) = changed {
+                self.doubt_contents(inode).await;
+            }
         }
         Ok(changed?.value)
+    }
+
+    /// A file of many fragments is shortened in steps, so a truncate may fail after some of them.
+    /// The kernel takes a failure to mean that nothing has changed.
+    async fn doubt_contents(&self, inode: InodeId) {
+        self.cache.attributes_changed(inode);
+        let recall = self.cache.recall_pages(inode, 0..u64::MAX, false);
+        let _goes_on_by_itself = timeout(RECALL_PATIENCE, recall).await;
     }
 
     pub(super) async fn usage(&self, call: &mut Call) -> Outcome {

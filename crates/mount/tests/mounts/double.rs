@@ -19,6 +19,8 @@ use tokio::sync::{Mutex, OwnedMutexGuard};
 
 const ROOT: InodeId = InodeId(2);
 const LEASE: Duration = Duration::from_secs(2);
+/// A truncate to this size takes effect and then fails, like one that runs out of time part way.
+pub const SIZE_IN_DOUBT: u64 = 13;
 
 pub struct Volume(RefCell<BTreeMap<InodeId, Inode>>);
 
@@ -211,6 +213,9 @@ impl Operations for Node {
     ) -> Result<Cacheable<Attributes>> {
         let _held = self.lock(inode, true).await?;
         self.0.volume.with(inode, |it| changes.size.map(|size| it.data.resize(size as usize, 0)));
+        if changes.size == Some(SIZE_IN_DOUBT) {
+            return Err(Error::Unavailable("the disk does not answer".into()));
+        }
         Ok(self.stat(inode))
     }
 

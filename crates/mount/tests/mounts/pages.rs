@@ -6,6 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
+use crate::double::SIZE_IN_DOUBT;
 use crate::farm::Farm;
 use crate::tools::{Mapping, PAGE, open_both, rounds, together};
 
@@ -98,6 +99,28 @@ pub fn data_read_ahead_is_dropped_by_any_change() {
             assert_eq!(word_at(&reader, 3 * MIB), 0, "change {index} from node {node}");
         }
     }
+}
+
+pub fn a_truncate_that_fails_part_way_leaves_nothing_old_cached() {
+    let farm = Farm::start(2);
+    let length = 2 * PAGE as u64;
+    let cut = |name| {
+        fs::write(farm.path(0, name), [1; 2 * PAGE]).unwrap();
+        let file = open_both(farm.path(0, name));
+        let mapping = Mapping::of(&file);
+        assert_ne!(mapping.word(PAGE).load(SeqCst), 0);
+        assert_eq!(file.metadata().unwrap().len(), length);
+        file.set_len(SIZE_IN_DOUBT).unwrap_err();
+        (file, mapping)
+    };
+
+    // The kernel never sees this one's size change, so it drops no page by itself.
+    let (file, mapping) = cut("regrown");
+    file.set_len(length).unwrap();
+    assert_eq!(mapping.word(PAGE).load(SeqCst), 0);
+
+    let (file, _mapping) = cut("short");
+    assert_eq!(file.metadata().unwrap().len(), SIZE_IN_DOUBT);
 }
 
 pub fn appends_are_whole_and_in_order() {

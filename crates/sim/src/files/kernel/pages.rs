@@ -213,7 +213,7 @@ impl Kernel {
         let is_needless = matches!(result, Err(Error::Busy)) && !has_dirty_pages;
         assert!(!is_needless, "{id:x?} is too busy to truncate, with nothing to write back");
         if let Err(Error::Unavailable(_)) = result {
-            // It may have happened. Linux drops the pages as soon as it sees that the size changed.
+            // It may have happened in part, so the mount recalls every page.
             pages.until(|pages| pages.filling.borrow().is_empty()).await;
             self.drop_pages(id, pages.cached(0..u64::MAX, false)).await;
         }
