@@ -53,7 +53,7 @@ a test found it. `format` now carries the ledger over.
 The test that kills a node under `bench render` failed with 16 wrong answers, all "no such shader",
 all on the killed node. Its supervisor had freed the mount, as docs/semantics.md says, so those
 answers came from the empty folder underneath. The benchmark was wrong to charge them to the file
-system. A worker now checks that its mount is still there before it notes a wrong answer, and counts
+system. A worker now checks that its mount is still there before it notes a missing file, and counts
 an error if it is not. The test's limits and assertions are unchanged.
 
 The hazard was real all the same: a program on a dead node saw an empty folder, not an error, and its

@@ -115,14 +115,15 @@ impl Worker {
     }
 
     fn expect(&mut self, right: bool, complaint: impl FnOnce() -> String) -> Result<()> {
-        if right { Ok(()) } else { self.note_answer(&Note::Wrong(complaint())) }
+        if right { Ok(()) } else { self.pen.write(&Note::Wrong(complaint())) }
     }
 
     /// A dead node's mount is taken away, and "no such file" then comes from the bare folder under
-    /// it. That is a failure of the node, and no answer of the file system's.
-    fn note_answer(&mut self, note: &Note) -> Result<()> {
+    /// it. That is a failure of the node, and no answer of the file system's. Wrong sizes and bytes
+    /// cannot come from there, so they count even if the mount has gone since.
+    fn require_mount(&self) -> Result<()> {
         ensure!(device_of(&self.job, self.number)? == self.device, "the mount has gone");
-        self.pen.write(note)
+        Ok(())
     }
 
     fn find_shader(&mut self) -> Result<()> {
@@ -131,6 +132,9 @@ impl Worker {
             let path = self.paths.shader(folder, shader);
             let found = if_present(path.metadata())?.map(|metadata| metadata.len() as usize);
             let expected = (place == SEARCH_PATH.len() - 1).then(|| shader_source(shader).len());
+            if found.is_none() && expected.is_some() {
+                self.require_mount()?;
+            }
             self.expect(found == expected, || format!("{} has size {found:?}", path.display()))?;
         }
         Ok(())
@@ -219,7 +223,11 @@ impl Worker {
                 let right = output == self.job.output(task);
                 self.expect(right, || format!("the output of {task:?} differs"))
             }
-            None => self.note_answer(&Note::OutputGone { task, seen_ns: now_ns() }),
+            None => {
+                let seen_ns = now_ns();
+                self.require_mount()?;
+                self.pen.write(&Note::OutputGone { task, seen_ns })
+            }
         }
     }
 }
