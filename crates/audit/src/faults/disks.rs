@@ -12,7 +12,9 @@ use crate::cluster::Process;
 use crate::time::{SECOND, pause};
 
 /// A refusal must leave one of these in some log, to tell the operator.
-const ALARMS: [&str; 5] = ["ERROR", "glockworks: ", "panic", "fatal", " C | "];
+const ALARMS: [&str; 4] = ["ERROR", "panic", "fatal", " C | "];
+/// Or a daemon's last line, which starts so and has no log level.
+const LAST_WORDS: &str = "glockworks: ";
 
 impl Injection<'_> {
     fn spare(&self, process: Process, age: &str) -> PathBuf {
@@ -69,7 +71,9 @@ impl Injection<'_> {
         let after = logs();
         let news =
             after.iter().zip(&before).flat_map(|(after, before)| after[before.len()..].lines());
-        let mut alarms = news.filter(|line| ALARMS.iter().any(|alarm| line.contains(alarm)));
+        let mut alarms = news.filter(|line| {
+            line.starts_with(LAST_WORDS) || ALARMS.iter().any(|alarm| line.contains(alarm))
+        });
         match refusal.map(|error| error.to_string()).or(alarms.next_back().map(String::from)) {
             Some(reason) => self.note(format!("refused: {reason}")),
             None => {

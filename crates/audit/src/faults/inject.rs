@@ -115,7 +115,7 @@ impl<'a> Injection<'a> {
             OldEtcdMember => self.reach(Everyone).return_with_old_disks(&member),
             EmptyEtcdMember => self.reach(Everyone).return_with_empty_disks(&member),
             OldEtcd => self.outage(Everyone).return_with_old_disks(&etcd),
-            EmptyEtcd => self.outage(Everyone).return_with_empty_disks(&etcd),
+            EmptyEtcd => self.outage(NobodyElseFenced).return_with_empty_disks(&etcd),
             OldStore => self.outage(Everyone).return_with_old_disks(&store),
             EmptyStore => self.outage(Everyone).return_with_empty_disks(&store),
 

@@ -63,10 +63,12 @@ impl Members<'_> {
         self.spawn(member, "existing")
     }
 
-    /// No quorum can ever form again. An empty etcd is safe: the disk's ledger exposes it.
+    /// No quorum can ever form again. An empty etcd is safe: the masters write their view back, or
+    /// else a new era begins, which fences everyone of the old one.
     fn begin_again(&self) -> Result<()> {
         println!(
-            "etcd has lost its data. Starting it empty; every node will be fenced and rejoin."
+            "etcd has lost its data. Starting it empty. Unless running masters restore the view, \
+            every node will be fenced and rejoin."
         );
         self.folder.clear(&self.all().map(Service::Etcd).collect::<Vec<_>>())?;
         self.all().try_for_each(|member| self.set_aside(member))?;
