@@ -51,13 +51,14 @@ const PAUSES: [Kind; 10] = [
     FreezeEtcdMember,
     FreezeEverything,
 ];
-const CUTS: [Kind; 11] = [
+const CUTS: [Kind; 12] = [
     CutNode,
     CutNodeOneWay,
     CutNodeFromMaster,
     CutNodeFromStore,
     CutNodeFromEtcd,
     CutNodeFromNodes,
+    CutNodeFromAllButStore,
     CutMaster,
     CutMasterOneWay,
     CutMasterFromEtcd,

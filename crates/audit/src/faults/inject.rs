@@ -98,6 +98,11 @@ impl<'a> Injection<'a> {
             CutNodeFromStore => self.strike(number).cut(&node, &store, PAST_THE_LEASE),
             CutNodeFromEtcd => self.cut(&node, &etcd, PAST_THE_LEASE),
             CutNodeFromNodes => self.reach(NobodyElseFenced).cut(&node, &nodes, PAST_THE_LEASE),
+            // The one cut after which a node is fenced while its lease is still running.
+            CutNodeFromAllButStore => {
+                let others = [etcd, masters, nodes].concat();
+                self.strike(number).cut(&node, &others, PAST_THE_LEASE)
+            }
             CutMaster => self.cut(&master, &all, ANY),
             CutMasterOneWay => self.reach(NobodyElseFenced).cut_one_way(&master, &all),
             CutMasterFromEtcd => self.reach(NobodyElseFenced).cut(&master, &etcd, PAST_THE_LEASE),

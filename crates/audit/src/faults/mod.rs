@@ -48,6 +48,7 @@ pub enum Kind {
     CutNodeFromStore,
     CutNodeFromEtcd,
     CutNodeFromNodes,
+    CutNodeFromAllButStore,
     CutMaster,
     CutMasterOneWay,
     CutMasterFromEtcd,

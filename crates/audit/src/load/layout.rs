@@ -5,12 +5,18 @@ use std::io;
 
 use super::client::{Client, Step};
 use super::stamp;
-use crate::record::{Chore, Guard, Object, SHADER_HOME};
+use crate::record::{Chore, Guard, Node, Object, SHADER_HOME};
 
 /// The one directory in which every node creates, renames and deletes.
 pub const SHARED: &str = "out";
 /// Names in the shared directory that never change, so every listing must show each once.
 pub const ANCHORS: u32 = 200;
+/// Added to a node's number, this names its second set of objects, which seldom change. Busy objects
+/// may never be cached, and then show nothing of how caches are invalidated.
+pub const QUIET: Node = 10_000;
+/// Likewise for objects that no other node reads until the end. Another node's read makes a change
+/// durable, and so would hide a sync that does nothing.
+pub const PRIVATE: Node = 20_000;
 pub const TEXTURES: u16 = 64;
 pub const SHADERS: u8 = 16;
 pub const LOGS: u8 = 3;
@@ -21,6 +27,11 @@ pub const FRAME_LENGTH: u64 = TILES_PER_FRAME as u64 * (112 << 10);
 
 pub fn path(object: Object) -> String {
     match object {
+        Object::Pages(node @ PRIVATE..) => format!("probes/private-pages-{}", node - PRIVATE),
+        Object::Size(node @ PRIVATE..) => format!("probes/private-size-{}", node - PRIVATE),
+        Object::Pages(node @ QUIET..) => format!("{}/pages", quiet_folder(node)),
+        Object::Size(node @ QUIET..) => format!("{}/size", quiet_folder(node)),
+        Object::Replaced(node @ QUIET..) => format!("{}/replaced", quiet_folder(node)),
         Object::Pages(node) => format!("probes/pages-{node}"),
         Object::Word(_) => "probes/words".into(),
         Object::Size(node) => format!("probes/size-{node}"),
@@ -37,6 +48,10 @@ pub fn path(object: Object) -> String {
         Object::Counter(guard) => format!("probes/counter-{guard:?}"),
         Object::Claim(number) => format!("claims/{number}"),
     }
+}
+
+pub fn quiet_folder(number: Node) -> String {
+    format!("quiet-{}", number - QUIET)
 }
 
 /// The length of an object's contents, for those that have any.
@@ -83,6 +98,13 @@ pub fn prepare(client: &Client) -> Step<()> {
     ] {
         objects.extend((0..client.nodes).map(kind));
     }
+    for number in QUIET..QUIET + client.nodes {
+        folders.push(quiet_folder(number));
+        objects.extend([Object::Pages, Object::Size, Object::Replaced].map(|kind| kind(number)));
+    }
+    for number in PRIVATE..PRIVATE + client.nodes {
+        objects.extend([Object::Pages(number), Object::Size(number)]);
+    }
 
     let create = |path: &str, contents: &[u8]| -> io::Result<()> {
         client.lap();
@@ -92,7 +114,7 @@ pub fn prepare(client: &Client) -> Step<()> {
         file.sync_all()
     };
     client.chore(Chore::Prepare, || {
-        folders.iter().try_for_each(fs::create_dir)?;
+        folders.iter().try_for_each(|folder| fs::create_dir(folder).inspect(|()| client.lap()))?;
         for object in objects {
             create(&path(object), &stamp::encode(object, object.initial_value(), length(object)))?;
         }

@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering, fence};
 
 use memmap2::{MmapOptions, MmapRaw};
 
@@ -14,6 +14,12 @@ impl Mapping {
         MmapOptions::new().offset(offset).len(length).map_raw(file).map(Self)
     }
 
+    /// Only [`Self::load`] may be used on it.
+    pub fn read_only(file: &File, offset: u64, length: usize) -> io::Result<Self> {
+        assert!(offset.is_multiple_of(8));
+        MmapOptions::new().offset(offset).len(length).map_raw_read_only(file).map(Self)
+    }
+
     #[allow(unsafe_code)]
     pub fn words(&self) -> &[AtomicU64] {
         // SAFETY: the range is mapped for as long as `self` lives, is aligned to 8 bytes, and is
@@ -23,7 +29,9 @@ impl Mapping {
     }
 
     pub fn load(&self) -> Vec<u8> {
-        self.words().iter().flat_map(|word| word.load(Ordering::SeqCst).to_le_bytes()).collect()
+        // Only relaxed loads are sure to work on read-only memory.
+        fence(Ordering::SeqCst);
+        self.words().iter().flat_map(|word| word.load(Ordering::Relaxed).to_le_bytes()).collect()
     }
 
     /// Calls `after_fault` after each word that may have been the first touch of its page.

@@ -17,6 +17,7 @@ mod write;
 
 use client::{Client, Step};
 pub use crew::Crew;
+use layout::QUIET;
 use serde::{Deserialize, Serialize};
 
 use crate::record::{Chore, Node, Object, Via};
@@ -35,12 +36,22 @@ const OWNED: [fn(Node) -> Object; 7] = [
 /// The file in the run's folder that tells [`Probe::Verify`] what to read.
 pub const CHANGED_OBJECTS: &str = "changed.json";
 
+/// How a reader opens and maps its file. A node may cache a file that nobody can write there in
+/// quite another way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Access {
+    ReadOnly,
+    ReadWrite,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Probe {
     Render,
     Own,
+    Revise,
+    Save,
     Roam,
-    Stare(Object, Via),
+    Stare(Object, Via, Access),
     CountInMapping,
     CountUnderLocks,
     ClaimNames,
@@ -69,8 +80,10 @@ impl Probe {
         match self {
             Self::Render => render::render(client),
             Self::Own => write::own(client),
+            Self::Revise => write::revise(client),
+            Self::Save => write::save(client),
             Self::Roam => read::roam(client),
-            Self::Stare(object, via) => read::stare(client, object, via),
+            Self::Stare(object, via, access) => read::stare(client, object, via, access),
             Self::CountInMapping => contend::count_in_a_mapping(client),
             Self::CountUnderLocks => contend::count_under_locks(client),
             Self::ClaimNames => contend::claim_names(client),
@@ -102,20 +115,33 @@ pub enum Workload {
 
 impl Workload {
     pub fn probes(self, node: Node, nodes: Node) -> Vec<Probe> {
-        let next = (node + 1) % nodes;
+        use Access::{ReadOnly, ReadWrite};
+        let (next, further) = ((node + 1) % nodes, (node + 2) % nodes);
+        let cached_pages = [Via::Mapping, Via::Sendfile][usize::from(node % 2)];
         let farm = [
             Probe::Render,
             Probe::Render,
             Probe::Own,
             Probe::Roam,
-            Probe::Stare(Object::Pages(next), Via::Handle),
-            Probe::Stare(Object::Pages(next), Via::Mapping),
-            Probe::Stare(Object::Pages(next), Via::Sendfile),
-            Probe::Stare(Object::Size(next), [Via::Name, Via::Handle][usize::from(node % 2)]),
-            Probe::Stare(Object::Flag(next), Via::Name),
+            Probe::Stare(Object::Pages(next), Via::Handle, ReadWrite),
+            Probe::Stare(Object::Pages(next), Via::Mapping, ReadWrite),
+            Probe::Stare(Object::Pages(next), Via::Sendfile, ReadWrite),
+            Probe::Stare(
+                Object::Size(next),
+                [Via::Name, Via::Handle][usize::from(node % 2)],
+                ReadWrite,
+            ),
+            Probe::Stare(Object::Flag(next), Via::Name, ReadOnly),
             Probe::CountInMapping,
             Probe::CountUnderLocks,
             Probe::ClaimNames,
+            Probe::Stare(Object::Pages(further), cached_pages, ReadOnly),
+            Probe::Revise,
+            Probe::Save,
+            Probe::Stare(Object::Pages(QUIET + next), cached_pages, ReadOnly),
+            Probe::Stare(Object::Pages(QUIET + further), Via::Handle, ReadOnly),
+            Probe::Stare(Object::Size(QUIET + next), Via::Name, ReadOnly),
+            Probe::Stare(Object::Replaced(QUIET + next), Via::Name, ReadOnly),
         ];
         match self {
             Self::Farm => farm.into(),

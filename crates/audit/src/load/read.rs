@@ -11,7 +11,7 @@ use nix::sys::sendfile::sendfile;
 use super::client::{Client, Step};
 use super::mapping::Mapping;
 use super::stamp::{self, LINE_LENGTH};
-use super::{OWNED, layout};
+use super::{Access, OWNED, layout};
 use crate::record::{Chore, Object, Reply, Request, Via};
 
 pub const ATTRIBUTE: &str = "user.audit";
@@ -138,8 +138,12 @@ pub fn read_last_line(client: &Client, log: Object) -> Step<Reply> {
 
 /// Reads one object in one way, over and over. What it reads is nearly always cached, and it
 /// touches nothing else, so it keeps going when its node's daemon or network stops.
-pub fn stare(client: &Client, object: Object, via: Via) -> Step<()> {
+pub fn stare(client: &Client, object: Object, via: Via, access: Access) -> Step<()> {
     let request = Request::Read(object, via);
+    let open = || match access {
+        Access::ReadOnly => client.chore(Chore::Open, || File::open(layout::path(object))),
+        Access::ReadWrite => client.open(object),
+    };
     let repeat = |work: &dyn Fn() -> io::Result<Reply>| loop {
         client.call(request, work)?;
         client.think(10)?;
@@ -148,24 +152,30 @@ pub fn stare(client: &Client, object: Object, via: Via) -> Step<()> {
         Via::Name => repeat(&|| by_name(client, object)),
         Via::Direct => repeat(&|| read_direct(client, object)),
         Via::Handle => {
-            let file = client.open(object)?;
+            let file = open()?;
             repeat(&|| by_handle(object, &file))
         }
         Via::Sendfile => {
-            let file = client.open(object)?;
+            let file = open()?;
             repeat(&|| read_by_sendfile(object, &file))
         }
         Via::Mapping => {
-            let mapping = map(client, object)?;
+            let mapping = map_file(client, object, &open()?, access)?;
             repeat(&|| Ok(decode(object, mapping.load())))
         }
     }
 }
 
 pub fn map(client: &Client, object: Object) -> Step<Mapping> {
-    let file = client.open(object)?;
-    client
-        .chore(Chore::Open, || Mapping::new(&file, layout::offset(object), layout::length(object)))
+    map_file(client, object, &client.open(object)?, Access::ReadWrite)
+}
+
+fn map_file(client: &Client, object: Object, file: &File, access: Access) -> Step<Mapping> {
+    let (offset, length) = (layout::offset(object), layout::length(object));
+    client.chore(Chore::Open, || match access {
+        Access::ReadOnly => Mapping::read_only(file, offset, length),
+        Access::ReadWrite => Mapping::new(file, offset, length),
+    })
 }
 
 /// Reads any node's objects in any way, and keeps a file open while it is being replaced.
