@@ -32,6 +32,8 @@ Before the file system could be mounted, the audit ran against four links to one
 
 ## What the first runs found
 
+The causes are in `bugs-found-by-the-audit.md`, and what it missed is in `planting-bugs-for-the-audit.md`.
+
 All on one machine of 32 cores that was shared with other work, at load averages of 30 to 270.
 
 | Scenario | Commit | Finding |

@@ -1,0 +1,20 @@
+# Bugs found by the audit
+
+`judging-from-outside.md` has the runs and their figures. These are the causes.
+
+| What was seen | Cause | Fix | More |
+|---|---|---|---|
+| Supervisors started thousands of threads, until nothing on the machine could fork | A notification that was merely waiting for a processor was taken for a blocked one, and cut into eight, each with a thread | 0a0aef7 | `the-supervisor.md` |
+| Daemons used 65 to 70 MiB on a budget of 64 | The kernel can hand over all its dirty pages at once | 1cea5c6, 2206b64 | `recalling-pages.md` |
+| On a full volume, calls waited up to 46.8 s | Probably this, found at the same time by a test: the search for room was satisfied by the node's own last few blocks, so a write was tried until its deadline while others queued. The scenario passed after it | a1bd3a6 | |
+| With every master away, `stat`, `open` and a page fault waited 38.7 s | One system call is several requests, or waits behind them, and each had a full deadline | 1cea5c6 | |
+| So did a wait for a free record lock | Such a wait had no deadline, even with no master to ask | 536cfbf | |
+| After a store outage, a `flock` was held for ever by nobody | The supervisor failed a waiter, and the daemon, not knowing, got the lock later | 5adb4ec | `the-supervisor.md` |
+| A full volume got a healthy node fenced | Each dirty page of a demote searched the whole volume for room | 37fbd23, cf65a22 | `searching-a-full-volume.md` |
+| Under `bounce`, calls on 4 nodes waited 5 to 15 s, and 26 of 96 nodes nearly starved | Several. A recall of names waited a second for threads that were only queued on the directory; a slow demote bought a long idle hold; a directory changed hands after single requests; and a wrong wall clock made a busy directory look quiet | b3e3b35, 536cfbf, 0868266 | `recalling-names.md`, `holding-and-blaming.md` |
+| A cut-off node's mappings were stale for 2 s, once in about 300 lapses of a lease | A wake from another thread could be lost in `when_woken`, and the supervisor slept through its purge | 823160c | |
+
+The first runs with `cut-node-from-all-but-store`, on a build from before 823160c, also had one supervisor
+log that it was emptying the cache and then do nothing more. A mapping stayed stale, calls hung for 69 s, and
+the node never rejoined. That fits the lost wake, but was not traced to it. The same seed passed once on a
+build with the fix.

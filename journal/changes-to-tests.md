@@ -1,0 +1,47 @@
+# Changes to tests, checked by someone else
+
+When a fault test fails, the system is what gets fixed. A test may be replaced only if it is itself wrong,
+only by one as strict, and only if someone who did not write the change checks it. These are those checks,
+by a reviewer who had written none of the code or tests. "As strict" was taken to mean that every broken
+promise which the old test could show, the new one shows too.
+
+Every change to an existing test file up to 0868266 was read. Mistakes that were mended before a test's
+first commit leave no trace there, so those in `bugs-found-by-the-simulator.md` could be judged only by
+their result.
+
+## Two that were less strict
+
+**A failed truncate in the simulator (d3aa929).** The stand-in kernel was taught to drop its pages when a
+truncate fails with `EIO`, on the ground that Linux does so once it sees the new size. But Linux takes a
+failure to mean that nothing changed, and may never see that size. The real mount did nothing about it, so
+the simulator had become kinder than the product. A file of many fragments is shortened in steps, and a
+later step can fail. `a_truncate_that_fails_part_way_leaves_nothing_old_cached` does that to a real mount
+over the test double, and a mapping showed bytes that had been cut off. The mount now recalls the
+attributes and pages, which makes the stand-in true. Dirty pages can go only after the reply, so with those
+a short window remains.
+
+**A vanished mount in `bench render` (d7419c3).** The test was wrong to charge the file system with "no such
+file" from a bare mount point. But the change excused every wrong answer once the mount had gone, wrong
+bytes and stale tiles included, and a dying node is just where those would come from. It now excuses only a
+missing file. If a dead node's mount is ever left in place, the excuse should go altogether.
+
+## Those that stand
+
+| Change | Was the test wrong? | As strict? |
+|---|---|---|
+| 4323079, the hold's timer fires in the lock models | Yes. A lock may linger until a timer, and the model had no step for it, so it called a moving state "at rest". | Yes. The checks at rest are unchanged, and the timer fires only on a node with no waiter, within the longest hold. With the timer never set, as a planted bug, the random walk still fails. (`minimum_hold` does not.) |
+| 5adb4ec, a process for each mount test | Yes, by a mechanism that was reproduced: a child that merely inherits a close-on-exec file waits for that file's frozen daemon. `/bin/true` took 3.01 s during a freeze of 3 s, and 0.00 s with no file open. That it caused the one failure is likely, not proved. | Yes. No assertion, limit or workload changed, and two tests still run at once. |
+| 6662868, a daemon's last words count as a refusal | Yes. The store did refuse, and said why. | Yes. It matched anywhere in a line; now only at the start. |
+| 5778015, each page fault of a tile is timed | Yes. The 30 s are promised for a request, and a tile makes up to 29. | For each fault, yes. The sum is no longer limited, and was never promised. The same run had single calls of 30.3 and 46.8 s, so it still failed, and the product was fixed (a1bd3a6). |
+| 0b76b3b, a clock library of our own | Yes, going by its author's account: the tool kept a process from starting. That was not reproduced. | Yes. It shifts only `clock_gettime`, but the program imports no other way to read the time, and in a run the logs of `master-0`, `master-1` and `node-1` jumped as ordered. |
+| 2681b92, a wait is put down to the later fault | Only in its report, which named one wait twice. | The verdict cannot differ: each such wait still belongs to one fault that is held to 10 s. |
+| 857a7da, the simulator settles on working lives only | Yes. A node killed during a clean leave may need no replay, and the loop waited for one for ever. | Stricter. The filter runs just after the farm was found whole, so it drops only nodes that were asked to leave. Every other lost node must still be replayed, and five rounds of settling now fail the run. |
+| 340c873, a wait for a locked page ends at fencing | Yes, the stand-in hung where a real call fails. | Yes. The error still needs a fault to excuse it. |
+| d3aa929, `ENOSPC` in writeback no longer stops the node | Yes. `semantics.md` says that `msync` reports it. | Yes. Random runs map no files on a volume that they fill, and scripts demand the error. |
+| d3aa929, cc6013e and eca0d3e, more faults and other odds | No test had failed; they reach further. | Yes, but each seed now deals other cards. A failing seed is shown mended only on its own commit plus the fix, or by a script. |
+| "Mend three false alarms of the file simulation": a recall outlives its caller | Yes. The real mount's recalls run in tasks of their own. | Yes. |
+| The same: a node that the stand-in kernel ends needs the excuse of a failed call | Yes. The test itself ended the node, and then blamed the cluster. | Yes. It applies only after a writeback has timed out, and only while calls may fail. |
+| The same: the survey waits for dead nodes to be replayed | Yes. It was always meant to wait until a failed call could no longer land, and did not wait long enough. | Yes. But `semantics.md` gained a sentence with it: a write that failed with `EIO` can land later. None of the four promises forbids that, though it is weaker than a reader would have assumed. |
+| 7b3fbfd, d5ad8ba and 9036711 in the audit; 536cfbf, 7aa9c78 and 7d7c0c2 elsewhere | | They only tighten, or add load. |
+
+No limit, timing or fixed seed of a fault test was eased. `crates/cli/tests` has only ever been added to.
