@@ -5,7 +5,7 @@ only by one as strict, and only if someone who did not write the change checks i
 by a reviewer who had written none of the code or tests. "As strict" was taken to mean that every broken
 promise which the old test could show, the new one shows too.
 
-Every change to an existing test file up to 0868266 was read. Mistakes that were mended before a test's
+Every change to an existing test file up to 8ae6fa1 was read. Mistakes that were mended before a test's
 first commit leave no trace there, so those in `bugs-found-by-the-simulator.md` could be judged only by
 their result.
 
@@ -20,10 +20,11 @@ over the test double, and a mapping showed bytes that had been cut off. The moun
 attributes and pages, which makes the stand-in true. Dirty pages can go only after the reply, so with those
 a short window remains.
 
-**A vanished mount in `bench render` (d7419c3).** The test was wrong to charge the file system with "no such
-file" from a bare mount point. But the change excused every wrong answer once the mount had gone, wrong
-bytes and stale tiles included, and a dying node is just where those would come from. It now excuses only a
-missing file. If a dead node's mount is ever left in place, the excuse should go altogether.
+**A vanished mount in `bench render` (d7419c3).** A killed node's workers got "no such file" from the bare
+mount point, as the documents then allowed, and the benchmark was changed to count that as an error. But the
+change excused every wrong answer once the mount had gone, wrong bytes and stale tiles included, and a dying
+node is just where those would come from. And the test had been right: an empty folder is a wrong answer to a
+program. The product was fixed instead (e82e8f0), and the benchmark is as it was.
 
 ## Those that stand
 
@@ -39,9 +40,10 @@ missing file. If a dead node's mount is ever left in place, the excuse should go
 | 340c873, a wait for a locked page ends at fencing | Yes, the stand-in hung where a real call fails. | Yes. The error still needs a fault to excuse it. |
 | d3aa929, `ENOSPC` in writeback no longer stops the node | Yes. `semantics.md` says that `msync` reports it. | Yes. Random runs map no files on a volume that they fill, and scripts demand the error. |
 | d3aa929, cc6013e and eca0d3e, more faults and other odds | No test had failed; they reach further. | Yes, but each seed now deals other cards. A failing seed is shown mended only on its own commit plus the fix, or by a script. |
-| "Mend three false alarms of the file simulation": a recall outlives its caller | Yes. The real mount's recalls run in tasks of their own. | Yes. |
+| 5107dda, a recall outlives its caller | Yes. The real mount's recalls run in tasks of their own. | Yes. |
 | The same: a node that the stand-in kernel ends needs the excuse of a failed call | Yes. The test itself ended the node, and then blamed the cluster. | Yes. It applies only after a writeback has timed out, and only while calls may fail. |
 | The same: the survey waits for dead nodes to be replayed | Yes. It was always meant to wait until a failed call could no longer land, and did not wait long enough. | Yes. But `semantics.md` gained a sentence with it: a write that failed with `EIO` can land later. None of the four promises forbids that, though it is weaker than a reader would have assumed. |
+| e82e8f0, a dead mount must stay and give errors | The promise changed, for the better. | Yes. It waits as long as before, for `ENOTCONN` and for the cached page to go. |
 | 7b3fbfd, d5ad8ba and 9036711 in the audit; 536cfbf, 7aa9c78 and 7d7c0c2 elsewhere | | They only tighten, or add load. |
 
 No limit, timing or fixed seed of a fault test was eased. `crates/cli/tests` has only ever been added to.

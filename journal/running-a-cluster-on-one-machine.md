@@ -52,11 +52,10 @@ a test found it. `format` now carries the ledger over.
 
 The test that kills a node under `bench render` failed with 16 wrong answers, all "no such shader",
 all on the killed node. Its supervisor had freed the mount, as docs/semantics.md says, so those
-answers came from the empty folder underneath. The benchmark was wrong to charge them to the file
-system. A worker now checks that its mount is still there before it notes a missing file, and counts
-an error if it is not. The test's limits and assertions are unchanged.
+answers came from the empty folder underneath. At first the benchmark was changed to excuse them
+(d7419c3). That has been taken back; see `changes-to-tests.md`.
 
-The hazard was real all the same: a program on a dead node saw an empty folder, not an error, and its
+The hazard was real: a program on a dead node saw an empty folder, not an error, and its
 writes went to the local disk. So the supervisor now cuts the connection and leaves the mount, which gives
 `ENOTCONN`. It forces an unmount while it holds the mount point open, which needs no `fusectl`. The next
 daemon removes the dead mount only when it has joined, just before it mounts.

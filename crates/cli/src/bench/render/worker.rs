@@ -3,11 +3,11 @@
 use std::collections::VecDeque;
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, ErrorKind, Read, Write};
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::Zipf;
@@ -34,14 +34,12 @@ pub fn work(arguments: &WorkerArguments) -> Result<()> {
     let notebook = Notebook(arguments.notebook.clone());
     let job = notebook.job()?;
     let pen = notebook.pen(arguments.worker)?;
-    let device = device_of(&job, arguments.worker)?;
     io::stdout().write_all(b"\n")?;
     nix::unistd::dup2_stdout(File::open("/dev/null")?)?;
     io::stdin().read_to_end(&mut Vec::new())?;
 
     let mut worker = Worker {
         number: arguments.worker,
-        device,
         paths: job.seen_from(job.node_of(arguments.worker)),
         random: SmallRng::seed_from_u64(!job.seed ^ arguments.worker),
         start_ns: notebook.start_ns()?,
@@ -59,7 +57,6 @@ pub fn work(arguments: &WorkerArguments) -> Result<()> {
 
 struct Worker {
     number: u64,
-    device: u64,
     job: Job,
     paths: Paths,
     pen: Pen,
@@ -118,23 +115,12 @@ impl Worker {
         if right { Ok(()) } else { self.pen.write(&Note::Wrong(complaint())) }
     }
 
-    /// A dead node's mount is taken away, and "no such file" then comes from the bare folder under
-    /// it. That is a failure of the node, and no answer of the file system's. Wrong sizes and bytes
-    /// cannot come from there, so they count even if the mount has gone since.
-    fn require_mount(&self) -> Result<()> {
-        ensure!(device_of(&self.job, self.number)? == self.device, "the mount has gone");
-        Ok(())
-    }
-
     fn find_shader(&mut self) -> Result<()> {
         let shader = self.random.random_range(0..SHADERS);
         for (place, folder) in SEARCH_PATH.iter().enumerate() {
             let path = self.paths.shader(folder, shader);
             let found = if_present(path.metadata())?.map(|metadata| metadata.len() as usize);
             let expected = (place == SEARCH_PATH.len() - 1).then(|| shader_source(shader).len());
-            if found.is_none() && expected.is_some() {
-                self.require_mount()?;
-            }
             self.expect(found == expected, || format!("{} has size {found:?}", path.display()))?;
         }
         Ok(())
@@ -223,17 +209,9 @@ impl Worker {
                 let right = output == self.job.output(task);
                 self.expect(right, || format!("the output of {task:?} differs"))
             }
-            None => {
-                let seen_ns = now_ns();
-                self.require_mount()?;
-                self.pen.write(&Note::OutputGone { task, seen_ns })
-            }
+            None => self.pen.write(&Note::OutputGone { task, seen_ns: now_ns() }),
         }
     }
-}
-
-fn device_of(job: &Job, worker: u64) -> io::Result<u64> {
-    Ok(job.mounts[job.node_of(worker)].metadata()?.dev())
 }
 
 pub fn if_present<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
