@@ -44,3 +44,11 @@ change must never wait for its own node's recall. Growing goes ahead of the demo
 inode exclusively; if the node itself has dirty mapped pages of a deferred file, there is no order that
 works, and after 3 s the call fails with `EBUSY` rather than hang. That is a known gap. The next idea is
 to keep the node's own page locks across the conversion from DF to EX, so that it needs no recall.
+
+That idea is not enough: if another node's request for EX is ahead in the queue, it still needs our pages.
+A better one, reasoned about and not built, is to shrink without leaving DF. The node becomes the host,
+which holds the size still, and takes the lock of every page that is to go. Its own dirty pages need no
+recall: the kernel drops those past the end, and the rest keep their locks. What stopped us: it takes a
+lock for each page cut off, holes included; it must overtake a demote of one of its own pages that has
+already begun; and two nodes that shrink at once, each with dirty pages in the other's range, still wait
+for each other, so `EBUSY` would become rarer but not go.

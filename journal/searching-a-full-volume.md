@@ -24,3 +24,5 @@ could already miss such room, by having passed the group.
 
 **A wrong guess.** At first any two failures in a row made the node ignore deletes. Filling a volume ends
 with two, so `a_store_finds_the_room_that_a_delete_has_just_made` failed.
+
+**Afterwards.** The same audit run passed at 9f3dd10, under bounce and under deferral, once each.
