@@ -27,6 +27,9 @@ again within that same time.
   The cap's own effect on that workload was not measured.
 - The hold is at most 2 s divided by the master's queue, so a round stays far below the deadline.
 
+These rules starved nodes in a busy directory. [bounce-against-defer.md](bounce-against-defer.md) has
+why, and what was added to them.
+
 ## Blame
 
 A holder that ignores a callback must be fenced in time for its waiter: 12 s of patience and about
