@@ -1,6 +1,6 @@
 //! The view store on a real etcd of three members, over mutual TLS.
 
-use std::net::{SocketAddr, TcpListener};
+use std::net::{IpAddr, SocketAddr};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use glockworks_cluster::{EtcdSettings, EtcdStore, EtcdTls, ViewStore};
 use glockworks_net::{Authority, Credentials};
-use glockworks_runtime::{block_on, now, sleep, timeout};
+use glockworks_runtime::{block_on, now, random, sleep, timeout};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
@@ -76,11 +76,14 @@ async fn advance(store: &EtcdStore, from: Option<Bytes>, to: Bytes) {
 #[test]
 fn it_swaps_by_value_gets_past_a_paused_member_and_refuses_a_stranger() {
     let folder = tempfile::tempdir().unwrap();
-    let issue = || Authority::generate().unwrap().issue("test", &[LOOPBACK]).unwrap();
+    // An address of its own, and ports that no outgoing connection is ever given. A free port of
+    // the shared address can be taken before etcd binds it.
+    let [.., b, c, d] = random().to_be_bytes().map(|byte| byte.clamp(1, 254));
+    let address = IpAddr::from([127, b, c, d]);
+    let issue = || Authority::generate().unwrap().issue("test", &[LOOPBACK, address]).unwrap();
     let (ours, strangers) = (issue(), issue());
     ours.save(folder.path()).unwrap();
-    let ports = [(); 6].map(|()| TcpListener::bind((LOOPBACK, 0)).unwrap());
-    let addresses = ports.map(|port| port.local_addr().unwrap());
+    let addresses = [0, 1, 2, 3, 4, 5].map(|index| SocketAddr::new(address, 2479 + index));
     let (clients, peers) = addresses.split_at(3);
     let members = [0, 1, 2].map(|index| Etcd::start(folder.path(), index, clients[index], peers));
 
