@@ -1,9 +1,10 @@
 # The store's processor time
 
 The render job is bound by processor time on our virtual machines, and the store took 3.5 ms or so of it for each
-task. The aim was to halve that, and to shorten a forced write. We got a third off, and no figure for latency.
+task. The aim was to halve that, and to shorten a forced write. We got a third off a cold start of
+the job, a tenth off the peak, and a quicker commit only at the peak (d088c51).
 
-Every figure is from a 32-core VM that other work kept at a load average of 30 to 190, so waiting times are noise:
+Every figure is from a 32-core VM that other work kept at a load average of 15 to 190, so waiting times are noisy:
 the same build gave a commit p99 of 6 ms in one run and 230 ms in another. "The job" is 24 nodes, offered 1,000
 tasks a second for 5 s on a new volume; they did 400 to 900. Its figures are per task offered, which flatters
 the runs that fell behind.
@@ -15,6 +16,19 @@ the runs that fell behind.
 | **After** | 2.1, 2.3 | 16, 19 | 6, 7 |
 
 So about half of the gain is cold reads, which a long run would have spread thinner.
+
+`store_load` has no cold reads. It ran later, when the machine was calmer, at real-time priority, with 9 tile reads and
+10 commits for a task. Runs lasted 4 s; three of the old build alternated with the first three of six of the new.
+
+| | Store's cores | Commit p50, ms | Commit p99, ms |
+|---|---|---|---|
+| 1,000 tasks/s, before | 2.8 to 2.9 | 1.2 to 1.4 | 2.8 to 3.3 |
+| After | 2.2 to 2.5 | 1.0 to 1.4 | **3.4 to 8, and once 28** |
+| 2,000 tasks/s, before | 4.2 to 4.4 | 2.3 to 3.1 | 44 to 85 |
+| After | 3.7 to 4.0 | 1.5 to 2.1 | 15 to 35, and once 95 |
+
+The tail at half load got worse, probably because fuller loops queue more. We kept the saving, since the job's own
+tail is far longer than that.
 
 ## Caching what was just written
 
@@ -41,8 +55,7 @@ Waking a thread costs about 35 µs on each side here.
 
 Two loops cannot carry the peak, so the number now follows the load (`loops.rs`), and a connection moves when it has
 no request open. At 1,000 tasks/s `store_load` settled on three or four loops and 2.3 to 2.5 cores, against 3.2 on
-eight. At 2,000 it used five to eight, and **gained nothing**: 4.2 cores either way. Fuller loops also mean more
-queueing in each, which we could not measure here.
+eight. At 2,000 it used five to eight, and **gained nothing**: 4.2 cores either way.
 
 ## Small things, none measured alone
 
@@ -50,7 +63,7 @@ queueing in each, which we could not measure here.
   writes of one commit are less often split between batches.
 - Checkpoints come every 48 MiB and not 16. One syncs all 64 files whatever they hold, and at 1,500 tasks/s the
   thread never rested: 740 device flushes a second, beside the log's 2,050. Its share of the store's samples went from
-  7% to 4.6%, in profiles of different loads; the total could not be told apart.
+  7% to 4.6%, in profiles of different loads; in three pairs of runs at each rate, neither total nor latency could be told apart.
 - The files are opened with `O_NOATIME`.
 
 ## What is left
