@@ -1,0 +1,49 @@
+# The journal
+
+One entry for each decision that mattered: the problem, what was tried, and what failed.
+
+**Locks**
+- [One exchange for every recovery](one-exchange-for-every-recovery.md)
+- [Holding and blaming](holding-and-blaming.md), and [who is to blame for a late demote](blame-for-a-late-demote.md)
+- [Record locks only rise at the master](record-locks-only-rise-at-the-master.md)
+- [Measuring the locks](measuring-the-locks.md)
+
+**Membership and fencing**
+- [Who writes the view](who-writes-the-view.md), and [when etcd forgets](when-etcd-forgets.md)
+- [Leases from the disk](leases-from-the-disk.md)
+- [Detecting failures without fencing the healthy](detecting-failures.md)
+- [Running a cluster on one machine](running-a-cluster-on-one-machine.md)
+
+**The block store and the network**
+- [Making writes durable](making-the-stores-writes-durable.md), and [hiding restarts](hiding-store-restarts.md)
+- [Its threads](the-stores-threads.md), and [its processor time](the-stores-processor-time.md)
+- [Which cryptography](tls-provider.md)
+
+**On disk**
+- [A journal of byte ranges](byte-range-journal.md)
+- [One tree for each inode](one-tree-for-each-inode.md)
+- [Fixed inode tables](fixed-lazy-inode-tables.md)
+
+**The file system**
+- [Transactions that never wait](transactions-that-never-wait.md)
+- [Names in a hot directory](names-in-a-hot-directory.md), and [a rename in doubt](renames-in-doubt.md)
+- [A lock for each page](a-lock-for-each-page.md)
+- [A shrink and its last block](a-shrink-and-its-last-block.md)
+- [Searching a full volume](searching-a-full-volume.md), and [what the reaper cannot free](what-the-reaper-cannot-free.md)
+
+**The kernel's side**
+- [A FUSE layer of our own](a-fuse-layer-of-our-own.md)
+- Recalling [pages](recalling-pages.md) and [names](recalling-names.md)
+- [The supervisor](the-supervisor.md)
+
+**Speed**
+- [The baseline](baseline.md)
+- [Where the main job's time goes](where-the-main-jobs-time-goes.md)
+- [Bounce against defer](bounce-against-defer.md)
+
+**Proof**
+- [Checking the lock machines](checking-the-lock-machines.md)
+- [The simulator](simulator-runs.md), and [the bugs that it found](bugs-found-by-the-simulator.md)
+- [Judging from outside](judging-from-outside.md), [bugs planted for the audit](planting-bugs-for-the-audit.md),
+  [those that it found](bugs-found-by-the-audit.md), and [the soak runs](soak-runs.md)
+- [Changes to tests, checked by someone else](changes-to-tests.md)
