@@ -47,3 +47,22 @@ program. The product was fixed instead (e82e8f0), and the benchmark is as it was
 | 7b3fbfd, d5ad8ba and 9036711 in the audit; 536cfbf, 7aa9c78 and 7d7c0c2 elsewhere | | They only tighten, or add load. |
 
 No limit, timing or fixed seed of a fault test was eased. `crates/cli/tests` has only ever been added to.
+
+## A second reading
+
+Another reviewer, who had also written none of it, read every change to an existing test from 8ae6fa1 to
+2d92621, and four that were made to the simulator before its first commit. Nothing was run for this. For
+those four the old test is known only from its author's account.
+
+| Change | Was the test wrong? | As strict? |
+|---|---|---|
+| d563696, the etcd test has an address of its own | Yes. It let its ports go before etcd bound them. With one member never started, pausing a second leaves no quorum, which no client could get past. | Yes. No limit, pause or assertion changed. The stranger's certificate names the new address too, so it is still refused for its authority alone. |
+| The model allows `EBUSY` from a truncate | Yes, by `semantics.md`, which allowed it (3924ac8) before the simulator ran files (857a7da). It is still a gap in the product. | Not quite. It demands a dirty page of that file on that node, and that found a bug. But the document also says "shorter" and "several nodes", and neither is checked. By reading, a hot file that *grows* on a full volume can get `EBUSY` too, and the model would let it pass. |
+| Simulated journals have at least 1 MiB | Yes. `format` gives 1 to 32 MiB and has no option for it, so no real volume has 512 KiB. | Yes. The least real size is still drawn, attributes still go up to 64 KiB, and `ENOSPC` is excused only on the tiny volume. The library accepts 64 KiB, for its own tests; a change over a quarter of the journal is then refused whole, with a log line. An option for the size would need a floor of 1 MiB. |
+| A mapped counter is checked at the instant of the store | Yes. Answers could reach the checker in another order than the stores were made. | Yes. Nothing is awaited between the store and the check, and the old value must be exactly the last one unless its author was lost. |
+| Space has come back when every node's `statfs` says so | Yes. One node counts the others' changes late, so its figure proved nothing. | Stricter. All nodes share one limit of 120 s, and fsck must then count one inode, no block and no orphan. |
+| 590be14, which also undoes 2e5124e | | The benchmark's worker is exactly as it was before d7419c3. |
+| 152281b and 7e473f5 in the audit; 99e1afe and d088c51 elsewhere | No test was eased. | Yes. They tighten, add cases, or pass a new argument. With the new cut, the audit's seeds deal other faults than before. |
+
+One thing is not reached. With `--lose-unflushed`, as in every audit, long writes always go past the host's
+page cache, so the route through it (d088c51) is tested only by the store's own tests.
