@@ -87,3 +87,10 @@ reasoned about and not tried:
 - **Writing mid-sized writes once.** In place they need an allocation and a sync of their own, which is the option
   that fell behind in `making-the-stores-writes-durable.md`.
 - **Flushing by way of a clean file**, to avoid the inode. No file system promises that this covers another file.
+
+## A bug that this brought in
+
+A review found that long writes through the cache shared one descriptor for each file. Linux reports a failed
+writeback once for each descriptor, so one writer could collect another's error, and the other be told that
+its write was durable. They now take turns. This was found by reading and has no test, since it needs a host
+disk that fails. The review also found that the test mode used only the direct route; it now uses both.

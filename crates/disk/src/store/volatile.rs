@@ -84,10 +84,10 @@ impl VolatileCache {
     async fn pass_on(&self, state: &mut State, extents: Vec<Extent>) -> io::Result<()> {
         for extent in extents {
             let range = extent.range();
-            let position = self
-                .volume
-                .change(extent.offset, extent.content, Lane::Bulk, Route::Direct)
-                .await?;
+            // So that fault tests cover both.
+            let route = if rand::random() { Route::Direct } else { Route::ThroughCache };
+            let position =
+                self.volume.change(extent.offset, extent.content, Lane::Bulk, route).await?;
             state.position = state.position.max(position);
             state.held.clear(range);
         }

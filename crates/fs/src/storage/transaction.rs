@@ -168,7 +168,7 @@ impl<'a> Transaction<'a> {
         let lengths = self.changes.copies.iter().map(|copy| copy.bytes.len());
         let record_bytes: usize = lengths.map(RecordBuilder::change_bytes_max).sum();
         if record_bytes as u64 > (journal.end - journal.start) / 4 {
-            tracing::error!("a change is too large for the journal; format with larger journals");
+            tracing::error!("refused a change that is too large for this volume's journals");
             return Err(Error::NoSpace.into());
         }
         Ok(self.changes)

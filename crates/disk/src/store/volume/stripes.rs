@@ -43,8 +43,9 @@ pub struct Stripes {
 
 struct Backing {
     cached: File,
-    /// Cached too, but writes through it are durable on return.
-    through: File,
+    /// Cached too, but writes through it are durable on return. One at a time: Linux reports a
+    /// failed writeback only once for each open file, and might tell the wrong writer.
+    through: Mutex<File>,
     direct: File,
     /// `None` if nothing has changed since the last sync. Otherwise, the granules written since.
     dirty: Mutex<Option<BTreeSet<u64>>>,
@@ -84,7 +85,7 @@ impl Stripes {
             }
             // Clients do their own reading ahead, and a file's next stripe is not the disk's.
             fadvise(&cached, 0, None, Advice::Random).map_err(io::Error::from).at(&path)?;
-            let through = host::open(&path, OFlags::DSYNC).at(&path)?;
+            let through = Mutex::new(host::open(&path, OFlags::DSYNC).at(&path)?);
             let direct = host::open_direct(&path).at(&path)?;
             // A store that was killed may have left dirty pages.
             Ok(Backing { cached, through, direct, dirty: Mutex::new(Some(BTreeSet::new())) })
@@ -140,7 +141,7 @@ impl Stripes {
         let backing = &self.files[place.file];
         backing.allocate_exactly(place.offset, data.len() as u64);
         match route {
-            Route::ThroughCache => backing.through.write_all_at(data, place.offset),
+            Route::ThroughCache => backing.through.lock().write_all_at(data, place.offset),
             Route::Direct => backing.direct.write_all_at(data, place.offset),
         }
     }
