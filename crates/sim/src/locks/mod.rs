@@ -141,6 +141,8 @@ impl Simulation {
         let world = world();
         let mut locks: Vec<LockId> = self.referee.beliefs().keys().map(|&(lock, _)| lock).collect();
         world.dice.shuffle(&mut locks);
+        // The totals count holdings, not modes: news of a last demote may still be on its way.
+        world.sleep(Duration::from_secs(1)).await;
         for lock in locks.into_iter().take(MOST_LOCKS_PROBED) {
             let (client, simulation) = (world.dice.pick(&self.clients()), Rc::clone(self));
             let mode = world.dice.pick(&[Mode::Shared, Mode::Deferred, Mode::Exclusive]);
