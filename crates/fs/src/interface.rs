@@ -213,6 +213,10 @@ pub trait UpperCache {
     /// Ends when no attribute of `inode`, and no name or missing name in it, is cached.
     fn recall_metadata(&self, inode: InodeId) -> LocalBoxFuture<'static, ()>;
 
+    /// Drops the attributes of `inode`, which other nodes are about to read. They may be from before
+    /// a change made here, since the kernel notes that only when the changing thread next runs.
+    fn refresh_attributes(&self, inode: InodeId);
+
     /// Ends when none of these pages is cached and [`Operations::write_back`] has returned for
     /// all that were dirty. With `writable_only`, pages that were filled read-only may stay.
     fn recall_pages(

@@ -6,5 +6,6 @@ mod farm;
 mod lock_faults;
 mod mishaps;
 mod self_checks;
+mod starved;
 mod strangers;
 mod workloads;

@@ -94,6 +94,7 @@ impl Node {
         if (state.mode(), to) == (Mode::Exclusive, Mode::Shared) {
             self.recall_pages(&state, ALL_PAGES, true).await;
             state.end_recall().await;
+            self.upper.refresh_attributes(inode);
             state.lower_mode(Mode::Shared);
             return self.storage.settle(owner, Settling::ForReaders).await;
         }

@@ -154,6 +154,10 @@ impl UpperCache for KernelCache {
         self.take_back_metadata(inode)
     }
 
+    fn refresh_attributes(&self, inode: InodeId) {
+        self.attributes_changed(inode);
+    }
+
     fn recall_pages(
         &self,
         inode: InodeId,

@@ -281,6 +281,10 @@ impl UpperCache for Recalls {
         })
     }
 
+    fn refresh_attributes(&self, id: InodeId) {
+        self.0.upgrade().inspect(|kernel| kernel.forget_attributes(id));
+    }
+
     fn recall_pages(
         &self,
         id: InodeId,
