@@ -54,6 +54,50 @@ fn a_full_volume_loses_nothing_and_still_lets_files_be_deleted() {
 }
 
 #[test]
+fn a_store_that_a_hot_file_has_no_room_for_fails_the_sync_of_every_handle() {
+    let farm = Farm::start("--nodes 2 --size 1G");
+    let open = |node| {
+        let mut options = File::options();
+        options.read(true).write(true).create(true).open(farm.on(node, "frame")).unwrap()
+    };
+    let (storer, neighbour, other_node) = (open(0), open(0), open(1));
+    storer.set_len(16 * MIB).unwrap();
+    storer.write_all_at(&[1; 4096], 0).unwrap();
+    let mut filler = File::create_new(farm.on(0, "filler")).unwrap();
+    for bytes in [MIB, 4096] {
+        let block = pattern(0, bytes);
+        while filler.write_all(&block).is_ok() {}
+    }
+    for file in [&other_node, &storer].repeat(10) {
+        file.write_all_at(&[2], 0).unwrap();
+    }
+
+    let mapping = memmap2::MmapRaw::map_raw(&storer).unwrap();
+    let memory = File::options().write(true).open("/proc/self/mem").unwrap();
+    memory.write_all_at(&pattern(1, MIB), mapping.as_ptr().addr() as u64).unwrap();
+    for file in [&neighbour, &storer] {
+        assert_eq!(file.sync_all().unwrap_err().kind(), ErrorKind::StorageFull);
+    }
+    drop((mapping, storer, neighbour, other_node, filler));
+    farm.stop_and_check();
+}
+
+#[test]
+fn a_file_that_was_freed_while_its_reader_was_fenced_gives_an_io_error() {
+    let farm = Farm::start("--nodes 2");
+    write_synced(&farm, 0, "doomed", b"contents").unwrap();
+    let file = File::open(farm.on(1, "doomed")).unwrap();
+    let cut = farm.cut_off("node-1");
+    fs::remove_file(farm.on(0, "doomed")).unwrap();
+    std::thread::sleep(seconds(3));
+    drop(cut);
+    eventually("the node is back", seconds(30), || fs::read_dir(farm.on(1, "")).is_ok());
+    assert_eq!(file.read_at(&mut [0], 0).unwrap_err().raw_os_error(), Some(nix::libc::EIO));
+    drop(file);
+    farm.stop_and_check();
+}
+
+#[test]
 fn a_bad_checksum_fails_only_its_own_file() {
     let farm = Farm::start("--nodes 1");
     for name in ["damaged", "sound"] {

@@ -156,6 +156,7 @@ messages! {
         handle: u64, offset: u64, length: u32, transfer_flags: u32,
         owner: u64, flags: u32, padding: u32,
     }
+    GetAttributesIn { flags: u32, padding: u32, handle: u64 }
     FlushIn { handle: u64, padding: u64, owner: u64 }
     AllocateIn { handle: u64, offset: u64, length: u64, mode: u32, padding: u32 }
     SeekIn { handle: u64, offset: u64, whence: u32, padding: u32 }

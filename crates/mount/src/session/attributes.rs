@@ -11,7 +11,7 @@ use nix::errno::Errno;
 
 use super::Session;
 use super::call::{Call, Outcome};
-use crate::kernel::abi::{AttributesOut, SetAttributesIn, Stat, UsageOut, change};
+use crate::kernel::abi::{AttributesOut, GetAttributesIn, SetAttributesIn, Stat, UsageOut, change};
 
 /// Each write through a direct handle is a request, so programs should make them large.
 const PREFERRED_TRANSFER_BYTES: u32 = 64 << 10;
@@ -61,7 +61,12 @@ impl<F: Operations> Session<F> {
         if let Some(guard) = self.cache.guard_of(call.inode) {
             timeout(GUARD_PATIENCE, guard).await.or(Err(Errno::EIO))?;
         }
-        let attributes = self.filesystem.attributes(call.inode).await?;
+        let attributes = self.filesystem.attributes(call.inode).await;
+        // A cached read comes here first. Its file may have been freed while this node was fenced.
+        if let Err(Error::Stale) = attributes {
+            self.handles.borrow().check(call.request.peek::<GetAttributesIn>()?.handle)?;
+        }
+        let attributes = attributes?;
         let timeout = self.cache.give_attributes(call.inode, attributes.keep_for, call.caller());
         let stat = self.show(&attributes.value);
         if self.handles.borrow().is_open(call.inode) {

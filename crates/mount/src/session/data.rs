@@ -150,13 +150,23 @@ impl<F: Operations> Session<F> {
         let handle = call.request.take()?;
         self.handles.borrow_mut().check_writes(handle)?;
         self.handles.borrow_mut().report_loss(call.inode)?;
-        self.make_durable(call.inode).await?;
+        let synced = self.make_durable(call.inode).await;
+        // Another handle's sync may have been the one to learn of a loss meanwhile.
+        self.handles.borrow_mut().check_writes(handle)?;
+        synced?;
         call.reply(&())
     }
 
     async fn make_durable(&self, inode: InodeId) -> Outcome {
         let started = now();
-        self.filesystem.sync(inode).await?;
+        let synced = self.filesystem.sync(inode).await;
+        // A host's refusal of mapped pages is told to one sync, but they may be any handle's.
+        if let Err(error) = &synced
+            && !matches!(error, Error::Unavailable(_) | Error::Fenced)
+        {
+            self.handles.borrow_mut().write_back_failed(inode, Errno::from_raw(error.errno()));
+        }
+        synced?;
         self.handles.borrow_mut().synced(inode, started);
         Ok(())
     }
