@@ -214,16 +214,18 @@ impl Up {
     async fn wait_for_etcd(&self, wiring: &Wiring, member: u16) -> Result<()> {
         let service = Service::Etcd(member);
         let store = wiring.view_store_at(&[self.config.etcd.addresses[usize::from(member)]])?;
-        let mut replaceable = self.config.etcd.addresses.len() > 1;
-        self.wait(async || {
-            // etcd ends by itself when the others find that it has gone back in time.
-            if !self.folder.is_alive(service) && std::mem::take(&mut replaceable) {
-                self.etcd().replace(member).await.with_context(|| self.last_words(service))?;
-            }
+        let unanswered = async || {
             let answered = matches!(timeout(ATTEMPT, store.read()).await, Ok(Ok(_)));
             Ok(if answered { vec![] } else { vec![service] })
-        })
-        .await
+        };
+        match self.wait(unanswered).await {
+            // etcd ends by itself, at any moment, when the others find that it has gone back in time.
+            Err(_) if !self.folder.is_alive(service) && self.config.etcd.addresses.len() > 1 => {
+                self.etcd().replace(member).await.with_context(|| self.last_words(service))?;
+                self.wait(unanswered).await
+            }
+            outcome => outcome,
+        }
     }
 
     async fn wait_for_masters(&self, wiring: &Wiring, servers: &[Service]) -> Result<()> {
