@@ -66,3 +66,18 @@ those four the old test is known only from its author's account.
 
 One thing is not reached. With `--lose-unflushed`, as in every audit, long writes always go past the host's
 page cache, so the route through it (d088c51) is tested only by the store's own tests.
+
+## A third reading
+
+A third reviewer, who had written none of it, read every change from 2d92621 to 670fad3. Nothing was run, so
+the timing of lock seed 102340 (a probe 37 ms after a demote from EX to DF) is known only from the author.
+
+| Change | Was the test wrong? | As strict? |
+|---|---|---|
+| 9702556, the lock simulation waits 1 s before its first probe | Yes. A nudge or an abandoned request can leave a demote running with no worker busy and nobody waiting. The totals count holdings, which EX to DF does not change, and a straggler takes up to 100 ms with no fault. The master may then rightly refuse a try on the old mode. | Yes. No assertion changed, and the other 19 probes already had this wait. Neither side resends, so a lost or wrong report is still there a second later. Only a disagreement that mends within that second is missed. |
+| 3b2ba6e, the stand-in kernel drops attributes when asked to | No test was eased. It follows a new call that the real mount obeys too. | Yes. No check changed. |
+| 0180e9b, `--lose-unflushed` picks either route for long writes | No. It closes the gap named above. | Yes, and it reaches further. The pick is not seeded, so an audit's seed does not repeat it. |
+| 3b2ba6e and 79a56b0 in `crates/cli/tests` | | They only add tests. |
+
+The wait is a fixed time, not a proof that all is quiet. A demote that ends just before it does could raise the
+same false alarm. That would fail a good run, not pass a bad one.
