@@ -49,3 +49,6 @@ threads together used 2.4 cores, and spent 14 times as long as that waiting for 
 of a core and waited 35% of the time. 71% of the master's time was system calls, most of it waking the
 clients. At a tenth of the rate the p99 was still 6.6 ms. So these runs mostly measure the scheduler
 of a full machine, and the target can be judged only on an idle one.
+
+**It misses on an idle one too.** At 96fb1bd the p99 was 1.05, 2.49 and 0.67 ms: 17 to 24 times the bare
+round trip's median, and 2.0 to 3.4 times its p99. [docs/performance.md](../docs/performance.md) has those runs.
