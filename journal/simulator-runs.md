@@ -47,7 +47,13 @@ lease up by itself, so the wait never mattered; the disk's refusals may now take
 | Commit | What | Result |
 |---|---|---|
 | 340c873 | `locks`, from seed 0, stopped to free the machine | 1,909 seeds passed, none failed. The totals were not printed. A hundred earlier seeds averaged 185,000 requests answered by a master, which would make this about 350 million. |
-| fb7f12c | `locks` 0..4000 | One failure, seed 1186, after a hang. It passes after 7788c09, which mends how a hung node was excused. |
+| fb7f12c | `locks` 0..4000 | 567,932,600 requests answered by a master, 41,634 faults. One failure, seed 1186, after a hang. It passes after 7788c09, which mends how a hung node was excused. |
+| fb7f12c | `files` 0..20000 | 159 million calls, 130,805 faults. 14 failures: 3 after a hang (7788c09), 2 other bugs (9588, 16947), and 9 false alarms (5107dda). |
+| Between 37fbd23 and 7378cca | `files` 20000..85000 | 5 failures: 3 more of those false alarms, one bug (43919), and an endless wait in the first form of 5107dda. |
+| 8ae6fa1 | `locks` 100000..104400 | 608,400,312 requests. One false alarm, seed 102340 (9702556). |
+| 2d92621 | `files` 100000..110000 | None failed. |
+| 79a56b0 | `locks` 110000..114000 | None failed. 494,404,848 requests granted and 43,574,486 refused by a master; 41,809 faults. |
+| 79a56b0 | `files` 110000..122000 | None failed. 95,694,971 calls, 77,552 faults. |
 
 Requests that reach a master are counted from outside, as grants plus refusals that name a holder.
 Requests that end as cancelled are left out, so the count is a lower bound. Those answered from the

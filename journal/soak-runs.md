@@ -1,0 +1,56 @@
+# The soak runs
+
+Run on separate machines of 8 cores, each with one to three whole clusters of its own. Seeds were fresh, and
+no failed seed was run again. Builds after da14009 were made without link-time optimisation, to save time.
+
+| Commit | What | Runs | Faults | Failed |
+|---|---|---|---|---|
+| fb7f12c | `audit soak`, 60 minutes, 9 clusters of 3, 4 or 8 nodes, both policies; 119 million calls | 162 | 3,026 | **20** |
+| About 7378cca | 16 minutes of soak on 4 clusters, and 8 minutes of cuts on 6 | 26 | 574 | 1 |
+| 8ae6fa1 | Every scenario but `lock-races`, and 6 minutes of `fill-volume` on 3 nodes under each policy | 33 | 319 | 0 |
+| 2d92621 | The same without `hot-directory`, `memory` and those fills, under the stricter audit of 7e473f5; a short soak | 31 | 362 | 0 |
+| 79a56b0 | Every scenario but `lock-races`, under both policies (`lock-faults` only under `defer`); `fill-volume` on 3 nodes | 32 | 297 | 0 |
+| 79a56b0 | `any --faults fill-volume --nodes 8 --seconds 120`, six times under `defer` and once under `bounce` | 7 | 14 | **3** |
+
+So the hour was not clean, and there has been no hour on the mended code. The hour's audit also had the
+four blind spots of `planting-bugs-for-the-audit.md`. No run had a conflicting grant or an unclean volume.
+
+## Not fixed: a full volume, with 8 nodes, under `defer`
+
+None of these was traced; the causes are guesses.
+
+| Commit, seed | What was seen | Guess |
+|---|---|---|
+| 79a56b0, 1612953143 | A call waited 53.1 s. **Promise 3.** | Several requests of one system call each wait behind searches for room |
+| 79a56b0, 786216965 | A call waited 37.5 s. **Promise 3.** The filler ended in some error other than `ENOSPC` | The same |
+| The same run | The replacement of a file failed with `EIO`, and its own node then read the old file when the new one was already due. **Promise 2.** | The rename took effect, and the kernel, told that it had failed, kept the old name |
+| 79a56b0, 705644453 | 15 s after the filler was deleted, `msync` still gave `ENOSPC` and the stores were gone; 30 violations, of which only the first was read. That one had not been confirmed | Space comes back too slowly, or a failed search is remembered too long |
+| fb7f12c, 3101244359 (`any`) | Deleting the filler gave `EIO` after 30 ms, so the volume stayed full; a call waited 30.6 s | After one call times out, a node gives all its calls only 20 ms for a while |
+
+## Fixed
+
+| Seeds, at fb7f12c unless marked | What was seen | Cause | Fix |
+|---|---|---|---|
+| 3740364471, 1139657058, 2314272539, 3072206807 | **`msync` succeeded, and the stores were lost**, on a full volume | A host's refusal of mapped pages was kept for the inode and told once, so another process's sync on that node took it | 79a56b0 |
+| 98566213, 2595636350 | A node without a lease showed old pages in mappings and `sendfile` | A lost wake: see below | 823160c |
+| 2747677231, 2755005019 | A fenced node never rejoined, and its calls hung | The same | 823160c |
+| 2128903633, 1163854793 | Calls were held for 35 to 38 s | The same | 823160c |
+| 2090897657, at about 7378cca | `stat` gave an older size than another node had seen | The kernel notes its own `ftruncate` only when the caller next runs, and a demote to shared left its attributes alone | 3b2ba6e |
+| 2354297665 | `ESTALE` from a file that was freed while its reader was fenced | A cached read asks for attributes first, which did not check the handle | 79a56b0 |
+| 3312530512, 1513024238 | A full volume got a healthy node fenced, under `defer` too | Taken to be the search for room made for each page. It did not recur in 43 later fills | 37fbd23, cf65a22 |
+| 942671163, 3113514771, 4092858283, 864906801, 1984501011, 1477492347 | Under `bounce` on 8 nodes, waits of 14 to 27 s, and in the last three 30 to 36 s | Taken to be the slow state of `bounce-against-defer.md`. The six later runs of `any` and `overlapping` of that kind passed | 0868266, 4feaf87 |
+
+The tests of 823160c, 3b2ba6e and 79a56b0 were each seen to fail without the fix. By reading, names have
+the window that 3b2ba6e closed for attributes: a cached name outlives its own node's `unlink` until the caller
+runs. No run has shown it.
+
+**The lost wake.** The first stale mapping had been cached through the supervisor's first purge, and went
+within 3 ms of the second. The guesses were a missing row on the board, an unanswered read, a page lock in the
+kernel and a stuck thread pool; all were wrong. What the second purge had was a message from the daemon, which
+polls the supervisor's main future for another reason. `when_woken` left no waker registered if a poll fell
+between the two steps of a wake from another thread. The later failures were matched to it by their logs: the
+supervisor is silent, or its 20 s timer fires at the very moment of the daemon's next message.
+
+Before the fix, a build that logged each purge ran `cut-node-one-way` and `cut-node-from-store` under `bounce`.
+Of 11 runs that were read, 3 hung (1598789302, 1231890359, 2084279453). In one more (3449795034) a wait took 11.4 s, 8 of
+them for the fencing. After the fix, 6 runs of twice the length passed.
