@@ -51,6 +51,9 @@ but the kernel would then open FIFOs and sockets unchecked. Reading the caller's
 block. So a hot directory's times and size have a coarser tick, which `docs/semantics.md` states. Names, link
 counts and permissions stay exact.
 
+**Where that leaves it** (`95643a6`, with the store's own savings): 1,598, 1,903 and 1,927 tasks a second, against
+the baseline's 786, 998 and 976. The peak is nearly carried, but tasks are still missed.
+
 ## Next ideas, none measured
 
 1. **Names that outlive the lease.** Some 25 of a task's requests are lookups of names that have not changed. Every
