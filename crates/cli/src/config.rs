@@ -1,40 +1,46 @@
 //! `cluster.toml`: the one file that every process and command of a cluster reads.
 
+use std::collections::BTreeSet;
 use std::fs;
+use std::io::ErrorKind;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::Deserialize;
 
+use crate::ownership;
 use crate::size::Size;
 
 pub const FILE_NAME: &str = "cluster.toml";
+const SYSTEM_FOLDER: &str = "/etc/glockworks";
 
 // Below the range that the kernel hands out, and not the ports of a system's own etcd or NBD.
 pub const STORE_PORT: u16 = 7400;
 pub const MASTER_PORT: u16 = 7401;
 pub const ETCD_PORT: u16 = 7402;
-pub const ETCD_PEER_PORT: u16 = 7403;
 
 #[derive(Clone, clap::Args)]
 pub struct ConfigArgument {
-    /// The cluster's configuration, or the folder that holds it
-    #[arg(long, env = "GLOCKWORKS_CONFIG", default_value = FILE_NAME, value_name = "FILE")]
-    config: PathBuf,
+    /// The cluster's configuration, or its folder [default: this folder's, else /etc/glockworks]
+    #[arg(long, env = "GLOCKWORKS_CONFIG", value_name = "FILE")]
+    config: Option<PathBuf>,
 }
 
 impl ConfigArgument {
     pub fn load(&self) -> Result<Config> {
-        let folder = self.config.is_dir();
-        Config::load(&if folder { self.config.join(FILE_NAME) } else { self.config.clone() })
+        let usual = [FILE_NAME, SYSTEM_FOLDER].map(Path::new).into_iter().find(|it| it.exists());
+        Config::load(self.config.as_deref().or(usual).with_context(|| {
+            format!("no {FILE_NAME} is in this folder or in {SYSTEM_FOLDER}; pass --config DIR")
+        })?)
     }
 }
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
-    /// Where the file is. The certificates and the store's data are beside it.
+    /// Where the file is. The certificates are beside it.
     #[serde(skip)]
     pub folder: PathBuf,
     #[serde(deserialize_with = "from_hexadecimal")]
@@ -57,6 +63,8 @@ pub struct Etcd {
 #[serde(deny_unknown_fields)]
 pub struct Store {
     pub address: SocketAddr,
+    #[serde(default = "beside_the_file")]
+    pub folder: PathBuf,
     pub size: Size,
     pub lose_unflushed: bool,
 }
@@ -91,9 +99,25 @@ pub enum HotPolicy {
     Bounce,
 }
 
+fn beside_the_file() -> PathBuf {
+    "store".into()
+}
+
 fn from_hexadecimal<'a, D: serde::Deserializer<'a>>(deserializer: D) -> Result<u128, D::Error> {
     u128::from_str_radix(&String::deserialize(deserializer)?, 16)
         .map_err(|_| serde::de::Error::custom("expected 32 hexadecimal digits"))
+}
+
+/// What to do about one of the parser's complaints.
+fn advice(complaint: &str) -> &'static str {
+    match complaint {
+        _ if complaint.contains("socket address") => {
+            "write an IP address and a port, such as \"192.0.2.1:7400\", not a machine's name"
+        }
+        _ if complaint.ends_with("expected a string") => "put the value in quotes",
+        _ if complaint.starts_with("missing field") => "add it, as `man 5 glockworks` shows",
+        _ => "see `man 5 glockworks`",
+    }
 }
 
 impl Config {
@@ -109,7 +133,12 @@ impl Config {
             cluster_id: rand::random(),
             tls: true,
             etcd: Etcd { addresses: etcd },
-            store: Store { address: store, size: Size(1 << 40), lose_unflushed: false },
+            store: Store {
+                address: store,
+                folder: beside_the_file(),
+                size: Size(1 << 40),
+                lose_unflushed: false,
+            },
             masters: Masters {
                 addresses: masters,
                 memory: Size(2 << 30),
@@ -121,15 +150,26 @@ impl Config {
     }
 
     pub fn load(path: &Path) -> Result<Self> {
+        let path = &if path.is_dir() { path.join(FILE_NAME) } else { path.to_owned() };
         let name = path.display();
+        // Reading a device or a pipe might never end.
+        let is_odd = path.metadata().is_ok_and(|found| !found.is_file() || found.len() > 1 << 20);
+        ensure!(!is_odd, "{name} is not a configuration; pass --config DIR/{FILE_NAME}");
         let text = fs::read_to_string(path).map_err(|error| {
+            if error.kind() == ErrorKind::PermissionDenied {
+                return anyhow!("cannot read {name}: {error}; run this as root");
+            }
             anyhow!("cannot read {name}: {error}; pass --config DIR/{FILE_NAME}")
         })?;
         let mut config: Self = toml::from_str(&text).map_err(|error| {
             let before = &text[..error.span().map_or(0, |span| span.start)];
-            anyhow!("{name}, line {}: {}", before.matches('\n').count() + 1, error.message())
+            let line = before.matches('\n').count() + 1;
+            anyhow!("{name}, line {line}: {}; {}", error.message(), advice(error.message()))
         })?;
         config.folder = path.canonicalize()?.parent().context("no folder")?.to_owned();
+        // It names a command that root runs, and whom to trust.
+        ownership::require_trusted(&config.folder)?;
+        ownership::require_trusted(path)?;
         config.validate().with_context(|| name.to_string())?;
         Ok(config)
     }
@@ -141,6 +181,27 @@ impl Config {
         ensure!(self.store.size.0.is_multiple_of(1 << 20), "give the volume's size in whole M");
         ensure!(self.nodes.memory.0 >= 16 << 20, "a node needs at least 16M of memory");
         ensure!(self.masters.memory.0 >= 1 << 20, "a master needs at least 1M of memory");
+        self.validate_addresses()
+    }
+
+    fn validate_addresses(&self) -> Result<()> {
+        let servers = self.etcd.addresses.iter().chain(&self.masters.addresses);
+        let mut seen = BTreeSet::new();
+        for address in servers.chain([&self.store.address]) {
+            let ip = address.ip();
+            let is_nowhere = ip.is_unspecified() || ip.is_multicast() || ip == Ipv4Addr::BROADCAST;
+            ensure!(
+                !is_nowhere,
+                "{ip} is no one machine; give the address that others reach it at"
+            );
+            ensure!(address.port() != 0, "{address} has no port; give a fixed one");
+            ensure!(seen.insert(address), "{address} is listed twice; give each process its own");
+            ensure!(
+                address.is_ipv4() == self.store.address.is_ipv4(),
+                "{address} and {} cannot reach each other; use only IPv4 or only IPv6",
+                self.store.address
+            );
+        }
         Ok(())
     }
 
@@ -153,7 +214,7 @@ impl Config {
     }
 
     pub fn store_folder(&self) -> PathBuf {
-        self.folder.join("store")
+        self.folder.join(&self.store.folder)
     }
 
     /// `None` unless tracing is on.
@@ -171,12 +232,13 @@ impl Config {
     pub fn save(&self) -> Result<()> {
         let draft = self.path().with_extension("new");
         fs::write(&draft, self.commented())
+            .and_then(|()| fs::set_permissions(&draft, fs::Permissions::from_mode(0o644)))
             .and_then(|()| fs::File::open(&draft)?.sync_all())
             .and_then(|()| fs::rename(&draft, self.path()))
             .with_context(|| format!("cannot write {}", self.path().display()))
     }
 
-    fn commented(&self) -> String {
+    pub fn commented(&self) -> String {
         let list = |addresses: &[SocketAddr]| {
             toml::Value::from(addresses.iter().map(ToString::to_string).collect::<Vec<_>>())
         };
@@ -186,6 +248,7 @@ impl Config {
             tls = self.tls,
             etcd = list(&self.etcd.addresses),
             store = self.store.address,
+            store_folder = toml::Value::from(&*self.store.folder.to_string_lossy()),
             size = self.store.size,
             lose_unflushed = self.store.lose_unflushed,
             masters = list(&self.masters.addresses),
@@ -198,6 +261,7 @@ impl Config {
         if let Some(Local { nodes, addresses }) = &self.local {
             text += &format!(
                 "\n# `glockworks up` runs the whole cluster on this machine.\n[local]\n\
+                 # How many mounts it makes.\n\
                  nodes = {nodes}\n\
                  # Each process has a loopback address of its own, from the 4,096 that start here.\n\
                  addresses = \"{addresses}\"\n"
@@ -212,8 +276,8 @@ mod tests {
     use super::*;
 
     fn saved(folder: &Path) -> Config {
-        let address = "127.0.16.1:7400".parse().unwrap();
-        let mut config = Config::new(folder, vec![address], address, vec![address; 3]);
+        let at = |host| SocketAddr::from(([127, 0, 16, host], 7400));
+        let mut config = Config::new(folder, vec![at(1)], at(2), vec![at(3), at(4), at(5)]);
         config.nodes.fence_agent = r#"power-off "$NAME" \ now"#.to_owned();
         config.local = Some(Local { nodes: 96, addresses: Ipv4Addr::new(127, 0, 16, 0) });
         config.save().unwrap();
@@ -225,6 +289,32 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let config = saved(&folder.path().canonicalize().unwrap());
         assert_eq!(Config::load(&config.path()).unwrap(), config);
+    }
+
+    /// The parser's complaint about a stray key lists every key that its table can have.
+    #[test]
+    fn the_saved_file_shows_every_key_and_explains_it() {
+        let folder = tempfile::tempdir().unwrap();
+        let text = saved(folder.path()).commented();
+        let mut start = 0;
+        for table in text.split_inclusive("\n[") {
+            let header = if start == 0 { 0 } else { table.find('\n').unwrap() + 1 };
+            let (before, after) = text.split_at(start + header);
+            start += table.len();
+            let error = toml::from_str::<Config>(&format!("{before}stray = 1\n{after}"));
+            let complaint = error.unwrap_err().message().to_owned();
+            let keys: Vec<_> = complaint.split('`').skip(3).step_by(2).collect();
+            assert!(!keys.is_empty(), "{complaint}");
+            let lines: Vec<_> = table.lines().collect();
+            for key in keys.into_iter().filter(|key| !text.contains(&format!("[{key}]"))) {
+                // One that is off by default may be shown commented out.
+                let sets =
+                    |line: &str| line.trim_start_matches("# ").starts_with(&format!("{key} ="));
+                let found = lines.windows(2).find(|pair| sets(pair[1]));
+                let above = found.unwrap_or_else(|| panic!("{key} is not shown"))[0];
+                assert!(above.starts_with('#'), "{key} has no comment");
+            }
+        }
     }
 
     #[test]

@@ -1,22 +1,25 @@
 //! `init`: the configuration and certificates of a new cluster.
 
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
-use glockworks_net::Authority;
+use anyhow::{Result, ensure};
 
 use crate::config::{Config, ETCD_PORT, MASTER_PORT, STORE_PORT};
 use crate::size::Size;
+use crate::{certify, ownership};
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// Where to write cluster.toml and the folder tls
+    /// Where to write cluster.toml, this machine's certificate and the authority's key
     #[arg(value_name = "DIR")]
     folder: PathBuf,
     /// The machine that has the block store
     #[arg(long, value_name = "IP")]
     store: IpAddr,
+    /// Where that machine keeps the volume [default: DIR/store]
+    #[arg(long, value_name = "FOLDER")]
+    store_folder: Option<PathBuf>,
     /// The machines that run masters
     #[arg(long, value_name = "IPS", value_delimiter = ',', required = true)]
     masters: Vec<IpAddr>,
@@ -32,28 +35,34 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: &Arguments) -> Result<()> {
-    let Arguments { folder, store, masters, etcd, size, no_tls } = arguments;
+    let Arguments { folder, store, store_folder, masters, etcd, size, no_tls } = arguments;
     let at = |ips: &[IpAddr], port| ips.iter().map(|&ip| SocketAddr::new(ip, port)).collect();
     let store = SocketAddr::new(*store, STORE_PORT);
     let mut config = Config::new(folder, at(etcd, ETCD_PORT), store, at(masters, MASTER_PORT));
     config.store.size = *size;
+    if let Some(store_folder) = store_folder {
+        config.store.folder = std::path::absolute(store_folder)?;
+    }
     config.tls = !no_tls;
     config.validate()?;
-    ensure!(!config.path().exists(), "{} exists already", config.path().display());
-    std::fs::create_dir_all(folder)
-        .with_context(|| format!("cannot create {}", folder.display()))?;
+    ensure!(
+        !config.path().exists(),
+        "{} exists already; edit it, or name another folder",
+        config.path().display()
+    );
+    ownership::create_folder(folder, 0o755)?;
     write(&config)?;
-    println!("Wrote {}. Copy its folder to every machine.", config.path().display());
+    let next = match config.tls {
+        true => "For each other machine, run `glockworks certify NAME FOLDER` here",
+        false => "Copy it to every machine. Without TLS, anyone on the network can use the volume",
+    };
+    println!("Wrote {}. {next}.", config.path().display());
     Ok(())
 }
 
-/// All processes share one certificate. It proves that they belong to the cluster, nothing more.
 pub fn write(config: &Config) -> Result<()> {
     if config.tls {
-        let servers = config.etcd.addresses.iter().chain([&config.store.address]);
-        // etcd checks where its peers connect from, which on one machine is 127.0.0.1.
-        let ips: Vec<_> = servers.map(SocketAddr::ip).chain([Ipv4Addr::LOCALHOST.into()]).collect();
-        Authority::generate()?.issue("glockworks", &ips)?.save(&config.tls_folder())?;
+        certify::found_authority(config)?;
     }
     config.save()
 }

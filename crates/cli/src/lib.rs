@@ -1,14 +1,19 @@
 //! `glockworks`: every role of a cluster, the operator's commands and the benchmarks.
 
 mod bench;
+mod certify;
 mod config;
+mod helper;
 mod init;
 mod inspect;
 mod local;
+mod manual;
+mod ownership;
 mod progress;
 mod roles;
 mod size;
 mod system;
+mod usage;
 mod volume;
 mod wiring;
 mod wording;
@@ -37,19 +42,29 @@ enum Command {
     Fsck(volume::FsckArguments),
     /// Write the configuration and certificates for a cluster of separate machines
     Init(init::Arguments),
+    /// Issue a new machine's certificate, and write all that it needs to a folder
+    Certify(certify::Arguments),
     /// Make an empty volume on the shared disk
     Format(volume::FormatArguments),
     /// Serve the shared disk
     Store(roles::store::Arguments),
+    /// Run a member of etcd, with the cluster's addresses and certificates
+    Etcd(roles::etcd::Arguments),
     /// Run a lock master
     Master(roles::master::Arguments),
     /// Join the cluster as a node, and serve the volume at a folder
     Mount(roles::node::Arguments),
     #[command(hide = true)]
     Supervise,
+    #[command(hide = true)]
+    Tend(helper::tend::Arguments),
     /// Measure the cluster, and check its answers
     #[command(subcommand)]
     Bench(bench::Bench),
+    /// Print a shell's completions for this program
+    Completions(manual::CompletionsArguments),
+    /// Write the manual pages to a folder
+    Manual(manual::PagesArguments),
 }
 
 /// A failure that the command has explained in its own output.
@@ -58,7 +73,10 @@ enum Command {
 struct AlreadyReported;
 
 pub fn main() -> ExitCode {
-    match run(&Command::parse()) {
+    if let Some(status) = helper::run_if_called_as_one() {
+        return status;
+    }
+    match run(&usage::parse()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) if error.is::<AlreadyReported>() => ExitCode::FAILURE,
         Err(error) => {
@@ -78,18 +96,28 @@ fn run(command: &Command) -> Result<()> {
         Command::Locks(arguments) => inspect::locks::run(arguments),
         Command::Fsck(arguments) => volume::fsck(arguments),
         Command::Init(arguments) => init::run(arguments),
+        Command::Certify(arguments) => certify::run(arguments),
         Command::Format(arguments) => volume::format(arguments),
         Command::Store(arguments) => roles::store::run(arguments),
+        Command::Etcd(arguments) => roles::etcd::run(arguments),
         Command::Master(arguments) => roles::master::run(arguments),
         Command::Mount(arguments) => roles::node::run(arguments),
         Command::Supervise => roles::node::supervise(),
+        Command::Tend(arguments) => helper::tend::run(arguments),
         Command::Bench(bench) => bench::run(bench),
+        Command::Completions(arguments) => manual::completions(arguments),
+        Command::Manual(arguments) => manual::pages(arguments),
     }
 }
 
 /// The error and its causes, leaving out those that it has already quoted.
 fn one_line(error: &anyhow::Error) -> String {
-    error.chain().skip(1).map(ToString::to_string).fold(error.to_string(), |line, cause| {
-        if line.contains(&cause) { line } else { format!("{line}: {cause}") }
-    })
+    error
+        .chain()
+        .skip(1)
+        .map(ToString::to_string)
+        .fold(error.to_string(), |line, cause| {
+            if line.contains(&cause) { line } else { format!("{line}: {cause}") }
+        })
+        .replace('\n', " ")
 }

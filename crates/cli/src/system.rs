@@ -22,6 +22,11 @@ pub fn raise_open_file_limit() -> io::Result<()> {
     Ok(setrlimit(Resource::RLIMIT_NOFILE, hard, hard)?)
 }
 
+/// The volume's files, traces and logs are not for the machine's other users.
+pub fn keep_new_files_private() {
+    nix::sys::stat::umask(nix::sys::stat::Mode::from_bits_truncate(0o077));
+}
+
 /// Logs to standard error. `GLOCKWORKS_LOG` overrides `level`.
 pub fn start_logging(level: &str) {
     let filter = EnvFilter::try_from_env("GLOCKWORKS_LOG").unwrap_or_else(|_| level.into());

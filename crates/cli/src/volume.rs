@@ -4,7 +4,7 @@ use std::net::Ipv4Addr;
 use std::rc::Rc;
 
 use anyhow::{Context, Result, ensure};
-use glockworks_disk::{Disk, StoreClient, StoreSettings};
+use glockworks_disk::{Disk, Store, StoreClient, StoreSettings};
 use glockworks_format::{
     CLUSTER_AREA, Layout, MkfsError, MkfsOptions, Progress, Report, SuperblockError, VolumeError,
     mkfs, read_geometry,
@@ -13,7 +13,7 @@ use glockworks_runtime::block_on;
 use serde::Serialize;
 
 use crate::config::{Config, ConfigArgument};
-use crate::roles::store;
+use crate::roles::{self, store};
 use crate::wiring::Wiring;
 
 #[derive(clap::Args)]
@@ -41,7 +41,14 @@ pub fn format(arguments: &FormatArguments) -> Result<()> {
     let config = arguments.config.load()?;
     let layout = Layout { slots: arguments.slots, ..Layout::default() };
     let geometry = block_on(async {
-        let disk = Wiring::new(&config, None)?.reach_disk().await?;
+        let (disk, _own_store) = match Wiring::new(&config, None)?.reach_disk().await {
+            Ok(disk) => (disk, None),
+            Err(error) if !roles::is_here(config.store.address) => return Err(error),
+            Err(_) => {
+                let (disk, store) = own_store(&config, Some(config.store.size.0)).await?;
+                (disk, Some(store))
+            }
+        };
         let users = disk.keys().await?.len();
         ensure!(
             users == 0,
@@ -69,6 +76,15 @@ pub fn format(arguments: &FormatArguments) -> Result<()> {
     let size = indicatif::HumanBytes(geometry.volume_bytes());
     println!("Formatted {size}, for up to {} nodes.", geometry.slots());
     Ok(())
+}
+
+/// On a port that no node knows, so that nothing else can write meanwhile.
+async fn own_store(config: &Config, create_bytes: Option<u64>) -> Result<(Rc<dyn Disk>, Store)> {
+    let address = (Ipv4Addr::LOCALHOST, 0).into();
+    let settings = StoreSettings { address, create_bytes, ..store::settings(config)? };
+    let transport = settings.transport.clone();
+    let store = store::start(settings)?;
+    Ok((StoreClient::new(transport, store.address()).open().await?, store))
 }
 
 pub async fn format_if_blank(disk: &dyn Disk) -> Result<()> {
@@ -106,12 +122,8 @@ async fn check(config: &Config) -> Result<Verdict> {
         Ok(disk) => (Rc::clone(&disk), disk.keys().await?.len(), None),
         Err(error) if !config.store_folder().exists() => return Err(error),
         Err(_) => {
-            // On a port that no node knows, so that nothing can write meanwhile.
-            let address = (Ipv4Addr::LOCALHOST, 0).into();
-            let settings = StoreSettings { address, ..store::settings(config)? };
-            let transport = settings.transport.clone();
-            let store = store::start(settings)?;
-            (StoreClient::new(transport, store.address()).open().await?, 0, Some(store))
+            let (disk, store) = own_store(config, None).await?;
+            (disk, 0, Some(store))
         }
     };
     if in_use_by > 0 {

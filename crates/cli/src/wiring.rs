@@ -99,8 +99,7 @@ impl Wiring {
 }
 
 pub fn credentials(config: &Config) -> Result<Option<Credentials>> {
-    let loaded = config.tls.then(|| Credentials::load(&config.tls_folder())).transpose();
-    loaded.context("cannot load the cluster's certificates")
+    config.tls.then(|| crate::certify::load(config)).transpose()
 }
 
 /// The address by which this machine reaches the store, and so most likely the other nodes.

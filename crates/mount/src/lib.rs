@@ -22,7 +22,8 @@ mod supervisor;
 use std::io;
 use std::path::PathBuf;
 
-pub use mount::{Ended, Membership, Mount, MountSettings};
+pub use kernel::mount_table::{Restrictions, connection_at, remount, restrictions_at};
+pub use mount::{Ended, Membership, Mount, MountSettings, resolve};
 pub use node::{NodeSettings, run};
 pub use supervisor::supervise;
 

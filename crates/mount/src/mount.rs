@@ -19,7 +19,7 @@ use crate::cache::{Barrier, KernelCache};
 use crate::kernel::{Device, Reader, handshake, mount_table, tuning};
 use crate::session::{Handles, Session};
 use crate::supervisor::{self, LEASE_MARGIN, Link};
-use crate::{MountError, blocking};
+use crate::{MountError, Restrictions, blocking};
 
 /// The sockets and the lease get a turn after this many requests.
 const REQUESTS_PER_TURN: usize = 32;
@@ -60,6 +60,9 @@ pub struct MountSettings {
     pub mount_point: PathBuf,
     /// What the mount table shows as the device.
     pub source: String,
+    pub restrictions: Restrictions,
+    /// Called once, when programs can use the mount.
+    pub on_mounted: fn(),
     /// The arguments with which this program calls [`crate::supervise`].
     pub supervisor_arguments: Vec<OsString>,
 }
@@ -67,6 +70,8 @@ pub struct MountSettings {
 pub struct Mount {
     mount_point: PathBuf,
     source: String,
+    restrictions: Restrictions,
+    on_mounted: fn(),
     supervisor: Child,
     cache: Rc<KernelCache>,
     handles: Rc<RefCell<Handles>>,
@@ -87,7 +92,8 @@ impl Mount {
     ///
     /// The kernel's dirty pages are limited to `buffer_bytes`, and so is the data read ahead.
     pub async fn prepare(settings: MountSettings, buffer_bytes: u64) -> Result<Self, MountError> {
-        let MountSettings { mount_point, source, supervisor_arguments } = settings;
+        let MountSettings { mount_point, source, restrictions, on_mounted, supervisor_arguments } =
+            settings;
         let mount_point = mount_point.as_path();
         let failed = |source| MountError::Mount { path: mount_point.into(), source };
         let mount_point = resolve(mount_point).map_err(failed)?;
@@ -101,6 +107,8 @@ impl Mount {
         Ok(Self {
             mount_point,
             source,
+            restrictions,
+            on_mounted,
             supervisor,
             cache,
             handles: Rc::default(),
@@ -177,7 +185,8 @@ impl Mount {
         if let Some(dead) = self.predecessor {
             mount_table::abort(&self.mount_point, dead)?;
         }
-        let connection = mount_table::mount(device, &self.source, &self.mount_point)?;
+        let connection =
+            mount_table::mount(device, &self.source, &self.mount_point, self.restrictions)?;
         let mut reader = Reader::new(device.clone())?;
         let kernel = handshake::answer(device, reader.next().await?)?;
         if !kernel.maps_direct_handles {
@@ -188,6 +197,7 @@ impl Mount {
         tuning::limit_dirty_bytes(connection, self.dirty_bytes);
         self.cache.kernel.set(kernel);
         self.cache.link.watch(&self.mount_point, connection);
+        (self.on_mounted)();
         Ok(Mounted { connection, reader })
     }
 
@@ -303,7 +313,7 @@ async fn keep_house<F: Operations>(
 }
 
 /// The path as the mount table spells it, found without touching what may be mounted there.
-fn resolve(path: &Path) -> io::Result<PathBuf> {
+pub fn resolve(path: &Path) -> io::Result<PathBuf> {
     let path = std::path::absolute(path)?;
     if let (Some(parent), Some(name)) = (path.parent(), path.file_name()) {
         let path = parent.canonicalize()?.join(name);

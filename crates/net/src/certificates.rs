@@ -7,8 +7,8 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use rcgen::{
-    BasicConstraints, CertificateParams, CertifiedIssuer, DistinguishedName, DnType,
-    ExtendedKeyUsagePurpose, IsCa, KeyPair, KeyUsagePurpose, SanType,
+    BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
+    Issuer, KeyPair, KeyUsagePurpose, SanType,
 };
 
 /// Every certificate carries this name, and it is the only one that our processes check: they ask
@@ -25,20 +25,41 @@ pub enum CertificateError {
     Pem(#[from] rustls::pki_types::pem::Error),
     #[error("the certificate, its key and its authority do not fit together: {0}")]
     Unusable(#[from] rustls::Error),
+    #[error("{file} {problem}")]
+    Flawed { file: &'static str, problem: String },
     #[error("the authority's certificate is unusable: {0}")]
     Authority(#[from] rustls::server::VerifierBuilderError),
 }
 
-/// Signs one cluster's certificates. Its key is never stored, so issue all that are needed at once.
-pub struct Authority(CertifiedIssuer<'static, KeyPair>);
+/// Signs one cluster's certificates. Whoever has its key can let any machine in.
+pub struct Authority {
+    issuer: Issuer<'static, KeyPair>,
+    certificate_pem: String,
+}
 
 impl Authority {
     pub fn generate() -> Result<Self, CertificateError> {
+        let key = generate_key()?;
+        let certificate_pem = Self::parameters().self_signed(&key)?.pem();
+        Ok(Self { issuer: Issuer::new(Self::parameters(), key), certificate_pem })
+    }
+
+    /// [`Credentials::verify`] on what it issues tells whether the two belong together.
+    pub fn restore(certificate_pem: String, key_pem: &str) -> Result<Self, CertificateError> {
+        let issuer = Issuer::new(Self::parameters(), KeyPair::from_pem(key_pem)?);
+        Ok(Self { issuer, certificate_pem })
+    }
+
+    pub fn key_pem(&self) -> String {
+        self.issuer.key().serialize_pem()
+    }
+
+    fn parameters() -> CertificateParams {
         let mut parameters = CertificateParams::default();
         parameters.distinguished_name = common_name("Glockworks cluster authority");
         parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
-        Ok(Self(CertifiedIssuer::self_signed(parameters, generate_key()?)?))
+        parameters
     }
 
     /// Good for both accepting and making connections. Only etcd and outside tools look at
@@ -55,8 +76,8 @@ impl Authority {
         parameters.use_authority_key_identifier_extension = true;
         let key = generate_key()?;
         Ok(Credentials {
-            authority_pem: self.0.pem(),
-            certificate_pem: parameters.signed_by(&key, &self.0)?.pem(),
+            authority_pem: self.certificate_pem.clone(),
+            certificate_pem: parameters.signed_by(&key, &self.issuer)?.pem(),
             key_pem: key.serialize_pem(),
         })
     }

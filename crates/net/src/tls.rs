@@ -2,14 +2,17 @@
 
 use std::sync::Arc;
 
-use rustls::client::Resumption;
+use rustls::client::danger::ServerCertVerifier;
+use rustls::client::{Resumption, WebPkiServerVerifier};
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::WebPkiClientVerifier;
+use rustls::sign::CertifiedKey;
 use rustls::version::TLS13;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
+use crate::certificates::MEMBER_NAME;
 use crate::{CertificateError, Credentials};
 
 /// Cheap to clone.
@@ -49,6 +52,58 @@ impl Tls {
         server.send_tls13_tickets = 0;
 
         Ok(Self { client: Arc::new(client), server: Arc::new(server) })
+    }
+}
+
+impl Credentials {
+    /// Finds now, and pins on one file, what would otherwise fail each handshake at the peer's end.
+    pub fn verify(&self) -> Result<(), CertificateError> {
+        let flawed =
+            |file, problem: &str| CertificateError::Flawed { file, problem: problem.into() };
+        let read = |file, pem| {
+            let found = certificates(pem).ok().filter(|found| !found.is_empty());
+            found.ok_or_else(|| flawed(file, "holds no certificate in PEM form"))
+        };
+        let mut roots = RootCertStore::empty();
+        for authority in read(Self::AUTHORITY_FILE, &self.authority_pem)? {
+            roots.add(authority).map_err(|_| flawed(Self::AUTHORITY_FILE, "is damaged"))?;
+        }
+        let chain = read(Self::CERTIFICATE_FILE, &self.certificate_pem)?;
+        let provider = Arc::new(aws_lc_rs::default_provider());
+        let key = PrivateKeyDer::from_pem_slice(self.key_pem.as_bytes())
+            .ok()
+            .and_then(|key| provider.key_provider.load_private_key(key).ok())
+            .ok_or_else(|| flawed(Self::KEY_FILE, "holds no private key in PEM form"))?;
+
+        let verifier = WebPkiServerVerifier::builder_with_provider(Arc::new(roots), provider);
+        let name = ServerName::try_from(MEMBER_NAME).expect("the member name is a valid DNS name");
+        let verdict = verifier.build()?.verify_server_cert(
+            &chain[0],
+            &chain[1..],
+            &name,
+            &[],
+            UnixTime::now(),
+        );
+        verdict.map_err(|error| flawed(Self::CERTIFICATE_FILE, &describe(&error)))?;
+        let matched = CertifiedKey::new(chain, key).keys_match();
+        matched.map_err(|_| flawed(Self::KEY_FILE, "is the key of another certificate"))
+    }
+}
+
+fn describe(error: &rustls::Error) -> String {
+    use rustls::CertificateError::*;
+    match error {
+        rustls::Error::InvalidCertificate(flaw) => match flaw {
+            UnknownIssuer | BadSignature => {
+                format!("was not signed by the authority in {}", Credentials::AUTHORITY_FILE)
+            }
+            ExpiredContext { .. } => "has expired, unless this machine's clock is wrong".into(),
+            NotValidYetContext { .. } => "is not valid yet by this machine's clock".into(),
+            NotValidForNameContext { .. } => format!("lacks the DNS name `{MEMBER_NAME}`"),
+            BadEncoding => "is damaged".into(),
+            flaw => format!("is not a machine's certificate ({flaw})"),
+        },
+        error => format!("is unusable ({error})"),
     }
 }
 

@@ -8,6 +8,7 @@ use nix::sys::signal::Signal;
 
 use super::{Folder, Service, mounts, wait_until_gone};
 use crate::config::FILE_NAME;
+use crate::ownership;
 use crate::wording::some_of;
 
 /// For a node to write back what it has, and leave.
@@ -25,6 +26,15 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     let path = arguments.folder.canonicalize().ok().filter(|path| path.join(FILE_NAME).exists());
     let path = path.with_context(|| format!("no cluster is in {}", arguments.folder.display()))?;
     let folder = Folder(path);
+    // Its records say which processes to kill.
+    ownership::require_trusted(&folder.0)?;
+    let is_shut = |error: std::io::Error| error.kind() == std::io::ErrorKind::PermissionDenied;
+    let refused = folder.0.join("run").read_dir().is_err_and(is_shut);
+    ensure!(
+        !refused,
+        "another user started the cluster in {}; run this as root",
+        folder.0.display()
+    );
     let all = folder.recorded();
     let (nodes, servers): (Vec<_>, Vec<_>) =
         all.iter().partition(|service| matches!(service, Service::Node(_)));

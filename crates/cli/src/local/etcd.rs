@@ -1,9 +1,7 @@
 //! Starting etcd's members, including one that has lost its data.
 
 use std::fs;
-use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -13,7 +11,8 @@ use glockworks_runtime::{sleep, timeout};
 
 use super::addresses::Block;
 use super::{Folder, Service};
-use crate::config::{Config, ETCD_PEER_PORT};
+use crate::config::Config;
+use crate::roles::etcd as role;
 
 const REPLACE_TIME: Duration = Duration::from_secs(30);
 
@@ -82,8 +81,9 @@ impl Members<'_> {
             let tls = TlsOptions::new().ca_certificate(Certificate::from_pem(authority_pem));
             options = options.with_tls(tls.identity(Identity::from_pem(certificate_pem, key_pem)));
         }
-        let mut client = Client::connect([self.client_url(through)], Some(options)).await?;
-        let url = self.peer_url(member);
+        let mut client =
+            Client::connect([role::client_url(self.config, through.into())], Some(options)).await?;
+        let url = role::peer_url(self.config, member.into());
         for known in client.member_list().await?.members() {
             if known.peer_urls().contains(&url) {
                 client.member_remove(known.id()).await?;
@@ -114,65 +114,9 @@ impl Members<'_> {
         Ok(())
     }
 
-    fn url(&self, address: SocketAddr) -> String {
-        format!("{}://{address}", if self.config.tls { "https" } else { "http" })
-    }
-
-    fn client_url(&self, member: u16) -> String {
-        self.url(self.config.etcd.addresses[usize::from(member)])
-    }
-
-    fn peer_url(&self, member: u16) -> String {
-        let ip = self.config.etcd.addresses[usize::from(member)].ip();
-        self.url(SocketAddr::new(ip, ETCD_PEER_PORT))
-    }
-
-    /// etcd ignores `state`, and the list of peers, if the member has data.
     fn spawn(&self, member: u16, state: &str) -> Result<()> {
-        let service = Service::Etcd(member);
-        let peers: Vec<_> =
-            self.all().map(|peer| format!("etcd-{peer}={}", self.peer_url(peer))).collect();
-        let mut command = Command::new("etcd");
-        command.arg("--data-dir").arg(self.data(member)).args([
-            format!("--name={service}"),
-            format!("--listen-client-urls={}", self.client_url(member)),
-            format!("--advertise-client-urls={}", self.client_url(member)),
-            format!("--listen-peer-urls={}", self.peer_url(member)),
-            format!("--initial-advertise-peer-urls={}", self.peer_url(member)),
-            format!("--initial-cluster={}", peers.join(",")),
-            format!("--initial-cluster-state={state}"),
-            format!("--initial-cluster-token={:x}", self.config.cluster_id),
-        ]);
-        command.args([
-            "--auto-compaction-mode=revision",
-            "--auto-compaction-retention=1000",
-            // Each entry is a whole view, and etcd keeps this many of them in memory.
-            "--snapshot-count=2000",
-            "--pre-vote",
-            "--strict-reconfig-check=false",
-            "--enable-grpc-gateway=false",
-            "--logger=zap",
-        ]);
-        if self.config.tls {
-            let file = |name| self.config.tls_folder().join(name);
-            for side in ["--", "--peer-"] {
-                command.arg(format!("{side}client-cert-auth"));
-                command
-                    .arg(format!("{side}trusted-ca-file"))
-                    .arg(file(Credentials::AUTHORITY_FILE));
-                command.arg(format!("{side}cert-file")).arg(file(Credentials::CERTIFICATE_FILE));
-                command.arg(format!("{side}key-file")).arg(file(Credentials::KEY_FILE));
-            }
-        }
-        // etcd refuses to start if a variable of its own repeats a flag.
-        for (name, _) in std::env::vars_os() {
-            if name.as_encoded_bytes().starts_with(b"ETCD_") {
-                command.env_remove(name);
-            }
-        }
-        if cfg!(target_arch = "aarch64") {
-            command.env("ETCD_UNSUPPORTED_ARCH", "arm64");
-        }
-        self.folder.start(service, command, self.block)
+        let mut command = role::command(self.config, member.into(), &self.data(member), state);
+        command.arg("--strict-reconfig-check=false");
+        self.folder.start(Service::Etcd(member), command, self.block)
     }
 }

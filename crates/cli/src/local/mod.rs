@@ -12,7 +12,7 @@ pub mod addresses;
 pub mod down;
 mod etcd;
 mod mounts;
-mod process;
+pub mod process;
 mod settings;
 pub mod up;
 
@@ -82,7 +82,8 @@ impl Folder {
 
     /// Keeps two commands from starting the same process.
     fn lock(&self) -> Result<File> {
-        let lock = File::create(self.0.join("run/lock"))?;
+        let lock = File::create(self.0.join("run/lock"))
+            .with_context(|| format!("cannot use {}; run this as root", self.0.display()))?;
         lock.lock()?;
         Ok(lock)
     }

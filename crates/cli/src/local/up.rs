@@ -16,6 +16,7 @@ use super::process::State;
 use super::settings::Settings;
 use super::{Folder, POLL, Service, etcd};
 use crate::config::{Config, FILE_NAME};
+use crate::ownership;
 use crate::wiring::Wiring;
 use crate::wording::some_of;
 
@@ -61,8 +62,10 @@ pub fn run(arguments: &Arguments) -> Result<()> {
 }
 
 fn create_folder(path: &Path) -> Result<Folder> {
-    for part in ["run", "log", "mnt"] {
-        fs::create_dir_all(path.join(part))?;
+    ownership::create_folder(path, 0o755)?;
+    // Other users of this machine get the mounts, and nothing else.
+    for (part, mode) in [("run", 0o700), ("log", 0o700), ("mnt", 0o755)] {
+        ownership::create_folder(&path.join(part), mode)?;
     }
     Ok(Folder(path.canonicalize()?))
 }
@@ -156,7 +159,7 @@ impl Up {
                 Service::Master(index) => command.arg("master").arg(format!("--index={index}")),
                 Service::Node(index) => {
                     if !mounted.contains(&self.folder.mount(index)) {
-                        fs::create_dir_all(self.folder.mount(index))?;
+                        ownership::create_folder(&self.folder.mount(index), 0o755)?;
                     }
                     command.arg("mount").arg(self.folder.mount(index));
                     command.arg(format!("--name={service}"));

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use glockworks_cluster::{MasterSettings, run_master};
 use glockworks_runtime::block_on;
 
@@ -16,17 +16,16 @@ const BYTES_PER_LOCK: u64 = 300;
 pub struct Arguments {
     #[command(flatten)]
     config: ConfigArgument,
-    /// Which of the configured masters this is, counting from 0
+    /// Which of the configured masters this is, counting from 0 [default: this machine's]
     #[arg(long)]
-    index: usize,
+    index: Option<usize>,
 }
 
 pub fn run(arguments: &Arguments) -> Result<()> {
     let config = arguments.config.load()?;
     let addresses = &config.masters.addresses;
-    let address = *addresses.get(arguments.index).with_context(|| {
-        format!("{} lists only {} masters", config.path().display(), addresses.len())
-    })?;
+    let index = super::own_index("masters", addresses, arguments.index)?;
+    let address = addresses[index];
     let locks = glockworks_lock::MasterSettings {
         policy: match config.masters.hot_policy {
             HotPolicy::Defer => glockworks_lock::HotPolicy::Defer,
@@ -35,7 +34,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         max_locks: (config.masters.memory.0 / BYTES_PER_LOCK) as usize,
         ..Default::default()
     };
-    let name = format!("master-{}", arguments.index);
+    let name = format!("master-{index}");
     let wiring = Wiring::new(&config, Some(address.ip()))?;
     super::check_free(address)?;
     super::become_daemon(&name);

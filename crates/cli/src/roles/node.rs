@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use anyhow::{Context, Result, ensure};
 use glockworks_cluster::TraceFile;
-use glockworks_mount::{MountSettings, NodeSettings};
+use glockworks_mount::{MountSettings, NodeSettings, Restrictions};
 use glockworks_runtime::block_on;
 use nix::errno::Errno;
 
@@ -23,23 +23,45 @@ pub struct Arguments {
     /// Where it connects from, and other nodes reach it [default: the one that reaches the store]
     #[arg(long, value_name = "IP")]
     address: Option<IpAddr>,
+    /// Let no program on this machine change the volume
+    #[arg(long)]
+    read_only: bool,
+    /// Let no program be run from the volume
+    #[arg(long)]
+    no_exec: bool,
+    /// What the mount table shows. `mount -a` compares it with the line in fstab.
+    #[arg(long, hide = true, default_value = "glockworks")]
+    source: String,
+    /// Where the volume appears
     #[arg(value_name = "FOLDER")]
     mount_point: PathBuf,
 }
 
 pub fn run(arguments: &Arguments) -> Result<()> {
     let config = arguments.config.load()?;
+    ensure!(nix::unistd::geteuid().is_root(), "only root can mount; run this as root");
     let mount_point = arguments.mount_point.clone();
     // Asks nothing of a mount that is there already, which may be a dead predecessor's.
     let missing = nix::fcntl::readlink(&mount_point) == Err(Errno::ENOENT);
     ensure!(!missing, "{} does not exist; create it first", mount_point.display());
+    let resolved = glockworks_mount::resolve(&mount_point)
+        .with_context(|| format!("cannot mount on {}; name a folder", mount_point.display()))?;
+    let is_folder = glockworks_mount::restrictions_at(&resolved)?.is_some() || resolved.is_dir();
+    ensure!(is_folder, "{} is not a folder; name one that is", mount_point.display());
     let name = match &arguments.name {
         Some(name) => name.clone(),
         None => nix::unistd::gethostname()?.to_string_lossy().into_owned(),
     };
+    crate::certify::check_name(&name)?;
     let address = arguments.address.map_or_else(|| own_address(&config), Ok)?;
-    std::net::TcpListener::bind((address, 0))
-        .with_context(|| format!("{address} is not one of this machine's addresses"))?;
+    ensure!(
+        !address.is_unspecified() && !address.is_multicast() && super::is_here((address, 0).into()),
+        "{address} is not one of this machine's addresses; `ip address` lists them"
+    );
+    let store = config.store.address;
+    let can_reach =
+        address.is_ipv4() == store.is_ipv4() && (!address.is_loopback() || super::is_here(store));
+    ensure!(can_reach, "{address} cannot reach the store at {store}; leave out --address");
     let wiring = Wiring::new(&config, Some(address))?;
     super::become_daemon(&name);
 
@@ -53,12 +75,22 @@ pub fn run(arguments: &Arguments) -> Result<()> {
             filesystem: glockworks_fs::Settings { memory_bytes: config.nodes.memory.0 },
             mount: MountSettings {
                 mount_point,
-                source: "glockworks".to_owned(),
+                source: arguments.source.clone(),
+                restrictions: Restrictions {
+                    read_only: arguments.read_only,
+                    no_exec: arguments.no_exec,
+                },
+                on_mounted: announce,
                 supervisor_arguments: vec!["supervise".into()],
             },
         };
         Ok(glockworks_mount::run(&environment, settings).await?)
     })
+}
+
+/// To systemd or `mount.glockworks`, if one of them is waiting.
+fn announce() {
+    let _nobody_waits = sd_notify::notify(false, &[sd_notify::NotifyState::Ready]);
 }
 
 pub fn supervise() -> Result<()> {

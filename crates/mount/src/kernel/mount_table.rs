@@ -14,7 +14,29 @@ use super::Device;
 
 const TYPE: &str = "fuse.glockworks";
 
-pub fn mount(device: &Device, source: &str, path: &Path) -> io::Result<u64> {
+/// What an operator may choose to forbid on one mount. The kernel enforces it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Restrictions {
+    pub read_only: bool,
+    pub no_exec: bool,
+}
+
+impl Restrictions {
+    /// Root on one node must not be able to plant a way to root on another, whatever is chosen.
+    fn flags(self) -> MsFlags {
+        let mut flags = MsFlags::MS_NOSUID | MsFlags::MS_NODEV | MsFlags::MS_NOATIME;
+        flags.set(MsFlags::MS_RDONLY, self.read_only);
+        flags.set(MsFlags::MS_NOEXEC, self.no_exec);
+        flags
+    }
+}
+
+pub fn mount(
+    device: &Device,
+    source: &str,
+    path: &Path,
+    restrictions: Restrictions,
+) -> io::Result<u64> {
     let options = format!(
         "fd={},rootmode={:o},user_id={},group_id={},default_permissions,allow_other",
         device.as_raw_fd(),
@@ -22,13 +44,31 @@ pub fn mount(device: &Device, source: &str, path: &Path) -> io::Result<u64> {
         geteuid(),
         getegid(),
     );
-    let flags = MsFlags::MS_NOSUID | MsFlags::MS_NODEV | MsFlags::MS_NOATIME;
+    let flags = restrictions.flags();
     nix::mount::mount(Some(source), path, Some(TYPE), flags, Some(options.as_str()))?;
     connection_at(path)?.ok_or_else(|| io::Error::other("the mount is not in the mount table"))
 }
 
+/// Making a mount read-only first has the kernel write its dirty pages.
+pub fn remount(path: &Path, restrictions: Restrictions) -> io::Result<()> {
+    let flags = restrictions.flags() | MsFlags::MS_REMOUNT;
+    Ok(nix::mount::mount(None::<&str>, path, None::<&str>, flags, None::<&str>)?)
+}
+
 /// The number of the FUSE connection at `path`, if the topmost mount there is one of ours.
 pub fn connection_at(path: &Path) -> io::Result<Option<u64>> {
+    Ok(field_at(path, 2)?.and_then(|device| device.strip_prefix("0:")?.parse().ok()))
+}
+
+/// Those in force at `path`, if the topmost mount there is one of ours.
+pub fn restrictions_at(path: &Path) -> io::Result<Option<Restrictions>> {
+    Ok(field_at(path, 5)?.map(|options| {
+        let has = |wanted| options.split(',').any(|option| option == wanted);
+        Restrictions { read_only: has("ro"), no_exec: has("noexec") }
+    }))
+}
+
+fn field_at(path: &Path, position: usize) -> io::Result<Option<String>> {
     let table = std::fs::read("/proc/self/mountinfo")?;
     let wanted = escape(path);
     let mounts = table.rsplit(|&byte| byte == b'\n');
@@ -37,7 +77,7 @@ pub fn connection_at(path: &Path) -> io::Result<Option<u64>> {
         .find(|fields| fields.get(4) == Some(&wanted.as_slice()));
     Ok(topmost
         .filter(|fields| fields.contains(&TYPE.as_bytes()))
-        .and_then(|fields| std::str::from_utf8(fields[2]).ok()?.strip_prefix("0:")?.parse().ok()))
+        .map(|fields| String::from_utf8_lossy(fields[position]).into_owned()))
 }
 
 /// Takes the mount out of the tree, unless another has taken its place. Files that are open keep

@@ -126,6 +126,8 @@ async fn prepare(path: &Path) -> Mount {
     std::fs::create_dir(path).unwrap();
     let supervisor_arguments = vec!["supervise".into()];
     let settings = MountSettings {
+        restrictions: Default::default(),
+        on_mounted: || (),
         mount_point: path.into(),
         source: "glockworks".into(),
         supervisor_arguments,

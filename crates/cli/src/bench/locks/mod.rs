@@ -32,6 +32,7 @@ pub struct Arguments {
     /// Lock clients, each a member of the cluster with its own thread, address and lease
     #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u16).range(1..=1000))]
     nodes: u16,
+    /// How long to run
     #[arg(long, default_value = "10", value_parser = positive)]
     seconds: f64,
     /// Requests offered a second, whose waits count from when they were due [default: flat out]

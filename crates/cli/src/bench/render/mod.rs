@@ -29,6 +29,7 @@ pub struct Arguments {
     /// Render processes, spread over the mounts [default: 4 for each mount]
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..=100_000))]
     procs: Option<u64>,
+    /// How long to run
     #[arg(long, default_value = "10", value_parser = positive)]
     seconds: f64,
     /// Tasks offered a second, whose waits count from when they were due [default: flat out]

@@ -1,0 +1,124 @@
+//! The cluster's authority, `certify`, and loading what that issues.
+
+use std::fs;
+use std::io::{ErrorKind, Write};
+use std::net::{Ipv4Addr, SocketAddr};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use glockworks_net::{Authority, CertificateError, Credentials};
+
+use crate::config::{Config, ConfigArgument};
+use crate::ownership;
+
+/// Beside the configuration, and only on the machine where the cluster was made.
+const AUTHORITY_KEY_FILE: &str = "authority-key.pem";
+const GET_NEW: &str = "get new ones from `glockworks certify`, where `init` was run";
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    config: ConfigArgument,
+    /// The new machine's name, which is written in its certificate
+    name: String,
+    /// A new folder for its cluster.toml and tls; move it to that machine as /etc/glockworks
+    folder: PathBuf,
+}
+
+pub fn run(arguments: &Arguments) -> Result<()> {
+    let Arguments { config, name, folder } = arguments;
+    let config = config.load()?;
+    check_name(name)?;
+    ensure!(config.tls, "this cluster has no certificates; copy {}", config.path().display());
+    let theirs = Config { folder: folder.clone(), ..config.clone() };
+    let is_new = !theirs.path().exists() && !theirs.tls_folder().exists();
+    ensure!(is_new, "{} holds a configuration already; name a new folder", folder.display());
+
+    let authority_pem = load(&config)?.authority_pem;
+    let path = config.folder.join(AUTHORITY_KEY_FILE);
+    let key = fs::read_to_string(&path).with_context(|| {
+        format!("run this as root where `init` was run; it needs {}", path.display())
+    })?;
+    let credentials = Authority::restore(authority_pem, &key)
+        .and_then(|authority| issue(&authority, &config, name))
+        .and_then(|credentials| credentials.verify().map(|()| credentials))
+        .map_err(|_| anyhow!("{} is not this cluster's key; restore it", path.display()))?;
+
+    ownership::create_folder(folder, 0o755)?;
+    save(&credentials, &theirs)?;
+    // As it stands, with the operator's own comments.
+    let original = if config.path().exists() {
+        fs::read_to_string(config.path())?
+    } else {
+        config.commented()
+    };
+    create(theirs.path(), 0o644, &original)?;
+    println!("Wrote {}. Move it to {name} as /etc/glockworks, and keep no copy.", folder.display());
+    Ok(())
+}
+
+/// Makes a new cluster's authority, and the certificate of the machine that keeps it.
+pub fn found_authority(config: &Config) -> Result<()> {
+    let authority = Authority::generate()?;
+    save(&issue(&authority, config, "glockworks")?, config)?;
+    create(config.folder.join(AUTHORITY_KEY_FILE), 0o600, &authority.key_pem())
+}
+
+/// A certificate proves that a process belongs to the cluster, nothing more. Each is good for
+/// every role, so that a role can move to another machine together with its address.
+fn issue(
+    authority: &Authority,
+    config: &Config,
+    name: &str,
+) -> Result<Credentials, CertificateError> {
+    let servers = config.etcd.addresses.iter().chain([&config.store.address]);
+    // etcd checks where its peers connect from, which on one machine is 127.0.0.1.
+    let ips: Vec<_> = servers.map(SocketAddr::ip).chain([Ipv4Addr::LOCALHOST.into()]).collect();
+    authority.issue(name, &ips)
+}
+
+fn save(credentials: &Credentials, config: &Config) -> Result<()> {
+    ownership::create_folder(&config.tls_folder(), 0o755)?;
+    Ok(credentials.save(&config.tls_folder())?)
+}
+
+/// Replaces the file, since one that is there could have a wider mode.
+fn create(path: PathBuf, mode: u32, text: &str) -> Result<()> {
+    fs::remove_file(&path).ok();
+    let file = fs::File::options().write(true).create_new(true).mode(mode).open(&path);
+    file.and_then(|mut file| file.write_all(text.as_bytes()).and_then(|()| file.sync_all()))
+        .with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// This machine's credentials, if they will work and its other users cannot have them.
+pub fn load(config: &Config) -> Result<Credentials> {
+    let folder = config.tls_folder();
+    let credentials = Credentials::load(&folder).map_err(|error| match &error {
+        CertificateError::File { source, .. } if source.kind() == ErrorKind::PermissionDenied => {
+            anyhow!("{error}; run this as root")
+        }
+        _ => anyhow!("{error}; the cluster's certificates are needed: {GET_NEW}"),
+    })?;
+    credentials.verify().map_err(|error| anyhow!("in {}, {error}; {GET_NEW}", folder.display()))?;
+    let key = folder.join(Credentials::KEY_FILE);
+    for path in [&folder, &folder.join(Credentials::AUTHORITY_FILE), &key] {
+        ownership::require_trusted(path)?;
+    }
+    ensure!(
+        key.metadata()?.mode() & 0o004 == 0,
+        "every user can read {}, which opens the whole volume; `chmod 600` it",
+        key.display()
+    );
+    Ok(credentials)
+}
+
+/// A machine's name ends up in file names, logs, tables and the fence agent's environment.
+pub fn check_name(name: &str) -> Result<()> {
+    let is_plain = |letter: char| letter.is_ascii_alphanumeric() || "-_.".contains(letter);
+    ensure!(
+        name.len() <= 64 && name.starts_with(char::is_alphanumeric) && name.chars().all(is_plain),
+        "{name:?} cannot be a name; use up to 64 letters, digits, dashes and dots, such as render-07"
+    );
+    Ok(())
+}

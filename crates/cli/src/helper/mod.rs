@@ -1,0 +1,328 @@
+//! What mount(8) and umount(8) run, through links to this program that have those names.
+//!
+//! `mount.glockworks` starts [`tend`] in the background, and returns when the node under it has
+//! mounted. `umount.glockworks` returns when that node has left the cluster.
+
+mod options;
+pub mod tend;
+
+use std::ffi::OsString;
+use std::fs::{self, File};
+use std::io::ErrorKind;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::FileExt;
+use std::os::unix::net::UnixDatagram;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, ExitCode};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use glockworks_mount::{Restrictions, connection_at, resolve, restrictions_at};
+use nix::errno::Errno;
+use nix::mount::{MntFlags, umount2};
+use nix::sys::signal::Signal;
+
+use self::options::Options;
+use crate::config::Config;
+use crate::local::process::Process;
+use crate::{ownership, usage};
+
+/// What mount(8) and umount(8) exit with when they fail.
+const FAILED: u8 = 32;
+const POLL: Duration = Duration::from_millis(20);
+/// A node gives itself 60 seconds to write everything back.
+const LEAVING_TIME: Duration = Duration::from_secs(75);
+/// The kernel counts a file as open until the node has answered its last `close`.
+const BUSY_PATIENCE: Duration = Duration::from_secs(1);
+
+/// Mount a Glockworks volume; run by mount(8)
+///
+/// Returns once the volume is mounted. The node stays in the background, and is started again if
+/// it crashes. A line for /etc/fstab:
+///
+/// /etc/glockworks /mnt/farm glockworks _netdev,nofail 0 0
+#[derive(clap::Parser)]
+#[command(name = "mount.glockworks")]
+pub struct MountArguments {
+    /// The cluster's configuration, or the folder that holds it
+    #[arg(value_name = "CONFIG")]
+    source: String,
+    /// Where the volume appears
+    #[arg(value_name = "FOLDER")]
+    mount_point: PathBuf,
+    /// Separated by commas
+    #[arg(short, value_delimiter = ',', long_help = options::HELP)]
+    options: Vec<String>,
+    /// Ignore unknown options
+    #[arg(short)]
+    sloppy: bool,
+    /// Check the options and the configuration, but do not mount
+    #[arg(short)]
+    fake: bool,
+    #[command(flatten)]
+    ignored: Ignored,
+}
+
+/// Unmount a Glockworks volume; run by umount(8)
+///
+/// Returns once the node has written everything back and left the cluster, and fails if it could not.
+#[derive(clap::Parser)]
+#[command(name = "umount.glockworks")]
+pub struct UnmountArguments {
+    /// Where the volume is mounted
+    #[arg(value_name = "FOLDER")]
+    mount_point: PathBuf,
+    /// Detach it now, and do not wait; the node leaves when the last file is closed
+    #[arg(short)]
+    lazy: bool,
+    /// Fail every call that waits on it; stores to mappings may be lost
+    #[arg(short)]
+    force: bool,
+    /// If it is busy, make it read-only
+    #[arg(short)]
+    read_only: bool,
+    #[command(flatten)]
+    ignored: Ignored,
+}
+
+// Flags that the two commands may pass on, and that change nothing here.
+#[derive(clap::Args)]
+struct Ignored {
+    #[arg(short, hide = true)]
+    no_table: bool,
+    #[arg(short, hide = true)]
+    verbose: bool,
+    #[arg(short, hide = true)]
+    type_name: Option<String>,
+}
+
+pub fn run_if_called_as_one() -> Option<ExitCode> {
+    let program = PathBuf::from(std::env::args_os().next()?);
+    let outcome = match program.file_name()?.to_str()?.split_once('.')?.0 {
+        "mount" => mount(&usage::parse()),
+        "umount" => unmount(&usage::parse()),
+        _ => return None,
+    };
+    Some(outcome.map_or_else(
+        |error| {
+            eprintln!("glockworks: {}", crate::one_line(&error));
+            ExitCode::from(FAILED)
+        },
+        |()| ExitCode::SUCCESS,
+    ))
+}
+
+fn mount(arguments: &MountArguments) -> Result<()> {
+    let options = Options::parse(&arguments.options, arguments.sloppy)?;
+    let mount_point = find(&arguments.mount_point)?;
+    if options.remount {
+        return if arguments.fake { Ok(()) } else { remount(&mount_point, options.restrictions) };
+    }
+    let source = Path::new(&arguments.source);
+    ensure!(
+        source.exists(),
+        "{} does not exist; in place of a device, give the configuration, such as /etc/glockworks",
+        source.display()
+    );
+    Config::load(source)?;
+    if arguments.fake {
+        return Ok(());
+    }
+
+    let files = Files::of(&mount_point)?;
+    let turn = files.take_turn()?;
+    // One whose mount is only elsewhere by now, after `umount -l` or a bind, goes on beside ours.
+    if let Some(Process { pid, .. }) = files.tender() {
+        let name = mount_point.display();
+        ensure!(restrictions_at(&mount_point)?.is_none(), "{name} is mounted already");
+        let is_starting = files.socket().exists();
+        ensure!(!is_starting, "a node is waiting to mount {name} already; wait, or `kill {pid}`");
+    }
+    fs::remove_file(files.socket()).ok();
+    let socket = UnixDatagram::bind(files.socket())?;
+    socket.set_read_timeout(Some(POLL))?;
+    let log = Log::open(options.log.clone(), &mount_point)?;
+
+    let mut command = Command::new(std::env::current_exe()?);
+    command.arg0("glockworks").env("NOTIFY_SOCKET", files.socket());
+    command.args(tend::arguments(&mount_point, &options, &arguments.source)?);
+    let tender = Process::detach(command, log.file.try_clone()?)?;
+    tender.save(&files.record())?;
+    drop(turn);
+
+    let began = Instant::now();
+    while socket.recv(&mut [0; 64]).is_err() {
+        ensure!(!tender.is_gone(), "{}", log.last_words());
+        if options.timeout.is_some_and(|limit| began.elapsed() > limit) {
+            let words = log.last_words();
+            tender.signal(Signal::SIGTERM);
+            wait_for(&tender, LEAVING_TIME);
+            bail!("the cluster does not answer; run `glockworks status`. The node said: {words}");
+        }
+    }
+    Ok(fs::remove_file(files.socket())?)
+}
+
+fn remount(mount_point: &Path, restrictions: Restrictions) -> Result<()> {
+    let name = mount_point.display();
+    ensure!(restrictions_at(mount_point)?.is_some(), "no volume is on {name}; mount it first");
+    match unless_busy(|| glockworks_mount::remount(mount_point, restrictions)) {
+        Err(error) if error.kind() == ErrorKind::ResourceBusy => {
+            bail!("files on {name} are open for writing; `fuser -vm {name}` lists the programs")
+        }
+        outcome => outcome.with_context(|| format!("cannot remount {name}")),
+    }
+}
+
+fn unmount(arguments: &UnmountArguments) -> Result<()> {
+    let mount_point = find(&arguments.mount_point)?;
+    let name = mount_point.display();
+    let found = connection_at(&mount_point)?.zip(restrictions_at(&mount_point)?);
+    let (connection, restrictions) = found.with_context(|| format!("no volume is on {name}"))?;
+    let files = Files::of(&mount_point)?;
+    let tender = files.tender();
+
+    let mut flags = MntFlags::UMOUNT_NOFOLLOW;
+    flags.set(MntFlags::MNT_DETACH, arguments.lazy);
+    flags.set(MntFlags::MNT_FORCE, arguments.force);
+    match unless_busy(|| Ok(umount2(&mount_point, flags)?)) {
+        Err(error) if error.kind() == ErrorKind::ResourceBusy => {
+            if arguments.read_only {
+                return remount(&mount_point, Restrictions { read_only: true, ..restrictions });
+            }
+            bail!("{name} is busy; `fuser -vm {name}` lists the programs that use it")
+        }
+        outcome => outcome.with_context(|| format!("cannot unmount {name}"))?,
+    }
+    // A bind, or a copy in another mount namespace, keeps the file system and so the node.
+    let lives_on = Path::new(&format!("/sys/class/bdi/0:{connection}")).exists();
+    if lives_on || arguments.lazy || arguments.force {
+        return Ok(());
+    }
+    // A node that was started in another way has its own parent to wait for it.
+    let Some(tender) = tender else { return Ok(()) };
+    tender.signal(Signal::SIGTERM);
+    ensure!(
+        wait_for(&tender, LEAVING_TIME),
+        "{name} is unmounted, but its node is stuck; kill {}",
+        tender.pid
+    );
+    // The tender removes its record only after a clean end.
+    ensure!(
+        !files.record().exists(),
+        "{name} is unmounted, but its node could not leave the cluster; the last seconds' changes \
+         may be lost unless they were synced. See its log, and `glockworks status`"
+    );
+    Ok(())
+}
+
+fn find(mount_point: &Path) -> Result<PathBuf> {
+    ensure!(nix::unistd::geteuid().is_root(), "only root can mount and unmount; run this as root");
+    let name = mount_point.display();
+    match resolve(mount_point) {
+        Err(error) if error.kind() == ErrorKind::NotFound => {
+            bail!("{name} does not exist; create it first")
+        }
+        outcome => outcome.with_context(|| format!("cannot use {name}; name a folder")),
+    }
+}
+
+fn unless_busy(attempt: impl Fn() -> std::io::Result<()>) -> std::io::Result<()> {
+    let began = Instant::now();
+    loop {
+        match attempt() {
+            Err(error)
+                if error.raw_os_error() == Some(Errno::EBUSY as i32)
+                    && began.elapsed() < BUSY_PATIENCE =>
+            {
+                std::thread::sleep(POLL);
+            }
+            outcome => return outcome,
+        }
+    }
+}
+
+/// Returns whether it has ended.
+fn wait_for(process: &Process, limit: Duration) -> bool {
+    let began = Instant::now();
+    while !process.is_gone() && began.elapsed() < limit {
+        std::thread::sleep(POLL);
+    }
+    process.is_gone()
+}
+
+/// What the helpers keep in /run about one mount point.
+struct Files(PathBuf);
+
+impl Files {
+    fn of(mount_point: &Path) -> Result<Self> {
+        let folder = Path::new("/run/glockworks");
+        ownership::create_folder(folder, 0o700)?;
+        // A socket's path must be short, and a mount point's need not be.
+        Ok(Self(folder.join(format!("{:08x}", crc32c::crc32c(mount_point.as_os_str().as_bytes())))))
+    }
+
+    fn record(&self) -> PathBuf {
+        self.0.with_extension("id")
+    }
+
+    fn socket(&self) -> PathBuf {
+        self.0.with_extension("ready")
+    }
+
+    fn tender(&self) -> Option<Process> {
+        Process::load(&self.record()).filter(|tender| !tender.is_gone())
+    }
+
+    /// Whether this process is still the one that tends the mount point.
+    fn is_ours(&self) -> bool {
+        self.tender().is_some_and(|tender| tender.pid as u32 == std::process::id())
+    }
+
+    /// Keeps two commands from each starting a node.
+    fn take_turn(&self) -> Result<File> {
+        let lock = File::create(self.0.with_extension("lock"))?;
+        lock.lock()?;
+        Ok(lock)
+    }
+}
+
+struct Log {
+    path: PathBuf,
+    file: File,
+    /// What is before this is from earlier mounts.
+    start: u64,
+}
+
+impl Log {
+    fn open(chosen: Option<PathBuf>, mount_point: &Path) -> Result<Self> {
+        crate::system::keep_new_files_private();
+        let path = match chosen {
+            Some(path) => path,
+            None => {
+                let folder = Path::new("/var/log/glockworks");
+                ownership::create_folder(folder, 0o700)?;
+                let parts: Vec<_> = mount_point.iter().skip(1).collect();
+                let name: OsString = parts.join("-".as_ref());
+                folder.join(name).with_added_extension("log")
+            }
+        };
+        let file = File::options().read(true).append(true).create(true).open(&path);
+        let file = file.with_context(|| {
+            format!("cannot log to {}; choose another with log=", path.display())
+        })?;
+        Ok(Self { start: file.metadata()?.len(), path, file })
+    }
+
+    fn last_words(&self) -> String {
+        let mut tail = vec![0; 4096];
+        let end = self.file.metadata().map_or(0, |found| found.len());
+        let from = end.saturating_sub(tail.len() as u64).max(self.start);
+        let length = self.file.read_at(&mut tail, from).unwrap_or(0);
+        let tail = String::from_utf8_lossy(&tail[..length]);
+        let complaint = tail.lines().rev().find_map(|line| line.strip_prefix("glockworks: "));
+        let line = complaint.or(tail.lines().next_back()).unwrap_or("nothing");
+        format!("{line} (see {})", self.path.display())
+    }
+}

@@ -1,0 +1,115 @@
+//! The parent of a node that mount(8) started. A broken invariant ends a node on purpose, and with
+//! no service manager to start another, the machine would be out of the farm until morning.
+
+use std::ffi::OsString;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, ExitStatus};
+use std::time::Duration;
+
+use anyhow::Result;
+use glockworks_mount::{Restrictions, restrictions_at};
+use glockworks_runtime::{block_on, timeout};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use tokio::signal::unix::{self, SignalKind, signal};
+
+use super::Files;
+use super::options::Options;
+
+const RESTART_PAUSE: Duration = Duration::from_secs(1);
+const LONGEST_PAUSE: Duration = Duration::from_secs(30);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    mount_point: PathBuf,
+    #[arg(long)]
+    read_only: bool,
+    #[arg(long)]
+    no_exec: bool,
+    /// For `glockworks mount`.
+    #[arg(last = true)]
+    flags: Vec<OsString>,
+}
+
+/// The command line that leads to [`run`].
+pub(super) fn arguments(
+    mount_point: &Path,
+    options: &Options,
+    source: &str,
+) -> Result<Vec<OsString>> {
+    let mut words: Vec<OsString> = vec!["tend".into(), mount_point.into()];
+    words.extend(flags_for(options.restrictions).map(Into::into));
+    words.extend(["--".into(), "--config".into(), std::path::absolute(source)?.into()]);
+    words.push(format!("--source={source}").into());
+    words.extend(options.name.iter().map(|name| format!("--name={name}").into()));
+    words.extend(options.address.iter().map(|address| format!("--address={address}").into()));
+    Ok(words)
+}
+
+fn flags_for(
+    Restrictions { read_only, no_exec }: Restrictions,
+) -> impl Iterator<Item = &'static str> {
+    [read_only.then_some("--read-only"), no_exec.then_some("--no-exec")].into_iter().flatten()
+}
+
+pub fn run(arguments: &Arguments) -> Result<()> {
+    crate::system::start_logging("info");
+    let Arguments { mount_point, read_only, no_exec, flags } = arguments;
+    let mut restrictions = Restrictions { read_only: *read_only, no_exec: *no_exec };
+    // Found now: after an upgrade, this path is the new program, and `current_exe` names no file.
+    let program = std::env::current_exe()?;
+    let files = Files::of(mount_point)?;
+    block_on(async {
+        let mut stop = signal(SignalKind::terminate())?;
+        let mut pause = RESTART_PAUSE;
+        loop {
+            let mut node = Command::new(&program);
+            node.arg0("glockworks").arg("mount").args(flags).args(flags_for(restrictions));
+            let began = std::time::Instant::now();
+            let (status, was_stopped) = run_node(node.arg(mount_point), &mut stop).await?;
+            if status.success() {
+                let _turn = files.take_turn()?;
+                if files.is_ours() {
+                    std::fs::remove_file(files.record())?;
+                }
+                return Ok(());
+            }
+            // A node that has failed leaves its dead mount in place. If there is none, it never
+            // mounted, or the operator has given up on it.
+            if was_stopped || !files.is_ours() || restrictions_at(mount_point)?.is_none() {
+                return Err(crate::AlreadyReported.into());
+            }
+            if began.elapsed() > LONGEST_PAUSE {
+                pause = RESTART_PAUSE;
+            }
+            tracing::warn!(%status, ?pause, "the node has ended; starting another");
+            let was_stopped = timeout(pause, stop.recv()).await.is_ok();
+            pause = LONGEST_PAUSE.min(pause * 2);
+            match restrictions_at(mount_point)? {
+                // They may have been changed by a remount.
+                Some(latest) if !was_stopped && files.is_ours() => restrictions = latest,
+                _ => return Err(crate::AlreadyReported.into()),
+            }
+        }
+    })
+}
+
+/// Passes on a request to stop, and says whether there was one.
+async fn run_node(command: &mut Command, stop: &mut unix::Signal) -> Result<(ExitStatus, bool)> {
+    let mut ended = signal(SignalKind::child())?;
+    let mut node = command.spawn()?;
+    let mut was_stopped = false;
+    loop {
+        if let Some(status) = node.try_wait()? {
+            return Ok((status, was_stopped));
+        }
+        tokio::select! {
+            _ = ended.recv() => {}
+            _ = stop.recv() => {
+                was_stopped = true;
+                kill(Pid::from_raw(node.id() as i32), Signal::SIGTERM)?;
+            }
+        }
+    }
+}

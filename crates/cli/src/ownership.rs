@@ -1,0 +1,42 @@
+//! Who owns the files that decide what root does. See docs/security.md.
+
+use std::fs::DirBuilder;
+use std::io::ErrorKind;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use nix::unistd::{getegid, geteuid};
+
+/// Refuses a file or folder that anyone could have changed but root and whoever runs this.
+pub fn require_trusted(path: &Path) -> Result<()> {
+    let name = path.display();
+    let found = path.metadata().with_context(|| format!("cannot use {name}"))?;
+    let before_sudo = |variable| std::env::var(variable).ok()?.parse().ok();
+    let users = [Some(0), Some(geteuid().as_raw()), before_sudo("SUDO_UID")];
+    let groups = [Some(0), Some(getegid().as_raw()), before_sudo("SUDO_GID")];
+    ensure!(
+        users.contains(&Some(found.uid())),
+        "{name} belongs to user {}, who could take over the cluster; check it, then `chown` it",
+        found.uid()
+    );
+    let strangers = if groups.contains(&Some(found.gid())) { 0o002 } else { 0o022 };
+    ensure!(
+        found.mode() & strangers == 0,
+        "other users can change {name}, and so take over the cluster; use a place of your own, or \
+         `chmod go-w` it"
+    );
+    Ok(())
+}
+
+/// With its parents. One that exists already keeps its mode, and must be trusted.
+pub fn create_folder(path: &Path, mode: u32) -> Result<()> {
+    let name = path.display();
+    match DirBuilder::new().recursive(true).mode(mode).create(path) {
+        Ok(()) => require_trusted(path),
+        Err(error) if error.kind() == ErrorKind::PermissionDenied => {
+            bail!("cannot create {name}: {error}; run this as root")
+        }
+        Err(error) => bail!("cannot create {name}: {error}; name another folder"),
+    }
+}

@@ -1,0 +1,96 @@
+//! `etcd`: becomes that program, with the flags that follow from the configuration.
+
+use std::net::SocketAddr;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Result, bail};
+use glockworks_net::Credentials;
+
+use crate::config::{Config, ConfigArgument};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    config: ConfigArgument,
+    /// Which of the configured members this is, counting from 0 [default: this machine's]
+    #[arg(long)]
+    index: Option<usize>,
+    /// Where it keeps its data
+    #[arg(long, value_name = "FOLDER", default_value = "/var/lib/glockworks-etcd")]
+    data: PathBuf,
+    /// More flags for etcd, such as --initial-cluster-state=existing
+    #[arg(last = true, value_name = "FLAGS")]
+    more: Vec<String>,
+}
+
+pub fn run(arguments: &Arguments) -> Result<()> {
+    let config = arguments.config.load()?;
+    let member = super::own_index("etcd members", &config.etcd.addresses, arguments.index)?;
+    crate::wiring::credentials(&config)?;
+    super::check_free(config.etcd.addresses[member])?;
+    crate::system::keep_new_files_private();
+    crate::system::raise_priority();
+    let error = command(&config, member, &arguments.data, "new").args(&arguments.more).exec();
+    bail!("cannot run etcd: {error}; install version 3.4 or newer (`apt install etcd-server`)")
+}
+
+fn url(config: &Config, address: SocketAddr) -> String {
+    format!("{}://{address}", if config.tls { "https" } else { "http" })
+}
+
+pub fn client_url(config: &Config, member: usize) -> String {
+    url(config, config.etcd.addresses[member])
+}
+
+pub fn peer_url(config: &Config, member: usize) -> String {
+    let clients = config.etcd.addresses[member];
+    url(config, SocketAddr::new(clients.ip(), clients.port().wrapping_add(1)))
+}
+
+/// etcd ignores `state`, and the list of peers, if the member has data.
+pub fn command(config: &Config, member: usize, data: &Path, state: &str) -> Command {
+    let peers = 0..config.etcd.addresses.len();
+    let peers: Vec<_> =
+        peers.map(|peer| format!("etcd-{peer}={}", peer_url(config, peer))).collect();
+    let mut command = Command::new("etcd");
+    command.arg("--data-dir").arg(data).args([
+        format!("--name=etcd-{member}"),
+        format!("--listen-client-urls={}", client_url(config, member)),
+        format!("--advertise-client-urls={}", client_url(config, member)),
+        format!("--listen-peer-urls={}", peer_url(config, member)),
+        format!("--initial-advertise-peer-urls={}", peer_url(config, member)),
+        format!("--initial-cluster={}", peers.join(",")),
+        format!("--initial-cluster-state={state}"),
+        format!("--initial-cluster-token={:x}", config.cluster_id),
+    ]);
+    command.args([
+        "--auto-compaction-mode=revision",
+        "--auto-compaction-retention=1000",
+        // Each entry is a whole view, and etcd keeps this many of them in memory.
+        "--snapshot-count=2000",
+        "--pre-vote",
+        "--enable-grpc-gateway=false",
+        "--logger=zap",
+    ]);
+    if config.tls {
+        let file = |name| config.tls_folder().join(name);
+        for side in ["--", "--peer-"] {
+            command.arg(format!("{side}client-cert-auth"));
+            command.arg(format!("{side}trusted-ca-file")).arg(file(Credentials::AUTHORITY_FILE));
+            command.arg(format!("{side}cert-file")).arg(file(Credentials::CERTIFICATE_FILE));
+            command.arg(format!("{side}key-file")).arg(file(Credentials::KEY_FILE));
+        }
+    }
+    // etcd refuses to start if a variable of its own repeats a flag.
+    for (name, _) in std::env::vars_os() {
+        if name.as_encoded_bytes().starts_with(b"ETCD_") {
+            command.env_remove(name);
+        }
+    }
+    if cfg!(target_arch = "aarch64") {
+        command.env("ETCD_UNSUPPORTED_ARCH", "arm64");
+    }
+    command
+}
