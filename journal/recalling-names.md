@@ -45,6 +45,14 @@ and the guard for it, until the timeout: too dear for every such rename (reasone
 the expiry is tied to the *renamed inode's* recall. Nobody can change the name without that inode's lock,
 so only a node that really wants it waits.
 
+**A change made here.** The kernel amends its own names only when the thread that changed them next runs, and
+another node that only reads the directory recalls nothing. So this node could find a name that the other had
+seen go. It was suspected by reading, after the same gap in attributes (3b2ba6e), and a test with a starved thread
+then showed it. Two relatives: a change that takes effect and then fails with `EIO`, which the audit had met, and a
+rename into a hot directory, which shows there before it is answered. All three now guard the directory, if the
+name is cached. Waiting for the thread in the demote was rejected by reasoning: it slows every handoff, and a hot
+directory has no demote. The guard costs nothing unless another thread walks through before the name runs out.
+
 **The next idea**, not built. Every path walk checks its directory's attributes. So names could outlast the
 lease, guarded by those attributes, and a recall would be one call that never blocks. We estimate 6 fewer
 requests of 84 for each task. The catch is that the holder of the kernel lock makes the same check.

@@ -51,7 +51,7 @@ impl Watch {
     }
 
     /// Blocks until it has run, or `gives_up` holds. True in the first case.
-    pub fn wait(&mut self, gives_up: impl Fn(&Self) -> bool) -> bool {
+    pub fn wait(&mut self, mut gives_up: impl FnMut(&Self) -> bool) -> bool {
         let mut pause = Duration::from_micros(100);
         while !self.has_run() {
             if gives_up(self) {

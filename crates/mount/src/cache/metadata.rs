@@ -12,6 +12,7 @@ use rustc_hash::FxHashMap;
 
 use super::KernelCache;
 use super::callers::{Caller, USUAL_RECEIPT};
+use super::changes::{Place, Unseen};
 use super::receipts::Answer;
 use crate::blocking;
 use crate::kernel::abi;
@@ -19,10 +20,13 @@ use crate::kernel::abi;
 /// The kernel rounds a timeout up to its clock's ticks, and honours it for one tick more.
 const ROUNDING: Duration = Duration::from_millis(21);
 
+pub(super) type Names = FxHashMap<Bytes, Given>;
+
 #[derive(Default)]
 pub struct Metadata {
     attributes: Option<Given>,
-    names: FxHashMap<Bytes, Given>,
+    names: Names,
+    pub(super) unseen: Option<Box<Unseen>>,
     recall: Option<Shared<LocalBoxFuture<'static, ()>>>,
 }
 
@@ -31,7 +35,7 @@ pub(super) struct Given {
     at: Instant,
     timeout: Duration,
     /// What a name stands for.
-    child: Option<InodeId>,
+    pub child: Option<InodeId>,
     /// A rename has brought the name from the directory that it was given in.
     is_stray: bool,
 }
@@ -82,7 +86,10 @@ impl KernelCache {
     /// Notes that `caller` is being given attributes, and returns the timeout to give with them.
     pub fn give_attributes(&self, inode: InodeId, keep_for: Duration, caller: Caller) -> Duration {
         let timeout = with_margin(keep_for);
-        if timeout.is_zero() || !caller.can_be_watched() || self.guard_of(inode).is_some() {
+        if timeout.is_zero()
+            || !caller.can_be_watched()
+            || self.guard_of(inode, caller.thread).is_some()
+        {
             return Duration::ZERO;
         }
         let given = Given::new(timeout, None);
@@ -94,7 +101,7 @@ impl KernelCache {
     /// As [`Self::give_attributes`], for the name of `child`, or a name's absence.
     pub fn give_name(
         &self,
-        (directory, name): (InodeId, &Bytes),
+        (directory, name): Place,
         child: Option<InodeId>,
         keep_for: Duration,
         caller: Caller,
@@ -137,22 +144,26 @@ impl KernelCache {
         });
     }
 
+    pub(super) fn given_name(&self, (directory, name): Place) -> Option<Given> {
+        let given = self.existing(directory, |cached| cached.metadata.names.get(name).copied());
+        given.flatten().filter(|given| given.may_be_cached(now()))
+    }
+
     /// A rename carries the kernel's entry to its new name, timeout and all. Call before the
     /// reply, so that an expiry queues behind it.
     ///
     /// Another directory has promised nothing, and if it is hot, no recall will come for it. But
     /// whoever changes the name must take the lock of the inode that it stands for, which the
     /// rename has left here. So that inode's recall waits for the entry to go.
-    pub fn rename(&self, from: (InodeId, &Bytes), to: (InodeId, &Bytes), exchange: bool) {
+    pub fn rename(&self, from: Place, to: Place, exchange: bool) {
         let moves = [(from, to), (to, from)];
         let moves = &moves[..1 + usize::from(exchange)];
-        let is_for = |answer: &Answer, place: (InodeId, &Bytes)| {
+        let is_for = |answer: &Answer, place: Place| {
             answer.name.as_ref().is_some_and(|(directory, name, _)| (*directory, name) == place)
         };
         self.awaited(|answer| moves.iter().any(|&(from, _)| is_for(answer, from)));
         let carried = moves.iter().filter_map(|&(from, to)| {
-            let given = self.existing(from.0, |cached| cached.metadata.names.get(from.1).copied());
-            let given = given.flatten().filter(|given| given.may_be_cached(now()))?;
+            let given = self.given_name(from)?;
             Some((to, Given { is_stray: given.is_stray || from.0 != to.0, ..given }))
         });
         let carried: Vec<_> = carried.collect();
@@ -231,11 +242,7 @@ impl KernelCache {
     }
 
     /// Ends when `names`, which their callers have taken in by now, are no longer cached.
-    pub(super) async fn expire_or_outlast(
-        &self,
-        directory: InodeId,
-        names: FxHashMap<Bytes, Given>,
-    ) {
+    pub(super) async fn expire_or_outlast(&self, directory: InodeId, names: Names) {
         if let Some(end) = names.values().map(|given| given.end(now())).max() {
             // The notification waits for the directory's kernel lock, whose holder may be
             // waiting for the very glock that is being given up.

@@ -2,6 +2,7 @@
 
 mod barrier;
 mod callers;
+mod changes;
 mod familiarity;
 mod metadata;
 mod pages;
@@ -23,6 +24,7 @@ use rustc_hash::FxHashMap;
 
 pub use self::barrier::Barrier;
 pub use self::callers::Caller;
+pub use self::changes::Place;
 use self::familiarity::Familiarity;
 use self::metadata::Metadata;
 use self::pages::Pages;

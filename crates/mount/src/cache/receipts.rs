@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::{LocalBoxFuture, Shared, join_all};
+use futures::future::{LocalBoxFuture, Shared, join, join_all};
 use glockworks_fs::interface::InodeId;
 use glockworks_runtime::{now, sleep, spawn};
 use rustc_hash::FxHashMap;
@@ -23,12 +23,14 @@ use crate::blocking;
 /// Three of these, which a busy thread needs, are less than a straggler's delay.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
 
+type Guard = Shared<LocalBoxFuture<'static, ()>>;
+
 #[derive(Default)]
 pub struct Receipts {
     /// By thread. Its next request is the usual proof of receipt.
     awaited: RefCell<FxHashMap<u32, Answer>>,
     is_reviewing: Cell<bool>,
-    guards: RefCell<FxHashMap<InodeId, Shared<LocalBoxFuture<'static, ()>>>>,
+    guards: RefCell<FxHashMap<InodeId, Guard>>,
 }
 
 #[derive(Clone)]
@@ -61,8 +63,13 @@ impl KernelCache {
         }
     }
 
-    /// Ends when a walk may go through `directory`. `None` if one may now.
-    pub fn guard_of(&self, directory: InodeId) -> Option<impl Future<Output = ()> + use<>> {
+    /// Ends when `thread` may walk through `directory`. `None` if it may now.
+    pub fn guard_of(&self, directory: InodeId, thread: u32) -> Option<Guard> {
+        self.guard_unseen_change(directory, thread);
+        self.standing_guard(directory)
+    }
+
+    fn standing_guard(&self, directory: InodeId) -> Option<Guard> {
         let guards = self.receipts.guards.borrow();
         guards.get(&directory).filter(|guard| guard.peek().is_none()).cloned()
     }
@@ -105,8 +112,8 @@ impl KernelCache {
     fn guard(&self, answer: Answer) {
         let Answer { mut watch, name, attributes } = answer;
         let directory = name.as_ref().map_or(watch.caller.inode, |(directory, ..)| *directory);
-        let (cache, earlier) = (self.shared(), self.guard_of(directory));
-        let guard = async move {
+        let cache = self.shared();
+        self.hold_walks(directory, async move {
             blocking::start(move || watch.wait(|_| false)).await;
             if let Some((inode, _)) = attributes {
                 let _not_cached = cache.device.invalidate_attributes(cache.node_of(inode));
@@ -115,9 +122,13 @@ impl KernelCache {
                 let names = FxHashMap::from_iter([(name, given.again(now()))]);
                 cache.expire_or_outlast(directory, names).await;
             }
-            join_all(earlier).await;
-        };
-        let guard = guard.boxed_local().shared();
+        });
+    }
+
+    /// Guards `directory` until `work` has ended, and any earlier guard.
+    pub(super) fn hold_walks(&self, directory: InodeId, work: impl Future<Output = ()> + 'static) {
+        let all = join(work, join_all(self.standing_guard(directory)));
+        let guard = all.map(drop).boxed_local().shared();
         let mut guards = self.receipts.guards.borrow_mut();
         guards.retain(|_, guard| guard.peek().is_none());
         guards.insert(directory, guard.clone());

@@ -58,7 +58,7 @@ impl<F: Operations> Session<F> {
     }
 
     pub(super) async fn get_attributes(&self, call: &mut Call) -> Outcome {
-        if let Some(guard) = self.cache.guard_of(call.inode) {
+        if let Some(guard) = self.cache.guard_of(call.inode, call.thread()) {
             timeout(GUARD_PATIENCE, guard).await.or(Err(Errno::EIO))?;
         }
         let attributes = self.filesystem.attributes(call.inode).await;

@@ -189,6 +189,10 @@ impl<F: Operations> Session<F> {
             Failure::Errno(errno) => errno,
             Failure::Filesystem(Error::Stale) => self.explain_stale(call),
             Failure::Filesystem(error) => {
+                // The call may have taken effect, which the kernel never expects of a failure.
+                if let Error::Unavailable(_) = error {
+                    self.cache.attributes_changed(call.inode);
+                }
                 if let Error::Unavailable(_) | Error::Busy = error {
                     let opcode = call.request.header.opcode;
                     tracing::warn!(inode = call.inode.0, opcode, %error, "a call has failed");

@@ -3,14 +3,16 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use glockworks_fs::interface::{Attributes, Entry, NewInode, Operations, RenameMode};
+use glockworks_fs::interface::{
+    Attributes, Entry, Error, NewInode, Operations, RenameMode, Result,
+};
 use nix::errno::Errno;
 use zerocopy::IntoBytes;
 
 use super::Session;
 use super::attributes::has_type;
 use super::call::{Call, Outcome};
-use crate::cache::Caller;
+use crate::cache::{Caller, Place};
 use crate::kernel::abi::{
     DirectoryEntryOut, EntryOut, MakeDirectoryIn, MakeNodeIn, RenameFlagsIn, TransferIn, opcode,
 };
@@ -38,11 +40,25 @@ impl<F: Operations> Session<F> {
     /// The kernel would install a new name's attributes even after a recall, so it may keep only
     /// the name.
     pub(super) fn new_entry(&self, call: &Call, name: &Bytes, entry: &Entry) -> EntryOut {
-        self.cache.attributes_changed(call.inode);
         let child = Some(entry.value.value.inode);
         let timeout =
             self.cache.give_name((call.inode, name), child, entry.keep_for, call.caller());
         self.entry(&entry.value.value, timeout)
+    }
+
+    /// Every change to names passes through here, in the same poll as its reply.
+    pub(super) fn note_change<T>(
+        &self,
+        call: &Call,
+        places: &[Place],
+        outcome: Result<T>,
+    ) -> Result<T> {
+        match outcome {
+            Ok(_) => self.cache.names_changed(places, call.caller()),
+            Err(Error::Unavailable(_)) => self.cache.names_in_doubt(places),
+            Err(_) => {}
+        }
+        outcome
     }
 
     pub(super) async fn look_up(&self, call: &mut Call) -> Outcome {
@@ -95,7 +111,8 @@ impl<F: Operations> Session<F> {
         if call.request.header.opcode == opcode::SYMLINK {
             new.link_target = call.request.take_name()?;
         }
-        let entry = self.filesystem.create(call.inode, &name, new, false).await?;
+        let made = self.filesystem.create(call.inode, &name, new, false).await;
+        let entry = self.note_change(call, &[(call.inode, &name)], made)?;
         let entry = self.new_entry(call, &name, &entry);
         call.reply(&entry)
     }
@@ -103,20 +120,24 @@ impl<F: Operations> Session<F> {
     pub(super) async fn link(&self, call: &mut Call) -> Outcome {
         let inode = self.cache.inode_of(call.request.take()?);
         let name = call.request.take_name()?;
-        let entry = self.filesystem.link(inode, call.inode, &name).await?;
+        let linked = self.filesystem.link(inode, call.inode, &name).await;
+        self.cache.attributes_changed(inode);
+        let entry = self.note_change(call, &[(call.inode, &name)], linked)?;
         let entry = self.new_entry(call, &name, &entry);
         call.reply(&entry)
     }
 
     pub(super) async fn unlink(&self, call: &mut Call) -> Outcome {
-        self.filesystem.unlink(call.inode, &call.request.take_name()?).await?;
-        self.cache.attributes_changed(call.inode);
+        let name = call.request.take_name()?;
+        let removed = self.filesystem.unlink(call.inode, &name).await;
+        self.note_change(call, &[(call.inode, &name)], removed)?;
         call.reply(&())
     }
 
     pub(super) async fn remove_directory(&self, call: &mut Call) -> Outcome {
-        self.filesystem.remove_directory(call.inode, &call.request.take_name()?).await?;
-        self.cache.attributes_changed(call.inode);
+        let name = call.request.take_name()?;
+        let removed = self.filesystem.remove_directory(call.inode, &name).await;
+        self.note_change(call, &[(call.inode, &name)], removed)?;
         call.reply(&())
     }
 
@@ -134,12 +155,10 @@ impl<F: Operations> Session<F> {
         };
         let from = (call.inode, &call.request.take_name()?);
         let to = (new_directory, &call.request.take_name()?);
-        self.filesystem.rename((from.0, from.1), (to.0, to.1), mode).await?;
+        let _under_way = (from.0 != to.0).then(|| self.cache.names_may_change(&[from, to]));
+        let renamed = self.filesystem.rename((from.0, from.1), (to.0, to.1), mode).await;
+        self.note_change(call, &[from, to], renamed)?;
         self.cache.rename(from, to, mode == RenameMode::Exchange);
-        self.cache.attributes_changed(from.0);
-        if to.0 != from.0 {
-            self.cache.attributes_changed(to.0);
-        }
         call.reply(&())
     }
 

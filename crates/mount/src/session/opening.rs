@@ -55,7 +55,8 @@ impl<F: Operations> Session<F> {
         let CreateIn { flags, mode, open_flags, .. } = call.request.take()?;
         let name = call.request.take_name()?;
         let (entry, opened) = loop {
-            match self.filesystem.create(call.inode, &name, new_inode(call, mode), true).await {
+            let made = self.filesystem.create(call.inode, &name, new_inode(call, mode), true).await;
+            match self.note_change(call, &[(call.inode, &name)], made) {
                 Ok(entry) => {
                     break (self.new_entry(call, &name, &entry), Opened { contended: false });
                 }

@@ -1,7 +1,8 @@
 //! A volume in memory, shared by several nodes, with one bouncing lock for each inode.
 //!
 //! Calls on names that start with `slow` take a while. A directory renamed to `hot` is as if deferred:
-//! its names may not be cached, and so are never recalled.
+//! its names may not be cached, and so are never recalled. A change to a name that starts with
+//! `doubtful` takes effect and then fails, and one to `lingering` is answered long after it shows.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -85,6 +86,17 @@ async fn dawdle(name: &[u8]) {
     if name.starts_with(b"slow") {
         sleep(Duration::from_millis(if name.starts_with(b"slower") { 600 } else { 50 })).await;
     }
+}
+
+async fn conclude(name: &[u8]) -> Result<()> {
+    if name.starts_with(b"lingering") {
+        sleep(Duration::from_millis(200)).await;
+    }
+    if name.starts_with(b"doubtful") { Err(no_answer()) } else { Ok(()) }
+}
+
+fn no_answer() -> Error {
+    Error::Unavailable("the disk does not answer".into())
 }
 
 type Held = OwnedMutexGuard<Vec<(Node, bool)>>;
@@ -214,7 +226,7 @@ impl Operations for Node {
         let _held = self.lock(inode, true).await?;
         self.0.volume.with(inode, |it| changes.size.map(|size| it.data.resize(size as usize, 0)));
         if changes.size == Some(SIZE_IN_DOUBT) {
-            return Err(Error::Unavailable("the disk does not answer".into()));
+            return Err(no_answer());
         }
         Ok(self.stat(inode))
     }
@@ -234,12 +246,14 @@ impl Operations for Node {
         let inode = volume.add(new.mode, new.user, new.group);
         volume.with(inode, |it| it.opens = open.into());
         volume.with(directory, |it| it.names.insert(Bytes::copy_from_slice(name), inode));
+        conclude(name).await?;
         Ok(self.keep(self.attributes(inode).await?))
     }
 
     async fn unlink(&self, directory: InodeId, name: &[u8]) -> Result<()> {
         let _held = self.lock(directory, true).await?;
-        self.drop_link(self.0.volume.with(directory, |it| it.names.remove(name))).await
+        self.drop_link(self.0.volume.with(directory, |it| it.names.remove(name))).await?;
+        conclude(name).await
     }
 
     async fn rename(
@@ -249,17 +263,21 @@ impl Operations for Node {
         _: RenameMode,
     ) -> Result<()> {
         dawdle(to.1).await;
-        let _first = self.lock(from.0.min(to.0), true).await?;
-        let _second =
+        let first = self.lock(from.0.min(to.0), true).await?;
+        let second =
             if from.0 == to.0 { None } else { Some(self.lock(from.0.max(to.0), true).await?) };
         let volume = &self.0.volume;
         let inode = volume.with(from.0, |it| it.names.remove(from.1)).ok_or(Error::NotFound)?;
         drop(self.lock(inode, true).await?);
         volume.with(inode, |it| it.is_hot = to.1 == b"hot");
         match volume.with(to.0, |it| it.names.insert(Bytes::copy_from_slice(to.1), inode)) {
-            None => Ok(()),
-            replaced => self.drop_link(replaced).await,
+            None => {}
+            replaced => self.drop_link(replaced).await?,
         }
+        // Only the lock of a directory that is not hot keeps other nodes from looking.
+        let _kept = [(from.0.min(to.0), Some(first)), (from.0.max(to.0), second)]
+            .map(|(directory, held)| held.filter(|_| !volume.with(directory, |it| it.is_hot)));
+        conclude(to.1).await
     }
 
     async fn open(&self, inode: InodeId) -> Result<Opened> {

@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::os::fd::AsRawFd;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::process::Command;
 use std::sync::Barrier;
@@ -12,7 +13,7 @@ use std::thread::{scope, sleep};
 use std::time::Duration;
 
 use crate::farm::Farm;
-use crate::tools::{rounds, together};
+use crate::tools::{eventually, rounds, together};
 
 /// Asks for a name until it has earned a long timeout.
 fn make_familiar(path: &Path) -> bool {
@@ -109,6 +110,44 @@ pub fn a_name_that_is_renamed_into_a_hot_directory_is_not_left_cached() {
         fs::rename(farm.path(0, "file"), farm.path(0, "hot/slow")).unwrap();
         fs::rename(farm.path(1, "hot/slow"), farm.path(1, "hot/elsewhere")).unwrap();
         assert!(!farm.path(0, "hot/slow").exists());
+    });
+}
+
+pub fn a_change_that_takes_effect_and_fails_leaves_no_old_name() {
+    let farm = Farm::start(1);
+    let (path, other) = (farm.path(0, "doubtful"), farm.path(0, "other"));
+    assert!(!make_familiar(&path));
+    File::create(&path).unwrap_err();
+    assert!(path.exists());
+
+    fs::write(&other, "new").unwrap();
+    assert!(make_familiar(&other) && make_familiar(&path));
+    fs::rename(&other, &path).unwrap_err();
+    assert!(!other.exists());
+    assert_eq!(fs::read(&path).unwrap(), b"new");
+
+    assert!(make_familiar(&path));
+    fs::remove_file(&path).unwrap_err();
+    assert!(!path.exists());
+}
+
+pub fn a_name_is_gone_here_once_it_shows_in_a_hot_directory_elsewhere() {
+    let farm = Farm::start(2);
+    fs::create_dir(farm.path(0, "cold")).unwrap();
+    fs::create_dir(farm.path(0, "other")).unwrap();
+    fs::rename(farm.path(0, "other"), farm.path(0, "hot")).unwrap();
+    File::create(farm.path(0, "cold/file")).unwrap();
+    assert!(!farm.path(1, "hot/lingering").exists());
+    assert!(make_familiar(&farm.path(0, "cold/file")));
+    scope(|scope| {
+        scope.spawn(|| {
+            fs::rename(farm.path(0, "cold/file"), farm.path(0, "hot/lingering")).unwrap()
+        });
+        eventually("the new name shows", || farm.path(1, "hot/lingering").exists());
+        // Unlike `stat`, this asks for nothing about the file, whose attributes have been recalled.
+        let found =
+            File::options().read(true).custom_flags(libc::O_PATH).open(farm.path(0, "cold/file"));
+        assert_eq!(found.unwrap_err().kind(), ErrorKind::NotFound);
     });
 }
 
