@@ -81,3 +81,9 @@ the timing of lock seed 102340 (a probe 37 ms after a demote from EX to DF) is k
 
 The wait is a fixed time, not a proof that all is quiet. A demote that ends just before it does could raise the
 same false alarm. That would fail a good run, not pass a bad one.
+
+## Later changes
+
+| Change | Why the author thinks that the test was wrong | Checked by another |
+|---|---|---|
+| `a_damaged_group_does_not_keep_other_groups_space` waits 1 s before its first `statfs` | It took that figure 0.34 s after one from the empty volume, and a node keeps other nodes' counts for 0.5 s. It passed only while the dice chose another node for the first. | Not yet |

@@ -111,6 +111,16 @@ impl Inode {
         self.flags.set(if on { self.flags.get() | flag } else { self.flags.get() & !flag });
     }
 
+    /// In a slot inode, which is no device: the group in which something was last freed through
+    /// that slot. Only a hint, for nodes that look for room on a full volume.
+    pub fn last_freed_group(&self) -> u32 {
+        self.device.get()
+    }
+
+    pub fn set_last_freed_group(&mut self, group: u32) {
+        self.device.set(group);
+    }
+
     /// Makes `sector` an unsealed inode with an empty tree, and zeros in all other fields.
     pub fn initialize<'a>(
         sector: &'a mut [u8],

@@ -116,7 +116,7 @@ impl Filesystem {
             state.opens.set(0);
             drop(state.open_holder.take());
         }
-        _ = timeout(LAST_REAPING, node.reap_now()).await;
+        _ = timeout(LAST_REAPING, node.reap_everything()).await;
         housekeeping.stop();
         let release = |state: &Rc<crate::locking::InodeState>| {
             node.member.release(lock_of(Kind::Inode, state.id))

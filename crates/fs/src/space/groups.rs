@@ -1,14 +1,14 @@
 //! Finding an allocation group that has room, and making it this node's.
 
+use std::cmp::Reverse;
 use std::rc::Rc;
-use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join_all;
 use glockworks_cluster::{Holder, Kind, LockError, LockId, Mode, Request, Wait};
 use glockworks_format::{BLOCK_BYTES, GroupHeader, GroupMap, Place, seal};
-use glockworks_runtime::{now, timeout};
+use glockworks_runtime::now;
 
+use super::survey::Survey;
 use super::{Room, Search, Space, rooms};
 use crate::interface::{Error, Result};
 use crate::locking::patient;
@@ -17,21 +17,16 @@ use crate::setback::Attempt;
 use crate::storage::View;
 
 const GROUPS_KEPT: usize = 12;
-/// The largest write, and as much again for its tree.
-const AMPLE_BLOCKS: u64 = 512;
-const SURVEY_GROUPS_MAX: u32 = 128;
-/// The reaper may itself need a lock that the caller holds.
-const REAPING_PATIENCE: Duration = Duration::from_secs(3);
 
 fn group_lock(group: u32) -> LockId {
     LockId::new(Kind::Group, group.into(), 0)
 }
 
-/// The rounds of a search.
+/// How much a search may disturb other nodes.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Round {
-    /// Groups with plenty of room that no other node has.
-    Unused,
+enum Need {
+    /// Only a group that no other node has, and only if one is soon found.
+    Spare,
     /// Any group with room for a whole transaction.
     Ample,
     /// Any group with any room.
@@ -44,10 +39,8 @@ impl Node {
         loop {
             self.space.ran_low.until(|| self.space.running_low.take()).await;
             let _searching = self.space.searching.lock().await;
-            // Only a short way: a search of a nearly full volume is left to those who need it.
-            let found = self.search(Room::Blocks, Round::Unused, 2 * SURVEY_GROUPS_MAX).await;
-            if let Err(error) = found {
-                tracing::warn!(%error, "could not take a spare allocation group");
+            if let Err(error) = self.search(Room::Blocks, Need::Spare).await {
+                tracing::warn!(?error, "could not take a spare allocation group");
             }
         }
     }
@@ -91,104 +84,106 @@ impl Node {
                     return Ok(Some(holder));
                 }
             }
-            if room == Room::Reserve || std::mem::replace(&mut reaped, true) {
+            if room == Room::Reserve
+                || std::mem::replace(&mut reaped, true)
+                || !reaper.hurry().await
+            {
                 if room == Room::Blocks {
                     shortage.note_failure(search, started);
                 }
                 return Err(Error::NoSpace.into());
             }
-            self.wait_for_reaper().await;
         }
-    }
-
-    pub(crate) async fn wait_for_reaper(&self) {
-        _ = timeout(REAPING_PATIENCE, self.space.reaper.hurry()).await;
     }
 
     async fn pass_over_groups(
         self: &Rc<Self>,
         room: Room,
         scraps: &mut usize,
-    ) -> Result<Option<Holder>> {
+    ) -> Attempt<Option<Holder>> {
         let started = self.next_number();
-        for round in [Round::Unused, Round::Ample] {
-            if let Some(holder) = self.search(room, round, u32::MAX).await? {
-                return Ok(Some(holder));
+        let need = if *scraps < GROUPS_KEPT { Need::Scraps } else { Need::Ample };
+        let found = self.search(room, need).await?;
+        match found {
+            Some((_, free)) => *scraps += usize::from(free < room.ample()),
+            None if need == Need::Scraps => self.space.shortage.note_empty_pass(room, started),
+            None => {}
+        }
+        Ok(found.map(|(holder, _)| holder))
+    }
+
+    /// Takes the first group with plenty of room that no other node has. If a glance shows none,
+    /// it makes do with the best that it has seen.
+    async fn search(self: &Rc<Self>, room: Room, need: Need) -> Attempt<Option<(Holder, u32)>> {
+        let plenty = match room {
+            Room::Inodes => self.geometry.inodes_per_group(),
+            Room::Blocks | Room::Reserve => self.geometry.data_blocks_per_group(),
+        } as u32
+            / 8;
+        let least = if need == Need::Scraps { 1 } else { room.ample() };
+        let (mut survey, mut second_best) = (Survey::new(self, room), Vec::new());
+        loop {
+            let guesses = survey.next().await?;
+            let is_over = guesses.is_none();
+            for (group, guess) in guesses.into_iter().flatten() {
+                if guess >= plenty.max(1)
+                    && let Some(found) = self.try_group(group, room, Wait::Try).await?
+                {
+                    return Ok(Some(found));
+                }
+                second_best.extend((guess >= least).then_some((Reverse(guess), group)));
+            }
+            if !is_over && !survey.has_had_a_glance() {
+                continue;
+            }
+            second_best.sort_unstable();
+            let untried = |guess| (room.ample()..plenty).contains(&guess);
+            for &(_, group) in second_best.iter().filter(|(guess, _)| untried(guess.0)) {
+                if let Some(found) = self.try_group(group, room, Wait::Try).await? {
+                    return Ok(Some(found));
+                }
+            }
+            if need == Need::Spare {
+                return Ok(None);
+            }
+            for (_, group) in second_best.drain(..) {
+                let wait = patient(Mode::Exclusive).wait;
+                if let Some(found) = self.try_group(group, room, wait).await? {
+                    return Ok(Some(found));
+                }
+            }
+            if is_over {
+                return Ok(None);
             }
         }
-        if *scraps >= GROUPS_KEPT {
+    }
+
+    /// `None` unless that brings this node more room.
+    async fn try_group(
+        self: &Rc<Self>,
+        group: u32,
+        room: Room,
+        wait: Wait,
+    ) -> Result<Option<(Holder, u32)>> {
+        if self.space.groups.borrow().contains(&group) || self.space.is_damaged(group) {
             return Ok(None);
         }
-        let found = self.search(room, Round::Scraps, u32::MAX).await?;
-        match found {
-            Some(_) => *scraps += 1,
-            None => self.space.shortage.note_empty_pass(room, started),
-        }
-        Ok(found)
-    }
-
-    async fn search(
-        self: &Rc<Self>,
-        room: Room,
-        round: Round,
-        limit: u32,
-    ) -> Result<Option<Holder>> {
-        let groups = self.geometry.groups();
-        let (wait, enough) = match (round, room) {
-            (Round::Scraps, _) | (Round::Ample, Room::Inodes) => (None, 1),
-            (Round::Ample, _) => (None, AMPLE_BLOCKS),
-            (_, Room::Inodes) => (Some(Wait::Try), self.geometry.inodes_per_group() / 8),
-            _ => (Some(Wait::Try), self.geometry.data_blocks_per_group() / 8),
+        let request = Request::new(Mode::Exclusive, wait);
+        let holder = match self.member.acquire(group_lock(group), request).await {
+            Err(LockError::WouldBlock { .. }) => return Ok(None),
+            acquired => acquired?,
         };
-        let (mut left, mut batch) = (groups.min(limit), 2);
-        while left > 0 {
-            let first = self.space.next_group.get();
-            let per_sector = self.geometry.groups_per_map_sector();
-            let count = batch.min(left).min(groups - first).min(per_sector - first % per_sector);
-            let map = self.read_verified(self.geometry.map_place(first)).await?;
-            let guesses =
-                join_all((first..first + count).map(|group| self.guess(&map, group, room)));
-            for (group, guess) in (first..).zip(guesses.await) {
-                self.space.next_group.set((group + 1) % groups);
-                if u64::from(guess) < enough || self.space.groups.borrow().contains(&group) {
-                    continue;
-                }
-                if self.space.is_damaged(group) {
-                    continue;
-                }
-                let request = patient(Mode::Exclusive);
-                let request = Request { wait: wait.unwrap_or(request.wait), ..request };
-                let holder = match self.member.acquire(group_lock(group), request).await {
-                    Err(LockError::WouldBlock { .. }) => continue,
-                    acquired => acquired?,
-                };
-                match self.open_group(group, holder, room).await {
-                    Ok((_, 0)) => {}
-                    Err(Error::Damaged(_)) => {
-                        _ = self.space.damaged_groups.borrow_mut().insert(group)
-                    }
-                    Ok((holder, _)) => return Ok(Some(holder)),
-                    Err(error) => return Err(error),
-                }
+        match self.open_group(group, holder, room).await {
+            Ok((_, 0)) => Ok(None),
+            Ok(found) => {
+                self.space.bearings.note_found(group);
+                Ok(Some(found))
             }
-            left -= count;
-            batch = (batch * 4).min(SURVEY_GROUPS_MAX);
-        }
-        Ok(None)
-    }
-
-    /// How much room a group seems to have, without its lock.
-    async fn guess(&self, map: &[u8], group: u32, room: Room) -> u32 {
-        if !GroupMap::contains(map, group) {
-            return u32::MAX;
-        }
-        let place = self.geometry.group_place(group);
-        match self.member.disk().read(place.address, BLOCK_BYTES as usize).await {
-            Ok(block) if self.geometry.verify(&block, place).is_ok() => {
-                room.in_group(GroupHeader::view(&block), &self.geometry)
+            Err(Error::Damaged(_)) => {
+                self.space.damaged_groups.borrow_mut().insert(group);
+                Ok(None)
             }
-            // Its owner may be writing it just now.
-            _ => u32::MAX,
+            Err(error) => Err(error),
         }
     }
 

@@ -9,6 +9,7 @@ mod groups;
 mod inode_pool;
 mod reaper;
 mod shortage;
+mod survey;
 mod usage;
 
 use std::cell::{Cell, RefCell};
@@ -20,6 +21,7 @@ use self::inode_pool::InodePool;
 use self::reaper::Reaper;
 pub(crate) use self::shortage::Search;
 use self::shortage::Shortage;
+use self::survey::Bearings;
 use self::usage::OthersUsage;
 use crate::interface::InodeId;
 use crate::signal::Signal;
@@ -34,6 +36,11 @@ pub(crate) enum Room {
 }
 
 impl Room {
+    /// Enough for any one transaction: the largest write, and as much again for its tree.
+    fn ample(self) -> u32 {
+        if self == Self::Inodes { 1 } else { 512 }
+    }
+
     fn in_group(self, header: &GroupHeader, geometry: &Geometry) -> u32 {
         match self {
             Self::Blocks => header.free_blocks().saturating_sub(reserve_per_group(geometry)),
@@ -55,8 +62,7 @@ pub(crate) struct Space {
     damaged_groups: RefCell<BTreeSet<u32>>,
     /// The end of the last allocation, where the next new file goes.
     next_block: Cell<u64>,
-    /// Where the search for a group goes on. It starts at a different place for each slot.
-    next_group: Cell<u32>,
+    bearings: Bearings,
     searching: tokio::sync::Mutex<()>,
     shortage: Shortage,
     running_low: Cell<bool>,
@@ -75,7 +81,7 @@ impl Space {
             groups: RefCell::default(),
             damaged_groups: RefCell::default(),
             next_block: Cell::default(),
-            next_group: Cell::new(home as u32),
+            bearings: Bearings::new(home as u32),
             searching: tokio::sync::Mutex::default(),
             shortage: Shortage::default(),
             running_low: Cell::new(true),
@@ -123,8 +129,11 @@ fn rooms(transaction: &mut Transaction, room: Room) -> Step<smallvec::SmallVec<[
     Ok(found)
 }
 
-fn count_usage(transaction: &mut Transaction, blocks: i64, inodes: i64) -> Step<()> {
+fn count_usage(transaction: &mut Transaction, group: u32, blocks: i64, inodes: i64) -> Step<()> {
     let slot = transaction.inode_mut(transaction.space.slot_inode)?;
+    if blocks < 0 || inodes < 0 {
+        slot.set_last_freed_group(group);
+    }
     slot.slot_blocks += blocks;
     slot.slot_inodes += inodes;
     Ok(())
@@ -151,7 +160,7 @@ pub(crate) fn allocate(
     let run = header_mut(transaction, group)?
         .allocate(goal, wanted.min(free))
         .expect("a verified header's free count is right");
-    count_usage(transaction, run.length.into(), 0)?;
+    count_usage(transaction, group, run.length.into(), 0)?;
     space.next_block.set(run.end());
 
     let left: u32 = rooms.iter().map(|(_, free)| free).sum();
@@ -171,6 +180,6 @@ pub(crate) fn claim_inode(transaction: &mut Transaction, inode: InodeId) -> Step
         return Ok(false);
     }
     header.mark_inode(inode.0)?;
-    count_usage(transaction, 0, 1)?;
+    count_usage(transaction, group, 0, 1)?;
     Ok(true)
 }

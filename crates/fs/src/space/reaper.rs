@@ -12,9 +12,9 @@ use std::time::Duration;
 use futures::future::join_all;
 use glockworks_cluster::{Holder, Kind, LockError, LockId, Mode, Request, Wait};
 use glockworks_format::{Inode, Tree, orphans, pending_frees, pending_inodes};
-use glockworks_runtime::{sleep, timeout};
+use glockworks_runtime::{Tasks, sleep, timeout};
 
-use super::{Space, count_usage, header_mut};
+use super::{Room, Space, count_usage, header_mut};
 use crate::data::drop_last_extents;
 use crate::interface::{Error, InodeId, Result};
 use crate::locking::lock_of;
@@ -27,7 +27,13 @@ use crate::storage::{Owner, Step, Transaction, View};
 /// Litter is left to gather, so that one commit serves much of it. The pause also lets a node that
 /// has just looked a name up still open the file, after another node has deleted it.
 const PAUSE: Duration = Duration::from_millis(500);
+/// An orphan's lock may be held by a call that is itself waiting for room. So when no orphan has
+/// been dealt with for this long, the round goes on, and leaves the rest to end in their own time.
+const ORPHAN_PATIENCE: Duration = Duration::from_millis(100);
+/// Bounds a wait for room, should a round be slow and yet free next to nothing.
+const ROUND_PATIENCE: Duration = Duration::from_secs(3);
 const BATCH: usize = 256;
+const UNDER_WAY_MAX: usize = 4 * BATCH;
 const ITEMS_PER_TRANSACTION: usize = 16;
 const CARETAKER_PAUSE: Duration = Duration::from_secs(2);
 /// For each list of a vacant slot. A new node may be waiting for the slot meanwhile.
@@ -41,7 +47,12 @@ pub(super) struct Reaper {
     hurried: Cell<bool>,
     rounds_started: Cell<u64>,
     rounds_ended: Cell<u64>,
+    /// Counts the blocks and inodes that have been cleared in their groups.
+    freed: Cell<u64>,
     changed: Signal,
+    /// Orphans that some task is dealing with.
+    under_way: RefCell<BTreeSet<InodeId>>,
+    orphan_ended: Signal,
     /// Orphans that were open on another node at the last try.
     open_elsewhere: RefCell<BTreeSet<InodeId>>,
 }
@@ -51,12 +62,32 @@ impl Reaper {
         self.littered.get() || self.rounds_started.get() > self.rounds_ended.get()
     }
 
-    /// Ends when a whole round has been made, unless there is nothing to free.
-    pub(super) async fn hurry(&self) {
-        let round = self.rounds_started.get() + u64::from(self.littered.get());
+    /// The number of a round that will deal with all the litter so far.
+    fn start_round(&self) -> u64 {
         self.hurried.set(self.littered.get());
         self.changed.raise();
-        self.changed.until(|| self.rounds_ended.get() >= round).await;
+        self.rounds_started.get() + u64::from(self.littered.get())
+    }
+
+    /// Ends after a round, or as soon as that has made room for a transaction. False if it has
+    /// freed nothing.
+    pub(super) async fn hurry(&self) -> bool {
+        let (round, before) = (self.start_round(), self.freed.get());
+        let ample = before + u64::from(Room::Blocks.ample());
+        let is_enough = || self.rounds_ended.get() >= round || self.freed.get() >= ample;
+        _ = timeout(ROUND_PATIENCE, self.changed.until(is_enough)).await;
+        self.freed.get() > before
+    }
+}
+
+/// Stands for the work on one orphan, until that ends or is dropped.
+struct UnderWay(Rc<Node>, InodeId);
+
+impl Drop for UnderWay {
+    fn drop(&mut self) {
+        let reaper = &self.0.space.reaper;
+        reaper.under_way.borrow_mut().remove(&self.1);
+        reaper.orphan_ended.raise();
     }
 }
 
@@ -71,13 +102,14 @@ impl Space {
 impl Node {
     pub(crate) async fn reap_own_slot(self: Rc<Self>) {
         let reaper = &self.space.reaper;
+        let orphans = Tasks::default();
         self.space.note_litter();
         loop {
             reaper.changed.until(|| reaper.littered.get()).await;
             _ = timeout(PAUSE, reaper.changed.until(|| reaper.hurried.take())).await;
             reaper.littered.set(false);
             reaper.rounds_started.update(|rounds| rounds + 1);
-            if !self.reap(self.space.slot_inode, None).await {
+            if !self.reap(self.space.slot_inode, &orphans, None).await {
                 self.space.note_litter();
             }
             reaper.rounds_ended.update(|rounds| rounds + 1);
@@ -85,8 +117,19 @@ impl Node {
         }
     }
 
-    pub(crate) async fn reap_now(&self) {
+    pub(crate) async fn wait_for_reaper(&self) {
         self.space.reaper.hurry().await;
+    }
+
+    /// Ends when all that can be freed has been.
+    pub(crate) async fn reap_everything(&self) {
+        let reaper = &self.space.reaper;
+        // The second round clears what orphans left, if they outlasted the first.
+        for _ in 0..2 {
+            let round = reaper.start_round();
+            reaper.changed.until(|| reaper.rounds_ended.get() >= round).await;
+            reaper.orphan_ended.until(|| reaper.under_way.borrow().is_empty()).await;
+        }
     }
 
     /// Takes over the lists of nodes that have left or died, if no other node does.
@@ -115,7 +158,9 @@ impl Node {
             for slot in littered {
                 let lock = LockId::new(Kind::Slot, slot.into(), 0);
                 if let Ok(holder) = self.member.acquire(lock, attempt).await {
-                    self.reap(InodeId(self.geometry.slot_inode(slot)), Some(CARETAKER_TURN)).await;
+                    let (slot, orphans) = (self.geometry.slot_inode(slot), Tasks::default());
+                    self.reap(InodeId(slot), &orphans, Some(CARETAKER_TURN)).await;
+                    orphans.stop();
                     drop(holder);
                     self.member.release(lock).await;
                 }
@@ -124,33 +169,61 @@ impl Node {
     }
 
     /// Makes one round, spending at most `turn` on each list. True if there is nothing to try again.
-    async fn reap(self: &Rc<Self>, slot: InodeId, turn: Option<Duration>) -> bool {
+    async fn reap(self: &Rc<Self>, slot: InodeId, orphans: &Tasks, turn: Option<Duration>) -> bool {
         let mut groups = BTreeSet::new();
-        let mut done = take_turn(turn, self.reap_orphans(slot)).await;
+        // Work on a vacant slot cannot be left to go on after its turn.
+        let patience = turn.unwrap_or(ORPHAN_PATIENCE);
+        let mut done = take_turn(turn, self.reap_orphans(slot, orphans, patience)).await;
         done &= take_turn(turn, self.clear_pending_inodes(slot, &mut groups)).await;
         done &= take_turn(turn, self.clear_pending_frees(slot, &mut groups)).await;
-        // Nodes in search of room read the headers in place.
-        for group in groups {
-            if self.storage.commit(Owner::Group(group)).await.is_ok() {
-                self.storage.publish(Owner::Group(group));
+        // Nodes in search of room read the headers and the counters in place.
+        let counters = (!groups.is_empty()).then_some(Owner::Inode(slot));
+        for owner in groups.into_iter().map(Owner::Group).chain(counters) {
+            if self.storage.commit(owner).await.is_ok() {
+                self.storage.publish(owner);
             }
         }
         done
     }
 
     /// False if some must be tried again.
-    async fn reap_orphans(self: &Rc<Self>, slot: InodeId) -> Attempt<bool> {
-        let (tree, mut from, mut done) = (self.geometry.tree(slot.0), 0, true);
+    async fn reap_orphans(
+        self: &Rc<Self>,
+        slot: InodeId,
+        tasks: &Tasks,
+        patience: Duration,
+    ) -> Attempt<bool> {
+        let Reaper { under_way, orphan_ended, .. } = &self.space.reaper;
+        let (tree, mut from) = (self.geometry.tree(slot.0), 0);
         loop {
             let listed =
                 self.inspect(View::Current, |at| orphans::list(at, tree, from, BATCH)).await?;
-            let each = listed.iter().map(|&inode| {
-                self.call_patiently(async move || self.reap_orphan(tree, InodeId(inode)).await)
-            });
-            done &= join_all(each).await.iter().all(|reaped| *reaped == Ok(true));
+            // Each task has a share in it.
+            let batch = Rc::new(());
+            for inode in listed.iter().copied().map(InodeId) {
+                if under_way.borrow().len() >= UNDER_WAY_MAX {
+                    return Ok(false);
+                }
+                if under_way.borrow_mut().insert(inode) {
+                    let (work, share) = (UnderWay(Rc::clone(self), inode), Rc::clone(&batch));
+                    tasks.spawn(async move {
+                        let reap = async || work.0.reap_orphan(tree, inode).await;
+                        if work.0.call_patiently(reap).await != Ok(true) {
+                            work.0.space.note_litter();
+                        }
+                        drop((share, work));
+                    });
+                }
+            }
+            while let left @ 2.. = Rc::strong_count(&batch) {
+                let progress = orphan_ended.until(|| Rc::strong_count(&batch) < left);
+                if timeout(patience, progress).await.is_err() {
+                    break;
+                }
+            }
             match listed.last() {
                 Some(last) if listed.len() == BATCH => from = last.saturating_add(1),
-                _ => return Ok(done),
+                _ => return Ok(under_way.borrow().is_empty()),
             }
         }
     }
@@ -215,10 +288,10 @@ impl Node {
             listed.sort_by_key(|&inode| self.geometry.inode_address(inode));
             for &inode in &listed {
                 let group = self.geometry.group_of_inode(inode).expect("the item was verified");
-                self.free_in_group(group, changed, |change| {
+                self.free_in_group(group, 1, changed, |change| {
                     pending_inodes::remove(change, tree, inode)?;
                     header_mut(change, group)?.free_inode(inode)?;
-                    count_usage(change, 0, -1)
+                    count_usage(change, group, 0, -1)
                 })
                 .await?;
             }
@@ -240,10 +313,10 @@ impl Node {
             from = listed.get(BATCH - 1).map(|last| last.end());
             for &run in &listed {
                 let group = self.geometry.group_of_block(run.start).expect("the item was verified");
-                self.free_in_group(group, changed, |change| {
+                self.free_in_group(group, run.length, changed, |change| {
                     header_mut(change, group)?.free(run)?;
                     pending_frees::remove(change, tree, run.start)?;
-                    count_usage(change, -i64::from(run.length), 0)
+                    count_usage(change, group, -i64::from(run.length), 0)
                 })
                 .await?;
             }
@@ -255,12 +328,17 @@ impl Node {
     async fn free_in_group(
         self: &Rc<Self>,
         group: u32,
+        amount: u32,
         changed: &mut BTreeSet<u32>,
         free: impl FnMut(&mut Transaction) -> Step<()>,
     ) -> Attempt<()> {
         if !self.space.is_damaged(group) {
             match self.transact(free).await {
-                Ok(()) => changed.insert(group),
+                Ok(()) => {
+                    self.space.reaper.freed.update(|freed| freed + u64::from(amount));
+                    self.space.reaper.changed.raise();
+                    changed.insert(group)
+                }
                 Err(Setback::Failed(Error::Damaged(_))) => {
                     self.space.damaged_groups.borrow_mut().insert(group)
                 }

@@ -4,20 +4,47 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use glockworks_format::{BLOCK_BYTES, Inode};
+use glockworks_format::{BLOCK_BYTES, Geometry, Inode};
 use glockworks_runtime::{Instant, now};
 
-use super::reserve_per_group;
+use super::{Room, reserve_per_group};
 use crate::interface::{Result, Usage};
 use crate::node::Node;
 use crate::setback::Attempt;
-use crate::storage::View;
+use crate::storage::{Transaction, View};
 
 const FRESH_FOR: Duration = Duration::from_millis(500);
 
 /// Blocks and inodes, and when they were read.
 #[derive(Default)]
 pub(super) struct OthersUsage(Cell<Option<(i64, i64, Instant)>>);
+
+/// What some slots have counted as used.
+#[derive(Default)]
+pub(super) struct Tally {
+    blocks: i64,
+    inodes: i64,
+    pub(super) last_freed_groups: Vec<u32>,
+}
+
+impl Tally {
+    fn add(&mut self, slot: &Inode) {
+        self.blocks += slot.slot_blocks.get();
+        self.inodes += slot.slot_inodes.get();
+        self.last_freed_groups.push(slot.last_freed_group());
+    }
+
+    /// How much of such room is free, and how much there is.
+    pub(super) fn free_of(&self, room: Room, geometry: &Geometry) -> (u64, u64) {
+        let reserve = u64::from(reserve_per_group(geometry)) * u64::from(geometry.groups());
+        let (total, used) = match room {
+            Room::Blocks => (geometry.total_blocks() - reserve, self.blocks),
+            Room::Reserve => (geometry.total_blocks(), self.blocks),
+            Room::Inodes => (geometry.total_inodes(), self.inodes),
+        };
+        (total.saturating_sub(used.max(0) as u64), total)
+    }
+}
 
 impl Node {
     /// Shows `visit` each other slot's inode as it is in place, which may be a little old.
@@ -36,28 +63,41 @@ impl Node {
         Ok(())
     }
 
+    async fn tally_others(&self) -> Result<Tally> {
+        let mut tally = Tally::default();
+        self.survey_slots(|_, sector| tally.add(Inode::view(sector))).await?;
+        self.space.others_usage.0.set(Some((tally.blocks, tally.inodes, now())));
+        Ok(tally)
+    }
+
+    async fn with_own_slot(self: &Rc<Self>, mut tally: Tally) -> Attempt<Tally> {
+        let own = |reading: &mut Transaction| reading.inode(self.space.slot_inode);
+        tally.add(&self.inspect(View::Current, own).await?);
+        Ok(tally)
+    }
+
+    pub(super) async fn tally(self: &Rc<Self>) -> Attempt<Tally> {
+        let mut tally = self.with_own_slot(self.tally_others().await?).await?;
+        tally.last_freed_groups.sort_unstable();
+        tally.last_freed_groups.dedup();
+        Ok(tally)
+    }
+
     pub(crate) async fn usage(self: &Rc<Self>) -> Attempt<Usage> {
-        let known = self.space.others_usage.0.get().filter(|(.., at)| at.elapsed() < FRESH_FOR);
-        let (mut blocks, mut inodes, _) = known.unwrap_or_default();
-        if known.is_none() {
-            self.survey_slots(|_, sector| {
-                blocks += Inode::view(sector).slot_blocks.get();
-                inodes += Inode::view(sector).slot_inodes.get();
-            })
-            .await?;
-            self.space.others_usage.0.set(Some((blocks, inodes, now())));
-        }
-        let own =
-            self.inspect(View::Current, |reading| reading.inode(self.space.slot_inode)).await?;
-        let reserve = u64::from(reserve_per_group(&self.geometry) * self.geometry.groups());
-        let (total_blocks, total_inodes) =
-            (self.geometry.total_blocks() - reserve, self.geometry.total_inodes());
-        let free = |total: u64, used: i64| total.saturating_sub(used.max(0) as u64);
+        let others = match self.space.others_usage.0.get() {
+            Some((blocks, inodes, at)) if at.elapsed() < FRESH_FOR => {
+                Tally { blocks, inodes, ..Tally::default() }
+            }
+            _ => self.tally_others().await?,
+        };
+        let tally = self.with_own_slot(others).await?;
+        let (free_blocks, total_blocks) = tally.free_of(Room::Blocks, &self.geometry);
+        let (free_inodes, total_inodes) = tally.free_of(Room::Inodes, &self.geometry);
         Ok(Usage {
             total_bytes: total_blocks * BLOCK_BYTES,
-            free_bytes: free(total_blocks, blocks + own.slot_blocks.get()) * BLOCK_BYTES,
+            free_bytes: free_blocks * BLOCK_BYTES,
             total_inodes,
-            free_inodes: free(total_inodes, inodes + own.slot_inodes.get()),
+            free_inodes,
         })
     }
 }

@@ -31,6 +31,7 @@ pub struct SharedDisk {
     links: Rc<Links>,
     longest_service: Duration,
     stalls: Cell<u32>,
+    reads: Cell<u64>,
     /// With the number of writes still to let by.
     tripwire: RefCell<Option<(u64, Tripwire)>>,
     /// Keys that were preempted by others, as opposed to given up on leaving.
@@ -39,8 +40,8 @@ pub struct SharedDisk {
 
 impl SharedDisk {
     pub fn new(medium: MemoryMedium, links: Rc<Links>, longest_service: Duration) -> Rc<Self> {
-        let (stalls, tripwire, fenced) = Default::default();
-        Rc::new(Self { medium, links, longest_service, stalls, tripwire, fenced })
+        let (stalls, reads, tripwire, fenced) = Default::default();
+        Rc::new(Self { medium, links, longest_service, stalls, reads, tripwire, fenced })
     }
 
     pub fn medium(&self) -> &MemoryMedium {
@@ -75,6 +76,11 @@ impl SharedDisk {
 
     pub fn disarm(&self) {
         self.tripwire.take();
+    }
+
+    /// How many reads all clients together have asked for.
+    pub fn reads(&self) -> u64 {
+        self.reads.get()
     }
 
     pub fn is_fenced(&self, key: Key) -> bool {
@@ -191,6 +197,7 @@ impl Disk for Handle {
     }
 
     fn read(&self, offset: u64, length: usize) -> DiskFuture<Bytes> {
+        self.0.disk.reads.update(|reads| reads + 1);
         detail(format_args!("disk: read {offset:#x}+{length:#x}"));
         self.0.submit(move |client| client.session.read(offset, length))
     }

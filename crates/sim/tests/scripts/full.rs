@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use glockworks_fs::interface::{Seek, WriteAt};
+use glockworks_fs::interface::{Seek, SpaceChange, WriteAt};
 use glockworks_sim::files::call::{Call, Data, Name};
+use glockworks_sim::files::{Shape, Volume};
 use glockworks_sim::world::world;
 
-use crate::stage::{NO_SPACE, Node, TINY, bytes, heat, tell};
+use crate::stage::{NO_SPACE, Node, ROOMY, TINY, bytes, heat, seconds, tell, tell_once};
 
 async fn fill(node: &Node) {
     node.fill_volume(node.make_file("filler", bytes(1, 4096)).await).await;
@@ -132,5 +133,40 @@ fn a_store_finds_the_room_that_a_delete_has_just_made() {
         a.unlink("filler").await;
         a.does(Call::Store(file, 8192, Data(bytes(2, 8)))).await;
         a.does(Call::Sync(file)).await;
+    });
+}
+
+/// Every search used to read all the groups six times over, and calls queued behind each other's.
+#[test]
+fn a_large_volume_says_soon_that_it_is_full_and_soon_has_room_again() {
+    let volume = Volume { size_bytes: 500 << 30, ..Volume::ROOMY };
+    tell_once(Shape { volume, ..ROOMY }, async |simulation, [a, b, c]| {
+        let small = a.make_file("small", bytes(1, 1 << 20)).await;
+        let (filler, file) =
+            (a.make_file("filler", bytes(1, 1)).await, b.make_file("file", bytes(1, 1)).await);
+        let allocate = SpaceChange::Allocate { keep_size: false };
+        for start in (0..).step_by(1 << 30) {
+            let piece = Call::ChangeSpace(filler, start..start + (1 << 30), allocate);
+            if a.mount.call(piece).await == Err(NO_SPACE) {
+                break;
+            }
+        }
+        seconds(3).await;
+        let usage = a.does(Call::Usage).await.usage();
+        assert!(usage.free_bytes <= usage.total_bytes / 512);
+
+        // Whatever scraps a node still finds, each refusal comes quickly.
+        let reads = || simulation.farm.disk.reads();
+        for attempt in 0..40 {
+            let before = reads();
+            let everything = Call::ChangeSpace(file, 0..100 << 30, allocate);
+            assert_eq!(b.mount.call(everything).await, Err(NO_SPACE));
+            assert!(attempt < 39 || reads() - before < 1000, "{} reads", reads() - before);
+        }
+
+        // Far too little to show in the counters, yet another node finds it.
+        c.does(Call::Truncate(small, 0)).await;
+        seconds(1).await;
+        b.write(file, 200 << 30, bytes(2, 512 << 10)).await;
     });
 }

@@ -36,6 +36,8 @@ fn a_damaged_group_does_not_keep_other_groups_space() {
             let header = disk.read(address, BLOCK_BYTES as usize).await.unwrap();
             disk.write_forced(address, bytes(7, header.len())).await.unwrap();
 
+            // Until then, this node may answer with other nodes' counts from before the two files.
+            seconds(1).await;
             let before = a.does(Call::Usage).await.usage();
             a.unlink(0).await;
             a.unlink(1).await;
@@ -86,4 +88,24 @@ async fn remount(simulation: &Simulation, node: &Node) {
     let life = &Node::on(simulation, node.host).await.mount.life;
     life.ask_to_leave();
     simulation.mount_where(|new| new.life.host == life.host && new.who() != life.incarnation).await;
+}
+
+/// The whole round used to wait for it, so a full volume stayed full for as long.
+#[test]
+fn an_orphan_that_cannot_be_locked_does_not_keep_other_files_space() {
+    tell(ROOMY, async |simulation, [a, b, _]| {
+        let stuck = a.make_file("stuck", bytes(1, 1)).await;
+        a.make_file("large", bytes(1, 1 << 20)).await;
+        let before = a.does(Call::Usage).await.usage();
+        b.does(Call::Open(stuck)).await;
+        a.unlink("stuck").await;
+        b.does(Call::Stat(stuck)).await;
+        a.unlink("large").await;
+        let freed = async {
+            world().sleep(Duration::from_millis(1200)).await;
+            assert!(a.does(Call::Usage).await.usage().free_bytes >= before.free_bytes + (1 << 20));
+        };
+        join!(simulation.farm.suffer(Fault::Hang(b.host), Duration::from_millis(1500)), freed);
+        b.does(Call::Close(stuck)).await;
+    });
 }

@@ -28,17 +28,24 @@ pub const TINY: Shape = Shape { volume: Volume::TINY, ..ROOMY };
 /// Runs `script` under both policies.
 pub fn tell(shape: Shape, script: impl AsyncFn(&Rc<Simulation>, [Node; 3]) + Copy + 'static) {
     for policy in [HotPolicy::Defer, HotPolicy::Bounce] {
-        for seed in 0..SEEDS {
-            let replay = format!("run this test again; it failed with seed {seed} and {policy:?}");
-            world::run(seed, replay, Detail::OnFailure, async move {
-                let simulation = Simulation::start(Shape { policy, ..shape }).await;
-                let empty = simulation.usage().await;
-                let node = async |index| Node::on(&simulation, Host::Node(index)).await;
-                script(&simulation, [node(0).await, node(1).await, node(2).await]).await;
-                simulation.check_space_comes_back(empty).await;
-            });
-        }
+        (0..SEEDS).for_each(|seed| tell_with(seed, Shape { policy, ..shape }, script));
     }
+}
+
+/// For a script that is long, and has no race in it.
+pub fn tell_once(shape: Shape, script: impl AsyncFn(&Rc<Simulation>, [Node; 3]) + 'static) {
+    tell_with(0, shape, script);
+}
+
+fn tell_with(seed: u64, shape: Shape, script: impl AsyncFn(&Rc<Simulation>, [Node; 3]) + 'static) {
+    let replay = format!("run this test again; it failed with seed {seed} and {:?}", shape.policy);
+    world::run(seed, replay, Detail::OnFailure, async move {
+        let simulation = Simulation::start(shape).await;
+        let empty = simulation.usage().await;
+        let node = async |index| Node::on(&simulation, Host::Node(index)).await;
+        script(&simulation, [node(0).await, node(1).await, node(2).await]).await;
+        simulation.check_space_comes_back(empty).await;
+    });
 }
 
 pub async fn seconds(count: u64) {
