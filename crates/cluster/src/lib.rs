@@ -6,6 +6,7 @@
 //!   kind of process that writes the view.
 //! - A [`Member`] is one life of a node or lock client. It caches locks under a lease from the
 //!   disk, and fences and replays the dead members that the view assigns to it.
+//! - An [`observer`] keeps what a member needs to tell an operator who is waiting for whom.
 //! - The *ledger* on the disk outlives everything else, and exposes a view store or a disk that has
 //!   come back from the past.
 //!
@@ -17,6 +18,7 @@ mod fencing;
 mod ledger;
 mod master;
 mod member;
+pub mod observer;
 mod protocol;
 mod status;
 mod store;
@@ -33,7 +35,7 @@ pub use member::{
     CallError, CallHandler, DemoteFailed, Demoter, Environment, Holder, JoinError, Member,
     MemberSettings, OpenDisk, RecordCall, RecordLocks, Recovery,
 };
-pub use status::{ClusterStatus, MasterReport, survey};
+pub use status::{ClusterStatus, MasterReport, ask_master_for_hosts, ask_member, inspect, survey};
 pub use store::{
     EtcdSettings, EtcdStore, EtcdTls, MemoryStore, StoreError, StoreFuture, ViewStore, read_view,
 };

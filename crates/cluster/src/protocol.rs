@@ -6,6 +6,7 @@ use bytes::Bytes;
 use glockworks_lock::{Incarnation, MasterId};
 use serde::{Deserialize, Serialize};
 
+use crate::observer::Question;
 use crate::view::{Candidate, Mark, Update};
 
 /// The first message to a master.
@@ -21,6 +22,8 @@ pub enum Opening {
     Inspect {
         lock_limit: usize,
     },
+    /// Answered with the host of each of these inodes that has one in this master's shards.
+    Hosts(Vec<u64>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -113,12 +116,11 @@ pub struct Loss {
     pub refused: bool,
 }
 
-/// The first message from one member to another.
+/// The first message to a member.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct CallOpening {
-    pub from: Incarnation,
-    pub to: Incarnation,
-    pub roster_epoch: u64,
+pub enum CallOpening {
+    Peer { from: Incarnation, to: Incarnation, roster_epoch: u64 },
+    Inspect { to: Incarnation, question: Question },
 }
 
 /// The receiver acts on a request or reply only once its view has reached `roster_epoch`, and so

@@ -4,12 +4,14 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
-use glockworks_lock::{Incarnation, LockDump, MasterCounters, MasterId, ShardDump};
+use glockworks_lock::{Incarnation, LockDump, MasterCounters, MasterId, RecordDump, ShardDump};
 use glockworks_net::{NetError, Network, Service};
 use glockworks_runtime::timeout;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::protocol::Opening;
+use crate::observer::Question;
+use crate::protocol::{CallOpening, Opening};
 use crate::{StoreError, View, ViewStore, read_view};
 
 /// For the store, and then for the masters that it names.
@@ -23,6 +25,8 @@ pub struct MasterReport {
     pub shards: Vec<ShardDump>,
     /// Contended locks, the longest wait first.
     pub locks: Vec<LockDump>,
+    /// The same for applications' own locks.
+    pub records: Vec<RecordDump>,
     /// The members that it is in touch with now.
     pub members_heard: Vec<Incarnation>,
 }
@@ -65,12 +69,39 @@ pub async fn survey(
     ClusterStatus { view, store_error, masters }
 }
 
-async fn inspect(
+/// This and the two below wait for as long as the other side is silent.
+pub async fn inspect(
     network: &dyn Network,
     address: SocketAddr,
     lock_limit: usize,
 ) -> Result<MasterReport, NetError> {
-    let mut connection = network.connect(address, Service::Locks).await?;
-    connection.sender.send(&Opening::Inspect { lock_limit });
+    ask(network, address, Service::Locks, &Opening::Inspect { lock_limit }).await
+}
+
+pub async fn ask_master_for_hosts(
+    network: &dyn Network,
+    address: SocketAddr,
+    inodes: Vec<u64>,
+) -> Result<Vec<(u64, Incarnation)>, NetError> {
+    ask(network, address, Service::Locks, &Opening::Hosts(inodes)).await
+}
+
+/// `Answer` must be the type that the question names.
+pub async fn ask_member<Answer: DeserializeOwned>(
+    network: &dyn Network,
+    (to, address): (Incarnation, SocketAddr),
+    question: Question,
+) -> Result<Answer, NetError> {
+    ask(network, address, Service::Calls, &CallOpening::Inspect { to, question }).await
+}
+
+async fn ask<Answer: DeserializeOwned>(
+    network: &dyn Network,
+    address: SocketAddr,
+    service: Service,
+    opening: &impl Serialize,
+) -> Result<Answer, NetError> {
+    let mut connection = network.connect(address, service).await?;
+    connection.sender.send(opening);
     connection.receiver.receive().await
 }

@@ -17,4 +17,4 @@ pub use client::StoreClient;
 pub use error::DiskError;
 pub use interface::{Disk, DiskFuture, Key};
 pub use memory::{MemoryDisk, MemoryMedium};
-pub use store::{Store, StoreError, StoreSettings};
+pub use store::{Store, StoreError, StoreSettings, Traffic};

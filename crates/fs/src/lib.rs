@@ -28,3 +28,4 @@ mod storage;
 
 pub use filesystem::{Filesystem, JournalRecovery, StartError};
 pub use settings::Settings;
+pub use space::read_usage;

@@ -45,6 +45,14 @@ impl LockId {
         Self { kind, object, index }
     }
 
+    /// The inode that this lock belongs to, if any.
+    pub const fn inode(self) -> Option<u64> {
+        match self.kind {
+            Kind::Inode | Kind::Open | Kind::Host | Kind::Page => Some(self.object),
+            Kind::Group | Kind::GroupMap | Kind::Rename | Kind::Slot => None,
+        }
+    }
+
     /// All locks of one object share a shard, and so a master and a batch.
     pub const fn shard(self) -> ShardId {
         ShardId::of(self.object)

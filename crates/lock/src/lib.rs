@@ -34,7 +34,7 @@ pub use id::{
 };
 pub use master::{
     CallbackDump, Fault, HotPolicy, LockDump, Master, MasterAction, MasterCounters, MasterSettings,
-    MasterView, ShardDump, WaiterDump,
+    MasterView, RecordClaim, RecordDump, ShardDump, WaiterDump,
 };
 pub use message::{Blocked, ToClient, ToMaster};
 pub use mode::{DEFAULT_WAIT, Deferral, LockError, Mode, Request, Wait};

@@ -10,6 +10,7 @@
 
 use std::ops::RangeInclusive;
 
+use glockworks_runtime::Instant;
 use rangemap::RangeInclusiveMap;
 use serde::{Deserialize, Serialize};
 
@@ -190,10 +191,20 @@ pub struct HeldRecord {
     pub range: Range,
 }
 
+/// A time that decides nothing, and so is no part of the state that the model checker hashes.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Since(pub Instant);
+
+impl std::hash::Hash for Since {
+    fn hash<H: std::hash::Hasher>(&self, _: &mut H) {}
+}
+
 /// What one owner holds of one file. Ranges split and merge as POSIX says.
 #[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct Holding {
     pub pid: u32,
+    /// When the master learnt that the owner holds any of the file. For operators only.
+    pub since: Since,
     ranges: RangeInclusiveMap<u64, RecordMode>,
 }
 

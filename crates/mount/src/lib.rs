@@ -5,6 +5,7 @@
 //! - `cache` remembers the names, attributes and pages that the kernel was given, and takes them
 //!   back before a glock is demoted.
 //! - `supervisor` is a second process, which covers for a daemon that is frozen, cut off or dead.
+//! - `identify` finds paths and commands for an operator's questions.
 //! - [`Mount`] ties these together across incarnations, and [`run`] is a whole node.
 //!
 //! Requests are read and answered on the node's one thread, which never makes a call that can wait
@@ -12,6 +13,7 @@
 
 mod blocking;
 mod cache;
+mod identify;
 mod kernel;
 mod mount;
 mod node;
@@ -22,6 +24,7 @@ mod supervisor;
 use std::io;
 use std::path::PathBuf;
 
+pub use kernel::abi::opcode::name as operation_name;
 pub use kernel::mount_table::{Restrictions, connection_at, remount, restrictions_at};
 pub use mount::{Ended, Membership, Mount, MountSettings, resolve};
 pub use node::{NodeSettings, run};

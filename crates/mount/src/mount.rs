@@ -11,6 +11,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use glockworks_cluster::RecordLocks;
+use glockworks_cluster::observer::Observer;
 use glockworks_fs::interface::{Error, Operations, UpperCache};
 use glockworks_runtime::{now, sleep, timeout, when_woken};
 use nix::errno::Errno;
@@ -19,7 +20,7 @@ use crate::cache::{Barrier, KernelCache};
 use crate::kernel::{Device, Reader, handshake, mount_table, tuning};
 use crate::session::{Handles, Session};
 use crate::supervisor::{self, LEASE_MARGIN, Link};
-use crate::{MountError, Restrictions, blocking};
+use crate::{MountError, Restrictions, blocking, identify};
 
 /// The sockets and the lease get a turn after this many requests.
 const REQUESTS_PER_TURN: usize = 32;
@@ -75,6 +76,7 @@ pub struct Mount {
     supervisor: Child,
     cache: Rc<KernelCache>,
     handles: Rc<RefCell<Handles>>,
+    observer: Rc<Observer>,
     dirty_bytes: u64,
     /// The connection of a dead mount, which stays until this one is ready to take its place.
     predecessor: Option<u64>,
@@ -112,10 +114,16 @@ impl Mount {
             supervisor,
             cache,
             handles: Rc::default(),
+            observer: Rc::default(),
             dirty_bytes: buffer_bytes,
             predecessor,
             mounted: None,
         })
+    }
+
+    pub fn report_to(&mut self, observer: &Rc<Observer>) {
+        observer.identify_with(identify::identifier(self.mount_point.clone(), self.cache.clone()));
+        self.observer = Rc::clone(observer);
     }
 
     pub fn upper_cache(&self) -> Rc<dyn UpperCache> {
@@ -134,6 +142,7 @@ impl Mount {
             membership.records(),
             Rc::clone(&self.cache),
             Rc::clone(&self.handles),
+            Rc::clone(&self.observer),
         );
         let link = self.cache.link.clone();
         if self.mounted.is_none() {

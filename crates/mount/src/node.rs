@@ -41,6 +41,7 @@ pub async fn run(environment: &Environment, mut settings: NodeSettings) -> Resul
 
     let buffer_bytes = settings.filesystem.memory_bytes / BUFFER_SHARE;
     let mut mount = Mount::prepare(settings.mount.clone(), buffer_bytes).await?;
+    mount.report_to(&environment.observer);
     let serve = async {
         loop {
             let node = tokio::select! {

@@ -46,6 +46,7 @@ pub async fn serve(server: Rc<Server>, connection: Connection) {
     let Ok(Ok(opening)) = timeout(ABANDONED, receiver.receive()).await else { return };
     let (to, member, candidate, mark) = match opening {
         Opening::Inspect { lock_limit } => return sender.send(&server.report(lock_limit)),
+        Opening::Hosts(inodes) => return sender.send(&server.state.borrow().locks.hosts(&inodes)),
         Opening::Member { to, member, candidate, view } => (to, member, candidate, view),
     };
     let token = random();

@@ -234,6 +234,7 @@ impl Server {
             counters: state.locks.counters(),
             shards: state.locks.shards(),
             locks: state.locks.dump(now(), lock_limit.min(MOST_LOCKS_REPORTED)),
+            records: state.locks.dump_records(now(), lock_limit.min(MOST_LOCKS_REPORTED)),
             members_heard: state.evidence.heard(self.clock.now()).map(|(id, _)| id).collect(),
         }
     }

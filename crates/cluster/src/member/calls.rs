@@ -15,6 +15,7 @@ use tokio::sync::{Mutex, oneshot};
 
 use super::Core;
 use super::peers::{Path, Peer};
+use crate::observer::{Actor, Awaited};
 use crate::protocol::CallFrame;
 
 /// Leaves room in a frame for its header.
@@ -48,21 +49,23 @@ pub struct Calls {
 
 /// The calls to one peer that have no answer yet, oldest first.
 #[derive(Default)]
-pub struct Unanswered(BTreeMap<u64, (Instant, oneshot::Sender<Result<Bytes, CallError>>)>);
+pub struct Unanswered(BTreeMap<u64, (Instant, Actor, Caller)>);
+
+type Caller = oneshot::Sender<Result<Bytes, CallError>>;
 
 impl Unanswered {
     pub fn fail(&mut self, error: CallError) {
-        for (_, caller) in std::mem::take(&mut self.0).into_values() {
+        for (.., caller) in std::mem::take(&mut self.0).into_values() {
             let _ = caller.send(Err(error));
         }
     }
 
     pub fn oldest(&self) -> Option<Instant> {
-        self.0.values().next().map(|&(since, _)| since)
+        self.0.values().next().map(|&(since, ..)| since)
     }
 
     pub fn forget_abandoned(&mut self) {
-        self.0.retain(|_, (_, caller)| !caller.is_closed());
+        self.0.retain(|_, (.., caller)| !caller.is_closed());
     }
 }
 
@@ -70,6 +73,17 @@ impl Calls {
     pub fn oldest(&self) -> Option<(Instant, Incarnation)> {
         let peers = self.peers.borrow();
         peers.iter().filter_map(|(&id, peer)| Some((peer.unanswered.oldest()?, id))).min()
+    }
+
+    /// Who waits for which answer, and since when.
+    pub fn awaited(&self) -> Vec<(Actor, Awaited, Instant)> {
+        let peers = self.peers.borrow();
+        let calls = peers.iter().flat_map(|(&id, peer)| {
+            let wanted = peer.unanswered.0.iter().filter(|(_, (.., caller))| !caller.is_closed());
+            wanted
+                .map(move |(&number, &(since, actor, _))| (actor, Awaited::Peer(id, number), since))
+        });
+        calls.collect()
     }
 
     pub fn fail_all(&self) {
@@ -106,7 +120,8 @@ impl Core {
         let (caller, answer) = oneshot::channel();
         let mut peers = self.calls.peers.borrow_mut();
         let peer = peers.entry(to).or_insert_with(|| self.meet(to, None));
-        peer.unanswered.0.insert(number, (now(), caller));
+        peer.unanswered.0.insert(number, (now(), Actor::current(), caller));
+        self.environment.observer.count(|totals| &mut totals.calls_to_hosts);
         peer.send(self, to, CallFrame::Request { number, roster_epoch: view.roster_epoch, body });
         Ok(answer)
     }
@@ -133,8 +148,10 @@ impl Core {
             CallFrame::Request { number, body, .. } => {
                 let Some(handler) = self.calls.handler.borrow().clone() else { return };
                 let (work, core, path) = (handler(from, body), Rc::clone(self), path.clone());
+                self.environment.observer.count(|totals| &mut totals.calls_hosted);
                 self.tasks.spawn(async move {
-                    let body = Some(work.await).filter(|body| body.len() <= MAX_BODY_BYTES);
+                    let body = Actor::Guest(from, number).awaits(work).await;
+                    let body = Some(body).filter(|body| body.len() <= MAX_BODY_BYTES);
                     let roster_epoch = core.view.borrow().roster_epoch;
                     path.send(&core, from, CallFrame::Reply { number, roster_epoch, body });
                 });
@@ -144,7 +161,7 @@ impl Core {
                 let mut peers = self.calls.peers.borrow_mut();
                 let Some(peer) = peers.get_mut(&from) else { return };
                 if let CallFrame::Reply { number, body, .. } = frame
-                    && let Some((_, caller)) = peer.unanswered.0.remove(&number)
+                    && let Some((.., caller)) = peer.unanswered.0.remove(&number)
                 {
                     let _ = caller.send(body.ok_or(CallError::TooLarge));
                 }

@@ -92,6 +92,7 @@ impl Core {
         let mut fencing = Fencing::new(entry.slot);
         while fencing.step() != Step::Done {
             let (step, step_began) = (fencing.step(), now());
+            self.register.fencings.borrow_mut().insert(victim, (began, step.name()));
             match self.take_step(step, victim, &entry, &displaced).await {
                 Ok(found) => fencing.advance(found, now()),
                 Err(error) => {
@@ -103,6 +104,7 @@ impl Core {
             tracing::info!(node, member, step = step.name(), took_ms, "fencing step done");
         }
         tracing::info!(node, member, took_ms = began.elapsed().as_millis(), "fencing done");
+        self.register.fencings.borrow_mut().remove(&victim);
         self.duties.fencings.borrow_mut().insert(victim, true);
         self.news.notify_one();
     }

@@ -11,8 +11,9 @@ use glockworks_net::{NetError, Network, Service};
 use glockworks_runtime::{Tasks, now, random, sleep, timeout};
 use tokio::sync::Notify;
 
-use super::{Anchor, Calls, Core, Duties, Lease, Locks, Masters, Member, Recovery};
+use super::{Anchor, Calls, Core, Duties, Lease, Locks, Masters, Member, Recovery, Register};
 use crate::ledger::{self, Ledger, Use};
+use crate::observer::Observer;
 use crate::protocol::Wish;
 use crate::timing::{ATTEMPT, Backoff, LEASE, NODE_SILENCE};
 use crate::view::Candidate;
@@ -35,6 +36,7 @@ pub struct Environment {
     pub recovery: Rc<dyn Recovery>,
     pub fence_agent: Option<Rc<dyn FenceAgent>>,
     pub trace: Option<Rc<dyn ModeTrace>>,
+    pub observer: Rc<Observer>,
 }
 
 impl Environment {
@@ -44,7 +46,8 @@ impl Environment {
         open_disk: OpenDisk,
         recovery: Rc<dyn Recovery>,
     ) -> Self {
-        Self { network, store, open_disk, recovery, fence_agent: None, trace: None }
+        let observer = Rc::default();
+        Self { network, store, open_disk, recovery, fence_agent: None, trace: None, observer }
     }
 }
 
@@ -148,6 +151,7 @@ impl Member {
             duties: Duties::new(),
             locks: Locks::new(Client::new(ClientSettings { trace_modes, ..settings.locks })),
             calls: Calls::default(),
+            register: Register::default(),
             tasks: Tasks::default(),
         });
         // From here on, dropping this future drops the member and so stops its tasks.
@@ -179,6 +183,7 @@ impl Member {
         }
         let Some(slot) = core.slot().filter(|_| !core.is_over()) else { return Ok(None) };
         member.slot = slot;
+        core.become_observed();
         let took_ms = began.elapsed().as_millis();
         tracing::info!(node = settings.name, member = incarnation.0, slot, took_ms, "joined");
         Ok(Some(member))

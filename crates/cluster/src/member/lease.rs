@@ -77,6 +77,7 @@ impl Core {
             if before != Instant::ORIGIN {
                 let (node, lapse_ms) = (&self.candidate.name, before.elapsed().as_millis());
                 tracing::warn!(node, lapse_ms, "the lease was renewed late; this node was paused");
+                self.environment.observer.count(|totals| &mut totals.late_renewals);
             }
             self.announce();
         }

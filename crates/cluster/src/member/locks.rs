@@ -19,6 +19,7 @@ use super::records::RecordCallers;
 use super::{Core, Demoter};
 use crate::TraceEvent;
 use crate::clock::Alarm;
+use crate::observer::Actor;
 use crate::protocol::ToMaster;
 
 /// A wait must be this old before it excuses a late demote.
@@ -84,6 +85,8 @@ pub struct Holder {
     core: Rc<Core>,
     lock: LockId,
     mode: Mode,
+    /// Its place in the register.
+    key: usize,
 }
 
 impl Holder {
@@ -105,6 +108,7 @@ impl std::fmt::Debug for Holder {
 
 impl Drop for Holder {
     fn drop(&mut self) {
+        self.core.end_hold(self.key);
         self.core.drive(|client, now| client.unhold(self.lock, now));
     }
 }
@@ -114,6 +118,8 @@ struct Waiter {
     core: Rc<Core>,
     lock: LockId,
     ticket: Option<Ticket>,
+    /// Its place in the register.
+    key: usize,
 }
 
 impl Future for Waiter {
@@ -139,6 +145,7 @@ impl Future for Waiter {
 
 impl Drop for Waiter {
     fn drop(&mut self) {
+        self.core.end_wait(self.key);
         let Some(ticket) = self.ticket else { return };
         let waits = &self.core.locks.waits;
         if !matches!(waits.borrow().get(&ticket), Some(Outcome::Known(_))) {
@@ -158,7 +165,7 @@ enum Started {
 
 impl Core {
     fn holder(self: &Rc<Self>, lock: LockId, mode: Mode) -> Holder {
-        Holder { core: Rc::clone(self), lock, mode }
+        Holder { core: Rc::clone(self), lock, mode, key: self.begin_hold(lock) }
     }
 
     pub(super) fn acquire(
@@ -176,7 +183,8 @@ impl Core {
             Some(Acquired::Held(mode)) => Started::Settled(Ok(self.holder(lock, mode))),
             Some(Acquired::Failed(error)) => Started::Settled(Err(error)),
             Some(Acquired::Waiting(ticket)) => {
-                Started::Waiting(Waiter { core: Rc::clone(self), lock, ticket: Some(ticket) })
+                let (core, key) = (Rc::clone(self), self.begin_wait(lock, request.mode));
+                Started::Waiting(Waiter { core, lock, ticket: Some(ticket), key })
             }
         };
         async move {
@@ -231,7 +239,8 @@ impl Core {
         }
         let locks = &self.locks;
         let client = &mut *locks.client.borrow_mut();
-        let result = event(client, now());
+        self.register.latest.set(now());
+        let result = event(client, self.register.latest.get());
         while let Some(action) = client.poll_action() {
             match action {
                 ClientAction::Send { to, message } => {
@@ -240,6 +249,10 @@ impl Core {
                 ClientAction::Granted { ticket, mode, .. } => locks.settle(ticket, Ok(mode)),
                 ClientAction::Failed { ticket, error } => locks.settle(ticket, Err(error)),
                 ClientAction::Demote { lock, from, to } => {
+                    let observer = &self.environment.observer;
+                    if observer.is_sampling() && client.is_called_back(lock) {
+                        observer.note_handoff(lock);
+                    }
                     let mut demotes = locks.demotes.borrow_mut();
                     if demotes.is_empty() {
                         locks.demotes_waiting.notify_one();
@@ -285,7 +298,7 @@ impl Core {
                 };
                 let core = Rc::clone(&self);
                 self.tasks.spawn(async move {
-                    match work.await {
+                    match Actor::Demote(lock).awaits(work).await {
                         Ok(()) => drop(core.drive(|client, now| client.demoted(lock, now))),
                         Err(error) => core.give_up(&format!("it could not demote {lock}: {error}")),
                     }

@@ -7,6 +7,7 @@
 mod anchor;
 mod calls;
 mod duties;
+mod inspect;
 mod join;
 mod lease;
 mod locks;
@@ -30,6 +31,7 @@ use self::anchor::Anchor;
 use self::calls::Calls;
 pub use self::calls::{CallError, CallHandler};
 use self::duties::Duties;
+use self::inspect::Register;
 pub use self::join::{Environment, JoinError, MemberSettings, OpenDisk};
 use self::lease::Lease;
 pub use self::locks::Holder;
@@ -217,6 +219,7 @@ struct Core {
     duties: Duties,
     locks: Locks,
     calls: Calls,
+    register: Register,
     tasks: Tasks,
 }
 

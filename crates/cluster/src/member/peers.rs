@@ -147,7 +147,7 @@ impl Core {
         let attempt = async {
             let mut connection = self.environment.network.connect(address, Service::Calls).await?;
             let roster_epoch = self.view.borrow().roster_epoch;
-            connection.sender.send(&CallOpening { from: self.incarnation, to, roster_epoch });
+            connection.sender.send(&CallOpening::Peer { from: self.incarnation, to, roster_epoch });
             // Another process may have the port by now, and must not be taken for a route.
             connection.receiver.receive::<CallFrame>().await.map(|_| connection)
         };
@@ -178,10 +178,15 @@ impl Core {
 
     async fn welcome(self: Rc<Self>, mut connection: Connection) {
         let opening = timeout(ABANDONED, connection.receiver.receive()).await;
-        let Ok(Ok(CallOpening { from, to, roster_epoch })) = opening else { return };
-        if to != self.incarnation {
-            return;
-        }
+        let (from, roster_epoch) = match opening {
+            Ok(Ok(CallOpening::Peer { from, to, roster_epoch })) if to == self.incarnation => {
+                (from, roster_epoch)
+            }
+            Ok(Ok(CallOpening::Inspect { to, question })) if to == self.incarnation => {
+                return self.answer(question, &connection.sender).await;
+            }
+            _ => return,
+        };
         self.until(|| self.view.borrow().epoch >= roster_epoch).await;
         if !self.view.borrow().is_live(from) {
             return;

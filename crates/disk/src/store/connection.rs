@@ -209,10 +209,13 @@ impl Connection {
     }
 
     async fn answer(self: Rc<Self>, request: Request, payload: Bytes, cost: usize) {
+        let meter = self.host.export.meters.of_loop(self.host.index);
+        meter.begin();
         let (error, payload) = match self.perform(request, payload).await {
             Ok(payload) => (0, payload),
             Err(code) => (code, Bytes::new()),
         };
+        meter.end(&request, error);
         let reply = Reply {
             error,
             cookie: request.cookie,

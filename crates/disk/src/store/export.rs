@@ -14,6 +14,7 @@ use rustix::time::{ClockId, clock_gettime};
 
 use super::access::{Access, Gate};
 use super::error::{AtPath, StoreError};
+use super::traffic::Meters;
 use super::volatile::VolatileCache;
 use super::volume::{Lane, Route, Volume};
 use super::{StoreSettings, host};
@@ -31,6 +32,7 @@ pub struct Export {
     pub transport: Transport,
     pub volume: Arc<Volume>,
     pub access: Access,
+    pub meters: Meters,
     volatile: Option<VolatileCache>,
     trace: Option<File>,
     old_copy_marker: PathBuf,
@@ -52,6 +54,7 @@ impl Export {
         Ok(Self {
             transport: settings.transport,
             access: Access::open(directory)?,
+            meters: Meters::default(),
             volatile: settings
                 .lose_unflushed_writes
                 .then(|| VolatileCache::new(Arc::clone(&volume))),

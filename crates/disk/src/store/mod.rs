@@ -14,6 +14,7 @@ mod host;
 mod loops;
 mod negotiation;
 mod socket;
+mod traffic;
 mod volatile;
 mod volume;
 
@@ -29,6 +30,8 @@ use tokio::sync::oneshot;
 pub use self::error::StoreError;
 use self::export::Export;
 use self::loops::{Loops, Message};
+
+pub use self::traffic::Traffic;
 
 const MOST_EVENT_LOOPS: usize = 8;
 
@@ -106,6 +109,10 @@ impl Store {
 
     pub fn address(&self) -> SocketAddr {
         self.address
+    }
+
+    pub fn traffic(&self) -> Traffic {
+        self.export.meters.total()
     }
 
     /// Serves until the process is killed.

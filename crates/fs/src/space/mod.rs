@@ -23,6 +23,7 @@ pub(crate) use self::shortage::Search;
 use self::shortage::Shortage;
 use self::survey::Bearings;
 use self::usage::OthersUsage;
+pub use self::usage::read_usage;
 use crate::interface::InodeId;
 use crate::signal::Signal;
 use crate::storage::{Step, Stop, Transaction, Want};

@@ -4,7 +4,8 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use glockworks_format::{BLOCK_BYTES, Geometry, Inode};
+use glockworks_disk::Disk;
+use glockworks_format::{BLOCK_BYTES, Geometry, Inode, VolumeError, read_geometry};
 use glockworks_runtime::{Instant, now};
 
 use super::{Room, reserve_per_group};
@@ -32,6 +33,17 @@ impl Tally {
         self.blocks += slot.slot_blocks.get();
         self.inodes += slot.slot_inodes.get();
         self.last_freed_groups.push(slot.last_freed_group());
+    }
+
+    fn usage(&self, geometry: &Geometry) -> Usage {
+        let (free_blocks, total_blocks) = self.free_of(Room::Blocks, geometry);
+        let (free_inodes, total_inodes) = self.free_of(Room::Inodes, geometry);
+        Usage {
+            total_bytes: total_blocks * BLOCK_BYTES,
+            free_bytes: free_blocks * BLOCK_BYTES,
+            total_inodes,
+            free_inodes,
+        }
     }
 
     /// How much of such room is free, and how much there is.
@@ -90,14 +102,19 @@ impl Node {
             }
             _ => self.tally_others().await?,
         };
-        let tally = self.with_own_slot(others).await?;
-        let (free_blocks, total_blocks) = tally.free_of(Room::Blocks, &self.geometry);
-        let (free_inodes, total_inodes) = tally.free_of(Room::Inodes, &self.geometry);
-        Ok(Usage {
-            total_bytes: total_blocks * BLOCK_BYTES,
-            free_bytes: free_blocks * BLOCK_BYTES,
-            total_inodes,
-            free_inodes,
-        })
+        Ok(self.with_own_slot(others).await?.usage(&self.geometry))
     }
+}
+
+/// For those who are not nodes. It takes no lock, and may be a few seconds old.
+pub async fn read_usage(disk: &dyn Disk) -> std::result::Result<Usage, VolumeError> {
+    let geometry = read_geometry(disk).await?;
+    let range = geometry.slot_table();
+    let table = disk.read(range.start, (range.end - range.start) as usize).await?;
+    let mut tally = Tally::default();
+    for (slot, sector) in (0..).zip(table.chunks(geometry.sector_bytes())) {
+        geometry.verify(sector, geometry.inode_place(geometry.slot_inode(slot)))?;
+        tally.add(Inode::view(sector));
+    }
+    Ok(tally.usage(&geometry))
 }

@@ -10,16 +10,18 @@ use serde::{Deserialize, Serialize};
 use super::Master;
 use super::shard::Shard;
 use crate::message::Held;
-use crate::records::HeldRecord;
-use crate::{Blocked, Epoch, Incarnation, LockId, Mode, ShardId, Tenure};
+use crate::records::{HeldRecord, Owner, Range, RecordMode, Target};
+use crate::{Blocked, Epoch, Incarnation, Kind, LockId, Mode, ShardId, Tenure};
 
-/// Totals since the master started, but for the first three.
+/// Totals since the master started, but for the first four.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct MasterCounters {
     pub locks: u64,
     /// (Lock, holder) pairs.
     pub holdings: u64,
     pub contended_locks: u64,
+    /// Requests that wait for another application's record lock.
+    pub record_waiters: u64,
     pub requests: u64,
     pub grants: u64,
     pub refusals: u64,
@@ -67,6 +69,26 @@ pub struct CallbackDump {
     pub excuse: Option<Blocked>,
 }
 
+/// One file's record locks of one family, some of which are awaited.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RecordDump {
+    pub target: Target,
+    /// Only what is in some waiter's way.
+    pub holders: Vec<RecordClaim>,
+    /// The oldest first, each with the places among `holders` of those in its way.
+    pub waiters: Vec<(RecordClaim, Vec<usize>)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordClaim {
+    pub member: Incarnation,
+    pub owner: Owner,
+    pub mode: RecordMode,
+    pub range: Range,
+    /// As far as this master knows: it starts again when the shard moves.
+    pub age: Duration,
+}
+
 impl LockDump {
     fn longest_wait(&self) -> Option<Duration> {
         let callbacks = self.callbacks.iter().map(|callback| callback.age);
@@ -81,6 +103,7 @@ impl Master {
             locks: total(|shard| shard.glocks.len()) as u64,
             holdings: total(Shard::holdings) as u64,
             contended_locks: total(|shard| shard.glocks.contended().count()) as u64,
+            record_waiters: total(|shard| shard.records.waiters()) as u64,
             ..self.context.counters
         }
     }
@@ -97,6 +120,23 @@ impl Master {
         dumps.sort_by_cached_key(|dump| Reverse(dump.longest_wait()));
         dumps.truncate(limit);
         dumps
+    }
+
+    /// Up to `limit` files whose record locks are awaited, the longest wait first.
+    pub fn dump_records(&self, now: Instant, limit: usize) -> Vec<RecordDump> {
+        let mut dumps: Vec<_> = self.shards.values().flat_map(|it| it.records.dump(now)).collect();
+        dumps.sort_by_key(|dump| Reverse(dump.waiters[0].0.age));
+        dumps.truncate(limit);
+        dumps
+    }
+
+    /// Leaves out the inodes that have no host, and those of other masters.
+    pub fn hosts(&self, inodes: &[u64]) -> Vec<(u64, Incarnation)> {
+        let host = |&inode: &u64| {
+            let dump = self.dump_lock(LockId::new(Kind::Host, inode, 0), self.context.now)?;
+            Some((inode, dump.holders.first()?.0))
+        };
+        inodes.iter().filter_map(host).collect()
     }
 
     /// `None` if the lock belongs to another master.

@@ -16,7 +16,9 @@ use std::time::Duration;
 use glockworks_runtime::Instant;
 
 pub use self::blame::Fault;
-pub use self::inspect::{CallbackDump, LockDump, MasterCounters, ShardDump, WaiterDump};
+pub use self::inspect::{
+    CallbackDump, LockDump, MasterCounters, RecordClaim, RecordDump, ShardDump, WaiterDump,
+};
 use self::shard::Shard;
 use crate::message::Session;
 use crate::{Epoch, Incarnation, ShardId, ToClient, ToMaster};

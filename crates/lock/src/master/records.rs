@@ -2,11 +2,19 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use glockworks_runtime::Instant;
+
 use super::peers::Scope;
+use super::{RecordClaim, RecordDump};
 use crate::records::{
-    Answer, Conflict, Family, FromOwner, HeldRecord, Holding, Owner, Range, RecordMode, Target,
+    Answer, Conflict, Family, FromOwner, HeldRecord, Holding, Owner, Range, RecordMode, Since,
+    Target,
 };
 use crate::{Incarnation, RequestId, ToClient};
+
+/// Bound what one file adds to a dump.
+const MOST_WAITERS_SHOWN: usize = 200;
+const MOST_BLOCKERS_SHOWN: usize = 8;
 
 /// An owner, anywhere in the cluster.
 type Party = (Incarnation, u64);
@@ -32,6 +40,7 @@ struct Raise {
     owner: Owner,
     mode: RecordMode,
     range: Range,
+    since: Since,
 }
 
 impl RecordTable {
@@ -48,7 +57,8 @@ impl RecordTable {
         let file = self.files.entry(target).or_default();
         match message {
             FromOwner::Raise { id, owner, mode, range, wait } => {
-                let raise = Raise { member, id, owner, mode, range };
+                let since = Since(scope.context.now);
+                let raise = Raise { member, id, owner, mode, range, since };
                 reply(member, target, id, file.request(raise, wait, target.family), scope);
             }
             FromOwner::Lower { id, owner, range, keeps } => {
@@ -92,7 +102,7 @@ impl RecordTable {
         for &HeldRecord { target, owner, mode, range } in report {
             let file = self.files.entry(target).or_default();
             let holding = file.held.entry((member, owner.id)).or_default();
-            holding.pid = owner.pid;
+            (holding.pid, holding.since) = (owner.pid, Since(scope.context.now));
             holding.set(range, mode);
         }
         for target in lowered {
@@ -124,12 +134,40 @@ impl RecordTable {
             })
         })
     }
+
+    pub fn waiters(&self) -> usize {
+        self.files.values().map(|file| file.waiters.len()).sum()
+    }
+
+    pub fn dump(&self, now: Instant) -> impl Iterator<Item = RecordDump> {
+        let awaited = self.files.iter().filter(|(_, file)| !file.waiters.is_empty());
+        awaited.map(move |(&target, file)| file.dump(target, now))
+    }
 }
 
 impl File {
+    fn dump(&self, target: Target, now: Instant) -> RecordDump {
+        let mut dump = RecordDump { target, holders: Vec::new(), waiters: Vec::new() };
+        for waiter in self.waiters.iter().take(MOST_WAITERS_SHOWN) {
+            let place = |(party, Conflict { member, pid, mode, range }): (Party, Conflict)| {
+                let (owner, age) = (Owner { id: party.1, pid }, now - self.held[&party].since.0);
+                let claim = RecordClaim { member, owner, mode, range, age };
+                dump.holders.iter().position(|&known| known == claim).unwrap_or_else(|| {
+                    dump.holders.push(claim);
+                    dump.holders.len() - 1
+                })
+            };
+            let blockers = waiter.blockers(&self.held).take(MOST_BLOCKERS_SHOWN).map(place);
+            let Raise { member, owner, mode, range, since, .. } = *waiter;
+            let claim = RecordClaim { member, owner, mode, range, age: now - since.0 };
+            dump.waiters.push((claim, blockers.collect()));
+        }
+        dump
+    }
+
     fn request(&mut self, raise: Raise, wait: bool, family: Family) -> Answer {
         let Some((_, conflict)) = raise.blockers(&self.held).next() else {
-            raise.apply(&mut self.held);
+            raise.apply(&mut self.held, raise.since);
             return Answer::Done;
         };
         if !wait {
@@ -146,7 +184,7 @@ impl File {
         self.waiters.retain(|waiter| {
             let blocked = waiter.blockers(&self.held).next().is_some();
             if !blocked {
-                waiter.apply(&mut self.held);
+                waiter.apply(&mut self.held, Since(scope.context.now));
                 reply(waiter.member, target, waiter.id, Answer::Done, scope);
             }
             blocked
@@ -184,8 +222,11 @@ impl Raise {
         conflicts(held, self.party(), self.mode, self.range)
     }
 
-    fn apply(&self, held: &mut BTreeMap<Party, Holding>) {
+    fn apply(&self, held: &mut BTreeMap<Party, Holding>, now: Since) {
         let holding = held.entry(self.party()).or_default();
+        if holding.is_empty() {
+            holding.since = now;
+        }
         holding.pid = self.owner.pid;
         holding.raise(self.range, self.mode);
     }

@@ -46,7 +46,7 @@ impl Barrier {
     }
 
     fn read(&self, node: u64, pages: Range<u64>) -> io::Result<()> {
-        let file = open_node(&File::open(&*self.mount_point)?, node)?;
+        let file = open_node(&File::open(&*self.mount_point)?, node, libc::O_RDONLY)?;
         posix_fadvise(&file, 0, 0, PosixFadviseAdvice::POSIX_FADV_RANDOM)?;
         let sink = File::options().write(true).open("/dev/null")?;
         for page in pages {
@@ -65,10 +65,10 @@ impl Barrier {
 
 /// Opens an inode that the kernel has cached, with no need for a name.
 #[expect(unsafe_code, reason = "there is no safe wrapper for this call")]
-fn open_node(mount: &File, node: u64) -> io::Result<OwnedFd> {
+pub fn open_node(mount: &File, node: u64, flags: i32) -> io::Result<OwnedFd> {
     // A `file_handle`: its length, FUSE's type, then the node's two halves and its generation.
     let handle: [u32; 5] = [12, 0x81, (node >> 32) as u32, node as u32, 0];
-    let flags = libc::O_RDONLY | libc::O_CLOEXEC;
+    let flags = flags | libc::O_CLOEXEC;
     // SAFETY: the kernel only reads `handle`, and no more of it than its first field says.
     let descriptor = Errno::result(unsafe {
         libc::syscall(libc::SYS_open_by_handle_at, mount.as_raw_fd(), handle.as_ptr(), flags)

@@ -22,7 +22,7 @@ use glockworks_runtime::{Instant, now};
 use nix::errno::Errno;
 use rustc_hash::FxHashMap;
 
-pub use self::barrier::Barrier;
+pub use self::barrier::{Barrier, open_node};
 pub use self::callers::Caller;
 pub use self::changes::Place;
 use self::familiarity::Familiarity;

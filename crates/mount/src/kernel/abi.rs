@@ -45,6 +45,28 @@ pub mod opcode {
     pub const FALLOCATE: u32 = 43;
     pub const RENAME2: u32 = 45;
     pub const LSEEK: u32 = 46;
+
+    /// The system call that an operator would know it by.
+    pub fn name(opcode: u32) -> &'static str {
+        match opcode {
+            LOOKUP => "lookup",
+            GETATTR => "stat",
+            SETATTR => "setattr",
+            READLINK => "readlink",
+            SYMLINK | MKNOD | MKDIR | LINK | CREATE => "create",
+            UNLINK | RMDIR => "remove",
+            RENAME | RENAME2 => "rename",
+            OPEN | OPENDIR => "open",
+            FLUSH | RELEASE | RELEASEDIR => "close",
+            READ => "read",
+            WRITE => "write",
+            READDIR => "readdir",
+            FSYNC | FSYNCDIR => "fsync",
+            SETXATTR | GETXATTR | LISTXATTR | REMOVEXATTR => "xattr",
+            GETLK | SETLK | SETLKW => "lock",
+            _ => "other",
+        }
+    }
 }
 
 pub mod notification {

@@ -1,10 +1,13 @@
 //! A request that is owed exactly one reply.
 
+use bytes::Bytes;
+use glockworks_cluster::observer::Errand;
 use glockworks_fs::interface::{Error, InodeId};
 use nix::errno::Errno;
 use zerocopy::{Immutable, IntoBytes};
 
 use crate::cache::Caller;
+use crate::kernel::abi::{InHeader, opcode};
 use crate::kernel::{Device, Request};
 
 /// Fails with `EIO` if it is dropped unanswered, as all are when the node is fenced.
@@ -45,6 +48,14 @@ impl Call {
 
     pub fn caller(&self) -> Caller {
         Caller { thread: self.thread(), inode: self.inode, may_block: false }
+    }
+
+    /// Call before anything has been taken from the request.
+    pub fn errand(&self) -> Errand {
+        let InHeader { unique, thread, opcode: operation, .. } = self.request.header;
+        let is_a_name = matches!(operation, opcode::LOOKUP | opcode::UNLINK | opcode::RMDIR);
+        let name = if is_a_name { self.request.body.clone() } else { Bytes::new() };
+        Errand { number: unique, thread, operation, inode: self.inode.0, name }
     }
 
     pub fn reply(&mut self, message: &(impl IntoBytes + Immutable + ?Sized)) -> Outcome {

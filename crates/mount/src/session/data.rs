@@ -69,7 +69,7 @@ impl<F: Operations> Session<F> {
         let wanted = self.cache.streams.borrow_mut().advance(inode, read, size);
         for (pages, place) in wanted {
             let session = Rc::clone(self);
-            self.start(async move {
+            self.start(None, async move {
                 if let Ok(data) = session.filesystem.fill(inode, pages, false).await {
                     let _recalled_meanwhile = place.send(data);
                 }

@@ -16,6 +16,7 @@ use std::task::{Context, Waker};
 use std::time::Duration;
 
 use glockworks_cluster::RecordLocks;
+use glockworks_cluster::observer::{Actor, Errand, Observer};
 use glockworks_fs::interface::{Error, Operations};
 use glockworks_runtime::{Tasks, sleep};
 use nix::errno::Errno;
@@ -34,6 +35,7 @@ pub struct Session<F> {
     records: RecordLocks,
     cache: Rc<KernelCache>,
     handles: Rc<RefCell<Handles>>,
+    observer: Rc<Observer>,
     retries: RefCell<Retries>,
     /// By request. Dropping the sender interrupts the wait.
     lock_waiters: RefCell<FxHashMap<u64, oneshot::Sender<()>>>,
@@ -51,6 +53,7 @@ impl<F: Operations> Session<F> {
         records: RecordLocks,
         cache: Rc<KernelCache>,
         handles: Rc<RefCell<Handles>>,
+        observer: Rc<Observer>,
     ) -> Rc<Self> {
         cache.root.set(filesystem.root());
         Rc::new(Self {
@@ -58,6 +61,7 @@ impl<F: Operations> Session<F> {
             records,
             cache,
             handles,
+            observer,
             retries: RefCell::default(),
             lock_waiters: RefCell::default(),
             parked: Tasks::default(),
@@ -80,6 +84,7 @@ impl<F: Operations> Session<F> {
         }
         let inode = self.cache.inode_of(request.header.node);
         let mut call = Call::new(request, inode, self.cache.device.clone());
+        self.observer.note_call(code, inode.0);
         self.cache.heard_from(call.thread());
         if !self.cache.kernel.get().invalidation_awaits_writeback
             && self.cache.barrier.is_caller(call.thread())
@@ -96,7 +101,7 @@ impl<F: Operations> Session<F> {
         macro_rules! start {
             ($handler:ident) => {{
                 let session = Rc::clone(self);
-                self.start(async move {
+                self.start(Some(call.errand()), async move {
                     if let Err(failure) = session.$handler(&mut call).await {
                         session.fail(&mut call, failure);
                     }
@@ -172,13 +177,15 @@ impl<F: Operations> Session<F> {
     }
 
     /// Most calls are answered from the node's caches, and never become a task.
-    fn start(self: &Rc<Self>, work: impl Future<Output = ()> + 'static) {
+    fn start(self: &Rc<Self>, errand: Option<Errand>, work: impl Future<Output = ()> + 'static) {
+        let actor = errand.as_ref().map_or(Actor::Node, |errand| Actor::Call(errand.number));
         let mut work = Box::pin(work);
-        if work.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending() {
-            let session = Rc::clone(self);
+        if actor.does(|| work.as_mut().poll(&mut Context::from_waker(Waker::noop()))).is_pending() {
+            let (session, listed) = (Rc::clone(self), errand.map(|it| self.observer.park(it)));
             self.parked_count.update(|count| count + 1);
             self.parked.spawn(async move {
-                work.await;
+                actor.awaits(work).await;
+                drop(listed);
                 session.parked_count.update(|count| count - 1);
             });
         }
@@ -200,6 +207,9 @@ impl<F: Operations> Session<F> {
                 Errno::from_raw(error.errno())
             }
         };
+        if errno == Errno::EIO {
+            self.observer.note_failed_call();
+        }
         call.fail(errno);
     }
 
