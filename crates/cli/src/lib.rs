@@ -10,6 +10,7 @@ mod local;
 mod manual;
 mod ownership;
 mod progress;
+mod repair;
 mod roles;
 mod size;
 mod system;
@@ -38,7 +39,7 @@ enum Command {
     Status(inspect::status::Arguments),
     /// Show the locks that someone is waiting for, and who holds them
     Locks(inspect::locks::Arguments),
-    /// Check the volume, changing nothing; exit with 0 only if it is clean
+    /// Check the volume, or repair it; exit with 0 only if it is clean
     Fsck(volume::FsckArguments),
     /// Write the configuration and certificates for a cluster of separate machines
     Init(init::Arguments),

@@ -6,13 +6,15 @@ use std::rc::Rc;
 use anyhow::{Context, Result, ensure};
 use glockworks_disk::{Disk, Store, StoreClient, StoreSettings};
 use glockworks_format::{
-    CLUSTER_AREA, Layout, MkfsError, MkfsOptions, Progress, Report, SuperblockError, VolumeError,
-    mkfs, read_geometry,
+    CLUSTER_AREA, Layout, MkfsError, MkfsOptions, Report, SuperblockError, VolumeError, mkfs,
+    read_geometry,
 };
 use glockworks_runtime::block_on;
 use serde::Serialize;
 
 use crate::config::{Config, ConfigArgument};
+use crate::progress::Stages;
+use crate::repair;
 use crate::roles::{self, store};
 use crate::wiring::Wiring;
 
@@ -35,6 +37,8 @@ pub struct FsckArguments {
     /// Print the report as one line of JSON
     #[arg(long)]
     json: bool,
+    #[command(flatten)]
+    repair: repair::Arguments,
 }
 
 pub fn format(arguments: &FormatArguments) -> Result<()> {
@@ -105,44 +109,45 @@ struct Verdict {
 
 pub fn fsck(arguments: &FsckArguments) -> Result<()> {
     let config = arguments.config.load()?;
-    let verdict = block_on(check(&config))?;
-    if arguments.json {
-        println!("{}", serde_json::to_string(&verdict)?);
-    } else {
-        println!("{}", verdict.report);
-        if !verdict.clean && verdict.in_use_by > 0 {
-            println!("These may only be changes in progress. Stop the nodes, and check again.");
+    block_on(async {
+        let (disk, own_store) = match Wiring::new(&config, None)?.reach_disk().await {
+            Ok(disk) => (disk, None),
+            Err(error) if !config.store_folder().exists() => return Err(error),
+            Err(_) => own_store(&config, None).await.map(|(disk, store)| (disk, Some(store)))?,
+        };
+        let users = disk.keys().await?.len();
+        if arguments.repair.repair {
+            repair::run(&arguments.repair, arguments.json, &*disk, users).await
+        } else {
+            check(&*disk, if own_store.is_some() { 0 } else { users }, arguments.json).await
         }
-    }
-    if verdict.clean { Ok(()) } else { Err(crate::AlreadyReported.into()) }
+    })
 }
 
-async fn check(config: &Config) -> Result<Verdict> {
-    let (disk, in_use_by, _own_store) = match Wiring::new(config, None)?.reach_disk().await {
-        Ok(disk) => (Rc::clone(&disk), disk.keys().await?.len(), None),
-        Err(error) if !config.store_folder().exists() => return Err(error),
-        Err(_) => {
-            let (disk, store) = own_store(config, None).await?;
-            (disk, 0, Some(store))
-        }
-    };
+async fn check(disk: &dyn Disk, in_use_by: usize, json: bool) -> Result<()> {
     if in_use_by > 0 {
         eprintln!(
             "The volume is in use by {in_use_by} nodes. The check takes no locks and changes \
              nothing, so it can be trusted only while they write nothing."
         );
     }
-    let bar = crate::progress::bar("", 0);
-    let show = |Progress { stage, done, total }| {
-        if done == 0 {
-            bar.set_message(stage);
-            bar.set_length(total);
-            bar.reset();
+    let stages = Stages::new();
+    let report = glockworks_format::fsck(disk, |progress| stages.show(progress)).await?;
+    drop(stages);
+    let clean = report.is_clean();
+    if json {
+        println!("{}", serde_json::to_string(&Verdict { clean, in_use_by, report })?);
+    } else {
+        println!("{report}");
+        match (clean, in_use_by) {
+            (true, _) => {}
+            (false, 0) => {
+                println!("`glockworks fsck --repair` shows what it would take to mend it.")
+            }
+            (false, _) => {
+                println!("These may only be changes in progress. Stop the nodes, and check again.")
+            }
         }
-        bar.set_position(done);
-    };
-    let report = glockworks_format::fsck(&*disk, show).await;
-    bar.finish_and_clear();
-    let report = report?;
-    Ok(Verdict { clean: report.is_clean(), in_use_by, report })
+    }
+    if clean { Ok(()) } else { Err(crate::AlreadyReported.into()) }
 }

@@ -220,6 +220,11 @@ impl Geometry {
         self.groups.div_ceil(self.groups_per_map_sector())
     }
 
+    pub(crate) fn groups_of_map_sector(&self, sector: u32) -> Range<u32> {
+        let first = sector * self.groups_per_map_sector();
+        first..first.saturating_add(self.groups_per_map_sector()).min(self.groups)
+    }
+
     /// The sector of the group map that tells of `group`. Its `owner` is its number in the map.
     pub fn map_place(&self, group: u32) -> Place {
         let owner = u64::from(group / self.groups_per_map_sector());
@@ -251,6 +256,10 @@ impl Geometry {
     pub fn inode_table(&self, group: u32) -> Range<u64> {
         let start = self.group_address(group) + BLOCK_BYTES;
         start..start + self.sectors(self.group_inodes.into())
+    }
+
+    pub(crate) fn first_inode_sector(&self, group: u32) -> u64 {
+        self.inode_table(group).start / self.sectors(1)
     }
 
     /// The numbers of a group's data blocks.

@@ -52,7 +52,7 @@ impl GroupHeader {
         this.free_blocks = this.block_count;
         this.free_inodes = this.inode_count;
         this.first_block.set(geometry.data_blocks(group).start);
-        this.first_inode_sector.set(first_inode_sector(geometry, group));
+        this.first_inode_sector.set(geometry.first_inode_sector(group));
         this
     }
 
@@ -68,7 +68,7 @@ impl GroupHeader {
         let group = self.header.owner.get() as u32;
         require(
             self.first_block == geometry.data_blocks(group).start
-                && self.first_inode_sector == first_inode_sector(geometry, group)
+                && self.first_inode_sector == geometry.first_inode_sector(group)
                 && self.block_count() == geometry.data_blocks_per_group()
                 && self.inode_count() == geometry.inodes_per_group(),
             "disagrees with the superblock",
@@ -95,6 +95,10 @@ impl GroupHeader {
     /// One bit for each data block.
     pub(crate) fn block_bitmap(&self) -> &[U64] {
         &self.block_bitmap[..self.block_count().div_ceil(64) as usize]
+    }
+
+    pub(crate) fn has_same_marks(&self, other: &Self) -> bool {
+        self.block_bitmap == other.block_bitmap && self.inode_bitmap == other.inode_bitmap
     }
 
     /// The places in the inode table that are in use.
@@ -221,8 +225,4 @@ impl GroupHeader {
     pub fn index_of(&self, inode: u64) -> u64 {
         inode::sector_number(inode).wrapping_sub(self.first_inode_sector.get())
     }
-}
-
-fn first_inode_sector(geometry: &Geometry, group: u32) -> u64 {
-    geometry.inode_table(group).start / geometry.sector_bytes() as u64
 }

@@ -33,6 +33,10 @@ impl GroupMap {
         sector[byte] |= mask;
     }
 
+    pub(crate) fn bits(sector: &[u8]) -> &[u8] {
+        &sector[BITS_START..]
+    }
+
     fn locate(sector: &[u8], group: u32) -> (usize, u8) {
         let capacity = Self::capacity(sector.len() as u32);
         assert_eq!(Header::view(sector).owner.get(), u64::from(group / capacity), "wrong sector");

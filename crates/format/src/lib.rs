@@ -17,6 +17,7 @@ mod inode;
 mod items;
 pub mod journal;
 mod mkfs;
+mod repair;
 mod superblock;
 mod tree;
 mod volume;
@@ -33,6 +34,7 @@ pub use items::{
 };
 pub use journal::{Replayed, replay};
 pub use mkfs::{MkfsError, MkfsOptions, mkfs};
+pub use repair::{Action, Repair, RepairError};
 pub use superblock::{FORMAT_VERSION, SUPERBLOCK_BYTES, SuperblockError};
 pub use tree::{Blocks, BlocksMut, Key, Tree, VALUE_BYTES_MAX};
 pub use volume::{VolumeError, read_geometry};

@@ -2,17 +2,15 @@
 //! is on the disk lacks the new volume's id, and so can never pass for its metadata.
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
 use glockworks_disk::{Disk, DiskError};
 use glockworks_runtime::{random, wall_clock};
 
 use crate::journal::Ring;
+use crate::volume::write_durably;
 use crate::{
     BLOCK_BYTES, CLUSTER_AREA, FileType, Geometry, GroupHeader, GroupMap, Inode, Layout,
     LayoutError, SUPERBLOCK_BYTES, SuperblockError, Time, seal,
 };
-
-const WRITES_IN_FLIGHT: usize = 64;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct MkfsOptions {
@@ -46,21 +44,23 @@ pub async fn mkfs(disk: &dyn Disk, options: MkfsOptions) -> Result<Geometry, Mkf
 
     // Other formats keep signatures just past the first block, so that goes too.
     disk.discard(0, CLUSTER_AREA.end).await?;
-    let journals = (0..geometry.slots()).map(|slot| {
-        let ring = Ring::empty(&geometry, slot, random());
-        let header = ring.header(ring.head());
-        (header.address, header.bytes)
-    });
-    let others =
-        [slot_table(&geometry), group_map(&geometry), first_group(&geometry), root(&geometry)];
-    stream::iter(journals.chain(others))
-        .map(|(address, bytes)| disk.write(address, bytes))
-        .buffer_unordered(WRITES_IN_FLIGHT)
-        .try_collect::<()>()
-        .await?;
-    disk.flush().await?;
+    let journals = (0..geometry.slots()).map(|slot| empty_journal(&geometry, slot));
+    let others = [
+        slot_table(&geometry, 0, 1),
+        group_map(&geometry),
+        first_group(&geometry),
+        root(&geometry),
+    ];
+    write_durably(disk, journals.chain(others)).await?;
     disk.write_forced(0, geometry.to_superblock().into()).await?;
     Ok(geometry)
+}
+
+/// The header that disowns whatever is in the journal.
+pub(crate) fn empty_journal(geometry: &Geometry, slot: u32) -> (u64, Bytes) {
+    let ring = Ring::empty(geometry, slot, random());
+    let header = ring.header(ring.head());
+    (header.address, header.bytes)
 }
 
 fn sealed_sectors(geometry: &Geometry, count: u32, fill: impl Fn(u32, &mut [u8])) -> Bytes {
@@ -72,13 +72,16 @@ fn sealed_sectors(geometry: &Geometry, count: u32, fill: impl Fn(u32, &mut [u8])
     bytes.into()
 }
 
-fn slot_table(geometry: &Geometry) -> (u64, Bytes) {
+/// Slots that list nothing. The first counts all the `blocks` and `inodes` in use.
+pub(crate) fn slot_table(geometry: &Geometry, blocks: u64, inodes: u64) -> (u64, Bytes) {
     let bytes = sealed_sectors(geometry, geometry.slots(), |slot, sector| {
         let id = geometry.slot_inode(slot);
         let inode = Inode::initialize(sector, geometry, id, FileType::Regular.mode_bits());
         inode.links.set(1);
-        // The root directory has to be counted somewhere.
-        inode.slot_inodes.set((slot == 0).into());
+        if slot == 0 {
+            inode.slot_blocks.set(blocks as i64);
+            inode.slot_inodes.set(inodes as i64);
+        }
     });
     (geometry.slot_table().start, bytes)
 }
@@ -103,13 +106,24 @@ fn first_group(geometry: &Geometry) -> (u64, Bytes) {
 
 fn root(geometry: &Geometry) -> (u64, Bytes) {
     let id = geometry.root_inode();
-    let clock = wall_clock();
-    let now = Time::new(clock.as_secs() as i64, clock.subsec_nanos());
     let bytes = sealed_sectors(geometry, 1, |_, sector| {
-        let root = Inode::initialize(sector, geometry, id, FileType::Directory.mode_bits() | 0o755);
+        let root = new_directory(sector, geometry, id, 0o755);
         root.links.set(2);
         root.parent.set(id);
-        (root.accessed, root.modified, root.changed) = (now, now, now);
     });
     (geometry.inode_address(id), bytes)
+}
+
+pub(crate) fn new_directory<'a>(
+    sector: &'a mut [u8],
+    geometry: &Geometry,
+    id: u64,
+    permissions: u32,
+) -> &'a mut Inode {
+    let clock = wall_clock();
+    let now = Time::new(clock.as_secs() as i64, clock.subsec_nanos());
+    let inode =
+        Inode::initialize(sector, geometry, id, FileType::Directory.mode_bits() | permissions);
+    (inode.accessed, inode.modified, inode.changed) = (now, now, now);
+    inode
 }

@@ -28,6 +28,14 @@ struct Superblock {
     groups: U32,
     group_blocks: U32,
     group_inodes: U32,
+    /// Not zero from the first write of a repair to its last.
+    under_repair: U32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Condition {
+    Usable,
+    UnderRepair,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -42,6 +50,8 @@ pub enum SuperblockError {
     Newer(u32),
     #[error("the superblock has a bad checksum; restore the volume from a backup")]
     Checksum,
+    #[error("a repair of the volume has not finished; run `glockworks fsck --repair`")]
+    UnderRepair,
     #[error("the superblock describes no possible volume: {0}")]
     Impossible(#[from] LayoutError),
     #[error("the volume has {volume} bytes but the disk only {disk}; restore the disk's size")]
@@ -52,6 +62,13 @@ pub enum SuperblockError {
 
 impl Geometry {
     pub fn from_superblock(bytes: &[u8]) -> Result<Self, SuperblockError> {
+        match Self::with_condition(bytes)? {
+            (geometry, Condition::Usable) => Ok(geometry),
+            (_, Condition::UnderRepair) => Err(SuperblockError::UnderRepair),
+        }
+    }
+
+    pub(crate) fn with_condition(bytes: &[u8]) -> Result<(Self, Condition), SuperblockError> {
         if bytes.iter().all(|&byte| byte == 0) {
             return Err(SuperblockError::Blank);
         }
@@ -77,7 +94,8 @@ impl Geometry {
             group_inodes: stored.group_inodes.get(),
         };
         geometry.check()?;
-        Ok(geometry)
+        let usable = stored.under_repair == 0;
+        Ok((geometry, if usable { Condition::Usable } else { Condition::UnderRepair }))
     }
 
     /// Checks that a disk can carry this volume.
@@ -92,6 +110,10 @@ impl Geometry {
     }
 
     pub fn to_superblock(&self) -> Vec<u8> {
+        self.superblock_in(Condition::Usable)
+    }
+
+    pub(crate) fn superblock_in(&self, condition: Condition) -> Vec<u8> {
         let mut bytes = vec![0; SUPERBLOCK_BYTES];
         *view_mut(&mut bytes) = Superblock {
             magic: MAGIC,
@@ -105,6 +127,7 @@ impl Geometry {
             groups: self.groups.into(),
             group_blocks: self.group_blocks.into(),
             group_inodes: self.group_inodes.into(),
+            under_repair: u32::from(condition == Condition::UnderRepair).into(),
         };
         let sum = checksum(&bytes[..CHECKED_BYTES]);
         view_mut::<Superblock>(&mut bytes).checksum.set(sum);

@@ -1,8 +1,12 @@
-//! Finding the volume on a disk.
+//! Finding the volume on a disk, and writing to it from outside any journal.
 
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
 use glockworks_disk::{Disk, DiskError};
 
 use crate::{Damage, Geometry, SUPERBLOCK_BYTES, SuperblockError};
+
+const WRITES_IN_FLIGHT: usize = 64;
 
 #[derive(Debug, thiserror::Error)]
 pub enum VolumeError {
@@ -21,4 +25,17 @@ pub async fn read_geometry(disk: &dyn Disk) -> Result<Geometry, VolumeError> {
     let geometry = Geometry::from_superblock(&disk.read(0, SUPERBLOCK_BYTES).await?)?;
     geometry.fits(disk.size_bytes(), disk.sector_bytes() as u32)?;
     Ok(geometry)
+}
+
+/// Takes addresses and bytes. If it is cut short, any of the sectors may have been written.
+pub(crate) async fn write_durably(
+    disk: &dyn Disk,
+    writes: impl IntoIterator<Item = (u64, Bytes)>,
+) -> Result<(), DiskError> {
+    stream::iter(writes)
+        .map(|(address, bytes)| disk.write(address, bytes))
+        .buffer_unordered(WRITES_IN_FLIGHT)
+        .try_collect::<()>()
+        .await?;
+    disk.flush().await
 }

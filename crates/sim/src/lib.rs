@@ -23,6 +23,8 @@ pub enum Subject {
     Locks,
     /// The whole file system.
     Files,
+    /// The same, followed by damage to the volume and its repair.
+    Repair,
 }
 
 impl Subject {
@@ -30,6 +32,7 @@ impl Subject {
         match self {
             Self::Locks => "locks",
             Self::Files => "files",
+            Self::Repair => "repair",
         }
     }
 
@@ -43,6 +46,7 @@ impl Subject {
         match self {
             Self::Locks => world::run(seed, replay, detail, locks::simulate()),
             Self::Files => world::run(seed, replay, detail, files::simulate()),
+            Self::Repair => world::run(seed, replay, detail, files::repair::simulate()),
         }
     }
 }

@@ -23,3 +23,11 @@ fn files_match_the_model_under_faults() {
 fn a_seed_replays_exactly() {
     common::check_replay(Subject::Files, 1);
 }
+
+#[test]
+fn a_damaged_volume_works_again_after_its_repair() {
+    let tally = common::run_seeds(Subject::Repair, 0..16);
+    for what in ["repairs", "repairs with losses", "trees compared with the model"] {
+        assert!(tally.get(what) > 0, "the seeds had no {what}");
+    }
+}

@@ -8,4 +8,5 @@ mod mishaps;
 mod self_checks;
 mod starved;
 mod strangers;
+mod upkeep;
 mod workloads;

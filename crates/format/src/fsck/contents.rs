@@ -4,7 +4,7 @@ use std::fmt::Display;
 
 use glockworks_disk::DiskError;
 
-use super::{Checker, ProblemClass};
+use super::{Checker, Met, ProblemClass};
 use crate::extended_attributes::{self, CHUNK_MASK, Head};
 use crate::unsure_links::{self, UnsureLink};
 use crate::{FileType, Inode, ItemKind, Key, VALUE_BYTES_MAX, extents};
@@ -38,9 +38,22 @@ impl Checker<'_> {
             attribute: (0, 0),
             unsure_links: Vec::new(),
         };
-        let walked = self.walk(sector, &mut |key, value| tally.add(key, value, &mut visit)).await?;
-        if walked.whole && !tally.inode.has_flag(Inode::DYING) {
-            tally.compare_with_fields(walked.nodes);
+        let (id, mut nodes, mut whole) = (tally.inode.id(), 0, true);
+        let mut meet = |met: Met<'_>| match met {
+            Met::Item(key, value) => tally.add(key, value, &mut visit),
+            Met::Node(run) => {
+                self.claim(id, run);
+                nodes += 1;
+            }
+            Met::BadNode(run, class, damage) => {
+                self.problem(class, damage);
+                self.claim(id, run);
+                whole = false;
+            }
+        };
+        self.volume.walk(sector, &mut meet).await?;
+        if whole && !tally.inode.has_flag(Inode::DYING) {
+            tally.compare_with_fields(nodes);
         }
         Ok(tally.unsure_links)
     }

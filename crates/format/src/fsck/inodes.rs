@@ -13,8 +13,6 @@ use crate::{FileType, GroupHeader, Inode, ItemKind, pending_frees};
 
 const GROUPS_IN_FLIGHT: usize = 16;
 const INODES_IN_FLIGHT_PER_GROUP: usize = 16;
-/// Free inodes between two used ones are read too, up to this many, to save a request.
-const GAP_INODES_MAX: u64 = 64;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum State {
@@ -76,7 +74,7 @@ struct Examined {
 impl Checker<'_> {
     pub(super) async fn examine_slots(&self) -> Result<Listed, DiskError> {
         let range = self.geometry.slot_table();
-        let table = self.read(range.start, (range.end - range.start) as usize).await?;
+        let table = self.volume.read(range.start, (range.end - range.start) as usize).await?;
         let mut listed = Listed::default();
         let (mut blocks, mut inodes) = (0, 0);
         for (slot, sector) in (0..).zip(table.chunks(self.geometry.sector_bytes())) {
@@ -132,12 +130,12 @@ impl Checker<'_> {
 
     pub(super) async fn examine_inodes(&self, groups: &[u32]) -> Result<Census, DiskError> {
         let total = self.report.borrow().used_inodes;
-        self.begin("inodes", total);
+        self.meter.begin("inodes", total);
         let mut census = Census { inodes: Vec::with_capacity(total as usize), ..Census::default() };
         let mut groups =
             stream::iter(groups).map(|&group| self.examine_group(group)).buffered(GROUPS_IN_FLIGHT);
         while let Some(group) = groups.try_next().await? {
-            self.advance(group.len() as u64);
+            self.meter.advance(group.len() as u64);
             for Examined { summary, parent, unsure_links } in group {
                 census.inodes.push(summary);
                 if summary.state == State::Live(FileType::Directory) {
@@ -158,23 +156,12 @@ impl Checker<'_> {
         let block = self.read_block(self.geometry.group_place(group)).await?;
         let Some(header) = block.as_deref().map(GroupHeader::view) else { return Ok(Vec::new()) };
         let used: Vec<u64> = header.used_inodes().collect();
-        let sector_bytes = self.geometry.sector_bytes();
-        let mut examined = Vec::with_capacity(used.len());
-        for span in used.chunk_by(|index, next| next - index <= GAP_INODES_MAX) {
-            let offset = |index: u64| (index - span[0]) as usize * sector_bytes;
-            let start = self.geometry.inode_table(group).start + span[0] * sector_bytes as u64;
-            let bytes = self.read(start, offset(span[span.len() - 1] + 1)).await?;
-            let mut inodes = stream::iter(span)
-                .map(|&index| {
-                    let sector = bytes.slice(offset(index)..offset(index + 1));
-                    self.examine_inode(header.inode_id(index as u32, 0), sector)
-                })
-                .buffered(INODES_IN_FLIGHT_PER_GROUP);
-            while let Some(inode) = inodes.try_next().await? {
-                examined.push(inode);
-            }
-        }
-        Ok(examined)
+        let sectors = self.volume.inodes(group, &used).await?;
+        stream::iter(used.into_iter().zip(sectors))
+            .map(|(index, sector)| self.examine_inode(header.inode_id(index as u32, 0), sector))
+            .buffered(INODES_IN_FLIGHT_PER_GROUP)
+            .try_collect()
+            .await
     }
 
     /// Only the sector number of `id` counts.

@@ -1,53 +1,56 @@
 //! Checks every structure and cross-reference of an unmounted volume. It never writes.
 //!
 //! One pass for each module: [`overlay`] the journals, load the bitmaps ([`space`]), examine every
-//! inode ([`inodes`], [`walk`], [`contents`]), then match names with inodes ([`names`]). What stays
-//! in memory is a bit for each block of the groups in use, and 24 bytes for each inode.
+//! inode ([`inodes`], [`contents`]), then match names with inodes ([`names`]). What stays in memory
+//! is a bit for each block of the groups in use, and 24 bytes for each inode.
 
 mod contents;
 mod inodes;
 mod names;
 mod overlay;
+mod progress;
+mod reader;
 mod report;
 mod space;
-mod walk;
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::fmt::Display;
 
 use bytes::Bytes;
 use glockworks_disk::{Disk, DiskError};
 
 use crate::{Geometry, Place, VolumeError, read_geometry};
-use overlay::Overlay;
+pub(crate) use names::is_legal_name;
+pub(crate) use overlay::Overlay;
+pub(crate) use progress::Meter;
+pub use progress::Progress;
+pub(crate) use reader::{Met, Reader};
 pub use report::{Problem, ProblemClass, Report};
 use space::Unclaimed;
 
-const READS_IN_FLIGHT: usize = 64;
-
-/// How far the check is through one of its stages.
-#[derive(Clone, Copy, Debug)]
-pub struct Progress {
-    pub stage: &'static str,
-    pub done: u64,
-    pub total: u64,
-}
+pub(crate) const READS_IN_FLIGHT: usize = 64;
 
 /// Damage goes in the report. An error means that the check itself could not be made.
-pub async fn fsck(
-    disk: &dyn Disk,
-    mut on_progress: impl FnMut(Progress),
-) -> Result<Report, VolumeError> {
-    let mut checker = Checker {
-        disk,
-        geometry: read_geometry(disk).await?,
-        overlay: Overlay::default(),
+pub async fn fsck(disk: &dyn Disk, on_progress: impl Fn(Progress)) -> Result<Report, VolumeError> {
+    let (geometry, meter) = (read_geometry(disk).await?, Meter::new(&on_progress));
+    let mut report = Report::default();
+    let overlay = Overlay::of_journals(disk, &geometry, &meter, &mut report).await?;
+    Ok(check(Reader { disk, geometry: &geometry, overlay: &overlay }, &meter, report).await?)
+}
+
+/// Checks all but the journals, and adds to `report`.
+pub(crate) async fn check(
+    volume: Reader<'_>,
+    meter: &Meter<'_>,
+    report: Report,
+) -> Result<Report, DiskError> {
+    let checker = Checker {
+        volume,
+        geometry: volume.geometry,
+        meter,
         unclaimed: RefCell::default(),
-        report: RefCell::default(),
-        progress: Cell::new(Progress { stage: "", done: 0, total: 0 }),
-        on_progress: RefCell::new(&mut on_progress),
+        report: RefCell::new(report),
     };
-    checker.overlay = checker.read_journals().await?;
     let groups = checker.read_groups().await?;
     let slots = checker.examine_slots().await?;
     let mut census = checker.examine_inodes(&groups).await?;
@@ -60,13 +63,11 @@ pub async fn fsck(
 
 /// Shared by the many reads in flight. No borrow is held across an `await`.
 struct Checker<'a> {
-    disk: &'a dyn Disk,
-    geometry: Geometry,
-    overlay: Overlay,
+    volume: Reader<'a>,
+    geometry: &'a Geometry,
+    meter: &'a Meter<'a>,
     unclaimed: RefCell<Unclaimed>,
     report: RefCell<Report>,
-    progress: Cell<Progress>,
-    on_progress: RefCell<&'a mut dyn FnMut(Progress)>,
 }
 
 impl Checker<'_> {
@@ -78,20 +79,6 @@ impl Checker<'_> {
         self.problem(class, format_args!("inode {inode}: {description}"));
     }
 
-    fn begin(&self, stage: &'static str, total: u64) {
-        self.progress.set(Progress { stage, done: 0, total });
-        self.advance(0);
-    }
-
-    fn advance(&self, steps: u64) {
-        self.progress.update(|progress| Progress { done: progress.done + steps, ..progress });
-        self.on_progress.borrow_mut()(self.progress.get());
-    }
-
-    async fn read(&self, address: u64, length: usize) -> Result<Bytes, DiskError> {
-        Ok(self.overlay.cover(address, self.disk.read(address, length).await?))
-    }
-
     /// Reports the block if it fails.
     fn verified(&self, block: &[u8], place: Place) -> bool {
         let verdict = self.geometry.verify(block, place);
@@ -100,7 +87,7 @@ impl Checker<'_> {
 
     /// `None` if the block is damaged, which has then been reported.
     async fn read_block(&self, place: Place) -> Result<Option<Bytes>, DiskError> {
-        let block = self.read(place.address, self.geometry.length_of(place.kind)).await?;
-        Ok(self.verified(&block, place).then_some(block))
+        let block = self.volume.block(place).await?;
+        Ok(block.map_err(|damage| self.problem(ProblemClass::BadBlock, damage)).ok())
     }
 }

@@ -12,10 +12,14 @@ use crate::block::{Check, require};
 use crate::directory::{self, Target};
 use crate::{FileType, Inode, ItemKind};
 
+pub(crate) fn is_legal_name(name: &[u8]) -> bool {
+    name != b"." && name != b".." && !name.contains(&b'/') && !name.contains(&0)
+}
+
 impl Checker<'_> {
     pub(super) async fn read_directories(&self, census: &mut Census) -> Result<(), DiskError> {
         let ids: Vec<u64> = census.directories.keys().copied().collect();
-        self.begin("directories", ids.len() as u64);
+        self.meter.begin("directories", ids.len() as u64);
         let census = RefCell::new(census);
         stream::iter(ids)
             .map(|id| self.read_directory(id, &census))
@@ -62,13 +66,12 @@ impl Checker<'_> {
         }
         let directory = census.directories.entry(id).or_default();
         (directory.entries, directory.subdirectories) = (entries, subdirectories);
-        self.advance(1);
+        self.meter.advance(1);
         Ok(())
     }
 
     fn check_spelling(&self, name: &[u8], position: u64, bucket: &[u8], index: usize) -> Check {
-        let forbidden = name == b"." || name == b".." || name.contains(&b'/') || name.contains(&0);
-        require(!forbidden, "has a forbidden name")?;
+        require(is_legal_name(name), "has a forbidden name")?;
         let hash = directory::position_of(self.geometry.volume_id(), name);
         require(hash == position, "is under the wrong hash")?;
         let repeated = directory::decode(bucket).take(index).any(|(other, _)| other == name);

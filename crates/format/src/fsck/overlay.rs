@@ -4,72 +4,84 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use glockworks_disk::Disk;
 
-use super::{Checker, ProblemClass};
-use crate::VolumeError;
+use super::{Meter, ProblemClass, Report};
 use crate::journal::Backlog;
+use crate::{Geometry, VolumeError};
 
 /// Few, because each may hold a whole journal.
 const JOURNALS_IN_FLIGHT: usize = 8;
 
-/// The sectors that replay will write, by address, each with the slot whose journal has it.
-#[derive(Default)]
-pub(super) struct Overlay(BTreeMap<u64, (u32, Bytes)>);
+/// Sectors that are yet to be written, by address.
+#[derive(Clone, Default)]
+pub(crate) struct Overlay(BTreeMap<u64, Bytes>);
 
 impl Overlay {
+    /// What replay will write. Which journals have changes, or are damaged, goes in `report`.
+    pub(crate) async fn of_journals(
+        disk: &dyn Disk,
+        geometry: &Geometry,
+        meter: &Meter<'_>,
+        report: &mut Report,
+    ) -> Result<Self, VolumeError> {
+        meter.begin("journals", geometry.slots().into());
+        let mut overlay = Self::default();
+        let mut backlogs = stream::iter(0..geometry.slots())
+            .map(async |slot| (slot, Backlog::read(disk, geometry, slot).await))
+            .buffered(JOURNALS_IN_FLIGHT);
+        while let Some((slot, backlog)) = backlogs.next().await {
+            match backlog {
+                Ok(backlog) if backlog.records == 0 => {}
+                Ok(backlog) => {
+                    report.unreplayed_slots.push(slot);
+                    let mut spans = backlog.patched(disk);
+                    while let Some((address, span)) = spans.try_next().await? {
+                        for address in overlay.add(geometry, address, &span) {
+                            let description = format_args!(
+                                "the journal of slot {slot} and another both change byte {address}"
+                            );
+                            report.add(ProblemClass::Journal, description);
+                        }
+                    }
+                }
+                Err(VolumeError::Damaged(damage)) => {
+                    report.unreadable_slots.push(slot);
+                    report.add(ProblemClass::Journal, damage);
+                }
+                Err(other) => return Err(other),
+            }
+            meter.advance(1);
+        }
+        Ok(overlay)
+    }
+
+    /// Returns the addresses of the blocks that were here already.
+    pub(crate) fn add(&mut self, geometry: &Geometry, start: u64, span: &Bytes) -> Vec<u64> {
+        let sector_bytes = geometry.sector_bytes();
+        let mut replaced = Vec::new();
+        for (address, sector) in (start..).step_by(sector_bytes).zip(span.chunks(sector_bytes)) {
+            let earlier = self.0.insert(address, span.slice_ref(sector));
+            if earlier.is_some() && geometry.journaled_length_at(address).is_some() {
+                replaced.push(address);
+            }
+        }
+        replaced
+    }
+
+    pub(crate) fn sectors(&self) -> impl Iterator<Item = (u64, Bytes)> {
+        self.0.iter().map(|(&address, sector)| (address, sector.clone()))
+    }
+
     pub(super) fn cover(&self, address: u64, bytes: Bytes) -> Bytes {
         let mut sectors = self.0.range(address..address + bytes.len() as u64).peekable();
         if sectors.peek().is_none() {
             return bytes;
         }
         let mut bytes = Vec::from(bytes);
-        for (start, (_, sector)) in sectors {
+        for (start, sector) in sectors {
             bytes[(start - address) as usize..][..sector.len()].copy_from_slice(sector);
         }
         bytes.into()
-    }
-}
-
-impl Checker<'_> {
-    pub(super) async fn read_journals(&self) -> Result<Overlay, VolumeError> {
-        self.begin("journals", self.geometry.slots().into());
-        let mut overlay = Overlay::default();
-        let mut backlogs = stream::iter(0..self.geometry.slots())
-            .map(async |slot| (slot, Backlog::read(self.disk, &self.geometry, slot).await))
-            .buffered(JOURNALS_IN_FLIGHT);
-        while let Some((slot, backlog)) = backlogs.next().await {
-            match backlog {
-                Ok(backlog) if backlog.records == 0 => {}
-                Ok(backlog) => {
-                    self.report.borrow_mut().unreplayed_slots.push(slot);
-                    let mut spans = backlog.patched(self.disk);
-                    while let Some((address, span)) = spans.try_next().await? {
-                        self.add_span(&mut overlay, slot, address, &span);
-                    }
-                }
-                Err(VolumeError::Damaged(damage)) => self.problem(ProblemClass::Journal, damage),
-                Err(other) => return Err(other),
-            }
-            self.advance(1);
-        }
-        Ok(overlay)
-    }
-
-    fn add_span(&self, overlay: &mut Overlay, slot: u32, start: u64, span: &Bytes) {
-        let sector_bytes = self.geometry.sector_bytes();
-        for (address, sector) in (start..).step_by(sector_bytes).zip(span.chunks(sector_bytes)) {
-            let earlier = overlay.0.insert(address, (slot, span.slice_ref(sector)));
-            // Once for each block, not for each of its sectors.
-            if let Some((other, _)) = earlier
-                && self.geometry.journaled_length_at(address).is_some()
-            {
-                self.problem(
-                    ProblemClass::Journal,
-                    format_args!(
-                        "the journals of slots {other} and {slot} both change byte {address}"
-                    ),
-                );
-            }
-        }
     }
 }

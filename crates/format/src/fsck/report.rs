@@ -44,6 +44,8 @@ pub struct Report {
     pub problem_count: u64,
     /// Slots whose journals hold changes. The volume was checked as replay will leave it.
     pub unreplayed_slots: Vec<u32>,
+    /// Slots whose journals are damaged, and cannot be replayed.
+    pub unreadable_slots: Vec<u32>,
     pub directories: u64,
     /// Inodes with a name that are not directories.
     pub files: u64,

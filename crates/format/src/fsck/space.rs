@@ -18,7 +18,7 @@ impl Checker<'_> {
     /// Loads the block bitmaps, and returns the groups that have inodes.
     pub(super) async fn read_groups(&self) -> Result<Vec<u32>, DiskError> {
         let groups = self.read_group_map().await?;
-        self.begin("groups", groups.len() as u64);
+        self.meter.begin("groups", groups.len() as u64);
         let mut with_inodes = Vec::new();
         let mut headers = stream::iter(groups)
             .map(async |group| {
@@ -26,7 +26,7 @@ impl Checker<'_> {
             })
             .buffered(READS_IN_FLIGHT);
         while let Some((group, block)) = headers.try_next().await? {
-            self.advance(1);
+            self.meter.advance(1);
             let Some(header) = block.as_deref().map(GroupHeader::view) else { continue };
             let blocks = self.geometry.data_blocks_per_group() - u64::from(header.free_blocks());
             let inodes = self.geometry.inodes_per_group() - u64::from(header.free_inodes());

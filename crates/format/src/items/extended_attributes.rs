@@ -39,6 +39,12 @@ impl<'a> Head<'a> {
     }
 }
 
+/// The name and value in an attribute's chunks, joined. `None` if some are missing.
+pub(crate) fn decode(stored: &[u8]) -> Option<(&[u8], &[u8])> {
+    let head = Head::decode(stored).filter(|head| head.stored_bytes == stored.len())?;
+    Some((head.name, &stored[size_of::<Lengths>() + head.name.len()..]))
+}
+
 pub(super) fn check(number: u64, chunk: &[u8]) -> Check {
     require(number & CHUNK_MASK != 0 || Head::decode(chunk).is_some(), "malformed attribute")
 }

@@ -21,7 +21,7 @@ pub struct Sample {
     pub scene: Tree,
     pub frame: Tree,
     pub link: Tree,
-    first_extent: Extent,
+    pub first_extent: Extent,
 }
 
 impl Sample {
@@ -45,22 +45,22 @@ impl Sample {
         Self { volume, root, slot, shots, scene, frame, link, first_extent }
     }
 
-    fn nodes_of(&self, tree: Tree) -> Vec<Place> {
+    pub fn nodes_of(&self, tree: Tree) -> Vec<Place> {
         self.volume.nodes.iter().copied().filter(|place| place.owner == id(tree)).collect()
     }
 
-    fn orphan(&mut self, file_type: FileType) -> Tree {
+    pub fn orphan(&mut self, file_type: FileType) -> Tree {
         let inode = self.volume.new_inode(file_type);
         orphans::add(&mut self.volume, self.slot, id(inode)).unwrap();
         inode
     }
 
-    fn make_unsure(&mut self, inode: Tree, directory: Tree, name: &str) {
+    pub fn make_unsure(&mut self, inode: Tree, directory: Tree, name: &str) {
         unsure_links::add(&mut self.volume, inode, id(directory), name.as_bytes()).unwrap();
         self.volume.inode(inode).set_flag(Inode::UNSURE, true);
     }
 
-    fn log_change(&mut self, slot: u32, places: &[Place]) {
+    pub fn log_change(&mut self, slot: u32, places: &[Place]) {
         let Volume { disk, geometry, cache, .. } = &self.volume;
         let mut record = RecordBuilder::new();
         places.iter().for_each(|place| record.change(place.address, None, &cache[&place.address]));

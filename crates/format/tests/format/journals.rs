@@ -1,73 +1,17 @@
 //! A writer that keeps the journal's rules, crashes, and replay.
 
-use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
-use std::time::Duration;
 
-use bytes::Bytes;
 use futures::executor::block_on;
-use glockworks_disk::{Disk, DiskError, DiskFuture, Key, MemoryDisk};
+use glockworks_disk::{Disk, MemoryDisk};
 use glockworks_format::journal::{RecordBuilder, Ring, Write};
 use glockworks_format::*;
 use proptest::prelude::*;
 use rand::prelude::{IteratorRandom, Rng, SeedableRng, StdRng};
 
+use crate::interrupted::Rationed;
 use crate::volume::small_disk;
-
-/// Counts requests, and fails all after the last that it is allowed.
-struct Rationed {
-    disk: Rc<MemoryDisk>,
-    requests_left: Cell<u32>,
-}
-
-impl Rationed {
-    fn admit<T: 'static>(&self, request: impl FnOnce() -> DiskFuture<T>) -> DiskFuture<T> {
-        match self.requests_left.get().checked_sub(1) {
-            Some(left) => {
-                self.requests_left.set(left);
-                request()
-            }
-            None => Box::pin(std::future::ready(Err(DiskError::Fenced))),
-        }
-    }
-}
-
-impl Disk for Rationed {
-    fn size_bytes(&self) -> u64 {
-        self.disk.size_bytes()
-    }
-    fn sector_bytes(&self) -> usize {
-        self.disk.sector_bytes()
-    }
-    fn read(&self, offset: u64, length: usize) -> DiskFuture<Bytes> {
-        self.admit(|| self.disk.read(offset, length))
-    }
-    fn write(&self, offset: u64, data: Bytes) -> DiskFuture<()> {
-        self.admit(|| self.disk.write(offset, data))
-    }
-    fn write_forced(&self, offset: u64, data: Bytes) -> DiskFuture<()> {
-        self.admit(|| self.disk.write_forced(offset, data))
-    }
-    fn flush(&self) -> DiskFuture<()> {
-        self.admit(|| self.disk.flush())
-    }
-    fn discard(&self, offset: u64, length: u64) -> DiskFuture<()> {
-        self.admit(|| self.disk.discard(offset, length))
-    }
-    fn register(&self, key: Key) -> DiskFuture<()> {
-        self.admit(|| self.disk.register(key))
-    }
-    fn preempt(&self, key: Key) -> DiskFuture<()> {
-        self.admit(|| self.disk.preempt(key))
-    }
-    fn keys(&self) -> DiskFuture<Vec<Key>> {
-        self.admit(|| self.disk.keys())
-    }
-    fn silent_for(&self) -> Duration {
-        self.disk.silent_for()
-    }
-}
 
 pub fn open_ring(disk: &dyn Disk, geometry: &Geometry, slot: u32) -> Ring {
     let header = disk.read(geometry.journal_place(slot).address, geometry.sector_bytes());

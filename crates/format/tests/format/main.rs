@@ -3,8 +3,10 @@
 mod checking;
 mod groups;
 mod hostile;
+mod interrupted;
 mod items;
 mod journals;
 mod making;
+mod repairing;
 mod trees;
 mod volume;

@@ -66,7 +66,11 @@ impl BlocksMut for Volume {
 
 impl Volume {
     pub fn new(sector_bytes: usize) -> Self {
-        let (disk, geometry) = small_disk(sector_bytes);
+        Self::open(&small_disk(sector_bytes).0)
+    }
+
+    pub fn open(disk: &Rc<MemoryDisk>) -> Self {
+        let (disk, geometry) = (Rc::clone(disk), block_on(read_geometry(&**disk)).unwrap());
         let (cache, dirty, nodes) = Default::default();
         Self { disk, geometry, cache, dirty, nodes, nodes_ever_allocated: 0 }
     }

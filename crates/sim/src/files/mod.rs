@@ -9,6 +9,7 @@ mod crowd;
 mod kernel;
 mod model;
 pub mod mount;
+pub mod repair;
 mod tenant;
 mod volume;
 
@@ -71,9 +72,19 @@ pub struct Simulation {
 }
 
 pub async fn simulate() {
-    let world = world();
     let simulation = Simulation::start(Shape::draw()).await;
     let empty = simulation.usage().await;
+    let mut tenants = work_under_faults(&simulation).await;
+    simulation.stop().await;
+    simulation.boot().await;
+    for tenant in &mut tenants {
+        tenant.take_stock(None).await;
+    }
+    simulation.check_space_comes_back(empty).await;
+}
+
+async fn work_under_faults(simulation: &Rc<Simulation>) -> Vec<Tenant> {
+    let world = world();
     // A crowd has no way to tell a lost change from one that a full volume refused.
     let scenes = if simulation.shape.volume.is_tiny() { 0 } else { world.dice.below(3) };
     let tenants = world.dice.within(u64::from(scenes == 0)..4);
@@ -84,16 +95,9 @@ pub async fn simulate() {
         simulation.odds_of_timeout.set(None);
         simulation.is_over.set(true);
     };
-    let tenants = join_all((0..tenants).map(|_| Tenant::live(&simulation)));
-    let crowd = join_all((0..scenes).map(|_| crowd::play(&simulation)));
-    let ((), mut tenants, _) = futures::join!(trouble, tenants, crowd);
-
-    simulation.stop().await;
-    simulation.boot().await;
-    for tenant in &mut tenants {
-        tenant.take_stock(None).await;
-    }
-    simulation.check_space_comes_back(empty).await;
+    let tenants = join_all((0..tenants).map(|_| Tenant::live(simulation)));
+    let crowd = join_all((0..scenes).map(|_| crowd::play(simulation)));
+    futures::join!(trouble, tenants, crowd).1
 }
 
 impl Simulation {

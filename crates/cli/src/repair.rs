@@ -1,0 +1,88 @@
+//! `fsck --repair`: shows what it would do, and does it only when told to.
+
+use std::io::{IsTerminal, Write};
+
+use anyhow::{Result, bail, ensure};
+use glockworks_cluster::timing::LEASE;
+use glockworks_disk::Disk;
+use glockworks_format::{Action, Repair, RepairError, Report};
+use glockworks_runtime::{now, sleep_until};
+use serde::Serialize;
+
+use crate::progress::Stages;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Mend an unmounted volume: show what that takes, then ask
+    #[arg(long)]
+    pub repair: bool,
+    /// Make the repair without asking
+    #[arg(long, requires = "repair")]
+    yes: bool,
+    /// Fence the nodes that crashed with the volume mounted, instead of refusing to repair
+    #[arg(long, requires = "repair")]
+    fence_crashed: bool,
+}
+
+#[derive(Serialize)]
+struct Outcome<'a> {
+    /// Whether the volume is sound now.
+    clean: bool,
+    repaired: bool,
+    found: &'a Report,
+    actions: &'a [Action],
+}
+
+pub async fn run(arguments: &Arguments, json: bool, disk: &dyn Disk, users: usize) -> Result<()> {
+    ensure!(
+        users == 0 || arguments.fence_crashed,
+        "the volume is mounted on {users} nodes; unmount it everywhere, or if they have crashed, \
+         add --fence-crashed"
+    );
+    let stages = Stages::new();
+    let repair = Repair::plan(disk, |progress| stages.show(progress)).await?;
+    drop(stages);
+    let planned = now();
+    if !json {
+        println!("{}", repair.found);
+        repair.actions.iter().for_each(|action| println!("{action}"));
+    }
+
+    let is_needed = !repair.actions.is_empty();
+    let repaired = is_needed && (arguments.yes || !json && is_confirmed()?);
+    if repaired {
+        // A live node renews its lease on the disk several times in this while.
+        sleep_until(planned + LEASE).await;
+        if !repair.is_current(disk).await? {
+            bail!(RepairError::InUse);
+        }
+        if arguments.fence_crashed {
+            for key in disk.keys().await? {
+                disk.preempt(key).await?;
+            }
+        }
+        repair.apply(disk).await?;
+    }
+
+    let clean = repaired || !is_needed;
+    if json {
+        let outcome = Outcome { clean, repaired, found: &repair.found, actions: &repair.actions };
+        println!("{}", serde_json::to_string(&outcome)?);
+    } else if repaired {
+        println!("Repaired.");
+    } else if is_needed {
+        println!("Nothing was changed. To make these repairs, add --yes.");
+    }
+    if clean { Ok(()) } else { Err(crate::AlreadyReported.into()) }
+}
+
+fn is_confirmed() -> Result<bool> {
+    if !std::io::stdin().is_terminal() {
+        return Ok(false);
+    }
+    print!("Make these repairs? [y/N] ");
+    std::io::stdout().flush()?;
+    let mut answer = String::new();
+    std::io::stdin().read_line(&mut answer)?;
+    Ok(["y", "yes"].contains(&answer.trim().to_lowercase().as_str()))
+}

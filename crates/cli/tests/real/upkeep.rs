@@ -1,0 +1,73 @@
+//! Repairing a volume, and growing one that is in use.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+
+use glockworks_cli::Wiring;
+use glockworks_format::{Geometry, read_geometry};
+use glockworks_runtime::block_on;
+
+use crate::farm::Farm;
+
+/// Overwrites a sector at each address. The store must be running, and no node.
+fn wipe(farm: &Farm, addresses: impl Fn(&Geometry) -> Vec<u64>) {
+    block_on(async {
+        let disk = Wiring::new(&farm.config(), None).unwrap().reach_disk().await.unwrap();
+        for address in addresses(&read_geometry(&*disk).await.unwrap()) {
+            disk.write_forced(address, vec![0x5a; 512].into()).await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_damaged_volume_is_repaired_only_unmounted_and_when_told_and_then_works() {
+    let farm = Farm::start("--nodes 2 --size 4G");
+    let frame = vec![7; 3 << 20];
+    fs::create_dir_all(farm.on(0, "show/shot")).unwrap();
+    fs::write(farm.on(1, "show/shot/frame"), &frame).unwrap();
+    let inode = |path| fs::metadata(farm.on(0, path)).unwrap().ino();
+    let (show, shot) = (inode("show"), inode("show/shot"));
+    assert!(farm.run("fsck --repair --yes").fails().contains("mounted on 2 nodes"));
+
+    farm.down();
+    farm.up("--only store").succeeds();
+    wipe(&farm, |geometry| {
+        let groups = (0..geometry.groups()).map(|group| geometry.group_place(group).address);
+        groups.chain([geometry.inode_address(show), geometry.journal_place(0).address]).collect()
+    });
+    let plan = farm.run("fsck --repair").fails();
+    assert!(plan.contains(&format!("/lost+found/{shot}")) && plan.contains("--yes"), "{plan}");
+    assert_eq!(farm.run("fsck --json").json()["clean"], false);
+    assert_eq!(farm.run("fsck --repair --yes --json").json()["repaired"], true);
+
+    farm.up("").succeeds();
+    fs::rename(farm.on(0, &format!("lost+found/{shot}")), farm.on(0, "shot")).unwrap();
+    fs::write(farm.on(0, "shot/next"), vec![8; 3 << 20]).unwrap();
+    assert!(fs::read(farm.on(1, "shot/frame")).unwrap() == frame);
+    assert_eq!(farm.stop_and_check()["files"], 2);
+}
+
+#[test]
+fn a_journal_that_no_node_can_replay_is_repaired_once_its_node_is_fenced() {
+    let farm = Farm::start("--nodes 1 --size 4G");
+    fs::write(farm.on(0, "old"), "kept").unwrap();
+    farm.down();
+    farm.up("").succeeds();
+    // Only a node has the right to write now, so the damage is done in the name of one.
+    let key = glockworks_disk::Key(1);
+    farm.kill("node-0");
+    block_on(async {
+        let disk = Wiring::new(&farm.config(), None).unwrap().reach_disk().await.unwrap();
+        let address = read_geometry(&*disk).await.unwrap().journal_place(0).address;
+        disk.register(key).await.unwrap();
+        disk.write_forced(address, vec![0x5a; 512].into()).await.unwrap();
+        disk.preempt(key).await.unwrap();
+    });
+
+    assert!(farm.run("fsck --repair --yes").fails().contains("--fence-crashed"));
+    let output = farm.run("fsck --repair --yes --fence-crashed").succeeds();
+    assert!(output.contains("loss: discard the damaged journal of slot 0"), "{output}");
+    farm.up("").succeeds();
+    assert_eq!(fs::read_to_string(farm.on(0, "old")).unwrap(), "kept");
+    farm.stop_and_check();
+}

@@ -1,0 +1,134 @@
+//! Reads an unmounted volume through an [`Overlay`], trusting nothing that it finds.
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use glockworks_disk::{Disk, DiskError};
+
+use super::{Overlay, ProblemClass};
+use crate::tree::Node;
+use crate::{BLOCK_BYTES, BlockKind, Damage, Geometry, Inode, Key, Place, Run, Tree};
+
+const CHILDREN_IN_FLIGHT: usize = 16;
+/// Free inodes between two used ones are read too, up to this many, to save a request.
+const GAP_INODES_MAX: u64 = 64;
+
+#[derive(Clone, Copy)]
+pub(crate) struct Reader<'a> {
+    pub(crate) disk: &'a dyn Disk,
+    pub(crate) geometry: &'a Geometry,
+    pub(crate) overlay: &'a Overlay,
+}
+
+/// What a walk of a tree comes upon.
+pub(crate) enum Met<'a> {
+    Item(Key, &'a [u8]),
+    /// A node below the root.
+    Node(Run),
+    /// A node that cannot be used, nor anything below it.
+    BadNode(Run, ProblemClass, Damage),
+}
+
+impl Reader<'_> {
+    pub(crate) async fn read(&self, address: u64, length: usize) -> Result<Bytes, DiskError> {
+        Ok(self.overlay.cover(address, self.disk.read(address, length).await?))
+    }
+
+    pub(crate) async fn block(&self, place: Place) -> Result<Result<Bytes, Damage>, DiskError> {
+        let block = self.read(place.address, self.geometry.length_of(place.kind)).await?;
+        Ok(self.geometry.verify(&block, place).map(|()| block))
+    }
+
+    /// The unverified sectors at `indexes`, which must ascend, in a group's inode table.
+    pub(crate) async fn inodes(
+        &self,
+        group: u32,
+        indexes: &[u64],
+    ) -> Result<Vec<Bytes>, DiskError> {
+        let sector_bytes = self.geometry.sector_bytes();
+        let mut sectors = Vec::with_capacity(indexes.len());
+        for span in indexes.chunk_by(|index, next| next - index <= GAP_INODES_MAX) {
+            let offset = |index: u64| (index - span[0]) as usize * sector_bytes;
+            let start = self.geometry.inode_table(group).start + span[0] * sector_bytes as u64;
+            let bytes = self.read(start, offset(span[span.len() - 1] + 1)).await?;
+            sectors.extend(span.iter().map(|&index| bytes.slice(offset(index)..offset(index + 1))));
+        }
+        Ok(sectors)
+    }
+
+    /// Visits the tree of a verified inode in order, and checks that its nodes fit together.
+    pub(crate) async fn walk(
+        &self,
+        sector: &[u8],
+        visit: &mut dyn FnMut(Met<'_>),
+    ) -> Result<(), DiskError> {
+        let tree = self.geometry.tree(Inode::view(sector).id());
+        let root = Node::within(sector, BlockKind::Inode);
+        Walk { reader: *self, tree, visit }
+            .node(root, Bounds { lower: Key::MIN, upper: None })
+            .await
+    }
+}
+
+/// The keys that a node's parents allow it.
+#[derive(Clone, Copy)]
+struct Bounds {
+    lower: Key,
+    upper: Option<Key>,
+}
+
+impl Bounds {
+    fn admit(self, node: Node<'_>) -> bool {
+        let first_real_key = usize::from(node.level() > 0);
+        first_real_key >= node.count()
+            || self.lower <= node.key(first_real_key)
+                && self.upper.is_none_or(|upper| node.key(node.count() - 1) < upper)
+    }
+
+    fn of_child(self, node: Node<'_>, index: usize) -> Self {
+        let next = (index + 1 < node.count()).then(|| node.key(index + 1));
+        Self { lower: self.lower.max(node.key(index)), upper: next.or(self.upper) }
+    }
+}
+
+struct Walk<'a> {
+    reader: Reader<'a>,
+    tree: Tree,
+    visit: &'a mut dyn FnMut(Met<'_>),
+}
+
+impl Walk<'_> {
+    async fn node(&mut self, node: Node<'_>, bounds: Bounds) -> Result<(), DiskError> {
+        if node.level() == 0 {
+            node.items().for_each(|(key, value)| (self.visit)(Met::Item(key, value)));
+            Ok(())
+        } else {
+            Box::pin(self.children(node, bounds)).await
+        }
+    }
+
+    async fn children(&mut self, node: Node<'_>, bounds: Bounds) -> Result<(), DiskError> {
+        let (reader, tree) = (self.reader, self.tree);
+        let mut children = stream::iter(0..node.count())
+            .map(async |index| {
+                let place = tree.node_place(node.child(index));
+                reader.block(place).await.map(|block| (index, place, block))
+            })
+            .buffered(CHILDREN_IN_FLIGHT);
+        while let Some((index, place, block)) = children.try_next().await? {
+            let run = Run { start: place.address / BLOCK_BYTES, length: 1 };
+            let bounds = bounds.of_child(node, index);
+            match block.as_deref().map(|block| Node::within(block, place.kind)) {
+                Ok(child) if child.level() + 1 == node.level() && bounds.admit(child) => {
+                    (self.visit)(Met::Node(run));
+                    self.node(child, bounds).await?;
+                }
+                Ok(_) => {
+                    let damage = place.damage("its level or its keys do not fit its parent's");
+                    (self.visit)(Met::BadNode(run, ProblemClass::Tree, damage));
+                }
+                Err(&damage) => (self.visit)(Met::BadNode(run, ProblemClass::BadBlock, damage)),
+            }
+        }
+        Ok(())
+    }
+}

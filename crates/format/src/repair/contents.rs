@@ -1,0 +1,193 @@
+//! One inode in memory, with as many of its items as can be trusted.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use glockworks_disk::DiskError;
+
+use crate::directory::{self, Target};
+use crate::extended_attributes::{self, CHUNK_MASK};
+use crate::extents::{self, Extent};
+use crate::fsck::{Met, Reader, is_legal_name};
+use crate::{Action, FileType, Geometry, Inode, ItemKind, Key, Run, VALUE_BYTES_MAX};
+
+/// Receipts and unsure links are left out: no node that could ask about them is alive.
+#[derive(Default)]
+pub(super) struct Contents {
+    pub(super) sector: Vec<u8>,
+    /// The blocks of its tree as it is on the disk.
+    pub(super) nodes: Vec<Run>,
+    pub(super) entries: BTreeMap<Vec<u8>, Target>,
+    pub(super) extents: Vec<Extent>,
+    /// Extents whose blocks another inode has claimed, and that need a copy.
+    pub(super) shared: Vec<Extent>,
+    pub(super) inline: Vec<u8>,
+    pub(super) attributes: BTreeMap<Vec<u8>, Vec<u8>>,
+    /// Whether the tree on the disk differs from all this.
+    pub(super) needs_new_tree: bool,
+    /// What was wrong, once for each kind of fault, and whether something is lost by it.
+    faults: BTreeSet<(String, bool)>,
+}
+
+impl Contents {
+    /// Takes a verified inode that has not been freed.
+    pub(super) async fn read(volume: Reader<'_>, sector: &[u8]) -> Result<Self, DiskError> {
+        let contents = Self { sector: sector.to_vec(), ..Self::default() };
+        let mut sifter = Sifter { geometry: volume.geometry, contents, attribute: None };
+        volume.walk(sector, &mut |met| sifter.meet(met)).await?;
+        Ok(sifter.finish())
+    }
+
+    /// An inode that is not on the disk yet.
+    pub(super) fn new(sector: Vec<u8>) -> Self {
+        Self { sector, needs_new_tree: true, ..Self::default() }
+    }
+
+    pub(super) fn inode(&self) -> &Inode {
+        Inode::view(&self.sector)
+    }
+
+    pub(super) fn inode_mut(&mut self) -> &mut Inode {
+        Inode::view_mut(&mut self.sector)
+    }
+
+    pub(super) fn file_type(&self) -> FileType {
+        self.inode().file_type().expect("a freed inode has no contents")
+    }
+
+    pub(super) fn mend(&mut self, description: impl ToString) {
+        self.needs_new_tree = true;
+        self.faults.insert((description.to_string(), false));
+    }
+
+    pub(super) fn lose(&mut self, description: impl ToString) {
+        self.needs_new_tree = true;
+        self.faults.insert((description.to_string(), true));
+    }
+
+    pub(super) fn take_actions(&mut self) -> impl Iterator<Item = Action> + use<> {
+        let id = self.inode().id();
+        std::mem::take(&mut self.faults).into_iter().map(move |(description, loses)| Action {
+            loses,
+            description: format!("inode {id}: {description}"),
+        })
+    }
+}
+
+/// Takes the items of a tree in order.
+struct Sifter<'a> {
+    geometry: &'a Geometry,
+    contents: Contents,
+    /// The key of an extended attribute's first chunk, and its chunks so far.
+    attribute: Option<(u64, Vec<u8>)>,
+}
+
+impl Sifter<'_> {
+    fn meet(&mut self, met: Met<'_>) {
+        match met {
+            Met::Item(key, value) => self.add(key, value),
+            Met::Node(run) => self.contents.nodes.push(run),
+            Met::BadNode(run, ..) => {
+                let what = match self.contents.file_type() {
+                    FileType::Directory => "the names in it are gone",
+                    _ => "what it held of the file will read as zeros",
+                };
+                self.contents.lose(format_args!("drop the damaged block {}; {what}", run.start));
+            }
+        }
+    }
+
+    fn add(&mut self, key: Key, value: &[u8]) {
+        use FileType::{Directory, Regular, SymbolicLink};
+        match (ItemKind::of(key).expect("the node has been verified"), self.contents.file_type()) {
+            (ItemKind::Receipt, _) => {}
+            (ItemKind::UnsureLink, _) => self.contents.needs_new_tree = true,
+            (ItemKind::ExtendedAttribute, _) => self.add_attribute_chunk(key.number, value),
+            (ItemKind::Inline, Regular | SymbolicLink) => self.add_inline(key.number, value),
+            (ItemKind::Entry, Directory) => self.add_entries(key.number, value),
+            (ItemKind::Extent, Regular) => self.add_extent(extents::decode(key.number, value)),
+            (kind, _) => self.contents.lose(format_args!("drop its stray {kind:?} items")),
+        }
+    }
+
+    fn add_inline(&mut self, chunk: u64, value: &[u8]) {
+        if chunk as usize * VALUE_BYTES_MAX == self.contents.inline.len() {
+            self.contents.inline.extend_from_slice(value);
+        } else {
+            self.contents.lose("drop its inline data after a gap");
+        }
+    }
+
+    fn add_entries(&mut self, position: u64, bucket: &[u8]) {
+        let contents = &mut self.contents;
+        for (name, target) in directory::decode(bucket) {
+            let shown = name.escape_ascii();
+            if !is_legal_name(name) || contents.entries.contains_key(name) {
+                contents.lose(format_args!("drop the forbidden or repeated name \"{shown}\""));
+                continue;
+            }
+            if directory::position_of(self.geometry.volume_id(), name) != position {
+                contents.mend(format_args!("file the name \"{shown}\" under its own hash"));
+            }
+            contents.entries.insert(name.to_vec(), target);
+        }
+    }
+
+    fn add_extent(&mut self, extent: Extent) {
+        let contents = &mut self.contents;
+        let mapped_end = contents.extents.last().map_or(0, |last| last.logical_end());
+        if extent.logical < mapped_end {
+            contents.lose(format_args!("drop a second mapping of its block {}", extent.logical));
+        }
+        if extent.logical == 0 && !std::mem::take(&mut contents.inline).is_empty() {
+            contents.lose("drop the inline data under its first block");
+        }
+        contents.extents.extend(extent.clip(&(mapped_end..u64::MAX)));
+    }
+
+    fn add_attribute_chunk(&mut self, number: u64, chunk: &[u8]) {
+        if number & CHUNK_MASK == 0 {
+            self.end_attribute();
+            self.attribute = Some((number, Vec::new()));
+        }
+        match &mut self.attribute {
+            Some((first, stored))
+                if (number - *first).checked_mul(VALUE_BYTES_MAX as u64)
+                    == Some(stored.len() as u64)
+                    && !chunk.is_empty() =>
+            {
+                stored.extend_from_slice(chunk);
+            }
+            Some(_) | None => self.contents.lose("drop a damaged extended attribute"),
+        }
+    }
+
+    fn end_attribute(&mut self) {
+        let Some((first, stored)) = self.attribute.take() else { return };
+        let belongs =
+            |name| extended_attributes::first_number(self.geometry.volume_id(), name) == first;
+        match extended_attributes::decode(&stored).filter(|(name, _)| belongs(name)) {
+            Some((name, value)) => _ = self.contents.attributes.insert(name.into(), value.into()),
+            None => self.contents.lose("drop a damaged extended attribute"),
+        }
+    }
+
+    fn finish(mut self) -> Contents {
+        self.end_attribute();
+        let mut contents = self.contents;
+        let inode = *contents.inode();
+        let inline = contents.inline.len() as u64;
+        let is_link = contents.file_type() == FileType::SymbolicLink;
+        if inline > inode.size.get() || is_link && inline != inode.size.get() {
+            contents.lose(format_args!("set its size from {} to {inline}", inode.size));
+            contents.inode_mut().size.set(inline);
+        }
+        let data: u64 = contents.extents.iter().map(|extent| u64::from(extent.length)).sum();
+        if inode.blocks != data + contents.nodes.len() as u64
+            || inode.entries != contents.entries.len() as u64
+        {
+            contents.mend("count its blocks and entries again");
+        }
+        contents.needs_new_tree |= inode.has_flag(Inode::UNSURE);
+        contents
+    }
+}

@@ -1,0 +1,244 @@
+//! Mends an unmounted volume, in two steps: work out every write in memory, then make them.
+//!
+//! The inodes and their trees are the truth, and all else is derived from them again: the
+//! [`census`] finds them, [`contents`] keeps what is sound in each, [`names`] gives every one a
+//! place and a link count, [`space`] makes the bitmaps, and [`rebuild`] writes new trees. fsck must
+//! pass the result before anything reaches the disk.
+//!
+//! No tree is changed in place. A new one goes to blocks that nothing refers to, and then the
+//! inode's one sector switches to it. So a repair that is cut short has lost nothing that the next
+//! one needs, and until that has finished the superblock keeps nodes out.
+
+mod census;
+mod contents;
+mod names;
+mod rebuild;
+mod space;
+
+use std::collections::BTreeMap;
+use std::fmt::{self, Display};
+
+use bytes::Bytes;
+use glockworks_disk::{Disk, DiskError};
+use serde::Serialize;
+
+use crate::fsck::{Meter, Overlay, Reader, check};
+use crate::mkfs::empty_journal;
+use crate::superblock::Condition;
+use crate::volume::write_durably;
+use crate::{
+    BLOCK_BYTES, CLUSTER_AREA, Damage, Geometry, Progress, Report, SUPERBLOCK_BYTES,
+    SuperblockError, VolumeError,
+};
+use census::Census;
+use contents::Contents;
+use space::Space;
+
+#[derive(Debug, thiserror::Error)]
+pub enum RepairError {
+    #[error(transparent)]
+    Volume(#[from] VolumeError),
+    #[error("the volume is in use, or has been since it was checked; unmount it everywhere")]
+    InUse,
+    #[error("the volume has too little room for the repair; delete some files first")]
+    NoRoom,
+    #[error("this damage is beyond repair ({0}); copy off what can be read, and format the disk")]
+    Unmendable(String),
+}
+
+impl From<DiskError> for RepairError {
+    fn from(error: DiskError) -> Self {
+        // The repair has no key, so a node that registers one stops it.
+        if error == DiskError::Reserved { Self::InUse } else { Self::Volume(error.into()) }
+    }
+}
+
+impl From<SuperblockError> for RepairError {
+    fn from(error: SuperblockError) -> Self {
+        Self::Volume(error.into())
+    }
+}
+
+impl From<Damage> for RepairError {
+    fn from(damage: Damage) -> Self {
+        Self::Unmendable(damage.to_string())
+    }
+}
+
+/// Something that a repair will do.
+#[derive(Clone, Debug, Serialize)]
+pub struct Action {
+    /// Whether it gives up, or cannot vouch for, something that a user had stored.
+    pub loses: bool,
+    pub description: String,
+}
+
+impl Display for Action {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "{}: {}", if self.loses { "loss" } else { "mend" }, self.description)
+    }
+}
+
+/// A repair that has been worked out, and has written nothing yet.
+pub struct Repair {
+    /// What fsck says of the volume as it is.
+    pub found: Report,
+    /// Empty if the volume needs no repair.
+    pub actions: Vec<Action>,
+    geometry: Geometry,
+    condition: Condition,
+    /// Any node that joins or lives writes here.
+    cluster_area: Bytes,
+    journaled: Overlay,
+    writes: Writes,
+}
+
+#[derive(Default)]
+struct Writes {
+    /// Data blocks to copy, from and to.
+    copies: Vec<(u64, u64)>,
+    /// New tree nodes, and what can be derived again: bitmaps, the group map, the slots.
+    blocks: Vec<(u64, Bytes)>,
+    inodes: Vec<(u64, Bytes)>,
+}
+
+/// The state that the passes share.
+struct Mender<'a> {
+    volume: Reader<'a>,
+    geometry: &'a Geometry,
+    meter: &'a Meter<'a>,
+    space: Space,
+    census: Census,
+    /// The inodes to be written again, by id.
+    changed: BTreeMap<u64, Contents>,
+    actions: Vec<Action>,
+    writes: Writes,
+}
+
+impl Mender<'_> {
+    fn mend(&mut self, description: impl Display) {
+        self.actions.push(Action { loses: false, description: description.to_string() });
+    }
+
+    fn lose(&mut self, description: impl Display) {
+        self.actions.push(Action { loses: true, description: description.to_string() });
+    }
+
+    async fn run(&mut self, found: &Report) -> Result<(), RepairError> {
+        for slot in &found.unreplayed_slots {
+            self.mend(format_args!("replay the journal of slot {slot}"));
+        }
+        for slot in &found.unreadable_slots {
+            self.lose(format_args!(
+                "discard the damaged journal of slot {slot}, and the last changes of its node"
+            ));
+        }
+        self.read_groups().await?;
+        self.take_census().await?;
+        self.read_directories().await?;
+        self.place_every_inode().await?;
+        self.count_links().await?;
+        self.rebuild_changed()?;
+        self.rebuild_space();
+        Ok(())
+    }
+}
+
+impl Repair {
+    /// Only reads.
+    pub async fn plan(
+        disk: &dyn Disk,
+        on_progress: impl Fn(Progress),
+    ) -> Result<Self, RepairError> {
+        let cluster_area = read_cluster_area(disk).await?;
+        let (geometry, condition) =
+            Geometry::with_condition(&disk.read(0, SUPERBLOCK_BYTES).await?)?;
+        geometry.fits(disk.size_bytes(), disk.sector_bytes() as u32)?;
+        let (meter, mut found) = (Meter::new(&on_progress), Report::default());
+        let journaled = Overlay::of_journals(disk, &geometry, &meter, &mut found).await?;
+        let volume = Reader { disk, geometry: &geometry, overlay: &journaled };
+        let found = check(volume, &meter, found).await?;
+
+        let (actions, writes) = if found.is_clean() && condition == Condition::Usable {
+            Default::default()
+        } else {
+            work_out(volume, &meter, &found).await?
+        };
+        Ok(Self { found, actions, geometry, condition, cluster_area, journaled, writes })
+    }
+
+    /// False if any node has been alive on the disk since the plan was begun.
+    pub async fn is_current(&self, disk: &dyn Disk) -> Result<bool, DiskError> {
+        let superblock = disk.read(0, SUPERBLOCK_BYTES).await?;
+        Ok(superblock == self.geometry.superblock_in(self.condition)
+            && read_cluster_area(disk).await? == self.cluster_area)
+    }
+
+    /// Takes a handle without a key, and refuses a disk on which any is registered.
+    pub async fn apply(&self, disk: &dyn Disk) -> Result<(), RepairError> {
+        if self.actions.is_empty() {
+            return Ok(());
+        }
+        if !self.is_current(disk).await? {
+            return Err(RepairError::InUse);
+        }
+        let set = |condition| disk.write_forced(0, self.geometry.superblock_in(condition).into());
+        set(Condition::UnderRepair).await?;
+        // A node registers and then reads the superblock, so it sees the mark or is seen here.
+        if !disk.keys().await?.is_empty() || read_cluster_area(disk).await? != self.cluster_area {
+            return Err(RepairError::InUse);
+        }
+
+        write_durably(disk, self.journaled.sectors()).await?;
+        let slots = self.found.unreplayed_slots.iter().chain(&self.found.unreadable_slots);
+        write_durably(disk, slots.map(|&slot| empty_journal(&self.geometry, slot))).await?;
+
+        for &(from, to) in &self.writes.copies {
+            let data = disk.read(from * BLOCK_BYTES, BLOCK_BYTES as usize).await?;
+            disk.write(to * BLOCK_BYTES, data).await?;
+        }
+        // The bitmaps go first: an inode that only a name led to must be marked before it loses it.
+        write_durably(disk, self.writes.blocks.iter().cloned()).await?;
+        // And the root before a new lost+found, which the next repair would otherwise find lost.
+        let root = self.geometry.inode_address(self.geometry.root_inode());
+        let (root, others): (Vec<_>, _) =
+            self.writes.inodes.iter().cloned().partition(|(address, _)| *address == root);
+        write_durably(disk, root).await?;
+        write_durably(disk, others).await?;
+        Ok(set(Condition::Usable).await?)
+    }
+}
+
+async fn work_out(
+    volume: Reader<'_>,
+    meter: &Meter<'_>,
+    found: &Report,
+) -> Result<(Vec<Action>, Writes), RepairError> {
+    let (actions, writes) = {
+        let mut mender = Mender {
+            volume,
+            geometry: volume.geometry,
+            meter,
+            space: Space::new(volume.geometry),
+            census: Census::new(volume.geometry),
+            changed: BTreeMap::new(),
+            actions: Vec::new(),
+            writes: Writes::default(),
+        };
+        mender.run(found).await?;
+        (mender.actions, mender.writes)
+    };
+    let mut mended = volume.overlay.clone();
+    for (address, bytes) in writes.blocks.iter().chain(&writes.inodes) {
+        mended.add(volume.geometry, *address, bytes);
+    }
+    let verdict = check(Reader { overlay: &mended, ..volume }, meter, Report::default()).await?;
+    match verdict.problems.into_iter().next() {
+        Some(problem) => Err(RepairError::Unmendable(problem.description)),
+        None => Ok((actions, writes)),
+    }
+}
+
+async fn read_cluster_area(disk: &dyn Disk) -> Result<Bytes, DiskError> {
+    disk.read(CLUSTER_AREA.start, (CLUSTER_AREA.end - CLUSTER_AREA.start) as usize).await
+}

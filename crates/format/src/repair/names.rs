@@ -1,0 +1,200 @@
+//! Leaves every inode within reach of the root, by names that are true, and counts its links.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::census::Counted;
+use super::{Contents, Mender, RepairError};
+use crate::FileType;
+use crate::directory::Target;
+use crate::fsck::READS_IN_FLIGHT;
+
+const LOST_AND_FOUND: &str = "lost+found";
+
+impl Mender<'_> {
+    pub(super) async fn read_directories(&mut self) -> Result<(), RepairError> {
+        let volume = self.volume;
+        // A name may lead to a directory that no bitmap marked, which takes another round.
+        while !self.census.unread.is_empty() {
+            self.meter.begin("planning: directories", self.census.unread.len() as u64);
+            let mut directories = stream::iter(std::mem::take(&mut self.census.unread))
+                .map(async |id| -> Result<Contents, RepairError> {
+                    let sector = volume.block(volume.geometry.inode_place(id)).await??;
+                    Ok(Contents::read(volume, &sector).await?)
+                })
+                .buffered(READS_IN_FLIGHT);
+            while let Some(mut contents) = directories.try_next().await? {
+                self.count_names(&mut contents).await?;
+                self.claim_blocks(contents);
+                self.meter.advance(1);
+            }
+        }
+        Ok(())
+    }
+
+    async fn count_names(&mut self, contents: &mut Contents) -> Result<(), RepairError> {
+        let id = contents.inode().id();
+        for (name, target) in std::mem::take(&mut contents.entries) {
+            let shown = name.escape_ascii();
+            let Some(file_type) = self.resolve(target.inode).await? else {
+                contents.lose(format_args!("drop the name \"{shown}\", whose inode is gone"));
+                continue;
+            };
+            if file_type != target.file_type {
+                contents.mend(format_args!("correct the type of \"{shown}\""));
+            }
+            self.note_name(id, &name, target.inode);
+            contents.entries.insert(name, Target { file_type, ..target });
+        }
+        let directory = self.census.directories.get_mut(&id).expect("it came from the census");
+        directory.has_entries = !contents.entries.is_empty();
+        Ok(())
+    }
+
+    fn note_name(&mut self, directory: u64, name: &[u8], inode: u64) {
+        self.census.at(inode).expect("it is in the census").names += 1;
+        if let Some(named) = self.census.directories.get_mut(&inode) {
+            named.named_by.push((directory, name.to_vec()));
+        }
+    }
+
+    pub(super) async fn place_every_inode(&mut self) -> Result<(), RepairError> {
+        self.drop_second_names().await?;
+        self.break_circles().await?;
+        let root = self.geometry.root_inode();
+        let nameless = self.census.live().filter(|(_, inode)| inode.names == 0 && inode.id != root);
+        let nameless: Vec<_> = nameless.map(|(_, &inode)| inode).collect();
+        let (mut lost_and_found, mut deleted) = (None, 0);
+        for inode in nameless {
+            let has_entries =
+                self.census.directories.get(&inode.id).is_some_and(|it| it.has_entries);
+            // An unsure link may have been true, in a directory that has been lost.
+            if inode.links == 0 && !inode.unsure && !has_entries {
+                self.free(inode.id).await?;
+                deleted += 1;
+                continue;
+            }
+            if lost_and_found.is_none() {
+                lost_and_found = Some(self.lost_and_found().await?);
+            }
+            let (directory, path) = lost_and_found.as_ref().expect("it was just found");
+            let name = self.add_name(*directory, &inode.id.to_string(), inode.id).await?;
+            self.mend(format_args!("inode {}: has no name; make it /{path}/{name}", inode.id));
+        }
+        if deleted > 0 {
+            self.mend(format_args!("free {deleted} inodes that had been deleted"));
+        }
+        Ok(())
+    }
+
+    /// A directory keeps the name that agrees with its parent, or else its first. The root has none.
+    async fn drop_second_names(&mut self) -> Result<(), RepairError> {
+        let mut surplus = Vec::new();
+        for (&id, directory) in &mut self.census.directories {
+            directory.named_by.sort_by_key(|(named_by, _)| *named_by != directory.parent);
+            let kept = usize::from(id != self.geometry.root_inode());
+            surplus.extend((kept..directory.named_by.len()).map(|_| id));
+        }
+        for id in surplus {
+            self.drop_last_name(id, "is one too many for a directory").await?;
+        }
+        Ok(())
+    }
+
+    async fn break_circles(&mut self) -> Result<(), RepairError> {
+        let (directories, mut settled, mut circles) =
+            (&self.census.directories, BTreeSet::new(), Vec::new());
+        for &id in directories.keys() {
+            let (mut way, mut next) = (BTreeSet::new(), Some(id));
+            while let Some(step) = next.filter(|step| !settled.contains(step)) {
+                if !way.insert(step) {
+                    circles.push(step);
+                    break;
+                }
+                next = directories[&step].named_by.first().map(|(named_by, _)| *named_by);
+            }
+            settled.extend(way);
+        }
+        for id in circles {
+            self.drop_last_name(id, "makes a directory its own ancestor").await?;
+        }
+        Ok(())
+    }
+
+    async fn drop_last_name(&mut self, id: u64, why: &str) -> Result<(), RepairError> {
+        let directory = self.census.directories.get_mut(&id).expect("it came from the census");
+        let (named_by, name) = directory.named_by.pop().expect("the caller saw a name");
+        self.census.at(id).expect("it is in the census").names -= 1;
+        let contents = self.change(named_by).await?;
+        contents.entries.remove(&name);
+        contents.mend(format_args!("drop the name \"{}\", which {why}", name.escape_ascii()));
+        Ok(())
+    }
+
+    /// Its id and its name, which is another if a file has the usual one.
+    async fn lost_and_found(&mut self) -> Result<(u64, String), RepairError> {
+        let root = self.geometry.root_inode();
+        if let Some(found) = self.change(root).await?.entries.get(LOST_AND_FOUND.as_bytes())
+            && found.file_type == FileType::Directory
+        {
+            return Ok((found.inode, LOST_AND_FOUND.to_owned()));
+        }
+        let id = self.unused_inode()?;
+        // Its files may come from directories that shielded them.
+        self.make_directory(id, 0o700);
+        let name = self.add_name(root, LOST_AND_FOUND, id).await?;
+        self.mend(format_args!("make the directory /{name}"));
+        Ok((id, name))
+    }
+
+    /// Returns the name, which gets a suffix if it is taken.
+    async fn add_name(&mut self, parent: u64, name: &str, id: u64) -> Result<String, RepairError> {
+        let file_type = self.census.at(id).and_then(|it| it.file_type).expect("it is alive");
+        let contents = self.change(parent).await?;
+        let name = std::iter::once(name.to_owned())
+            .chain((1_u64..).map(|suffix| format!("{name}.{suffix}")))
+            .find(|name| !contents.entries.contains_key(name.as_bytes()))
+            .expect("a directory has only so many names");
+        contents.entries.insert(name.clone().into(), Target { inode: id, file_type });
+        contents.needs_new_tree = true;
+        self.note_name(parent, name.as_bytes(), id);
+        Ok(name)
+    }
+
+    pub(super) async fn count_links(&mut self) -> Result<(), RepairError> {
+        let (directories, root) = (&self.census.directories, self.geometry.root_inode());
+        let mut subdirectories = BTreeMap::<u64, u32>::new();
+        for (parent, _) in directories.values().flat_map(|directory| &directory.named_by) {
+            *subdirectories.entry(*parent).or_default() += 1;
+        }
+        let mut wrong = Vec::new();
+        for (_, inode) in self.census.live() {
+            let directory = directories.get(&inode.id);
+            let links = match directory {
+                Some(_) => 2 + subdirectories.get(&inode.id).unwrap_or(&0),
+                None => inode.names,
+            };
+            let new_parent = directory.and_then(|directory| {
+                let parent = directory.named_by.first().map_or(root, |(parent, _)| *parent);
+                (parent != directory.parent).then_some(parent)
+            });
+            if links != inode.links || new_parent.is_some() {
+                wrong.push((*inode, links, new_parent));
+            }
+        }
+        for (Counted { id, links: before, unsure, .. }, links, new_parent) in wrong {
+            let inode = self.change(id).await?.inode_mut();
+            inode.links.set(links);
+            if let Some(parent) = new_parent {
+                inode.parent.set(parent);
+                self.mend(format_args!("inode {id}: set its parent to {parent}"));
+            }
+            // Settling an unsure link is routine, and not worth a line.
+            if links != before && !unsure {
+                self.mend(format_args!("inode {id}: set its links from {before} to {links}"));
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,106 @@
+//! Turns the changed inodes into writes, building a new tree for each one that needs it.
+
+use std::collections::BTreeMap;
+
+use super::{Contents, Mender, RepairError, Space};
+use crate::extents::{self, Extent};
+use crate::items::Collision;
+use crate::{
+    BLOCK_BYTES, Blocks, BlocksMut, Inode, Place, Run, directory, extended_attributes, inline, seal,
+};
+
+/// The blocks of one tree in the making, by address.
+struct Draft<'a> {
+    space: &'a mut Space,
+    blocks: BTreeMap<u64, Vec<u8>>,
+}
+
+impl Blocks for Draft<'_> {
+    type Error = RepairError;
+
+    fn read(&mut self, place: Place) -> Result<&[u8], RepairError> {
+        Ok(self.write(place)?)
+    }
+}
+
+impl BlocksMut for Draft<'_> {
+    fn write(&mut self, place: Place) -> Result<&mut [u8], RepairError> {
+        Ok(self.blocks.get_mut(&place.address).expect("a new tree points only at its own nodes"))
+    }
+
+    fn allocate(&mut self, _owner: u64) -> Result<u64, RepairError> {
+        let address = self.space.allocate(1)?.start * BLOCK_BYTES;
+        self.blocks.insert(address, vec![0; BLOCK_BYTES as usize]);
+        Ok(address)
+    }
+
+    fn free(&mut self, place: Place) -> Result<(), RepairError> {
+        self.blocks.remove(&place.address);
+        self.space.release(Run { start: place.address / BLOCK_BYTES, length: 1 });
+        Ok(())
+    }
+}
+
+impl From<Collision> for RepairError {
+    fn from(collision: Collision) -> Self {
+        Self::Unmendable(collision.to_string())
+    }
+}
+
+impl Mender<'_> {
+    pub(super) fn rebuild_changed(&mut self) -> Result<(), RepairError> {
+        for (id, mut contents) in std::mem::take(&mut self.changed) {
+            self.actions.extend(contents.take_actions());
+            self.copy_shared(&mut contents)?;
+            let mut sector =
+                if contents.needs_new_tree { self.build_tree(contents)? } else { contents.sector };
+            seal(&mut sector);
+            self.writes.inodes.push((self.geometry.inode_address(id), sector.into()));
+        }
+        Ok(())
+    }
+
+    fn copy_shared(&mut self, contents: &mut Contents) -> Result<(), RepairError> {
+        for shared in std::mem::take(&mut contents.shared) {
+            let mut left = Some(shared);
+            while let Some(extent) = left {
+                let run = self.space.allocate(extent.length)?;
+                self.writes.copies.extend((extent.physical..).zip(run.start..run.end()));
+                let copy = Extent { physical: run.start, length: run.length, ..extent };
+                contents.extents.push(copy);
+                left = extent.clip(&(copy.logical_end()..u64::MAX));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the inode's sector.
+    fn build_tree(&mut self, mut contents: Contents) -> Result<Vec<u8>, RepairError> {
+        let tree = self.geometry.tree(contents.inode().id());
+        let inode = contents.inode_mut();
+        (inode.blocks, inode.entries) = (0.into(), 0.into());
+        inode.set_flag(Inode::UNSURE, false);
+        contents.sector[size_of::<Inode>()..].fill(0);
+        contents.nodes.iter().for_each(|&run| self.space.release(run));
+
+        let blocks = BTreeMap::from([(tree.root().address, contents.sector)]);
+        let mut draft = Draft { space: &mut self.space, blocks };
+        for (name, value) in &contents.attributes {
+            extended_attributes::set(&mut draft, tree, name, value)??;
+        }
+        inline::write(&mut draft, tree, &contents.inline)?;
+        for (name, &target) in &contents.entries {
+            directory::insert(&mut draft, tree, name, target)??;
+        }
+        for &extent in &contents.extents {
+            extents::insert(&mut draft, tree, extent)?;
+        }
+
+        let sector = draft.blocks.remove(&tree.root().address).expect("the root is never freed");
+        for (address, mut node) in draft.blocks {
+            seal(&mut node);
+            self.writes.blocks.push((address, node.into()));
+        }
+        Ok(sector)
+    }
+}

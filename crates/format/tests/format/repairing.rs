@@ -1,0 +1,282 @@
+//! A repair mends each kind of planted damage, keeps all that the damage spared, and can be cut
+//! short anywhere.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use futures::executor::block_on;
+use glockworks_disk::{Disk, MemoryDisk};
+use glockworks_format::extents::Extent;
+use glockworks_format::*;
+
+use crate::checking::Sample;
+use crate::interrupted::{Rationed, at_every_point};
+use crate::volume::{Volume, id};
+
+/// By path, a checksum of each inode's data and attributes.
+type Listing = BTreeMap<String, u32>;
+
+fn list(disk: &Rc<MemoryDisk>) -> Listing {
+    let mut volume = Volume::open(disk);
+    let (mut listing, mut unread) = (Listing::new(), vec![(String::new(), volume.root())]);
+    while let Some((path, tree)) = unread.pop() {
+        for entry in directory::list(&mut volume, tree, 0, usize::MAX).unwrap() {
+            let name = String::from_utf8(entry.name).unwrap();
+            unread.push((format!("{path}/{name}"), volume.geometry.tree(entry.target.inode)));
+        }
+        let mut bytes = inline::read(&mut volume, tree).unwrap();
+        for name in extended_attributes::list(&mut volume, tree).unwrap() {
+            bytes.extend(extended_attributes::get(&mut volume, tree, &name).unwrap().unwrap());
+        }
+        for extent in extents::map(&mut volume, tree, 0..u64::MAX).unwrap() {
+            for (logical, block) in (extent.logical..).zip(extent.physical..extent.run().end()) {
+                bytes.extend(logical.to_le_bytes());
+                bytes.extend(block_on(disk.read(block * BLOCK_BYTES, 512)).unwrap());
+            }
+        }
+        listing.insert(path, crc32c::crc32c(&bytes));
+    }
+    listing
+}
+
+fn plan(disk: &dyn Disk) -> Repair {
+    block_on(Repair::plan(disk, |_| {})).unwrap()
+}
+
+/// Returns whether it admitted to a loss.
+#[track_caller]
+fn repair(disk: &dyn Disk) -> bool {
+    let repair = plan(disk);
+    let loses = repair.actions.iter().any(|action| action.loses);
+    block_on(repair.apply(disk)).unwrap();
+    let report = block_on(fsck(disk, |_| {})).unwrap();
+    assert!(report.is_clean(), "{report}");
+    loses
+}
+
+/// A sample whose data blocks all differ, stored, with its listing.
+fn sample() -> (Sample, Listing) {
+    let mut sample = Sample::new();
+    for extent in extents::map(&mut sample.volume, sample.frame, 0..u64::MAX).unwrap() {
+        for block in extent.physical..extent.run().end() {
+            let data = block.to_le_bytes().repeat(64).into();
+            block_on(sample.volume.disk.write_forced(block * BLOCK_BYTES, data)).unwrap();
+        }
+    }
+    sample.volume.store();
+    let listing = list(&sample.volume.disk);
+    (sample, listing)
+}
+
+struct Outcome {
+    sample: Sample,
+    before: Listing,
+    after: Listing,
+    loses: bool,
+}
+
+/// `plant` returns the blocks that are to rot, once its other changes have been stored.
+#[track_caller]
+fn damaged(plant: impl FnOnce(&mut Sample) -> Vec<Place>) -> (Sample, Listing) {
+    let (mut sample, before) = sample();
+    let rotten = plant(&mut sample);
+    sample.volume.store();
+    let disk = &*sample.volume.disk;
+    for place in rotten {
+        block_on(disk.write_forced(place.address, vec![0x5a; 512].into())).unwrap();
+    }
+    assert!(!block_on(fsck(disk, |_| {})).unwrap().is_clean(), "nothing was planted");
+    (sample, before)
+}
+
+#[track_caller]
+fn repaired(plant: impl FnOnce(&mut Sample) -> Vec<Place>) -> Outcome {
+    let (sample, before) = damaged(plant);
+    let loses = repair(&*sample.volume.disk);
+    Outcome { after: list(&sample.volume.disk), sample, before, loses }
+}
+
+#[track_caller]
+fn is_undone(plant: impl FnOnce(&mut Sample)) {
+    let Outcome { before, after, loses, .. } = repaired(|it| {
+        plant(it);
+        vec![]
+    });
+    assert_eq!((after, loses), (before, false));
+}
+
+fn moved(listing: &Listing, from: &str, to: Tree) -> Listing {
+    let to = format!("/lost+found/{}", id(to));
+    let rename = |path: &str| path.strip_prefix(from).map_or(path.into(), |rest| to.clone() + rest);
+    let renamed = listing.iter().map(|(path, &sum)| (rename(path), sum));
+    renamed.chain([("/lost+found".to_owned(), 0)]).collect()
+}
+
+fn unlink(sample: &mut Sample, parent: Tree, name: &str) {
+    directory::remove(&mut sample.volume, parent, name.as_bytes()).unwrap().unwrap();
+}
+
+#[test]
+fn a_sound_volume_is_left_alone() {
+    let (sample, _) = sample();
+    assert!(plan(&*sample.volume.disk).actions.is_empty());
+}
+
+#[test]
+fn counts_and_bitmaps_are_made_anew() {
+    is_undone(|it| it.volume.inode(it.frame).links += 1);
+    is_undone(|it| it.volume.inode(it.frame).links.set(0));
+    is_undone(|it| it.volume.inode(it.shots).links -= 1);
+    is_undone(|it| it.volume.inode(it.scene).parent.set(id(it.root)));
+    is_undone(|it| it.volume.inode(it.frame).blocks += 1);
+    is_undone(|it| it.volume.inode(it.scene).entries -= 1);
+    is_undone(|it| it.volume.inode(it.slot).slot_blocks += 1);
+    is_undone(|it| _ = it.volume.allocate_run(3));
+    is_undone(|it| it.volume.group().free(it.first_extent.run()).unwrap());
+    is_undone(|it| it.volume.group().free_inode(id(it.shots)).unwrap());
+    is_undone(|it| pending_frees::add(&mut it.volume, it.slot, it.first_extent.run()).unwrap());
+    is_undone(|it| it.make_unsure(it.frame, it.shots, "frame"));
+    is_undone(|it| it.volume.name(it.root, "again", it.scene));
+    is_undone(|it| it.volume.name(it.scene, "up", it.root));
+}
+
+#[test]
+fn losing_all_the_allocation_state_loses_nothing() {
+    let Outcome { before, after, loses, .. } = repaired(|it| {
+        vec![it.volume.geometry.group_place(0), it.volume.geometry.map_place(0), it.slot.root()]
+    });
+    assert_eq!((after, loses), (before, false));
+}
+
+#[test]
+fn what_was_deleted_is_freed_and_does_not_come_back() {
+    let Outcome { sample, before, after, .. } = repaired(|it| {
+        let open = it.orphan(FileType::Regular);
+        it.volume.give_blocks(open, 0, 3);
+        let dying = it.orphan(FileType::Regular);
+        it.volume.inode(dying).set_flag(Inode::DYING, true);
+        vec![it.slot.root()]
+    });
+    assert_eq!(after, before);
+    let usage = |report: Report| (report.used_blocks, report.used_inodes);
+    let report = block_on(fsck(&*sample.volume.disk, |_| {})).unwrap();
+    assert_eq!(usage(report), usage(Sample::new().volume.check()));
+}
+
+#[test]
+fn what_has_no_name_goes_to_lost_and_found() {
+    let it = repaired(|it| {
+        unlink(it, it.shots, "frame");
+        vec![]
+    });
+    assert_eq!(it.after, moved(&it.before, "/shots/frame", it.sample.frame));
+
+    let it = repaired(|it| {
+        unlink(it, it.root, "shots");
+        it.volume.name(it.scene, "circle", it.shots);
+        vec![]
+    });
+    assert_eq!(it.after, moved(&it.before, "/shots", it.sample.shots));
+}
+
+#[test]
+fn a_file_called_lost_and_found_is_kept() {
+    let it = repaired(|it| {
+        it.volume.create(it.root, "lost+found", FileType::Regular);
+        unlink(it, it.root, "link");
+        vec![]
+    });
+    assert!(it.after.contains_key("/lost+found"));
+    assert_eq!(it.after[&format!("/lost+found.1/{}", id(it.sample.link))], it.before["/link"]);
+}
+
+#[test]
+fn the_children_of_a_lost_directory_survive_it() {
+    let it = repaired(|it| vec![it.root.root()]);
+    let expected = moved(&moved(&it.before, "/shots", it.sample.shots), "/link", it.sample.link);
+    assert_eq!((it.after, it.loses), (expected, true));
+
+    let it = repaired(|it| vec![it.nodes_of(it.scene)[0]]);
+    assert!(it.loses && it.after.len() == it.before.len() + 1);
+    assert!(it.after.keys().any(|path| path.starts_with("/shots/scene/")));
+}
+
+#[test]
+fn a_lost_file_loses_its_name_and_nothing_else() {
+    let mut it = repaired(|it| vec![it.frame.root()]);
+    it.before.remove("/shots/frame");
+    assert_eq!((it.after, it.loses), (it.before, true));
+}
+
+fn share_blocks(it: &mut Sample) {
+    let twin = it.volume.create(it.root, "twin", FileType::Regular);
+    extents::insert(&mut it.volume, twin, Extent { logical: 9, ..it.first_extent }).unwrap();
+}
+
+#[test]
+fn blocks_with_two_owners_are_copied() {
+    let (sample, _) = damaged(|it| {
+        share_blocks(it);
+        vec![]
+    });
+    let before = list(&sample.volume.disk);
+    assert!(repair(&*sample.volume.disk));
+    assert_eq!(list(&sample.volume.disk), before);
+}
+
+#[test]
+fn sound_journals_are_replayed_and_a_damaged_one_is_discarded() {
+    let (mut sample, _) = damaged(|it| vec![it.volume.geometry.journal_place(0)]);
+    sample.volume.create(sample.root, "new", FileType::Regular);
+    let changed = Vec::from_iter(sample.volume.seal());
+    sample.log_change(1, &changed);
+    assert!(repair(&*sample.volume.disk));
+    assert!(list(&sample.volume.disk).contains_key("/new"));
+    assert_eq!(block_on(replay(&*sample.volume.disk, 1)).unwrap().records, 0);
+}
+
+#[test]
+fn a_repair_that_is_cut_short_keeps_nodes_out_and_loses_nothing_more() {
+    let (mut sample, _) = damaged(|it| {
+        share_blocks(it);
+        unlink(it, it.root, "link");
+        it.volume.inode(it.frame).blocks += 1;
+        let unmarked = it.volume.create(it.scene, "a/b", FileType::Regular);
+        it.volume.group().free_inode(id(unmarked)).unwrap();
+        vec![it.nodes_of(it.scene)[0], it.volume.geometry.group_place(0)]
+    });
+    sample.volume.inode(sample.shots).links += 5;
+    sample.volume.name(sample.shots, "journaled", sample.frame);
+    let changed = Vec::from_iter(sample.volume.seal());
+    sample.log_change(1, &changed);
+    let medium = sample.volume.disk.medium();
+    let problems = block_on(fsck(&*medium.open(), |_| {})).unwrap().problem_count;
+    let whole = medium.fork().open();
+    repair(&*whole);
+    let (expected, mut kept_out) = (list(&whole), 0);
+
+    let job = |rationed: &Rationed| block_on(plan(&*rationed.disk).apply(rationed)).is_ok();
+    at_every_point(medium, job, |disk| {
+        match block_on(fsck(&*disk, |_| {})) {
+            Ok(report) => assert!([0, problems].contains(&report.problem_count), "{report}"),
+            Err(VolumeError::Superblock(SuperblockError::UnderRepair)) => kept_out += 1,
+            Err(error) => panic!("{error}"),
+        }
+        repair(&*disk);
+        assert_eq!(list(&disk), expected);
+    });
+    assert!(kept_out > 20, "{kept_out}");
+}
+
+#[test]
+fn a_volume_that_a_node_has_or_has_had_since_the_plan_is_refused() {
+    let (sample, _) = damaged(|it| vec![it.slot.root()]);
+    let (disk, key) = (&*sample.volume.disk, glockworks_disk::Key(7));
+    let (early, node) = (plan(disk), disk.medium().open());
+    block_on(node.register(key)).unwrap();
+    assert!(matches!(block_on(plan(disk).apply(disk)), Err(RepairError::InUse)));
+    block_on(node.write(CLUSTER_AREA.start, vec![1; 512].into())).unwrap();
+    block_on(node.preempt(key)).unwrap();
+    assert!(matches!(block_on(early.apply(disk)), Err(RepairError::InUse)));
+    assert!(!block_on(fsck(disk, |_| {})).unwrap().is_clean());
+}

@@ -1,0 +1,168 @@
+//! Damages a volume that real nodes have written, repairs it, and has them use it again.
+//!
+//! First the damage is only to what can be derived, so every tenant must find its tree exactly as
+//! it was. Then it is to anything, so all that can be asked is that what is left works.
+
+use std::rc::Rc;
+
+use glockworks_disk::{Disk, MemoryDisk};
+use glockworks_format::{
+    BLOCK_BYTES, BlockKind, Geometry, GroupMap, Header, Inode, Place, Repair, fsck, read_geometry,
+    seal,
+};
+use glockworks_fs::interface::{InodeId, WriteAt};
+use libc::{S_IFDIR, S_IFREG};
+
+use super::call::{Call, Data, Name};
+use super::mount::{Mount, Outcome};
+use super::{Shape, Simulation, work_under_faults};
+use crate::world::{note, world};
+
+/// Groups fill from their start, so that is where most tree nodes are.
+const BLOCKS_SEARCHED_PER_GROUP: u64 = 1024;
+
+pub async fn simulate() {
+    let (simulation, world) = (Simulation::start(Shape::draw()).await, world());
+    let dice = &world.dice;
+    let empty = simulation.usage().await;
+    let mut tenants = work_under_faults(&simulation).await;
+
+    simulation.stop().await;
+    let vandal = Vandal::new(&simulation).await;
+    for place in vandal.metadata().await {
+        if vandal.is_derived(place) && dice.one_in(2) {
+            vandal.change(place, rot).await;
+        } else if place.kind == BlockKind::Inode && dice.one_in(8) {
+            vandal.change(place, miscount).await;
+        }
+    }
+    assert!(!repair(&*vandal.disk).await, "the repair gave something up");
+    simulation.boot().await;
+    for tenant in &mut tenants {
+        tenant.take_stock(None).await;
+    }
+
+    simulation.stop().await;
+    let vandal = Vandal::new(&simulation).await;
+    let metadata = vandal.metadata().await;
+    for _ in 0..dice.magnitude(1..64) {
+        vandal.change(dice.pick(&metadata), dice.pick(&[rot, scribble])).await;
+    }
+    repair(&*vandal.disk).await;
+    simulation.boot().await;
+    let used = use_everything(&simulation.any_mount().await, simulation.root()).await;
+    used.expect("a repaired volume must work");
+    simulation.check_space_comes_back(empty).await;
+}
+
+/// Returns whether it admitted to a loss.
+async fn repair(disk: &dyn Disk) -> bool {
+    let repair = Repair::plan(disk, |_| {}).await.expect("cannot plan the repair");
+    repair.actions.iter().for_each(|action| note(format_args!("{action}")));
+    let loses = repair.actions.iter().any(|action| action.loses);
+    world().count("repairs", u64::from(!repair.actions.is_empty()));
+    world().count("repairs with losses", loses.into());
+    repair.apply(disk).await.expect("cannot repair");
+    let report = fsck(disk, |_| {}).await.expect("cannot run fsck");
+    assert!(report.is_clean(), "{report}");
+    loses
+}
+
+async fn use_everything(mount: &Rc<Mount>, directory: InodeId) -> Outcome<()> {
+    for (name, (inode, file_type)) in mount.must(Call::List(directory)).await?.listing().entries {
+        mount.call(Call::Lookup(Name::new(directory, name))).await?;
+        mount.call(Call::ListExtended(inode)).await?;
+        if file_type == S_IFDIR {
+            Box::pin(use_everything(mount, inode)).await?;
+        } else if file_type == S_IFREG {
+            mount.call(Call::Read { inode, bytes: 0..1 << 20, cached: false }).await?;
+            mount.call(Call::Truncate(inode, 0)).await?;
+            // The volume may be full.
+            _ = mount.call(Call::Write(inode, WriteAt::End, Data(vec![1; 5000].into()))).await;
+        }
+    }
+    Ok(())
+}
+
+fn rot(block: &mut [u8]) {
+    block[world().dice.index(block.len())] ^= 1 << world().dice.below(8);
+}
+
+fn miscount(sector: &mut [u8]) {
+    let inode = Inode::view_mut(sector);
+    // Without links, an inode that also has no name would be rightly freed; with them, rightly kept.
+    if inode.links > 0 {
+        inode.links += world().dice.within(1..4) as u32;
+    }
+    inode.blocks += world().dice.below(2);
+    seal(sector);
+}
+
+/// As a bug would: under a good checksum.
+fn scribble(block: &mut [u8]) {
+    let world = world();
+    let dice = &world.dice;
+    let offset = dice.magnitude(size_of::<Header>() as u64..block.len() as u64) as usize;
+    let offset =
+        if dice.one_in(2) { offset } else { block.len() - 1 - (offset - size_of::<Header>()) };
+    block[offset] = dice.magnitude(0..256) as u8;
+    seal(block);
+}
+
+struct Vandal {
+    disk: Rc<MemoryDisk>,
+    geometry: Geometry,
+}
+
+impl Vandal {
+    async fn new(simulation: &Simulation) -> Self {
+        let disk = simulation.farm.plan.medium.open();
+        // A node that died before any master had admitted it leaves its key behind.
+        for key in disk.keys().await.expect("the disk is sound") {
+            disk.preempt(key).await.expect("the disk is sound");
+        }
+        Self { geometry: read_geometry(&*disk).await.expect("the volume is sound"), disk }
+    }
+
+    async fn read(&self, place: Place) -> Vec<u8> {
+        let read = self.disk.read(place.address, self.geometry.length_of(place.kind));
+        read.await.expect("the disk is sound").into()
+    }
+
+    async fn change(&self, place: Place, change: fn(&mut [u8])) {
+        note(format_args!("damages the {place}"));
+        let mut block = self.read(place).await;
+        change(&mut block);
+        self.disk.write_forced(place.address, block.into()).await.expect("the disk is sound");
+    }
+
+    fn is_derived(&self, place: Place) -> bool {
+        matches!(place.kind, BlockKind::GroupHeader | BlockKind::GroupMap)
+            || self.geometry.slot_table().contains(&place.address)
+    }
+
+    /// Nearly every metadata block, and some that have been freed.
+    async fn metadata(&self) -> Vec<Place> {
+        let geometry = &self.geometry;
+        let slots = 0..geometry.slots();
+        let mut places = vec![geometry.map_place(0), geometry.journal_place(0)];
+        places.extend(slots.map(|slot| geometry.inode_place(geometry.slot_inode(slot))));
+        for group in 0..geometry.groups() {
+            if !GroupMap::contains(&self.read(geometry.map_place(group)).await, group) {
+                continue;
+            }
+            places.push(geometry.group_place(group));
+            let inodes = geometry.inode_table(group).step_by(geometry.sector_bytes());
+            let blocks = geometry.data_blocks(group).take(BLOCKS_SEARCHED_PER_GROUP as usize);
+            let inodes = inodes.map(|address| (address, BlockKind::Inode));
+            for (address, kind) in
+                inodes.chain(blocks.map(|block| (block * BLOCK_BYTES, BlockKind::TreeNode)))
+            {
+                let block = self.read(Place { address, kind, owner: 0 }).await;
+                let place = Place { address, kind, owner: Header::view(&block).owner.get() };
+                places.extend(geometry.verify(&block, place).is_ok().then_some(place));
+            }
+        }
+        places
+    }
+}
