@@ -1,6 +1,6 @@
 # Each target first installs whatever it needs and the machine lacks (Debian 12, with Rust).
 
-.PHONY: build test soak lint demo clean
+.PHONY: deb studio build test soak lint demo clean
 
 build:
 	@scripts/install-missing build run
@@ -27,6 +27,15 @@ soak: build
 
 demo: build
 	@scripts/isolated scripts/demo
+
+deb: build
+	@scripts/install-missing deb
+	@packaging/make-deb
+
+# Blender and OpenImageIO on several nodes, compared with a local disk (docs/studio.md).
+studio: build
+	@scripts/install-missing studio
+	@scripts/isolated scripts/studio
 
 clean:
 	cargo clean
