@@ -72,7 +72,8 @@ fn issue(
     config: &Config,
     name: &str,
 ) -> Result<Credentials, CertificateError> {
-    let servers = config.etcd.addresses.iter().chain([&config.store.address]);
+    let servers =
+        config.etcd.addresses.iter().chain(config.store.iter().map(|store| &store.address));
     // etcd checks where its peers connect from, which on one machine is 127.0.0.1.
     let ips: Vec<_> = servers.map(SocketAddr::ip).chain([Ipv4Addr::LOCALHOST.into()]).collect();
     authority.issue(name, &ips)

@@ -1,6 +1,6 @@
 //! `cluster.toml`: the one file that every process and command of a cluster reads.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::ErrorKind;
 use std::net::{Ipv4Addr, SocketAddr};
@@ -8,7 +8,9 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use serde::Deserialize;
+use glockworks_cluster::AgentOptions;
+use glockworks_disk::Fencing;
+use serde::{Deserialize, Serialize};
 
 use crate::ownership;
 use crate::size::Size;
@@ -47,9 +49,13 @@ pub struct Config {
     pub cluster_id: u128,
     pub tls: bool,
     pub etcd: Etcd,
-    pub store: Store,
+    /// There is either this or a device.
+    pub store: Option<Store>,
+    pub device: Option<Device>,
     pub masters: Masters,
     pub nodes: Nodes,
+    #[serde(default)]
+    pub fence_agent: FenceAgent,
     pub local: Option<Local>,
 }
 
@@ -67,6 +73,21 @@ pub struct Store {
     pub folder: PathBuf,
     pub size: Size,
     pub lose_unflushed: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Device {
+    pub path: PathBuf,
+    pub fencing: Fencing,
+}
+
+/// What `nodes.fence_agent` is told on its input.
+#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct FenceAgent {
+    pub options: AgentOptions,
+    pub machines: BTreeMap<String, AgentOptions>,
 }
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
@@ -120,31 +141,29 @@ fn advice(complaint: &str) -> &'static str {
     }
 }
 
+impl Store {
+    pub fn at(address: SocketAddr) -> Self {
+        Self { address, folder: beside_the_file(), size: Size(1 << 40), lose_unflushed: false }
+    }
+}
+
 impl Config {
-    /// A new cluster, with the default for everything but its addresses.
-    pub fn new(
-        folder: &Path,
-        etcd: Vec<SocketAddr>,
-        store: SocketAddr,
-        masters: Vec<SocketAddr>,
-    ) -> Self {
+    /// A new cluster, with no disk yet, and the default for everything but its addresses.
+    pub fn new(folder: &Path, etcd: Vec<SocketAddr>, masters: Vec<SocketAddr>) -> Self {
         Self {
             folder: folder.to_owned(),
             cluster_id: rand::random(),
             tls: true,
             etcd: Etcd { addresses: etcd },
-            store: Store {
-                address: store,
-                folder: beside_the_file(),
-                size: Size(1 << 40),
-                lose_unflushed: false,
-            },
+            store: None,
+            device: None,
             masters: Masters {
                 addresses: masters,
                 memory: Size(2 << 30),
                 hot_policy: HotPolicy::Defer,
             },
             nodes: Nodes { memory: Size(256 << 20), fence_agent: String::new(), trace: false },
+            fence_agent: FenceAgent::default(),
             local: None,
         }
     }
@@ -177,17 +196,21 @@ impl Config {
     pub fn validate(&self) -> Result<()> {
         ensure!(!self.etcd.addresses.is_empty(), "list at least one etcd member");
         ensure!(!self.masters.addresses.is_empty(), "list at least one master");
-        ensure!(self.store.size.0 >= 1 << 30, "a volume needs a size of at least 1G");
-        ensure!(self.store.size.0.is_multiple_of(1 << 20), "give the volume's size in whole M");
+        ensure!(self.store.is_some() != self.device.is_some(), "have either [store] or [device]");
+        if let Some(Store { size, .. }) = self.store {
+            ensure!(size.0 >= 1 << 30, "a volume needs a size of at least 1G");
+            ensure!(size.0.is_multiple_of(1 << 20), "give the volume's size in whole M");
+        }
         ensure!(self.nodes.memory.0 >= 16 << 20, "a node needs at least 16M of memory");
         ensure!(self.masters.memory.0 >= 1 << 20, "a master needs at least 1M of memory");
+        self.validate_fence_agent()?;
         self.validate_addresses()
     }
 
     fn validate_addresses(&self) -> Result<()> {
         let servers = self.etcd.addresses.iter().chain(&self.masters.addresses);
         let mut seen = BTreeSet::new();
-        for address in servers.chain([&self.store.address]) {
+        for address in servers.chain(self.store.iter().map(|store| &store.address)) {
             let ip = address.ip();
             let is_nowhere = ip.is_unspecified() || ip.is_multicast() || ip == Ipv4Addr::BROADCAST;
             ensure!(
@@ -197,12 +220,42 @@ impl Config {
             ensure!(address.port() != 0, "{address} has no port; give a fixed one");
             ensure!(seen.insert(address), "{address} is listed twice; give each process its own");
             ensure!(
-                address.is_ipv4() == self.store.address.is_ipv4(),
+                address.is_ipv4() == self.a_server().is_ipv4(),
                 "{address} and {} cannot reach each other; use only IPv4 or only IPv6",
-                self.store.address
+                self.a_server()
             );
         }
         Ok(())
+    }
+
+    fn validate_fence_agent(&self) -> Result<()> {
+        let FenceAgent { options, machines } = &self.fence_agent;
+        ensure!(
+            !self.relies_on_agent() || !(self.nodes.fence_agent.is_empty() || machines.is_empty()),
+            "fencing = \"agent\" needs fence_agent under [nodes], and every node under \
+             [fence_agent.machines]"
+        );
+        for (name, value) in machines.values().chain([options]).flatten() {
+            ensure!(!format!("{name}{value}").contains('\n'), "the option {name} has a line break");
+            // Others, such as `status`, would succeed and leave the machine running.
+            let fences = name != "action" || ["off", "reboot"].contains(&value.as_str());
+            ensure!(fences, "a fence agent's action must be \"off\" or \"reboot\"");
+        }
+        Ok(())
+    }
+
+    /// Whether the fence agent is all that stops a dead node's writes.
+    pub fn relies_on_agent(&self) -> bool {
+        self.device.as_ref().is_some_and(|device| device.fencing == Fencing::Agent)
+    }
+
+    /// One that every node must be able to reach: the store if there is one, or else a master.
+    pub fn a_server(&self) -> SocketAddr {
+        self.store.as_ref().map_or(self.masters.addresses[0], |store| store.address)
+    }
+
+    pub fn store(&self) -> Result<&Store> {
+        self.store.as_ref().context("this needs the block store, and the cluster uses a device")
     }
 
     pub fn path(&self) -> PathBuf {
@@ -213,8 +266,8 @@ impl Config {
         self.folder.join("tls")
     }
 
-    pub fn store_folder(&self) -> PathBuf {
-        self.folder.join(&self.store.folder)
+    pub fn store_folder(&self) -> Result<PathBuf> {
+        Ok(self.folder.join(&self.store()?.folder))
     }
 
     /// `None` unless tracing is on.
@@ -247,16 +300,20 @@ impl Config {
             cluster_id = self.cluster_id,
             tls = self.tls,
             etcd = list(&self.etcd.addresses),
-            store = self.store.address,
-            store_folder = toml::Value::from(&*self.store.folder.to_string_lossy()),
-            size = self.store.size,
-            lose_unflushed = self.store.lose_unflushed,
+            disk = self.commented_disk(),
             masters = list(&self.masters.addresses),
             master_memory = self.masters.memory,
             hot_policy = format!("{:?}", self.masters.hot_policy).to_lowercase(),
             node_memory = self.nodes.memory,
             fence_agent = toml::Value::from(self.nodes.fence_agent.as_str()),
             trace = self.nodes.trace,
+            agent_options =
+                table_line("options", &self.fence_agent.options, r#"{ username = "admin" }"#),
+            agent_machines = table_line(
+                "machines",
+                &self.fence_agent.machines,
+                r#"{ render-01 = { plug = "1" } }"#
+            ),
         );
         if let Some(Local { nodes, addresses }) = &self.local {
             text += &format!(
@@ -269,6 +326,36 @@ impl Config {
         }
         text
     }
+
+    fn commented_disk(&self) -> String {
+        let store = self.store.iter().map(|Store { address, folder, size, lose_unflushed }| {
+            format!(
+                include_str!("store.toml.template"),
+                address = address,
+                folder = toml::Value::from(&*folder.to_string_lossy()),
+                size = size,
+                lose_unflushed = lose_unflushed
+            )
+        });
+        let device = self.device.iter().map(|Device { path, fencing }| {
+            format!(
+                include_str!("device.toml.template"),
+                path = toml::Value::from(&*path.to_string_lossy()),
+                fencing = toml::Value::try_from(fencing).expect("it is a word"),
+            )
+        });
+        store.chain(device).collect::<Vec<_>>().join("\n")
+    }
+}
+
+/// An empty table is shown as an example, commented out.
+fn table_line(key: &str, table: &BTreeMap<String, impl Serialize>, example: &str) -> String {
+    match table.is_empty() {
+        true => format!("# {key} = {example}"),
+        false => {
+            format!("{key} = {}", toml::Value::try_from(table).expect("it holds only strings"))
+        }
+    }
 }
 
 #[cfg(test)]
@@ -277,7 +364,8 @@ mod tests {
 
     fn saved(folder: &Path) -> Config {
         let at = |host| SocketAddr::from(([127, 0, 16, host], 7400));
-        let mut config = Config::new(folder, vec![at(1)], at(2), vec![at(3), at(4), at(5)]);
+        let mut config = Config::new(folder, vec![at(1)], vec![at(3), at(4), at(5)]);
+        config.store = Some(Store::at(at(2)));
         config.nodes.fence_agent = r#"power-off "$NAME" \ now"#.to_owned();
         config.local = Some(Local { nodes: 96, addresses: Ipv4Addr::new(127, 0, 16, 0) });
         config.save().unwrap();
@@ -295,7 +383,8 @@ mod tests {
     #[test]
     fn the_saved_file_shows_every_key_and_explains_it() {
         let folder = tempfile::tempdir().unwrap();
-        let text = saved(folder.path()).commented();
+        let device = Some(Device { path: "/dev/san".into(), fencing: Fencing::Reservations });
+        let text = Config { device, ..saved(folder.path()) }.commented();
         let mut start = 0;
         for table in text.split_inclusive("\n[") {
             let header = if start == 0 { 0 } else { table.find('\n').unwrap() + 1 };
@@ -315,6 +404,24 @@ mod tests {
                 assert!(above.starts_with('#'), "{key} has no comment");
             }
         }
+    }
+
+    #[test]
+    fn a_device_that_cannot_fence_needs_an_agent_that_does() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut config = saved(&folder.path().canonicalize().unwrap());
+        config.store = None;
+        config.device = Some(Device { path: "/dev/san".into(), fencing: Fencing::Agent });
+        assert!(config.validate().unwrap_err().to_string().contains("every node"));
+
+        let option = |name: &str, value: &str| AgentOptions::from([(name.into(), value.into())]);
+        config.fence_agent.machines.insert("render.01".into(), option("plug", "7"));
+        config.fence_agent.options = option("action", "reboot");
+        config.save().unwrap();
+        assert_eq!(Config::load(&config.path()).unwrap(), config);
+
+        config.fence_agent.options = option("action", "status");
+        assert!(config.validate().is_err());
     }
 
     #[test]

@@ -4,8 +4,9 @@ use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
+use glockworks_disk::Fencing;
 
-use crate::config::{Config, ETCD_PORT, MASTER_PORT, STORE_PORT};
+use crate::config::{Config, Device, ETCD_PORT, MASTER_PORT, STORE_PORT, Store};
 use crate::size::Size;
 use crate::{certify, ownership};
 
@@ -15,11 +16,14 @@ pub struct Arguments {
     #[arg(value_name = "DIR")]
     folder: PathBuf,
     /// The machine that has the block store
-    #[arg(long, value_name = "IP")]
-    store: IpAddr,
+    #[arg(long, value_name = "IP", required_unless_present = "device")]
+    store: Option<IpAddr>,
     /// Where that machine keeps the volume [default: DIR/store]
     #[arg(long, value_name = "FOLDER")]
     store_folder: Option<PathBuf>,
+    /// Or else a shared block device, such as a SAN volume
+    #[arg(long, value_name = "PATH", conflicts_with_all = ["store", "store_folder", "size"])]
+    device: Option<PathBuf>,
     /// The machines that run masters
     #[arg(long, value_name = "IPS", value_delimiter = ',', required = true)]
     masters: Vec<IpAddr>,
@@ -35,13 +39,13 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: &Arguments) -> Result<()> {
-    let Arguments { folder, store, store_folder, masters, etcd, size, no_tls } = arguments;
+    let Arguments { folder, store, store_folder, device, masters, etcd, size, no_tls } = arguments;
     let at = |ips: &[IpAddr], port| ips.iter().map(|&ip| SocketAddr::new(ip, port)).collect();
-    let store = SocketAddr::new(*store, STORE_PORT);
-    let mut config = Config::new(folder, at(etcd, ETCD_PORT), store, at(masters, MASTER_PORT));
-    config.store.size = *size;
-    if let Some(store_folder) = store_folder {
-        config.store.folder = std::path::absolute(store_folder)?;
+    let mut config = Config::new(folder, at(etcd, ETCD_PORT), at(masters, MASTER_PORT));
+    config.store = store.map(|ip| Store { size: *size, ..Store::at((ip, STORE_PORT).into()) });
+    config.device = device.clone().map(|path| Device { path, fencing: Fencing::Reservations });
+    if let (Some(store), Some(folder)) = (&mut config.store, store_folder) {
+        store.folder = std::path::absolute(folder)?;
     }
     config.tls = !no_tls;
     config.validate()?;

@@ -9,8 +9,9 @@ use anyhow::{Context, Result};
 use clap::CommandFactory;
 use clap_mangen::Man;
 use clap_mangen::roff::{Roff, bold, roman};
+use glockworks_disk::Fencing;
 
-use crate::config::{Config, ETCD_PORT, MASTER_PORT, STORE_PORT};
+use crate::config::{Config, Device, ETCD_PORT, MASTER_PORT, STORE_PORT, Store};
 use crate::{Command, helper};
 
 #[derive(clap::Args)]
@@ -76,9 +77,13 @@ const DATE: &str = "\"\"";
 fn configuration_page() -> String {
     let at = |host, port| SocketAddr::from(([192, 0, 2, host], port));
     let three = |port| [2, 3, 4].map(|host| at(host, port)).to_vec();
-    let example =
-        Config::new(Path::new(""), three(ETCD_PORT), at(1, STORE_PORT), three(MASTER_PORT));
-    let example = Config { cluster_id: 0x0123_4567_89ab_cdef_0123_4567_89ab_cdef, ..example };
+    let example = Config::new(Path::new(""), three(ETCD_PORT), three(MASTER_PORT));
+    let example = Config {
+        cluster_id: 0x0123_4567_89ab_cdef_0123_4567_89ab_cdef,
+        store: Some(Store::at(at(1, STORE_PORT))),
+        device: Some(Device { path: "/dev/mapper/farm".into(), fencing: Fencing::Reservations }),
+        ..example
+    };
 
     let mut page = Roff::new();
     page.control("TH", ["glockworks", "5", DATE, SOURCE, MANUAL]).control("SH", ["NAME"]);

@@ -19,7 +19,8 @@ pub struct Arguments {
     /// Make the repair without asking
     #[arg(long, requires = "repair")]
     yes: bool,
-    /// Fence the nodes that crashed with the volume mounted, instead of refusing to repair
+    /// Fence the nodes that crashed with the volume mounted, instead of refusing to repair. If the
+    /// disk cannot fence, power them off first
     #[arg(long, requires = "repair")]
     fence_crashed: bool,
 }

@@ -47,13 +47,15 @@ pub fn format(arguments: &FormatArguments) -> Result<()> {
     let geometry = block_on(async {
         let (disk, _own_store) = match Wiring::new(&config, None)?.reach_disk().await {
             Ok(disk) => (disk, None),
-            Err(error) if !roles::is_here(config.store.address) => return Err(error),
+            Err(error) if !config.store().is_ok_and(|store| roles::is_here(store.address)) => {
+                return Err(error);
+            }
             Err(_) => {
-                let (disk, store) = own_store(&config, Some(config.store.size.0)).await?;
+                let (disk, store) = own_store(&config, Some(config.store()?.size.0)).await?;
                 (disk, Some(store))
             }
         };
-        let users = disk.keys().await?.len();
+        let users = users(&config, &*disk).await?;
         ensure!(
             users == 0,
             "{users} nodes are using the disk; unmount it everywhere first. If they crashed, mount \
@@ -91,6 +93,18 @@ async fn own_store(config: &Config, create_bytes: Option<u64>) -> Result<(Rc<dyn
     Ok((StoreClient::new(transport, store.address()).open().await?, store))
 }
 
+/// How many nodes may be writing, or crashed and are not yet fenced.
+async fn users(config: &Config, disk: &dyn Disk) -> Result<usize> {
+    if !config.relies_on_agent() {
+        return Ok(disk.keys().await?.len());
+    }
+    match read_geometry(disk).await {
+        Ok(geometry) => Ok(glockworks_cluster::slots_taken(disk, geometry.slots()).await?),
+        Err(VolumeError::Superblock(_)) => Ok(0),
+        Err(error) => Err(error.into()),
+    }
+}
+
 pub async fn format_if_blank(disk: &dyn Disk) -> Result<()> {
     match mkfs(disk, MkfsOptions::default()).await {
         Ok(_) | Err(MkfsError::HoldsVolume) => Ok(()),
@@ -112,10 +126,12 @@ pub fn fsck(arguments: &FsckArguments) -> Result<()> {
     block_on(async {
         let (disk, own_store) = match Wiring::new(&config, None)?.reach_disk().await {
             Ok(disk) => (disk, None),
-            Err(error) if !config.store_folder().exists() => return Err(error),
+            Err(error) if !config.store_folder().is_ok_and(|folder| folder.exists()) => {
+                return Err(error);
+            }
             Err(_) => own_store(&config, None).await.map(|(disk, store)| (disk, Some(store)))?,
         };
-        let users = disk.keys().await?.len();
+        let users = users(&config, &*disk).await?;
         if arguments.repair.repair {
             repair::run(&arguments.repair, arguments.json, &*disk, users).await
         } else {

@@ -4,24 +4,24 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::rc::Rc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use glockworks_cluster::{
     ClusterStatus, CommandAgent, Environment, EtcdSettings, EtcdStore, EtcdTls, MemberSettings,
-    survey,
+    OpenDisk, survey,
 };
-use glockworks_disk::{Disk, StoreClient};
+use glockworks_disk::{DeviceClient, Disk, StoreClient};
 use glockworks_fs::JournalRecovery;
 use glockworks_net::{Credentials, Network, TcpNetwork, Tls, Transport};
 use glockworks_runtime::{sleep, timeout};
 
-use crate::config::Config;
+use crate::config::{Config, Store};
 
 const STORE_PATIENCE: Duration = Duration::from_secs(10);
 
 pub struct Wiring {
     config: Config,
     credentials: Option<Credentials>,
-    store: StoreClient,
+    open_disk: OpenDisk,
     pub transport: Transport,
 }
 
@@ -31,8 +31,17 @@ impl Wiring {
         let credentials = credentials(config)?;
         let tls = credentials.as_ref().map(Tls::new).transpose()?;
         let transport = Transport { cluster_id: config.cluster_id, source, tls };
-        let store = StoreClient::new(transport.clone(), config.store.address);
-        Ok(Self { config: config.clone(), credentials, store, transport })
+        let open_disk: OpenDisk = match &config.device {
+            Some(device) => {
+                let client = DeviceClient::new(device.path.clone(), device.fencing);
+                Rc::new(move || client.open())
+            }
+            None => {
+                let client = StoreClient::new(transport.clone(), config.store()?.address);
+                Rc::new(move || client.open())
+            }
+        };
+        Ok(Self { config: config.clone(), credentials, open_disk, transport })
     }
 
     pub fn network(&self) -> Rc<dyn Network> {
@@ -58,7 +67,10 @@ impl Wiring {
 
     /// For commands, which should not wait for a store that is away.
     pub async fn reach_disk(&self) -> Result<Rc<dyn Disk>> {
-        let address = self.config.store.address;
+        let Some(Store { address, .. }) = self.config.store else {
+            let opened = timeout(STORE_PATIENCE, (self.open_disk)()).await;
+            return Ok(opened.ok().context("the device does not answer")??);
+        };
         // Not at once: the store logs a connection that says nothing as a stranger's.
         let knock = async {
             sleep(Duration::from_millis(200)).await;
@@ -66,7 +78,7 @@ impl Wiring {
         };
         tokio::select! {
             biased;
-            opened = timeout(STORE_PATIENCE, self.store.open()) => {
+            opened = timeout(STORE_PATIENCE, (self.open_disk)()) => {
                 Ok(opened.ok().with_context(|| format!("the store at {address} does not answer"))??)
             }
             Err(error) = knock => Err(error).context("the store is not running"),
@@ -80,18 +92,26 @@ impl Wiring {
 
     /// What `Member::join` needs. It waits for the store, to learn how many may join.
     pub async fn membership(&self, name: &str) -> Result<(Environment, MemberSettings)> {
-        let slots = glockworks_format::read_geometry(&*self.store.open().await?).await?.slots();
+        let slots = glockworks_format::read_geometry(&*(self.open_disk)().await?).await?.slots();
         let ip = self.transport.source.map_or_else(|| own_address(&self.config), Ok)?;
 
-        let store = self.store.clone();
         let mut environment = Environment::new(
             self.network(),
             Rc::new(self.view_store()?),
-            Rc::new(move || store.open()),
+            Rc::clone(&self.open_disk),
             Rc::new(JournalRecovery),
         );
         if !self.config.nodes.fence_agent.is_empty() {
-            let agent = CommandAgent::new(&self.config.nodes.fence_agent);
+            let agent = CommandAgent {
+                command: self.config.nodes.fence_agent.clone(),
+                options: self.config.fence_agent.options.clone(),
+                machines: self.config.fence_agent.machines.clone(),
+                is_alone: self.config.relies_on_agent(),
+            };
+            ensure!(
+                !agent.is_alone || agent.machines.contains_key(name),
+                "{name} could not be fenced; list it under [fence_agent.machines]"
+            );
             environment.fence_agent = Some(Rc::new(agent));
         }
         Ok((environment, MemberSettings::new(name, ip, slots)))
@@ -102,13 +122,13 @@ pub fn credentials(config: &Config) -> Result<Option<Credentials>> {
     config.tls.then(|| crate::certify::load(config)).transpose()
 }
 
-/// The address by which this machine reaches the store, and so most likely the other nodes.
+/// The address by which this machine reaches the store or else a master, and so most likely the other nodes.
 pub fn own_address(config: &Config) -> Result<IpAddr> {
-    let store = config.store.address;
+    let server = config.a_server();
     let any: IpAddr =
-        if store.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+        if server.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
     let socket = UdpSocket::bind((any, 0))?;
     // This sends nothing; it only has the kernel choose a route.
-    socket.connect(store).with_context(|| format!("this machine has no route to {store}"))?;
+    socket.connect(server).with_context(|| format!("this machine has no route to {server}"))?;
     Ok(socket.local_addr()?.ip())
 }

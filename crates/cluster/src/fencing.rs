@@ -12,13 +12,14 @@ use crate::ledger::Use;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Step {
-    /// Preempt its key, and those of earlier survivors that did not finish.
+    /// Preempt its key, and those of earlier survivors that did not finish. If the disk cannot
+    /// fence, the agent first powers their machines off.
     Preempt,
     /// Prove that the view is the current one, and learn from the ledger whether the slot was used.
     Anchor {
         slot: u32,
     },
-    /// Run the fence agent, if there is one. It comes after the anchor so that no machine is
+    /// Run the fence agent, if it is an extra. It comes after the anchor so that no machine is
     /// powered off on the word of an old view, or for a member that had left cleanly.
     RunAgent {
         slot: u32,

@@ -22,6 +22,12 @@ pub fn capacity(disk: &dyn Disk) -> u32 {
     ((LEASES_OFFSET - RECORDS_OFFSET) / disk.sector_bytes() as u64) as u32
 }
 
+/// How many of a volume's slots have a member, or a journal that awaits replay.
+pub async fn slots_taken(disk: &dyn Disk, slots: u32) -> Result<usize, DiskError> {
+    let ledger = Ledger::read(disk, slots.min(capacity(disk))).await?;
+    Ok(ledger.used_slots().filter(|&slot| ledger.usage(slot) != Use::Free).count())
+}
+
 /// If this succeeds, the handle's key was not yet preempted when it was called.
 pub fn renew_lease(disk: &dyn Disk, slot: u32, renewals: u64) -> DiskFuture<()> {
     let mut sector = renewals.to_le_bytes().to_vec();

@@ -26,10 +26,11 @@ pub mod timing;
 mod trace;
 mod view;
 
-pub use agent::{CommandAgent, FenceAgent};
+pub use agent::{AgentOptions, CommandAgent, FenceAgent};
 pub use glockworks_lock::{
     Deferral, Incarnation, Kind, LockError, LockId, MasterId, Mode, Request, Tenure, Wait, records,
 };
+pub use ledger::slots_taken;
 pub use master::{MasterSettings, run_master};
 pub use member::{
     CallError, CallHandler, DemoteFailed, Demoter, Environment, Holder, JoinError, Member,

@@ -9,7 +9,9 @@ pub enum DiskError {
     Reserved,
     #[error("{length} bytes at offset {offset} are not whole sectors inside the disk")]
     OutOfRange { offset: u64, length: u64 },
-    #[error("the storage behind the disk is full; free some space on the block store's host")]
+    #[error(
+        "the storage behind the disk is full; free some space on the store's host or the array"
+    )]
     NoSpace,
     /// Final: what answers at the disk's address is not the disk that this client was using.
     #[error(
@@ -17,7 +19,12 @@ pub enum DiskError {
          cluster and run fsck"
     )]
     Replaced(String),
-    #[error("cannot use the block store: {0}")]
+    #[error(
+        "refusing a device that cannot fence: {0}; use one with SCSI-3 or NVMe persistent \
+         reservations, or configure a fence agent and set fencing = \"agent\""
+    )]
+    CannotFence(String),
+    #[error("cannot use the shared disk: {0}")]
     Unreachable(String),
     #[error("the disk failed: {0}")]
     Failed(String),

@@ -47,9 +47,12 @@ pub trait Disk {
     /// Makes `key` this handle's own, durably. A handle has at most one key in its life. While any
     /// key is registered, a handle without one can read but not write.
     fn register(&self, key: Key) -> DiskFuture<()>;
-    /// Bans `key` for good, whether or not it has registered yet. Once this returns, no request of
-    /// that key takes effect, queued ones included, and what it did write is as durable as it will
-    /// ever be. Needs no key; preempting one's own is how to leave.
+    /// Once this returns, no write of `key` takes effect, queued ones included, and what it did
+    /// write is as durable as it will ever be. A second later its reads fail too. Needs no key;
+    /// preempting one's own is how to leave.
+    ///
+    /// The store also bans a key that has yet to register. A device cannot, so preempt only keys
+    /// that have registered, and never use one twice.
     fn preempt(&self, key: Key) -> DiskFuture<()>;
     /// The keys that are registered and not preempted, in order.
     fn keys(&self) -> DiskFuture<Vec<Key>>;

@@ -3,9 +3,11 @@
 //! - [`Disk`] is what the rest of the system sees.
 //! - [`Store`] plays the disk, from sparse files, over standard NBD.
 //! - [`StoreClient`] opens a [`Disk`] on a store, and hides the store's restarts.
-//! - [`MemoryDisk`] stands in for both in tests and in the simulator.
+//! - [`DeviceClient`] opens a [`Disk`] on a shared block device, such as a SAN volume.
+//! - [`MemoryDisk`] stands in for them in tests and in the simulator.
 
 mod client;
+pub mod device;
 mod error;
 mod extents;
 mod interface;
@@ -14,6 +16,7 @@ mod nbd;
 mod store;
 
 pub use client::StoreClient;
+pub use device::{DeviceClient, Fencing};
 pub use error::DiskError;
 pub use interface::{Disk, DiskFuture, Key};
 pub use memory::{MemoryDisk, MemoryMedium};

@@ -63,9 +63,13 @@ enum State {
 }
 
 impl Process {
-    fn new(name: impl ToString, address: SocketAddr, (state, detail): (State, String)) -> Self {
+    fn new(
+        name: impl ToString,
+        address: impl Into<Option<SocketAddr>>,
+        (state, detail): (State, String),
+    ) -> Self {
         let name = name.to_string();
-        Self { name, address: Some(address), state, detail, incarnation: None, counters: None }
+        Self { name, address: address.into(), state, detail, incarnation: None, counters: None }
     }
 }
 
@@ -114,7 +118,10 @@ async fn gather(config: &Config) -> Result<Status> {
     Ok(Status {
         healthy: false,
         epoch: survey.view.as_ref().map(|view| view.epoch),
-        store: Process::new("store", config.store.address, store),
+        store: match &config.store {
+            Some(configured) => Process::new("store", configured.address, store),
+            None => Process::new("device", None, store),
+        },
         etcd,
         masters: masters(&survey),
         nodes: nodes(config, &survey),

@@ -8,7 +8,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 
 use super::Service;
 use super::addresses::{Block, MAX_MASTERS, MAX_NODES};
-use crate::config::{Config, ETCD_PORT, HotPolicy, Local, MASTER_PORT, STORE_PORT};
+use crate::config::{Config, ETCD_PORT, HotPolicy, Local, MASTER_PORT, STORE_PORT, Store};
 use crate::size::Size;
 
 #[derive(clap::Args)]
@@ -51,18 +51,18 @@ impl Settings {
     pub fn new_cluster(&self, folder: &Path) -> Result<Config> {
         let block = Block::pick()?;
         let etcd = addresses(block, Service::Etcd, self.etcd_members.unwrap_or(1), ETCD_PORT);
-        let store = SocketAddr::new(block.of(Service::Store), STORE_PORT);
+        let store = Store::at(SocketAddr::new(block.of(Service::Store), STORE_PORT));
         let masters = addresses(block, Service::Master, 3, MASTER_PORT);
-        let mut config = Config::new(folder, etcd, store, masters);
+        let mut config = Config::new(folder, etcd, masters);
         config.local = Some(Local { nodes: 4, addresses: block.0 });
         config.tls = !self.no_tls;
-        config.store.size = self.size.unwrap_or(config.store.size);
+        config.store = Some(Store { size: self.size.unwrap_or(store.size), ..store });
         self.apply(config)
     }
 
     /// Processes that are running keep the settings that they started with.
     pub fn apply(&self, mut config: Config) -> Result<Config> {
-        let (size, members) = (config.store.size, config.etcd.addresses.len());
+        let (size, members) = (config.store()?.size, config.etcd.addresses.len());
         let fixed = "which cannot be changed; use a new folder";
         ensure!(self.size.is_none_or(|new| new == size), "this volume's size is {size}, {fixed}");
         ensure!(!(self.no_tls && config.tls), "this cluster uses TLS, {fixed}");
@@ -81,7 +81,7 @@ impl Settings {
         config.masters.hot_policy = self.hot_policy.unwrap_or(config.masters.hot_policy);
         config.nodes.memory = self.node_memory.unwrap_or(config.nodes.memory);
         config.nodes.trace |= self.trace;
-        config.store.lose_unflushed |= self.lose_unflushed;
+        config.store.iter_mut().for_each(|store| store.lose_unflushed |= self.lose_unflushed);
         config.validate()?;
         Ok(config)
     }

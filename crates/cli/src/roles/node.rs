@@ -20,7 +20,7 @@ pub struct Arguments {
     /// What `status` and the logs call this node [default: the machine's name]
     #[arg(long)]
     name: Option<String>,
-    /// Where it connects from, and other nodes reach it [default: the one that reaches the store]
+    /// Where it connects from, and other nodes reach it [default: the one that reaches the servers]
     #[arg(long, value_name = "IP")]
     address: Option<IpAddr>,
     /// Let no program on this machine change the volume
@@ -58,10 +58,10 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         !address.is_unspecified() && !address.is_multicast() && super::is_here((address, 0).into()),
         "{address} is not one of this machine's addresses; `ip address` lists them"
     );
-    let store = config.store.address;
+    let server = config.a_server();
     let can_reach =
-        address.is_ipv4() == store.is_ipv4() && (!address.is_loopback() || super::is_here(store));
-    ensure!(can_reach, "{address} cannot reach the store at {store}; leave out --address");
+        address.is_ipv4() == server.is_ipv4() && (!address.is_loopback() || super::is_here(server));
+    ensure!(can_reach, "{address} cannot reach the server at {server}; leave out --address");
     let wiring = Wiring::new(&config, Some(address))?;
     super::become_daemon(&name);
 

@@ -17,11 +17,11 @@ pub struct Arguments {
 
 pub fn run(arguments: &Arguments) -> Result<()> {
     let config = arguments.config.load()?;
-    super::check_free(config.store.address)?;
+    super::check_free(config.store()?.address)?;
     super::become_daemon("the store");
     start(StoreSettings {
-        create_bytes: arguments.create.then_some(config.store.size.0),
-        lose_unflushed_writes: config.store.lose_unflushed,
+        create_bytes: arguments.create.then_some(config.store()?.size.0),
+        lose_unflushed_writes: config.store()?.lose_unflushed,
         trace: config.trace_file("store")?,
         ..settings(&config)?
     })?
@@ -30,8 +30,8 @@ pub fn run(arguments: &Arguments) -> Result<()> {
 
 pub fn settings(config: &Config) -> Result<StoreSettings> {
     Ok(StoreSettings {
-        directory: config.store_folder(),
-        address: config.store.address,
+        directory: config.store_folder()?,
+        address: config.store()?.address,
         transport: Wiring::new(config, None)?.transport,
         create_bytes: None,
         lose_unflushed_writes: false,

@@ -44,7 +44,7 @@ fn assault(flags: &str) {
     bench.wait_for_line("ready");
     let status = farm.run("status --json").json();
     let member: SocketAddr = status["nodes"][0]["address"].as_str().unwrap().parse().unwrap();
-    let (store, master) = (config.store.address, config.masters.addresses[0]);
+    let (store, master) = (config.store().unwrap().address, config.masters.addresses[0]);
     let etcd = config.etcd.addresses[0];
     let _silent = [store, master, member, etcd].map(|address| TcpStream::connect(address).unwrap());
 
@@ -100,12 +100,12 @@ fn the_store_and_etcd_serve_only_those_with_the_clusters_certificate() {
     let tls = config.tls_folder().display().to_string();
     shell(etcdctl.clone()).fails();
     shell(format!("{etcdctl} --cert {tls}/client-cert.pem --key {tls}/client-key.pem")).succeeds();
-    shell(format!("nbdinfo --size nbd://{}", config.store.address)).fails();
+    shell(format!("nbdinfo --size nbd://{}", config.store().unwrap().address)).fails();
     shell(format!(
         "qemu-img info --object tls-creds-x509,id=tls,endpoint=client,dir={tls} \
         --image-opts driver=nbd,host={},port={},tls-creds=tls",
-        config.store.address.ip(),
-        config.store.address.port()
+        config.store().unwrap().address.ip(),
+        config.store().unwrap().address.port()
     ))
     .succeeds();
 }

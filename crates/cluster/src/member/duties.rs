@@ -5,12 +5,11 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::error::Error;
 use std::rc::Rc;
-use std::time::Duration;
 
 use futures::future::try_join_all;
 use glockworks_disk::{DiskError, Key};
 use glockworks_lock::Incarnation;
-use glockworks_runtime::{now, sleep, sleep_until, timeout};
+use glockworks_runtime::{now, sleep, sleep_until};
 use tokio::sync::Semaphore;
 
 use super::Core;
@@ -22,7 +21,6 @@ use crate::{MemberEntry, MemberState, View};
 
 /// After a crash of the whole farm, the first to come back may be given every journal.
 const REPLAYS_AT_ONCE: usize = 8;
-const AGENT_PATIENCE: Duration = Duration::from_secs(10);
 
 pub struct Duties {
     /// Each victim, and whether it is done.
@@ -119,9 +117,10 @@ impl Core {
         match step {
             Step::Preempt => {
                 let keys = displaced.iter().chain([&victim]);
+                self.power_off_members(keys.clone().copied()).await;
                 try_join_all(keys.map(|key| self.disk.preempt(Key(key.0)))).await?;
             }
-            Step::RunAgent { .. } => self.run_agent(victim, entry).await,
+            Step::RunAgent { .. } => self.run_extra_agent(victim, entry).await,
             Step::Anchor { slot } => {
                 let ledger = self.check_ledger().await?;
                 self.write_record(&ledger, slot, ledger.usage(slot)).await?;
@@ -136,27 +135,6 @@ impl Core {
             Step::Done => {}
         }
         Ok(None)
-    }
-
-    async fn run_agent(&self, victim: Incarnation, entry: &MemberEntry) {
-        let Some(agent) = &self.environment.fence_agent else { return };
-        let is_successor = |other: &MemberEntry| {
-            other.name == entry.name
-                && other.address.ip() == entry.address.ip()
-                && other.joined_epoch > entry.joined_epoch
-        };
-        // Its machine has come back already, and may be this one.
-        if self.view().live().any(|(_, other)| is_successor(other)) {
-            return;
-        }
-        let outcome = timeout(AGENT_PATIENCE, agent.fence(victim, entry)).await;
-        if let Err(error) = outcome.unwrap_or_else(|late| Err(late.to_string())) {
-            tracing::error!(
-                node = entry.name,
-                error,
-                "the fence agent failed; going on without it"
-            );
-        }
     }
 
     async fn replay(&self, slot: u32) -> Result<(), Failure> {
@@ -196,6 +174,7 @@ impl Core {
     /// The steps of a fencing, for everyone of whom the view knows nothing.
     async fn try_to_sweep(&self) -> Result<(), Failure> {
         let era = self.view.borrow().era;
+        self.power_off_strangers().await?;
         let keys = self.disk.keys().await?;
         let strangers = keys.into_iter().filter(|key| !era.includes(Incarnation(key.0)));
         try_join_all(strangers.map(|key| self.disk.preempt(key))).await?;

@@ -13,6 +13,7 @@ mod lease;
 mod locks;
 mod masters;
 mod peers;
+mod power;
 mod records;
 
 use std::cell::RefCell;

@@ -4,6 +4,7 @@
 mod calls;
 mod etcd;
 mod membership;
+mod power;
 mod records;
 mod rig;
 mod the_past;

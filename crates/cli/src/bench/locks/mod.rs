@@ -186,6 +186,8 @@ pub fn run(arguments: &Arguments) -> Result<()> {
 
 /// Picks keys that give each master exactly `--held` locks, and deals them out to the clients.
 async fn share_out_held(config: &Config, arguments: &Arguments) -> Result<Vec<Held>> {
+    // Every client has a key, and a device takes only one from each machine.
+    config.store()?;
     let wiring = Wiring::new(config, None)?;
     wiring.reach_disk().await?;
     let status = wiring.survey(0).await?;

@@ -1,0 +1,111 @@
+//! When the fence agent is run: as an extra if the disk can fence, and until it succeeds if not.
+//!
+//! A machine that has joined again is spared. It registered only after its earlier I/O had ended.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use glockworks_disk::{DiskError, Key};
+use glockworks_lock::Incarnation;
+use glockworks_runtime::{sleep, timeout};
+
+use super::Core;
+use crate::ledger::Ledger;
+use crate::timing::{ABANDONED, STORE_POLL};
+use crate::{Cause, FenceAgent, MemberEntry, MemberState};
+
+const EXTRA_AGENT_PATIENCE: Duration = Duration::from_secs(10);
+const SOLE_AGENT_PATIENCE: Duration = Duration::from_secs(120);
+/// For a machine that is known to be running to join again, before it loses its power.
+const RESTART_PATIENCE: Duration = Duration::from_secs(3);
+
+impl Core {
+    /// The agent and its machines, if the disk cannot fence.
+    fn sole_agent(&self) -> Option<(&dyn FenceAgent, Vec<String>)> {
+        let agent = self.environment.fence_agent.as_deref()?;
+        Some((agent, agent.sole_charge()?))
+    }
+
+    fn has_successor(&self, entry: &MemberEntry) -> bool {
+        self.view.borrow().live().any(|(_, other)| {
+            other.name == entry.name
+                && other.address.ip() == entry.address.ip()
+                && other.joined_epoch > entry.joined_epoch
+        })
+    }
+
+    pub(super) async fn run_extra_agent(&self, victim: Incarnation, entry: &MemberEntry) {
+        let Some(agent) = &self.environment.fence_agent else { return };
+        if self.sole_agent().is_some() || self.has_successor(entry) {
+            return;
+        }
+        let fenced = agent.fence(&entry.name, Some((victim, entry)));
+        let outcome = timeout(EXTRA_AGENT_PATIENCE, fenced).await;
+        if let Err(error) = outcome.unwrap_or_else(|late| Err(late.to_string())) {
+            let node = &entry.name;
+            tracing::error!(node, error, "the fence agent failed; going on without it");
+        }
+    }
+
+    /// If the disk cannot fence, returns only when none of these members can write.
+    pub(super) async fn power_off_members(&self, victims: impl Iterator<Item = Incarnation>) {
+        let Some((agent, _)) = self.sole_agent() else { return };
+        // No machine is powered off on the word of an old view.
+        self.confirm_view().await;
+        let view = self.view();
+        let power_off = async |victim| {
+            // One that is no longer listed has left, or has been fenced.
+            let Some(entry) = view.members.get(&victim) else { return };
+            let is_back = || self.has_successor(entry);
+            match entry.state {
+                MemberState::Dead { cause: Cause::LeftDuringRebuild, .. } => return,
+                MemberState::Dead { cause: Cause::ProcessGone | Cause::GaveUp, .. } => {
+                    _ = timeout(RESTART_PATIENCE, self.until(is_back)).await;
+                }
+                MemberState::Dead { .. } | MemberState::Live => {}
+            }
+            self.insist(agent, &entry.name, Some((victim, entry)), is_back).await;
+        };
+        join_all(victims.map(power_off)).await;
+    }
+
+    /// The same for the members of earlier eras. Nothing says where they ran, so this goes for
+    /// every machine that does not join the new era in good time.
+    pub(super) async fn power_off_strangers(&self) -> Result<(), DiskError> {
+        let Some((agent, machines)) = self.sole_agent() else { return Ok(()) };
+        if Ledger::read(&*self.disk, self.candidate.volume_slots).await?.serial() == 0 {
+            // A new volume: nobody has ever had a slot.
+            return Ok(());
+        }
+        let is_in = |name: &str| self.view.borrow().live().any(|(_, entry)| entry.name == name);
+        _ = timeout(ABANDONED, self.until(|| machines.iter().all(|name| is_in(name)))).await;
+        join_all(machines.iter().map(|name| self.insist(agent, name, None, || is_in(name)))).await;
+        // They had no keys that the disk knows of, so any will do to settle their last writes.
+        self.disk.preempt(Key(u64::MAX)).await
+    }
+
+    async fn insist(
+        &self,
+        agent: &dyn FenceAgent,
+        node: &str,
+        member: Option<(Incarnation, &MemberEntry)>,
+        is_back: impl Fn() -> bool,
+    ) {
+        let attempts = async {
+            loop {
+                tracing::warn!(node, "running the fence agent");
+                let outcome = timeout(SOLE_AGENT_PATIENCE, agent.fence(node, member)).await;
+                let Err(error) = outcome.unwrap_or_else(|late| Err(late.to_string())) else {
+                    return;
+                };
+                tracing::error!(node, error, "the fence agent failed; trying again");
+                sleep(STORE_POLL).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = self.until(is_back) => {}
+            () = attempts => {}
+        }
+    }
+}
