@@ -48,6 +48,7 @@ was lost, so the cause of that abort is not proved. But on a 6 GiB file system, 
 all, took 3.2 GiB from the allocator's free lists, and 20,000 left it 48 MiB: ext4 preallocates 8 MiB around each
 new block of a large file, and `df` does not show it. `fallocate` is exempt, so the store now allocates what it
 is about to sync, in units of 64 KiB. The 400 writes then took only the 33 MiB that they used.
+`scattered_writes_tie_up_no_more_of_the_host_than_they_use` now checks it: without the fix, its 100 writes take 800 MiB.
 
 This is not free. Isolated short writes take more room (the 20,000 took 1.6 GiB, not 0.4), and without it the
 commit p99 in the table's runs was 6, 8 and 8 ms. We took that over a store that can starve its host.

@@ -92,5 +92,5 @@ reasoned about and not tried:
 
 A review found that long writes through the cache shared one descriptor for each file. Linux reports a failed
 writeback once for each descriptor, so one writer could collect another's error, and the other be told that
-its write was durable. They now take turns. This was found by reading and has no test, since it needs a host
-disk that fails. The review also found that the test mode used only the direct route; it now uses both.
+its write was durable. They now take turns. This was found by reading. The test came later, with a host disk
+that fails: a loop device over holes in a full tmpfs. Without the fix, 224 of its 800 lost writes were confirmed. The review also found that the test mode used only the direct route; it now uses both.

@@ -4,6 +4,8 @@
 //! write-ahead [`log`], so a flush costs one sequential write however scattered the data is. A long
 //! one skips the log if [`regions`] allows, so streams are not written twice.
 
+#[cfg(test)]
+mod host_tests;
 mod log;
 mod manifest;
 mod regions;
