@@ -52,3 +52,11 @@ recall: the kernel drops those past the end, and the rest keep their locks. What
 lock for each page cut off, holes included; it must overtake a demote of one of its own pages that has
 already begun; and two nodes that shrink at once, each with dirty pages in the other's range, still wait
 for each other, so `EBUSY` would become rarer but not go.
+
+**What was built** needs no change to the locks. Reading the kernel's truncate showed that it first asks for the
+attribute `security.capability`, before it suspends writeback. The mount takes that as notice, recalls the file's
+writable pages, and gives out none until the truncate is over. Two nodes can then shrink at once while both store
+(`two_nodes_can_shorten_a_hot_file_while_both_are_storing_to_it`). It also closed a second gap: a truncate that failed part
+way could not take its dirty pages back before it answered, and they showed again if the file was regrown at once.
+The kernel skips the question between an `fallocate` and the next `stat`, so `EBUSY` stays for that case, and there
+the calls after a failed truncate wait for its recall.

@@ -65,4 +65,5 @@ node's cache are counted apart, and are about 8% of all.
   then the fencing. That is within the 30 s, and over the 10 s that a crash may cost. No other lone failure
   of a node or master made a call on another node take 10 s, in the 300 seeds in which that was measured.
 - Shortening a hot file fails with `EBUSY` if the same node has stores to it that are not written back.
-  It is documented, and the workloads here meet it about twice a seed.
+  It is documented, and the workloads here meet it about twice a seed. The real mount has since learnt to avoid it
+  ([a-lock-for-each-page.md](a-lock-for-each-page.md)); the stand-in kernel gives no notice, and so still tests the way out.

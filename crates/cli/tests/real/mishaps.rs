@@ -3,6 +3,9 @@
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
+use std::sync::Barrier;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Instant;
 
 use glockworks_cli::Wiring;
@@ -79,6 +82,49 @@ fn a_store_that_a_hot_file_has_no_room_for_fails_the_sync_of_every_handle() {
         assert_eq!(file.sync_all().unwrap_err().kind(), ErrorKind::StorageFull);
     }
     drop((mapping, storer, neighbour, other_node, filler));
+    farm.stop_and_check();
+}
+
+#[test]
+fn two_nodes_can_shorten_a_hot_file_while_both_are_storing_to_it() {
+    let farm = Farm::start("--nodes 2");
+    let files = [0, 1].map(|node| {
+        let mut options = File::options();
+        options.read(true).write(true).create(true).open(farm.on(node, "frame")).unwrap()
+    });
+    let memory = File::options().write(true).open("/proc/self/mem").unwrap();
+    for round in 1..=10_u64 {
+        files[0].set_len(MIB).unwrap();
+        for file in files.iter().cycle().take(20) {
+            file.write_all_at(&[2], MIB - 1).unwrap();
+        }
+        let shortened = AtomicUsize::new(0);
+        let (memory, shortened, stored) = (&memory, &shortened, &Barrier::new(4));
+        std::thread::scope(|scope| {
+            for (file, offset) in files.iter().zip([0, MIB / 4]) {
+                scope.spawn(move || {
+                    let mapping = memmap2::MmapRaw::map_raw(file).unwrap();
+                    let address = mapping.as_ptr().addr() as u64 + offset;
+                    let store = || memory.write_all_at(&pattern(round, 8192), address).unwrap();
+                    store();
+                    stored.wait();
+                    while shortened.load(SeqCst) < 2 {
+                        store();
+                    }
+                });
+                scope.spawn(move || {
+                    stored.wait();
+                    let outcome = file.set_len(MIB / 2);
+                    shortened.fetch_add(1, SeqCst);
+                    outcome.unwrap();
+                });
+            }
+        });
+        let contents = fs::read(farm.on(round as usize % 2, "frame")).unwrap();
+        assert_eq!(contents.len() as u64, MIB / 2);
+        assert!(contents.chunks(MIB as usize / 4).all(|it| it.starts_with(&pattern(round, 8192))));
+    }
+    drop(files);
     farm.stop_and_check();
 }
 

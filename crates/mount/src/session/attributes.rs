@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use glockworks_fs::interface::{
     AttributeChanges, Attributes, Error, InodeId, NewTime, Operations, PAGE_BYTES, Result,
-    Timestamp, UpperCache,
+    Timestamp,
 };
 use glockworks_runtime::timeout;
 use nix::errno::Errno;
 
 use super::Session;
 use super::call::{Call, Outcome};
+use super::truncates::Notice;
 use crate::kernel::abi::{AttributesOut, GetAttributesIn, SetAttributesIn, Stat, UsageOut, change};
 
 /// Each write through a direct handle is a request, so programs should make them large.
@@ -18,8 +19,6 @@ const PREFERRED_TRANSFER_BYTES: u32 = 64 << 10;
 /// Nothing bounds how long a thread can be starved, but every call must end.
 const GUARD_PATIENCE: Duration = Duration::from_secs(20);
 const LONGEST_NAME: u32 = 255;
-/// Dirty pages cannot be recalled until the truncate has been answered.
-const RECALL_PATIENCE: Duration = Duration::from_millis(500);
 
 pub fn has_type(attributes: &Attributes, file_type: u32) -> bool {
     attributes.mode & libc::S_IFMT == file_type
@@ -75,7 +74,7 @@ impl<F: Operations> Session<F> {
         call.reply(&attributes_out(stat, timeout))
     }
 
-    pub(super) async fn set_attributes(&self, call: &mut Call) -> Outcome {
+    pub(super) async fn set_attributes(&self, call: &mut Call, _notice: Option<Notice>) -> Outcome {
         let wanted: SetAttributesIn = call.request.take()?;
         let has = |bit| wanted.valid & bit != 0;
         let time = |set, now, seconds, nanoseconds| {
@@ -118,14 +117,6 @@ impl<F: Operations> Session<F> {
             }
         }
         Ok(changed?.value)
-    }
-
-    /// A file of many fragments is shortened in steps, so a truncate may fail after some of them.
-    /// The kernel takes a failure to mean that nothing has changed.
-    async fn doubt_contents(&self, inode: InodeId) {
-        self.cache.attributes_changed(inode);
-        let recall = self.cache.recall_pages(inode, 0..u64::MAX, false);
-        let _goes_on_by_itself = timeout(RECALL_PATIENCE, recall).await;
     }
 
     pub(super) async fn usage(&self, call: &mut Call) -> Outcome {

@@ -1,5 +1,7 @@
 //! Extended attributes.
 
+use std::rc::Rc;
+
 use bytes::Bytes;
 use glockworks_fs::interface::{ExtendedAttributeMode, Operations};
 use nix::errno::Errno;
@@ -7,6 +9,8 @@ use nix::errno::Errno;
 use super::Session;
 use super::call::{Call, Outcome};
 use crate::kernel::abi::{GetExtendedAttributeIn, LengthOut, SetExtendedAttributeIn};
+
+const CAPABILITIES: &[u8] = b"security.capability";
 
 /// Access control lists and file capabilities would be stored but not enforced. The kernel asks for
 /// the latter before it changes a file, and this way that costs no lock.
@@ -16,7 +20,7 @@ fn take_supported_name(call: &mut Call, otherwise: Errno) -> Result<Bytes, Errno
     if !namespaces.iter().any(|namespace| name.starts_with(namespace)) {
         return Err(Errno::EOPNOTSUPP);
     }
-    if name == b"security.capability"[..] { Err(otherwise) } else { Ok(name) }
+    if name == CAPABILITIES { Err(otherwise) } else { Ok(name) }
 }
 
 fn reply_within(call: &mut Call, room: u32, value: &[u8]) -> Outcome {
@@ -28,8 +32,11 @@ fn reply_within(call: &mut Call, room: u32, value: &[u8]) -> Outcome {
 }
 
 impl<F: Operations> Session<F> {
-    pub(super) async fn get_extended(&self, call: &mut Call) -> Outcome {
+    pub(super) async fn get_extended(self: &Rc<Self>, call: &mut Call) -> Outcome {
         let GetExtendedAttributeIn { room, .. } = call.request.take()?;
+        if room == 0 && call.request.body.strip_suffix(&[0]) == Some(CAPABILITIES) {
+            self.expect_truncate(call.inode, call.thread()).await;
+        }
         let name = take_supported_name(call, Errno::ENODATA)?;
         let value = self.filesystem.extended_attribute(call.inode, &name).await?;
         reply_within(call, room, &value)

@@ -9,6 +9,7 @@ mod locks;
 mod names;
 mod opening;
 mod stale;
+mod truncates;
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -26,6 +27,7 @@ use tokio::sync::oneshot;
 use self::call::{Call, Failure};
 pub use self::handles::Handles;
 use self::stale::Retries;
+use self::truncates::Truncates;
 use crate::cache::KernelCache;
 use crate::kernel::Request;
 use crate::kernel::abi::{BatchForgetIn, Forgotten, opcode};
@@ -37,6 +39,7 @@ pub struct Session<F> {
     handles: Rc<RefCell<Handles>>,
     observer: Rc<Observer>,
     retries: RefCell<Retries>,
+    truncates: RefCell<Truncates>,
     /// By request. Dropping the sender interrupts the wait.
     lock_waiters: RefCell<FxHashMap<u64, oneshot::Sender<()>>>,
     /// The calls that could not be answered at once.
@@ -63,6 +66,7 @@ impl<F: Operations> Session<F> {
             handles,
             observer,
             retries: RefCell::default(),
+            truncates: RefCell::default(),
             lock_waiters: RefCell::default(),
             parked: Tasks::default(),
             parked_count: Cell::new(0),
@@ -86,6 +90,7 @@ impl<F: Operations> Session<F> {
         let mut call = Call::new(request, inode, self.cache.device.clone());
         self.observer.note_call(code, inode.0);
         self.cache.heard_from(call.thread());
+        let notice = self.truncates.borrow_mut().take_notice(call.thread());
         if !self.cache.kernel.get().invalidation_awaits_writeback
             && self.cache.barrier.is_caller(call.thread())
             && self.answer_barrier(&mut call)
@@ -97,12 +102,14 @@ impl<F: Operations> Session<F> {
             return call.fail(Errno::ENOTCONN);
         }
 
+        let Some(mut call) = self.unless_in_doubt(call) else { return };
+
         // One future for each kind, so that a cheap call does not pay for the largest.
         macro_rules! start {
-            ($handler:ident) => {{
+            ($handler:ident $(, $argument:expr)?) => {{
                 let session = Rc::clone(self);
                 self.start(Some(call.errand()), async move {
-                    if let Err(failure) = session.$handler(&mut call).await {
+                    if let Err(failure) = session.$handler(&mut call $(, $argument)?).await {
                         session.fail(&mut call, failure);
                     }
                 });
@@ -119,7 +126,7 @@ impl<F: Operations> Session<F> {
             opcode::READLINK => start!(read_link),
 
             opcode::GETATTR => start!(get_attributes),
-            opcode::SETATTR => start!(set_attributes),
+            opcode::SETATTR => start!(set_attributes, notice),
             opcode::STATFS => start!(usage),
             opcode::GETXATTR => start!(get_extended),
             opcode::LISTXATTR => start!(list_extended),
@@ -153,6 +160,7 @@ impl<F: Operations> Session<F> {
     pub fn sweep(&self) {
         self.cache.sweep();
         self.handles.borrow_mut().sweep();
+        self.truncates.borrow_mut().sweep();
         let unpinned = self.retries.borrow_mut().sweep();
         unpinned.into_iter().for_each(|inode| self.filesystem.close(inode));
     }

@@ -337,8 +337,8 @@ impl Operations for Node {
     async fn read_link(&self, _: InodeId) -> Result<Bytes> {
         Err(Error::NotPermitted)
     }
-    async fn change_space(&self, _: InodeId, _: Range<u64>, _: SpaceChange) -> Result<()> {
-        Err(Error::NotPermitted)
+    async fn change_space(&self, _: InodeId, _: Range<u64>, change: SpaceChange) -> Result<()> {
+        matches!(change, SpaceChange::Allocate { .. }).then_some(()).ok_or(Error::NotPermitted)
     }
     async fn seek(&self, _: InodeId, _: u64, _: Seek) -> Result<u64> {
         Err(Error::NotPermitted)

@@ -33,6 +33,7 @@ fn main() {
         pages::a_page_filled_for_a_reader_can_be_changed_through_a_later_mapping,
         pages::data_read_ahead_is_dropped_by_any_change,
         pages::a_truncate_that_fails_part_way_leaves_nothing_old_cached,
+        pages::a_truncate_that_fails_part_way_leaves_no_dirty_page_behind,
         pages::appends_are_whole_and_in_order,
         pages::a_size_that_stat_has_shown_can_be_read,
         names::cached_names_and_their_absence_are_recalled,

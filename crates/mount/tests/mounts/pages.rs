@@ -6,6 +6,8 @@ use std::os::unix::fs::FileExt;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
+use nix::fcntl::FallocateFlags;
+
 use crate::double::SIZE_IN_DOUBT;
 use crate::farm::Farm;
 use crate::tools::{Mapping, PAGE, open_both, rounds, together};
@@ -121,6 +123,28 @@ pub fn a_truncate_that_fails_part_way_leaves_nothing_old_cached() {
 
     let (file, _mapping) = cut("short");
     assert_eq!(file.metadata().unwrap().len(), SIZE_IN_DOUBT);
+}
+
+pub fn a_truncate_that_fails_part_way_leaves_no_dirty_page_behind() {
+    const PAGES: usize = 512;
+    let farm = Farm::start(1);
+    // Before the second, the kernel gives no notice of the truncate.
+    for (name, allocates) in [("plain", false), ("allocated", true)] {
+        fs::write(farm.path(0, name), vec![1; PAGES * PAGE]).unwrap();
+        let file = open_both(farm.path(0, name));
+        let mapping = Mapping::of(&file);
+        if allocates {
+            nix::fcntl::fallocate(&file, FallocateFlags::empty(), 0, 1).unwrap();
+        }
+        (0..PAGES).for_each(|page| mapping.word(page * PAGE).store(2, SeqCst));
+        file.set_len(SIZE_IN_DOUBT).unwrap_err();
+        // Then it is refused for as long as the dirty pages are on their way out.
+        while let Err(error) = file.set_len((PAGES * PAGE) as u64) {
+            assert!(allocates, "{error}");
+            file.metadata().unwrap();
+        }
+        assert!((1..PAGES).rev().all(|page| mapping.word(page * PAGE).load(SeqCst) == 0), "{name}");
+    }
 }
 
 pub fn appends_are_whole_and_in_order() {

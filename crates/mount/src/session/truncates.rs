@@ -1,0 +1,131 @@
+//! Getting a file's dirty pages out of the kernel before it is truncated.
+//!
+//! While a change of size is unanswered, the kernel writes none of the file's pages back. A recall
+//! of them would wait for the answer, which may be waiting for the recall. But just before, the
+//! kernel asks whether the file has capabilities to lose. We take that as *notice*: we recall the
+//! writable pages then, and hand out no more until the truncate is over. This costs little, since a
+//! change of size makes the kernel write back and drop all of the file's pages anyway.
+//!
+//! No notice comes if the file has had no attributes from us since an `fallocate`.
+
+use std::rc::Rc;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{LocalBoxFuture, Shared};
+use glockworks_fs::interface::{InodeId, Operations, UpperCache};
+use glockworks_runtime::{Instant, now, sleep, timeout};
+use nix::errno::Errno;
+use rustc_hash::FxHashMap;
+use tokio::sync::{OwnedRwLockReadGuard, OwnedRwLockWriteGuard, RwLock};
+
+use super::Session;
+use super::call::Call;
+use crate::kernel::abi::{SetAttributesIn, change, opcode};
+
+/// A few other calls ask the same question, and their threads may then fall silent.
+const NOTICE_LIFE: Duration = Duration::from_millis(250);
+/// Leaves the truncate itself time to end within 30 seconds.
+const NOTICE_PATIENCE: Duration = Duration::from_secs(5);
+/// For a recall that may be stuck behind the very call that waits for it.
+const DOUBT_PATIENCE: Duration = Duration::from_millis(500);
+
+/// While it lives, the file gets no writable pages.
+pub struct Notice {
+    given: Instant,
+    _turn: OwnedRwLockWriteGuard<()>,
+}
+
+#[derive(Default)]
+pub struct Truncates {
+    /// Writable fills share a file's lock. It is fair, so neither they nor truncates starve.
+    turns: FxHashMap<InodeId, Weak<RwLock<()>>>,
+    /// By thread.
+    notices: FxHashMap<u32, Notice>,
+    /// The recalls that failed truncates have left unfinished.
+    doubts: FxHashMap<InodeId, Shared<LocalBoxFuture<'static, ()>>>,
+}
+
+impl Truncates {
+    pub fn take_notice(&mut self, thread: u32) -> Option<Notice> {
+        self.notices.remove(&thread)
+    }
+
+    pub fn sweep(&mut self) {
+        self.turns.retain(|_, turn| turn.strong_count() > 0);
+        self.doubts.retain(|_, recall| recall.peek().is_none());
+    }
+
+    fn turn(&mut self, inode: InodeId) -> Arc<RwLock<()>> {
+        let known = self.turns.entry(inode).or_default();
+        let turn = known.upgrade().unwrap_or_default();
+        *known = Arc::downgrade(&turn);
+        turn
+    }
+}
+
+impl<F: Operations> Session<F> {
+    /// Keep the result until the pages have been handed out.
+    pub(super) async fn turn_to_fill(&self, inode: InodeId) -> OwnedRwLockReadGuard<()> {
+        let turn = self.truncates.borrow_mut().turn(inode);
+        turn.read_owned().await
+    }
+
+    /// The thread's next request takes the notice, whatever that request is.
+    pub(super) async fn expect_truncate(self: &Rc<Self>, inode: InodeId, thread: u32) {
+        let turn = self.truncates.borrow_mut().turn(inode);
+        let clear_the_way = async {
+            let turn = turn.write_owned().await;
+            self.cache.recall_pages(inode, 0..u64::MAX, true).await;
+            turn
+        };
+        let Ok(turn) = timeout(NOTICE_PATIENCE, clear_the_way).await else { return };
+        let (session, given) = (Rc::clone(self), now());
+        self.truncates.borrow_mut().notices.insert(thread, Notice { given, _turn: turn });
+        self.parked.spawn(async move {
+            sleep(NOTICE_LIFE).await;
+            let notices = &mut session.truncates.borrow_mut().notices;
+            if notices.get(&thread).is_some_and(|notice| notice.given == given) {
+                notices.remove(&thread);
+            }
+        });
+    }
+
+    /// A file of many fragments is shortened in steps, so a truncate may fail after some of them.
+    /// The kernel takes a failure to mean that nothing has changed.
+    pub(super) async fn doubt_contents(&self, inode: InodeId) {
+        self.cache.attributes_changed(inode);
+        let recall = self.cache.recall_pages(inode, 0..u64::MAX, false).shared();
+        if timeout(DOUBT_PATIENCE, recall.clone()).await.is_err() {
+            self.parked.spawn(recall.clone());
+            self.truncates.borrow_mut().doubts.insert(inode, recall);
+        }
+    }
+
+    /// Until such a file's old pages are gone, no call may show whether the truncate took effect.
+    /// Returns the call if it can go ahead.
+    pub(super) fn unless_in_doubt(self: &Rc<Self>, mut call: Call) -> Option<Call> {
+        let recall = self.truncates.borrow().doubts.get(&call.inode).cloned();
+        let Some(recall) = recall.filter(|recall| recall.peek().is_none()) else {
+            return Some(call);
+        };
+        let request = &call.request;
+        if request.is_write_back() || request.pages_to_fill().is_some() {
+            return Some(call);
+        }
+        if request.header.opcode == opcode::SETATTR
+            && request.peek().is_ok_and(|set: SetAttributesIn| set.valid & change::SIZE != 0)
+        {
+            call.fail(Errno::EIO);
+            return None;
+        }
+        let session = Rc::clone(self);
+        self.start(None, async move {
+            recall.await;
+            call.leave_unanswered();
+            session.dispatch(call.request.clone());
+        });
+        None
+    }
+}
