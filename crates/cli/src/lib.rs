@@ -3,6 +3,7 @@
 mod bench;
 mod certify;
 mod config;
+mod grow;
 mod helper;
 mod init;
 mod inspect;
@@ -47,6 +48,8 @@ enum Command {
     Certify(certify::Arguments),
     /// Make an empty volume on the shared disk
     Format(volume::FormatArguments),
+    /// Make the volume larger, while it is in use
+    Grow(grow::Arguments),
     /// Serve the shared disk
     Store(roles::store::Arguments),
     /// Run a member of etcd, with the cluster's addresses and certificates
@@ -99,6 +102,7 @@ fn run(command: &Command) -> Result<()> {
         Command::Init(arguments) => init::run(arguments),
         Command::Certify(arguments) => certify::run(arguments),
         Command::Format(arguments) => volume::format(arguments),
+        Command::Grow(arguments) => grow::run(arguments),
         Command::Store(arguments) => roles::store::run(arguments),
         Command::Etcd(arguments) => roles::etcd::run(arguments),
         Command::Master(arguments) => roles::master::run(arguments),

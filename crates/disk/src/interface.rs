@@ -32,6 +32,7 @@ impl fmt::Display for Key {
 ///   nothing that another handle has written and may not have flushed.
 /// - While the disk is away, requests wait and do not fail. Callers bring their own deadlines.
 pub trait Disk {
+    /// When the handle was opened. The disk may have grown since, and the handle reaches all of it.
     fn size_bytes(&self) -> u64;
     fn sector_bytes(&self) -> usize;
 

@@ -16,13 +16,13 @@ use crate::{Disk, DiskError, DiskFuture, Key};
 /// The platter that handles share. Clones refer to the same one.
 #[derive(Clone)]
 pub struct MemoryMedium {
-    size_bytes: u64,
     sector_bytes: usize,
     state: Rc<RefCell<State>>,
 }
 
 #[derive(Clone, Default)]
 struct State {
+    size_bytes: u64,
     /// By offset. An absent sector is zeros.
     durable: BTreeMap<u64, Bytes>,
     /// For each sector, the versions that a power cut may lose, oldest first.
@@ -42,14 +42,20 @@ struct Version {
 
 impl MemoryMedium {
     pub fn new(size_bytes: u64, sector_bytes: usize) -> Self {
-        Self { size_bytes, sector_bytes, state: Rc::default() }
+        Self { sector_bytes, state: Rc::new(State { size_bytes, ..State::default() }.into()) }
+    }
+
+    pub fn grow(&self, size_bytes: u64) {
+        let mut state = self.state.borrow_mut();
+        state.size_bytes = state.size_bytes.max(size_bytes);
     }
 
     /// A new handle, without a key.
     pub fn open(&self) -> Rc<MemoryDisk> {
         let mut state = self.state.borrow_mut();
         state.handles_opened += 1;
-        Rc::new(MemoryDisk { medium: self.clone(), id: state.handles_opened, key: Cell::new(None) })
+        let (id, size_bytes) = (state.handles_opened, state.size_bytes);
+        Rc::new(MemoryDisk { medium: self.clone(), size_bytes, id, key: Cell::new(None) })
     }
 
     /// An independent copy, unflushed writes included: cut its power and leave this one running.
@@ -103,6 +109,7 @@ impl State {
 /// One client's handle on a [`MemoryMedium`]. Its flush covers its own writes and no others.
 pub struct MemoryDisk {
     medium: MemoryMedium,
+    size_bytes: u64,
     id: u64,
     key: Cell<Option<Key>>,
 }
@@ -127,7 +134,7 @@ impl MemoryDisk {
     }
 
     fn check_change(&self, state: &State, offset: u64, length: u64) -> Result<(), DiskError> {
-        check_range(offset, length, self.size_bytes(), self.sector_bytes())?;
+        check_range(offset, length, state.size_bytes, self.sector_bytes())?;
         if self.key.get().is_none() && !state.registered.is_empty() {
             return Err(DiskError::Reserved);
         }
@@ -158,7 +165,7 @@ impl MemoryDisk {
 
 impl Disk for MemoryDisk {
     fn size_bytes(&self) -> u64 {
-        self.medium.size_bytes
+        self.size_bytes
     }
 
     fn sector_bytes(&self) -> usize {
@@ -167,7 +174,7 @@ impl Disk for MemoryDisk {
 
     fn read(&self, offset: u64, length: usize) -> DiskFuture<Bytes> {
         self.perform(|state| {
-            check_range(offset, length as u64, self.size_bytes(), self.sector_bytes())?;
+            check_range(offset, length as u64, state.size_bytes, self.sector_bytes())?;
             let range = offset..offset + length as u64;
             let durable = state.durable.range(range.clone()).map(|(at, data)| (at, Some(data)));
             let volatile = state.volatile.range(range).map(|(at, versions)| {

@@ -75,6 +75,8 @@ pub mod command {
     pub const PREEMPT: u16 = 0x4702;
     pub const LIST_KEYS: u16 = 0x4703;
     pub const PING: u16 = 0x4704;
+    /// Carries the new size in the offset field.
+    pub const GROW: u16 = 0x4705;
 }
 
 pub mod command_flag {

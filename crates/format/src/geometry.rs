@@ -53,6 +53,8 @@ pub struct Geometry {
     /// A whole group: header, inode table and data.
     pub(crate) group_blocks: u32,
     pub(crate) group_inodes: u32,
+    /// How many groups a pointer may lie in: `groups`, unless growth is allowed for.
+    pub(crate) reach: u32,
 }
 
 impl Geometry {
@@ -76,6 +78,7 @@ impl Geometry {
             groups: 0,
             group_blocks: 0,
             group_inodes: 0,
+            reach: 0,
         };
         geometry.check_slots()?;
         let usable_bytes = disk_bytes.min(geometry.addressable_bytes());
@@ -92,6 +95,7 @@ impl Geometry {
             .div_ceil(geometry.groups_per_map_block())
             .max(1) as u32;
         geometry.groups = (blocks_after(geometry.groups_start()) / group_blocks) as u32;
+        geometry.reach = geometry.groups;
         if geometry.groups == 0 {
             return Err(LayoutError::TooSmall {
                 needed_mib: geometry.group_address(1).div_ceil(MIB),
@@ -130,6 +134,33 @@ impl Geometry {
 
     fn addressable_bytes(&self) -> u64 {
         u64::from(self.sector_bytes) << SECTOR_NUMBER_BITS
+    }
+
+    /// For a node, which may come upon another node's pointers into new groups at any time. Every
+    /// address is the same at any size, so it has only to accept them. The totals stay as they are.
+    pub fn allowing_growth(self) -> Self {
+        Self { reach: self.groups_max(), ..self }
+    }
+
+    /// With as many groups as `disk_bytes` and the group map have room for, and never fewer.
+    pub(crate) fn grown_to(self, disk_bytes: u64) -> Self {
+        let groups = self.groups_within(disk_bytes).min(self.groups_max()).max(self.groups);
+        Self { groups, reach: groups, ..self }
+    }
+
+    fn groups_within(&self, disk_bytes: u64) -> u32 {
+        let groups = disk_bytes.saturating_sub(self.groups_start()) / self.group_bytes();
+        groups.try_into().unwrap_or(u32::MAX)
+    }
+
+    fn groups_max(&self) -> u32 {
+        let mapped = u64::from(self.map_blocks) * self.groups_per_map_block();
+        mapped.min(self.groups_within(self.addressable_bytes()).into()) as u32
+    }
+
+    /// How far the volume can grow.
+    pub fn volume_bytes_max(&self) -> u64 {
+        self.group_address(self.groups_max())
     }
 
     pub fn volume_id(&self) -> u64 {
@@ -270,7 +301,7 @@ impl Geometry {
 
     pub(crate) fn group_at(&self, address: u64) -> Option<u32> {
         let group = address.checked_sub(self.groups_start())? / self.group_bytes();
-        (group < self.groups.into()).then_some(group as u32)
+        (group < self.reach.into()).then_some(group as u32)
     }
 
     /// `None` unless `block` is a data block.

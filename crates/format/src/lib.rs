@@ -13,6 +13,7 @@ mod fsck;
 mod geometry;
 mod group;
 mod group_map;
+mod grow;
 mod inode;
 mod items;
 pub mod journal;
@@ -27,6 +28,7 @@ pub use fsck::{Problem, ProblemClass, Progress, Report, fsck};
 pub use geometry::{BLOCK_BYTES, CLUSTER_AREA, Geometry, Layout, LayoutError};
 pub use group::{GroupHeader, Run};
 pub use group_map::GroupMap;
+pub use grow::grow;
 pub use inode::{FileType, Inode, Time};
 pub use items::{
     ItemKind, NAME_BYTES_MAX, directory, extended_attributes, extents, inline, orphans,

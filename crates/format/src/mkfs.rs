@@ -1,6 +1,8 @@
 //! Making a volume. Only the slots, the group map and the first group are written: whatever else
 //! is on the disk lacks the new volume's id, and so can never pass for its metadata.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use glockworks_disk::{Disk, DiskError};
 use glockworks_runtime::{random, wall_clock};
@@ -45,13 +47,9 @@ pub async fn mkfs(disk: &dyn Disk, options: MkfsOptions) -> Result<Geometry, Mkf
     // Other formats keep signatures just past the first block, so that goes too.
     disk.discard(0, CLUSTER_AREA.end).await?;
     let journals = (0..geometry.slots()).map(|slot| empty_journal(&geometry, slot));
-    let others = [
-        slot_table(&geometry, 0, 1),
-        group_map(&geometry),
-        first_group(&geometry),
-        root(&geometry),
-    ];
-    write_durably(disk, journals.chain(others)).await?;
+    let others = [slot_table(&geometry, 0, 1), first_group(&geometry), root(&geometry)];
+    let map = map_sectors(&geometry, 0..geometry.map_sectors());
+    write_durably(disk, journals.chain(map).chain(others)).await?;
     disk.write_forced(0, geometry.to_superblock().into()).await?;
     Ok(geometry)
 }
@@ -86,14 +84,21 @@ pub(crate) fn slot_table(geometry: &Geometry, blocks: u64, inodes: u64) -> (u64,
     (geometry.slot_table().start, bytes)
 }
 
-fn group_map(geometry: &Geometry) -> (u64, Bytes) {
-    let bytes = sealed_sectors(geometry, geometry.map_sectors(), |index, sector| {
-        GroupMap::initialize(sector, geometry, index * geometry.groups_per_map_sector());
-        if index == 0 {
-            GroupMap::insert(sector, 0);
-        }
-    });
-    (geometry.map_place(0).address, bytes)
+/// The sectors of the group map with these `numbers`, listing no group but the first.
+pub(crate) fn map_sectors(
+    geometry: &Geometry,
+    numbers: Range<u32>,
+) -> impl Iterator<Item = (u64, Bytes)> {
+    numbers.map(|number| {
+        let first = geometry.groups_of_map_sector(number).start;
+        let bytes = sealed_sectors(geometry, 1, |_, sector| {
+            GroupMap::initialize(sector, geometry, first);
+            if first == 0 {
+                GroupMap::insert(sector, 0);
+            }
+        });
+        (geometry.map_place(first).address, bytes)
+    })
 }
 
 fn first_group(geometry: &Geometry) -> (u64, Bytes) {

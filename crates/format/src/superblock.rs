@@ -92,6 +92,7 @@ impl Geometry {
             groups: stored.groups.get(),
             group_blocks: stored.group_blocks.get(),
             group_inodes: stored.group_inodes.get(),
+            reach: stored.groups.get(),
         };
         geometry.check()?;
         let usable = stored.under_repair == 0;

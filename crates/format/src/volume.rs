@@ -23,7 +23,16 @@ pub enum VolumeError {
 /// Reads the superblock, and checks that this program and this disk can serve the volume.
 pub async fn read_geometry(disk: &dyn Disk) -> Result<Geometry, VolumeError> {
     let geometry = Geometry::from_superblock(&disk.read(0, SUPERBLOCK_BYTES).await?)?;
-    geometry.fits(disk.size_bytes(), disk.sector_bytes() as u32)?;
+    let (mut disk_bytes, sector_bytes) = (disk.size_bytes(), disk.sector_bytes());
+    if geometry.volume_bytes() > disk_bytes {
+        // Both may have grown since the handle was opened.
+        match disk.read(geometry.volume_bytes() - sector_bytes as u64, sector_bytes).await {
+            Ok(_) => disk_bytes = geometry.volume_bytes(),
+            Err(DiskError::OutOfRange { .. }) => {}
+            Err(error) => return Err(error.into()),
+        }
+    }
+    geometry.fits(disk_bytes, sector_bytes as u32)?;
     Ok(geometry)
 }
 

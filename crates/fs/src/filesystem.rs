@@ -77,7 +77,7 @@ impl Filesystem {
         settings: Settings,
     ) -> std::result::Result<Self, StartError> {
         let (disk, slot) = (member.disk(), member.slot());
-        let geometry = read_geometry(&*disk).await?;
+        let geometry = read_geometry(&*disk).await?.allowing_growth();
         let node = Rc::new(Node {
             member,
             upper,

@@ -28,6 +28,7 @@ const LEASE_POLL: Duration = Duration::from_millis(10);
 pub(crate) struct Node {
     pub(crate) member: Rc<Member>,
     pub(crate) upper: Rc<dyn UpperCache>,
+    /// For addresses. Its totals are those of the mount, and the volume may have grown since.
     pub(crate) geometry: Geometry,
     pub(crate) settings: Settings,
     pub(crate) storage: Storage,

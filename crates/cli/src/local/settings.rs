@@ -64,7 +64,8 @@ impl Settings {
     pub fn apply(&self, mut config: Config) -> Result<Config> {
         let (size, members) = (config.store()?.size, config.etcd.addresses.len());
         let fixed = "which cannot be changed; use a new folder";
-        ensure!(self.size.is_none_or(|new| new == size), "this volume's size is {size}, {fixed}");
+        let is_same_size = self.size.is_none_or(|new| new == size);
+        ensure!(is_same_size, "this volume's size is {size}; `glockworks grow` can raise it");
         ensure!(!(self.no_tls && config.tls), "this cluster uses TLS, {fixed}");
         let same = self.etcd_members.is_none_or(|new| usize::from(new) == members);
         ensure!(same, "this cluster's number of etcd members is {members}, {fixed}");

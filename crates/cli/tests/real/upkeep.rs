@@ -7,7 +7,7 @@ use glockworks_cli::Wiring;
 use glockworks_format::{Geometry, read_geometry};
 use glockworks_runtime::block_on;
 
-use crate::farm::Farm;
+use crate::farm::{Farm, eventually, seconds};
 
 /// Overwrites a sector at each address. The store must be running, and no node.
 fn wipe(farm: &Farm, addresses: impl Fn(&Geometry) -> Vec<u64>) {
@@ -69,5 +69,34 @@ fn a_journal_that_no_node_can_replay_is_repaired_once_its_node_is_fenced() {
     assert!(output.contains("loss: discard the damaged journal of slot 0"), "{output}");
     farm.up("").succeeds();
     assert_eq!(fs::read_to_string(farm.on(0, "old")).unwrap(), "kept");
+    farm.stop_and_check();
+}
+
+#[test]
+fn a_full_volume_grows_while_mounted_and_takes_more_nodes() {
+    let farm = Farm::start("--nodes 2 --size 1G");
+    let total_bytes = |node| {
+        let usage = nix::sys::statvfs::statvfs(&farm.on(node, "")).unwrap();
+        usage.blocks() * usage.fragment_size()
+    };
+    let filler = fs::File::create(farm.on(0, "filler")).unwrap();
+    let filled = nix::fcntl::posix_fallocate(&filler, 0, 1 << 30);
+    assert_eq!(filled, Err(nix::errno::Errno::ENOSPC));
+    drop(filler);
+    assert!(farm.run("grow --size 512M").fails().contains("cannot shrink"));
+    assert!(farm.run("grow --size 1P").fails().contains("at most"));
+
+    farm.run("grow --size 40G").succeeds();
+    let frame: Vec<u8> = (0..5_000_000_u32).flat_map(u32::to_le_bytes).collect();
+    fs::write(farm.on(0, "frame"), &frame).unwrap();
+    assert!(fs::read(farm.on(1, "frame")).unwrap() == frame);
+    let have_room = || total_bytes(0).min(total_bytes(1)) > 36 << 30;
+    eventually("both nodes see the room", seconds(5), have_room);
+
+    farm.kill("store");
+    farm.up("--nodes 3 --size 40G").succeeds();
+    fs::copy(farm.on(2, "frame"), farm.on(2, "copy")).unwrap();
+    assert!(fs::read(farm.on(1, "copy")).unwrap() == frame);
+    assert!(farm.run("grow").succeeds().contains("stays"));
     farm.stop_and_check();
 }

@@ -22,7 +22,7 @@ use self::session::Session;
 use crate::extents::{Content, split};
 use crate::interface::check_range;
 use crate::nbd::{SECTOR_BYTES, Witness};
-use crate::{Disk, DiskFuture, Key};
+use crate::{Disk, DiskError, DiskFuture, Key};
 
 /// Longer transfers are cut up, so that small requests can pass between the pieces.
 const TRANSFER_LIMIT_BYTES: u64 = 1 << 20;
@@ -45,14 +45,20 @@ impl StoreClient {
     /// A new handle, without a key. Waits for as long as the store is away, but fails if what
     /// answers is the wrong store. Dropping the handle abandons its open requests.
     pub fn open(&self) -> DiskFuture<Rc<dyn Disk>> {
-        let session = Rc::new(Session::new(self.clone()));
-        Box::pin(async move {
-            let (stream, attached) = session.connect().await?;
-            let tasks = Tasks::default();
-            tasks.spawn(Rc::clone(&session).run(stream, attached.witness));
-            let disk = StoreDisk { session, size_bytes: attached.size_bytes, _tasks: tasks };
-            Ok(Rc::new(disk) as Rc<dyn Disk>)
-        })
+        Box::pin(self.clone().connect().map_ok(|disk| Rc::new(disk) as Rc<dyn Disk>))
+    }
+
+    /// Makes the disk at least this large, durably, while it is in use.
+    pub async fn grow(&self, size_bytes: u64) -> Result<(), DiskError> {
+        self.clone().connect().await?.command(Operation::Grow { size_bytes }).await
+    }
+
+    async fn connect(self) -> Result<StoreDisk, DiskError> {
+        let session = Rc::new(Session::new(self));
+        let (stream, attached) = session.connect().await?;
+        let tasks = Tasks::default();
+        tasks.spawn(Rc::clone(&session).run(stream, attached.witness));
+        Ok(StoreDisk { session, size_bytes: attached.size_bytes, _tasks: tasks })
     }
 
     fn observe(&self, seen: Witness) {
@@ -70,6 +76,13 @@ struct StoreDisk {
 }
 
 impl StoreDisk {
+    /// Only the store knows where the disk ends now, so this refuses no more than it must.
+    fn check_range(&self, offset: u64, length: u64) -> Result<(), DiskError> {
+        let may_be_inside = (1..=self.size_bytes).contains(&length);
+        let end = if may_be_inside { u64::MAX / 2 } else { self.size_bytes };
+        check_range(offset, length, end, SECTOR_BYTES)
+    }
+
     fn command(&self, operation: Operation) -> DiskFuture<()> {
         Box::pin(self.session.submit(operation).map_ok(drop))
     }
@@ -80,7 +93,7 @@ impl StoreDisk {
             Content::Data(_) => TRANSFER_LIMIT_BYTES,
             Content::Zeros(_) => DISCARD_LIMIT_BYTES,
         };
-        if let Err(error) = check_range(offset, length, self.size_bytes, SECTOR_BYTES) {
+        if let Err(error) = self.check_range(offset, length) {
             return Box::pin(ready(Err(error)));
         }
         if (1..=limit).contains(&length) {
@@ -107,7 +120,7 @@ impl Disk for StoreDisk {
 
     fn read(&self, offset: u64, length: usize) -> DiskFuture<Bytes> {
         let length = length as u64;
-        if let Err(error) = check_range(offset, length, self.size_bytes, SECTOR_BYTES) {
+        if let Err(error) = self.check_range(offset, length) {
             return Box::pin(ready(Err(error)));
         }
         if (1..=TRANSFER_LIMIT_BYTES).contains(&length) {

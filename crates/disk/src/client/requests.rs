@@ -38,6 +38,7 @@ pub enum Operation {
     Register(Key),
     Preempt(Key),
     ListKeys,
+    Grow { size_bytes: u64 },
 }
 
 impl Operation {
@@ -45,7 +46,11 @@ impl Operation {
         match self {
             Self::Read { offset, length } => *offset..offset + length,
             Self::Change { offset, content, .. } => *offset..offset + content.length(),
-            Self::Flush | Self::Register(_) | Self::Preempt(_) | Self::ListKeys => 0..0,
+            Self::Flush
+            | Self::Register(_)
+            | Self::Preempt(_)
+            | Self::ListKeys
+            | Self::Grow { .. } => 0..0,
         }
     }
 
@@ -149,6 +154,11 @@ impl<Caller> Requests<Caller> {
         }
     }
 
+    /// The bytes that a request is for. Empty if it is for none, or unknown.
+    pub fn range_of(&self, cookie: u64) -> Range<u64> {
+        self.in_flight.get(&cookie).map_or(0..0, |request| request.operation.range())
+    }
+
     pub fn submit(&mut self, operation: Operation, caller: Caller, now: Instant) {
         if let Link::Failed(error) = &self.link {
             return self.actions.push_back(Action::Answer { caller, result: Err(error.clone()) });
@@ -240,7 +250,8 @@ impl<Caller> Requests<Caller> {
             Operation::Read { .. }
             | Operation::Register(_)
             | Operation::Preempt(_)
-            | Operation::ListKeys => {}
+            | Operation::ListKeys
+            | Operation::Grow { .. } => {}
         }
         if self.kept.is_empty() {
             self.flushed = self.acknowledged;

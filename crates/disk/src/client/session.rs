@@ -155,11 +155,16 @@ impl Session {
                 }
                 self.heard.set(true);
             }
+            let range = self.requests.borrow().range_of(reply.cookie);
             let result = match reply.error {
                 0 => Ok(Bytes::from(payload.into_inner())),
                 nbd::error::FENCED => Err(DiskError::Fenced),
                 nbd::error::RESERVED => Err(DiskError::Reserved),
                 nbd::error::NO_SPACE => Err(DiskError::NoSpace),
+                nbd::error::INVALID if !range.is_empty() => Err(DiskError::OutOfRange {
+                    offset: range.start,
+                    length: range.end - range.start,
+                }),
                 code => Err(DiskError::Failed(format!("error {code}; see the block store's log"))),
             };
             let expected = self.requests.borrow().expected_bytes(reply.cookie);
@@ -213,6 +218,7 @@ fn send(outbox: &Outbox, cookie: u64, operation: Operation) {
         Operation::Register(key) => (command::REGISTER, key.0, 0),
         Operation::Preempt(key) => (command::PREEMPT, key.0, 0),
         Operation::ListKeys => (command::LIST_KEYS, 0, 0),
+        Operation::Grow { size_bytes } => (command::GROW, *size_bytes, 0),
     };
     let forced = matches!(operation, Operation::Change { forced: true, .. });
     let flags = if forced { command_flag::FORCE } else { 0 };

@@ -255,6 +255,7 @@ impl Connection {
                 gate.check()?;
                 return Ok(keys.iter().flat_map(|key| key.0.to_be_bytes()).collect());
             }
+            command::GROW => export.grow(gate, offset).await?,
             command::PING => {}
             _ => return Err(nbd::error::INVALID),
         }

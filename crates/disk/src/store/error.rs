@@ -11,6 +11,8 @@ pub enum StoreError {
     InUse(PathBuf),
     #[error("a disk cannot have {0} bytes; give a positive multiple of 512")]
     BadSize(u64),
+    #[error("this disk can grow to {0} bytes at most")]
+    TooLarge(u64),
     #[error("{0} is damaged, or does not belong with the files beside it; restore all of them")]
     Damaged(PathBuf),
     #[error(

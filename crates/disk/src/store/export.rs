@@ -170,6 +170,17 @@ impl Export {
         Ok(())
     }
 
+    pub async fn grow(&self, gate: &Gate, size_bytes: u64) -> Result<(), u32> {
+        gate.check()?;
+        let volume = Arc::clone(&self.volume);
+        host::blocking(move || volume.grow(size_bytes)).await.map_err(|error| {
+            tracing::error!(%error, "cannot grow the disk");
+            nbd::error::IO
+        })?;
+        self.volume.commit(self.volume.mark().await).await;
+        Ok(())
+    }
+
     fn trace_fence(&self, Key(key): Key) {
         let Some(mut trace) = self.trace.as_ref() else { return };
         let now = clock_gettime(ClockId::Monotonic);

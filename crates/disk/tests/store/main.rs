@@ -2,6 +2,7 @@
 
 mod durability;
 mod fencing;
+mod growing;
 mod moving;
 mod rig;
 mod standard_tools;

@@ -2,6 +2,7 @@
 
 mod checking;
 mod groups;
+mod growing;
 mod hostile;
 mod interrupted;
 mod items;

@@ -5,6 +5,7 @@
 mod contention;
 mod crashes;
 mod full;
+mod growing;
 mod guesses;
 mod overlaps;
 mod races;

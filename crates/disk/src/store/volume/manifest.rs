@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::nbd::{Refusal, Witness};
+use crate::StoreError;
+use crate::nbd::{Refusal, SECTOR_BYTES, Witness};
 
 const FORMAT_VERSION: u32 = 1;
 /// ext4 lets one buffered or allocating write into a file at a time, and a checkpoint syncs one
@@ -45,6 +46,18 @@ impl Manifest {
                 .clamp(SMALLEST_LOG_BYTES, LARGEST_LOG_BYTES)
                 .next_power_of_two(),
             runs: vec![Run { id: rand::random(), inherited: 0 }],
+        }
+    }
+
+    /// The number of files decides where each byte lives, so it stays.
+    pub fn grown_to(&self, size_bytes: u64) -> Result<Self, StoreError> {
+        let limit = self.file_count.saturating_mul(LARGEST_FILE_BYTES);
+        if size_bytes > limit {
+            Err(StoreError::TooLarge(limit))
+        } else if !size_bytes.is_multiple_of(SECTOR_BYTES as u64) {
+            Err(StoreError::BadSize(size_bytes))
+        } else {
+            Ok(Self { size_bytes, ..self.clone() })
         }
     }
 

@@ -15,12 +15,13 @@ mod stripes;
 mod tests;
 
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use futures::future::join_all;
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 pub use self::log::Lane;
@@ -45,7 +46,11 @@ const MOST_DIRECT_TRANSFERS: usize = 8;
 const REMEMBERED_READS: usize = 1 << 16;
 
 pub struct Volume {
+    /// As it was at the start. The disk may have grown since.
     manifest: Manifest,
+    size_bytes: AtomicU64,
+    /// Held while the disk grows.
+    directory: Mutex<PathBuf>,
     stripes: Stripes,
     log: Log,
     regions: Regions,
@@ -103,6 +108,8 @@ impl Volume {
         let start = Cursor { run_id: manifest.witness(position).run_id, position };
         ring.save_checkpoint(start).at(&log_path)?;
         Ok(Self {
+            size_bytes: AtomicU64::new(manifest.size_bytes),
+            directory: Mutex::new(directory.to_owned()),
             manifest,
             stripes,
             log: Log::new(ring, start),
@@ -128,7 +135,20 @@ impl Volume {
     }
 
     pub fn size_bytes(&self) -> u64 {
-        self.manifest.size_bytes
+        self.size_bytes.load(Ordering::SeqCst)
+    }
+
+    /// Blocks. The files grow first, so a crash leaves either size.
+    pub fn grow(&self, size_bytes: u64) -> Result<(), StoreError> {
+        let directory = self.directory.lock();
+        if size_bytes > self.size_bytes() {
+            let manifest = self.manifest.grown_to(size_bytes)?;
+            self.stripes.grow(&manifest).at(&directory)?;
+            host::save(&directory.join(MANIFEST_FILE), &manifest)?;
+            self.size_bytes.store(size_bytes, Ordering::SeqCst);
+            tracing::info!(size_bytes, "the disk has grown");
+        }
+        Ok(())
     }
 
     pub fn witness(&self) -> Witness {

@@ -80,7 +80,8 @@ impl Stripes {
     pub fn open(directory: &Path, manifest: &Manifest) -> Result<Self, StoreError> {
         let open = |path: PathBuf| {
             let cached = host::open(&path, OFlags::empty()).at(&path)?;
-            if cached.metadata().at(&path)?.len() != file_bytes(manifest) {
+            // A crash while the disk was growing may have left it longer.
+            if cached.metadata().at(&path)?.len() < file_bytes(manifest) {
                 return Err(StoreError::Damaged(path));
             }
             // Clients do their own reading ahead, and a file's next stripe is not the disk's.
@@ -91,6 +92,15 @@ impl Stripes {
             Ok(Backing { cached, through, direct, dirty: Mutex::new(Some(BTreeSet::new())) })
         };
         Ok(Self { files: paths(directory, manifest).map(open).collect::<Result<_, _>>()? })
+    }
+
+    pub fn grow(&self, manifest: &Manifest) -> io::Result<()> {
+        for Backing { direct, .. } in &self.files {
+            // Not through `cached`, whose sync must be the first to hear of a failed writeback.
+            direct.set_len(file_bytes(manifest))?;
+            direct.sync_all()?;
+        }
+        Ok(())
     }
 
     /// Each row of stripes starts in a different file. Otherwise things that lie a power of two

@@ -1,0 +1,83 @@
+//! `grow`: makes the disk larger if it is the block store's, and the volume to fill it.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use glockworks_cluster::{Kind, LockId, Member, Mode, Request, Wait};
+use glockworks_disk::StoreClient;
+use glockworks_format::{Geometry, read_geometry};
+use glockworks_runtime::{block_on, now, timeout};
+use indicatif::HumanBytes;
+
+use crate::config::{Config, ConfigArgument, Store};
+use crate::size::Size;
+use crate::wiring::Wiring;
+
+/// No sector of the group map has this number.
+const GROWING: LockId = LockId::new(Kind::GroupMap, u64::MAX, 0);
+const PATIENCE: Duration = Duration::from_secs(30);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    config: ConfigArgument,
+    /// First make the block store's disk this large [default: fill the disk as it is]
+    #[arg(long)]
+    size: Option<Size>,
+}
+
+pub fn run(arguments: &Arguments) -> Result<()> {
+    let config = arguments.config.load()?;
+    let (before, after) = block_on(async {
+        let wiring = Wiring::new(&config, None)?;
+        let disk = wiring.reach_disk().await?;
+        let (geometry, now) = (read_geometry(&*disk).await?, Size(disk.size_bytes()));
+        if let Some(size) = arguments.size {
+            let limit = Size(geometry.volume_bytes_max() >> 20 << 20);
+            ensure!(size.0.is_multiple_of(1 << 20), "give the size in whole M");
+            ensure!(size.0 >= now.0, "the disk has {now} already, and cannot shrink");
+            ensure!(size.0 <= limit.0.max(now.0), "this volume can grow to {limit} at most");
+            grow_store(&config, &wiring, size).await?;
+        }
+        grow_volume(&wiring).await
+    })?;
+    let (before, after) = (before.volume_bytes(), after.volume_bytes());
+    if after == before {
+        println!(
+            "The volume stays at {}: it fills its disk, or is at its limit.",
+            HumanBytes(after)
+        );
+    } else {
+        println!("Grew the volume from {} to {}.", HumanBytes(before), HumanBytes(after));
+    }
+    Ok(())
+}
+
+async fn grow_store(config: &Config, wiring: &Wiring, size: Size) -> Result<()> {
+    let store = config.store.clone().context(
+        "--size is for the block store; enlarge the device on the array, rescan it on every node, \
+         and leave --size out",
+    )?;
+    let client = StoreClient::new(wiring.transport.clone(), store.address);
+    timeout(PATIENCE, client.grow(size.0)).await.context("the store does not answer")??;
+    // `up` owns this file, and compares its `--size` with it. Any other is the operator's.
+    if config.local.is_some() {
+        Config { store: Some(Store { size, ..store }), ..config.clone() }.save()?;
+    }
+    Ok(())
+}
+
+/// As a member, so that it may write, and is fenced if it stalls while it has the lock.
+async fn grow_volume(wiring: &Wiring) -> Result<(Geometry, Geometry)> {
+    let (environment, settings) = wiring.membership("grow").await?;
+    let joining = timeout(PATIENCE, Member::join(&environment, settings)).await;
+    let member = joining.context("cannot join the cluster; see `glockworks status`")??;
+    let grown = async {
+        let request = Request::new(Mode::Exclusive, Wait::Until(now() + PATIENCE));
+        let _holder = member.acquire(GROWING, request).await?;
+        anyhow::Ok(glockworks_format::grow(&*member.disk()).await?)
+    };
+    let grown = grown.await;
+    member.leave().await;
+    grown
+}
