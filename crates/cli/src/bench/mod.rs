@@ -14,7 +14,7 @@ use anyhow::{Context, Result, ensure};
 pub enum Bench {
     /// Drive the masters with real lock clients, and check that no two ever conflict
     Locks(locks::Arguments),
-    /// Create many files
+    /// Fill a volume with a studio-like tree of many small files
     Populate(populate::Arguments),
     /// Do the I/O of a farm night on several mounts, and check every answer
     Render(render::Arguments),

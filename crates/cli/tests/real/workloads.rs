@@ -162,8 +162,18 @@ fn git_clone_on_one_node_passes_git_fsck_on_another() {
 #[test]
 fn populate_makes_exactly_the_files_asked_for() {
     let farm = Farm::start("--nodes 2 --node-memory 16M");
-    let mut populate = glockworks("bench populate --files 30500");
+    let mut populate = glockworks("bench populate --files 30500 --file-size 0");
     Job::start(populate.arg(farm.on(0, "")).arg(farm.on(1, ""))).succeeds();
     assert_eq!(sh("find . -type f -size 0 | wc -l", &farm, 1).succeeds(), "30500\n");
     assert_eq!(farm.stop_and_check()["files"], 30500);
+}
+
+#[test]
+fn populate_makes_one_large_directory_and_few_files_that_need_a_block() {
+    let farm = Farm::start("--nodes 1");
+    let mut populate = glockworks("bench populate --files 5000 --largest-directory 2000");
+    Job::start(populate.arg(farm.on(0, ""))).succeeds();
+    assert_eq!(sh("ls */thumbnails | wc -l", &farm, 0).succeeds(), "2000\n");
+    assert_eq!(sh("find . -type f -size +343c | wc -l", &farm, 0).succeeds(), "15\n");
+    assert_eq!(farm.stop_and_check()["files"], 5000);
 }
