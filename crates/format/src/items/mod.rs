@@ -6,9 +6,8 @@ pub mod directory;
 pub mod extended_attributes;
 pub mod extents;
 pub mod inline;
-pub mod orphans;
+pub mod inode_lists;
 pub mod pending_frees;
-pub mod pending_inodes;
 pub mod receipts;
 pub mod unsure_links;
 
@@ -74,8 +73,9 @@ pub(crate) fn check(key: Key, value: &[u8], geometry: &Geometry) -> Check {
         ItemKind::Inline => inline::check(key.number, value),
         ItemKind::Entry => directory::check(key.number, value, geometry),
         ItemKind::Extent => extents::check(key.number, value, geometry),
-        ItemKind::PendingInode => pending_inodes::check(key.number, value, geometry),
-        ItemKind::Orphan => orphans::check(key.number, value, geometry),
+        ItemKind::Orphan | ItemKind::PendingInode => {
+            inode_lists::check(key.number, value, geometry)
+        }
         ItemKind::PendingFree => pending_frees::check(key.number, value, geometry),
     }
 }

@@ -51,7 +51,7 @@ impl Sample {
 
     pub fn orphan(&mut self, file_type: FileType) -> Tree {
         let inode = self.volume.new_inode(file_type);
-        orphans::add(&mut self.volume, self.slot, id(inode)).unwrap();
+        ORPHANS.add(&mut self.volume, self.slot, id(inode)).unwrap();
         inode
     }
 
@@ -102,8 +102,8 @@ fn work_that_a_crash_left_unfinished_is_no_damage() {
         it.volume.inode(dying).set_flag(Inode::DYING, true);
         let freed = it.orphan(FileType::Regular);
         it.volume.inode(freed).mode.set(0);
-        pending_inodes::add(&mut it.volume, it.slot, id(freed)).unwrap();
-        orphans::add(&mut it.volume, it.slot, id(it.frame)).unwrap();
+        PENDING_INODES.add(&mut it.volume, it.slot, id(freed)).unwrap();
+        ORPHANS.add(&mut it.volume, it.slot, id(it.frame)).unwrap();
         let run = it.volume.allocate_run(7);
         pending_frees::add(&mut it.volume, it.slot, run).unwrap();
     });
@@ -204,7 +204,7 @@ fn inodes_and_bitmaps_must_agree_both_ways() {
         it.volume.inode(freed).mode.set(0);
     });
     finds(&[Name, Usage], |it| it.volume.group().free_inode(id(it.link)).unwrap());
-    finds(&[Ownership], |it| pending_inodes::add(&mut it.volume, it.slot, id(it.link)).unwrap());
+    finds(&[Ownership], |it| PENDING_INODES.add(&mut it.volume, it.slot, id(it.link)).unwrap());
 }
 
 #[test]
@@ -213,7 +213,7 @@ fn an_inodes_fields_must_match_its_items() {
     finds(&[Contents], |it| it.volume.inode(it.scene).entries -= 1);
     finds(&[Contents], |it| it.volume.inode(it.link).size += 1);
     finds(&[Contents], |it| _ = it.volume.give_blocks(it.shots, 0, 1));
-    finds(&[Contents], |it| orphans::add(&mut it.volume, it.frame, id(it.link)).unwrap());
+    finds(&[Contents], |it| ORPHANS.add(&mut it.volume, it.frame, id(it.link)).unwrap());
     finds(&[Contents], |it| {
         it.volume.inode(it.frame).size.set(100);
         inline::write(&mut it.volume, it.frame, b"under block 0").unwrap();
@@ -269,7 +269,7 @@ fn directories_must_hang_from_the_root() {
     finds(&[Hierarchy], |it| {
         unlink_shots(it);
         it.volume.inode(it.shots).links.set(0);
-        orphans::add(&mut it.volume, it.slot, id(it.shots)).unwrap();
+        ORPHANS.add(&mut it.volume, it.slot, id(it.shots)).unwrap();
     });
     finds(&[Hierarchy], |it| {
         unlink_shots(it);

@@ -53,7 +53,7 @@ proptest! {
     #[test]
     fn in_a_metadata_block(victim: Index, scribbles in scribbles()) {
         let Sample { mut volume, root, slot, shots, scene, frame, link, .. } = Sample::new();
-        orphans::add(&mut volume, slot, id(link)).unwrap();
+        ORPHANS.add(&mut volume, slot, id(link)).unwrap();
         unsure_links::add(&mut volume, link, id(root), b"unsure").unwrap();
         let trees = [root, slot, shots, scene, frame, link];
         let mut places = Vec::from(trees.map(Tree::root));

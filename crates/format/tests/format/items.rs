@@ -279,8 +279,8 @@ fn the_small_kinds_come_back_as_they_went_in() {
     assert_eq!(unsure_links::remove(&mut volume, file, first), Ok(true));
     let run = volume.allocate_run(5);
     pending_frees::add(&mut volume, slot, run).unwrap();
-    pending_inodes::add(&mut volume, slot, id(root)).unwrap();
-    orphans::add(&mut volume, slot, id(file)).unwrap();
+    PENDING_INODES.add(&mut volume, slot, id(root)).unwrap();
+    ORPHANS.add(&mut volume, slot, id(file)).unwrap();
     volume.verify_changes();
 
     assert_eq!(receipts::get(&mut volume, file, 0), Ok(None));
@@ -289,9 +289,9 @@ fn the_small_kinds_come_back_as_they_went_in() {
         unsure_links::UnsureLink { number: second, directory: id(root), name: b"second".into() };
     assert_eq!(unsure_links::list(&mut volume, file), Ok(vec![link]));
     assert_eq!(pending_frees::list(&mut volume, slot, 0, 9), Ok(vec![run]));
-    assert_eq!(pending_inodes::list(&mut volume, slot, 0, 9), Ok(vec![id(root)]));
-    assert_eq!(orphans::list(&mut volume, slot, 0, 9), Ok(vec![id(file)]));
-    assert_eq!(orphans::list(&mut volume, slot, id(file) + 1, 9), Ok(vec![]));
+    assert_eq!(PENDING_INODES.list(&mut volume, slot, 0, 9), Ok(vec![id(root)]));
+    assert_eq!(ORPHANS.list(&mut volume, slot, 0, 9), Ok(vec![id(file)]));
+    assert_eq!(ORPHANS.list(&mut volume, slot, id(file) + 1, 9), Ok(vec![]));
     extents::scan(&mut volume, file, 0..u64::MAX, |extent| -> ControlFlow<()> {
         panic!("{extent:?} is of another kind")
     })

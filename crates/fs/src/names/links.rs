@@ -8,7 +8,7 @@
 use std::rc::Rc;
 
 use glockworks_cluster::{Deferral, Kind};
-use glockworks_format::{Inode, orphans, unsure_links};
+use glockworks_format::{Inode, ORPHANS, unsure_links};
 
 use super::{Child, entries};
 use crate::attributes::{is_directory, now};
@@ -28,7 +28,7 @@ pub(crate) fn require_sure(reading: &mut Transaction, inode: InodeId) -> Step<In
 /// Has the reaper look at the inode, here or after a crash.
 fn list_as_orphan(change: &mut Transaction, inode: InodeId) -> Step<()> {
     change.space.note_litter();
-    orphans::add(change, change.slot_tree(), inode.0)
+    ORPHANS.add(change, change.slot_tree(), inode.0)
 }
 
 fn orphan_if_nameless(change: &mut Transaction, inode: InodeId) -> Step<()> {
@@ -89,7 +89,7 @@ fn make_sure(change: &mut Transaction, inode: InodeId, is_named: bool) -> Step<(
     let stored = change.inode_mut(inode)?;
     stored.set_flag(Inode::UNSURE, false);
     stored.links += u32::from(is_named);
-    orphans::remove(change, change.slot_tree(), inode.0)?;
+    ORPHANS.remove(change, change.slot_tree(), inode.0)?;
     orphan_if_nameless(change, inode)
 }
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use glockworks_cluster::{Holder, Kind, LockError, LockId, Mode, Request, Wait};
-use glockworks_format::{Inode, Tree, orphans, pending_frees, pending_inodes};
+use glockworks_format::{Inode, ORPHANS, PENDING_INODES, Tree, pending_frees};
 use glockworks_runtime::{Tasks, sleep, timeout};
 
 use super::{Room, Space, count_usage, header_mut};
@@ -197,7 +197,7 @@ impl Node {
         let (tree, mut from) = (self.geometry.tree(slot.0), 0);
         loop {
             let listed =
-                self.inspect(View::Current, |at| orphans::list(at, tree, from, BATCH)).await?;
+                self.inspect(View::Current, |at| ORPHANS.list(at, tree, from, BATCH)).await?;
             // Each task has a share in it.
             let batch = Rc::new(());
             for inode in listed.iter().copied().map(InodeId) {
@@ -245,7 +245,7 @@ impl Node {
             Ok(true) => {}
             // A damaged inode is fsck's to deal with.
             Ok(false) | Err(Setback::Failed(Error::Stale | Error::Damaged(_))) => {
-                self.transact(|change| orphans::remove(change, slot, inode.0)).await?;
+                self.transact(|change| ORPHANS.remove(change, slot, inode.0)).await?;
                 return Ok(true);
             }
             Err(setback) => return Err(setback),
@@ -279,7 +279,7 @@ impl Node {
     ) -> Attempt<bool> {
         let (tree, mut from) = (self.geometry.tree(slot.0), Some(0));
         while let Some(first) = from {
-            let list = |at: &mut Transaction| pending_inodes::list(at, tree, first, BATCH);
+            let list = |at: &mut Transaction| PENDING_INODES.list(at, tree, first, BATCH);
             let mut listed = self.inspect(View::Current, list).await?;
             from = listed.get(BATCH - 1).and_then(|last| last.checked_add(1));
             // The sector's next user may be on another node, so this one must be done with it.
@@ -289,7 +289,7 @@ impl Node {
             for &inode in &listed {
                 let group = self.geometry.group_of_inode(inode).expect("the item was verified");
                 self.free_in_group(group, 1, changed, |change| {
-                    pending_inodes::remove(change, tree, inode)?;
+                    PENDING_INODES.remove(change, tree, inode)?;
                     header_mut(change, group)?.free_inode(inode)?;
                     count_usage(change, group, 0, -1)
                 })
@@ -378,8 +378,8 @@ fn dismantle(change: &mut Transaction, slot: Tree, inode: InodeId) -> Step<bool>
         let Some(key) = tree.first_key(change)? else {
             let freed = change.inode_mut(inode)?;
             (freed.mode, freed.flags, freed.size) = (0.into(), 0.into(), 0.into());
-            orphans::remove(change, slot, inode.0)?;
-            pending_inodes::add(change, slot, inode.0)?;
+            ORPHANS.remove(change, slot, inode.0)?;
+            PENDING_INODES.add(change, slot, inode.0)?;
             return Ok(true);
         };
         tree.remove(change, key)?;

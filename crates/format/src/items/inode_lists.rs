@@ -1,0 +1,47 @@
+//! The two lists of inodes in a slot inode. An item's key is an inode's id, and it has no value.
+
+use super::ItemKind;
+use crate::block::{Check, require};
+use crate::{Blocks, BlocksMut, Geometry, Tree};
+
+/// Inodes to look at, and to free if their true link count is zero. One may well turn out to be
+/// alive, or freed already.
+pub const ORPHANS: InodeList = InodeList(ItemKind::Orphan);
+/// Inodes that have mode 0 and an empty tree, but that their group's bitmap still marks.
+pub const PENDING_INODES: InodeList = InodeList(ItemKind::PendingInode);
+
+#[derive(Clone, Copy, Debug)]
+pub struct InodeList(ItemKind);
+
+pub(super) fn check(inode: u64, value: &[u8], geometry: &Geometry) -> Check {
+    require(
+        value.is_empty() && geometry.group_of_inode(inode).is_some(),
+        "malformed list of inodes",
+    )
+}
+
+impl InodeList {
+    pub fn add<B: BlocksMut>(self, blocks: &mut B, slot: Tree, inode: u64) -> Result<(), B::Error> {
+        slot.put(blocks, self.0.key(inode), &[])
+    }
+
+    pub fn remove<B: BlocksMut>(
+        self,
+        blocks: &mut B,
+        slot: Tree,
+        inode: u64,
+    ) -> Result<bool, B::Error> {
+        slot.remove(blocks, self.0.key(inode))
+    }
+
+    /// Up to `limit` ids, from `from` upward.
+    pub fn list<B: Blocks>(
+        self,
+        blocks: &mut B,
+        slot: Tree,
+        from: u64,
+        limit: usize,
+    ) -> Result<Vec<u64>, B::Error> {
+        slot.collect(blocks, self.0.key(from), limit, |inode, _| inode)
+    }
+}
