@@ -87,9 +87,4 @@ same false alarm. That would fail a good run, not pass a bad one.
 | Change | Why the author thinks that the test was wrong | Checked by another |
 |---|---|---|
 | `a_damaged_group_does_not_keep_other_groups_space` waits 1 s before its first `statfs` | It took that figure 0.34 s after one from the empty volume, and a node keeps other nodes' counts for 0.5 s. It passed only while the dice chose another node for the first. | Not yet |
-
-## The files of `bench populate` are no longer all empty
-
-`populate_makes_exactly_the_files_asked_for` counts empty files, and failed (28,100 of 30,500) when the
-default became a studio's mix of sizes. It now passes `--file-size 0`, which was the default before. Its
-assertions are as they were, and a new test covers the new default. Not yet checked by someone else.
+| `populate_makes_exactly_the_files_asked_for` passes `--file-size 0` | It counts empty files, and found 28,100 of 30,500 once the default had become a mix of sizes. The flag is the old default, the assertions are the same, and a new test covers the mix. | Not yet |
