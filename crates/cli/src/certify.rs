@@ -1,9 +1,9 @@
 //! The cluster's authority, `certify`, and loading what that issues.
 
 use std::fs;
-use std::io::{ErrorKind, Write};
+use std::io::ErrorKind;
 use std::net::{Ipv4Addr, SocketAddr};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -53,7 +53,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     } else {
         config.commented()
     };
-    create(theirs.path(), 0o644, &original)?;
+    create(theirs.path(), &original)?;
     println!("Wrote {}. Move it to {name} as /etc/glockworks, and keep no copy.", folder.display());
     Ok(())
 }
@@ -62,7 +62,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
 pub fn found_authority(config: &Config) -> Result<()> {
     let authority = Authority::generate()?;
     save(&issue(&authority, config, "glockworks")?, config)?;
-    create(config.folder.join(AUTHORITY_KEY_FILE), 0o600, &authority.key_pem())
+    create(config.folder.join(AUTHORITY_KEY_FILE), &authority.key_pem())
 }
 
 /// A certificate proves that a process belongs to the cluster, nothing more. Each is good for
@@ -84,12 +84,8 @@ fn save(credentials: &Credentials, config: &Config) -> Result<()> {
     Ok(credentials.save(&config.tls_folder())?)
 }
 
-/// Replaces the file, since one that is there could have a wider mode.
-fn create(path: PathBuf, mode: u32, text: &str) -> Result<()> {
-    fs::remove_file(&path).ok();
-    let file = fs::File::options().write(true).create_new(true).mode(mode).open(&path);
-    file.and_then(|mut file| file.write_all(text.as_bytes()).and_then(|()| file.sync_all()))
-        .with_context(|| format!("cannot write {}", path.display()))
+fn create(path: PathBuf, text: &str) -> Result<()> {
+    ownership::write_secret(&path, text).with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// This machine's credentials, if they will work and its other users cannot have them.

@@ -3,8 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::ErrorKind;
-use std::net::{Ipv4Addr, SocketAddr};
-use std::os::unix::fs::PermissionsExt;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -120,6 +119,12 @@ pub enum HotPolicy {
     Bounce,
 }
 
+/// For flags.
+pub fn ip_address(text: &str) -> Result<IpAddr, &'static str> {
+    text.parse()
+        .or(Err("write an IP address such as 192.0.2.1, with no port, not a machine's name"))
+}
+
 fn beside_the_file() -> PathBuf {
     "store".into()
 }
@@ -136,6 +141,7 @@ fn advice(complaint: &str) -> &'static str {
             "write an IP address and a port, such as \"192.0.2.1:7400\", not a machine's name"
         }
         _ if complaint.ends_with("expected a string") => "put the value in quotes",
+        _ if complaint.ends_with("expected a sequence") => "put even a list of one in brackets",
         _ if complaint.starts_with("missing field") => "add it, as `man 5 glockworks` shows",
         _ => "see `man 5 glockworks`",
     }
@@ -199,10 +205,13 @@ impl Config {
         ensure!(self.store.is_some() != self.device.is_some(), "have either [store] or [device]");
         if let Some(Store { size, .. }) = self.store {
             ensure!(size.0 >= 1 << 30, "a volume needs a size of at least 1G");
+            ensure!(size.0 <= 1 << 50, "the block store holds at most 1P");
             ensure!(size.0.is_multiple_of(1 << 20), "give the volume's size in whole M");
         }
         ensure!(self.nodes.memory.0 >= 16 << 20, "a node needs at least 16M of memory");
         ensure!(self.masters.memory.0 >= 1 << 20, "a master needs at least 1M of memory");
+        let most = self.nodes.memory.0.max(self.masters.memory.0);
+        ensure!(most <= 1 << 40, "give a process at most 1T of memory");
         self.validate_fence_agent()?;
         self.validate_addresses()
     }
@@ -281,12 +290,11 @@ impl Config {
         Ok(Some(folder.join(format!("{name}.jsonl"))))
     }
 
-    /// Processes may be reading the file, so it is replaced in one step.
+    /// Processes may be reading the file, so it is replaced in one step. It may hold the fence
+    /// agent's password.
     pub fn save(&self) -> Result<()> {
         let draft = self.path().with_extension("new");
-        fs::write(&draft, self.commented())
-            .and_then(|()| fs::set_permissions(&draft, fs::Permissions::from_mode(0o644)))
-            .and_then(|()| fs::File::open(&draft)?.sync_all())
+        ownership::write_secret(&draft, &self.commented())
             .and_then(|()| fs::rename(&draft, self.path()))
             .with_context(|| format!("cannot write {}", self.path().display()))
     }

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use glockworks_disk::Fencing;
 
-use crate::config::{Config, Device, ETCD_PORT, MASTER_PORT, STORE_PORT, Store};
+use crate::config::{Config, Device, ETCD_PORT, MASTER_PORT, STORE_PORT, Store, ip_address};
 use crate::size::Size;
 use crate::{certify, ownership};
 
@@ -16,7 +16,7 @@ pub struct Arguments {
     #[arg(value_name = "DIR")]
     folder: PathBuf,
     /// The machine that has the block store
-    #[arg(long, value_name = "IP", required_unless_present = "device")]
+    #[arg(long, value_name = "IP", value_parser = ip_address, required_unless_present = "device")]
     store: Option<IpAddr>,
     /// Where that machine keeps the volume [default: DIR/store]
     #[arg(long, value_name = "FOLDER")]
@@ -26,9 +26,11 @@ pub struct Arguments {
     device: Option<PathBuf>,
     /// The machines that run masters
     #[arg(long, value_name = "IPS", value_delimiter = ',', required = true)]
+    #[arg(value_parser = ip_address)]
     masters: Vec<IpAddr>,
     /// The machines that run etcd
     #[arg(long, value_name = "IPS", value_delimiter = ',', required = true)]
+    #[arg(value_parser = ip_address)]
     etcd: Vec<IpAddr>,
     /// The volume's size
     #[arg(long, default_value = "1T")]

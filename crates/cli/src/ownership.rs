@@ -1,8 +1,8 @@
 //! Who owns the files that decide what root does. See docs/security.md.
 
-use std::fs::DirBuilder;
-use std::io::ErrorKind;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -37,6 +37,14 @@ pub fn create_folder(path: &Path, mode: u32) -> Result<()> {
         Err(error) if error.kind() == ErrorKind::PermissionDenied => {
             bail!("cannot create {name}: {error}; run this as root")
         }
-        Err(error) => bail!("cannot create {name}: {error}; name another folder"),
+        Err(error) => bail!("cannot use {name} as a folder: {error}; name another folder"),
     }
+}
+
+/// Durably. It replaces the file, since one that is there could have a wider mode.
+pub fn write_secret(path: &Path, text: &str) -> io::Result<()> {
+    fs::remove_file(path).ok();
+    let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
+    file.write_all(text.as_bytes())?;
+    file.sync_all()
 }

@@ -47,7 +47,10 @@ pub fn format(arguments: &FormatArguments) -> Result<()> {
     let geometry = block_on(async {
         let (disk, _own_store) = match Wiring::new(&config, None)?.reach_disk().await {
             Ok(disk) => (disk, None),
-            Err(error) if !config.store().is_ok_and(|store| roles::is_here(store.address)) => {
+            // Unless the store could start here and now, this would format a disk that nobody uses.
+            Err(error)
+                if !config.store().is_ok_and(|store| roles::check_free(store.address).is_ok()) =>
+            {
                 return Err(error);
             }
             Err(_) => {

@@ -25,7 +25,7 @@ pub fn next_gap_ns(per_second: f64, random: &mut impl Rng) -> u64 {
 /// Parses a duration, a rate or an exponent.
 pub fn positive(text: &str) -> Result<f64, &'static str> {
     let number = text.parse().ok().filter(|number| (1e-6..1e9).contains(number));
-    number.ok_or("expected a number above zero")
+    number.ok_or("expected a number above zero and below a billion")
 }
 
 pub fn rounded(figure: f64) -> f64 {

@@ -175,7 +175,9 @@ fn wait_until_gone(processes: &mut Vec<(Service, Process)>, limit: Duration) -> 
 fn local(config: &Config) -> Result<&Local> {
     let path = config.path();
     let local = config.local.as_ref();
-    local.with_context(|| format!("{} describes a cluster of separate machines", path.display()))
+    local.with_context(|| {
+        format!("{} describes a cluster of separate machines; name another folder", path.display())
+    })
 }
 
 /// The address of a benchmark's lock client, which is recorded like any other process's.

@@ -38,8 +38,7 @@ pub struct Arguments {
 
 pub fn run(arguments: &Arguments) -> Result<()> {
     let began = Instant::now();
-    let folder = create_folder(&arguments.folder)
-        .with_context(|| format!("cannot use {}", arguments.folder.display()))?;
+    let folder = create_folder(&arguments.folder)?;
     let config = configure(&folder, &arguments.settings)?;
     let local = super::local(&config)?.clone();
     let up = Up { block: Block(local.addresses), nodes: local.nodes, config, folder };

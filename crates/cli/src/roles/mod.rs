@@ -20,7 +20,7 @@ fn become_daemon(name: &str) {
 }
 
 /// Starting a role twice is a common slip. It gets one line, before the log has begun.
-fn check_free(address: SocketAddr) -> Result<()> {
+pub fn check_free(address: SocketAddr) -> Result<()> {
     ensure!(
         is_here(address),
         "{} is not one of this machine's addresses; run this there, or correct the configuration",
@@ -29,7 +29,7 @@ fn check_free(address: SocketAddr) -> Result<()> {
     Ok(glockworks_net::Transport::bind(address).map(drop)?)
 }
 
-pub fn is_here(address: SocketAddr) -> bool {
+fn is_here(address: SocketAddr) -> bool {
     UdpSocket::bind((address.ip(), 0)).is_ok()
 }
 

@@ -21,7 +21,7 @@ pub struct Arguments {
     #[arg(long)]
     name: Option<String>,
     /// Where it connects from, and other nodes reach it [default: the one that reaches the servers]
-    #[arg(long, value_name = "IP")]
+    #[arg(long, value_name = "IP", value_parser = crate::config::ip_address)]
     address: Option<IpAddr>,
     /// Let no program on this machine change the volume
     #[arg(long)]

@@ -43,7 +43,7 @@ pub fn start(settings: StoreSettings) -> Result<Store> {
     crate::system::keep_new_files_private();
     match Store::start(settings) {
         Err(StoreError::NoDisk(folder)) => bail!(
-            "{} holds no disk; restore it, or make a blank one with `glockworks store --create`",
+            "{} holds no disk; restore it, or make a blank one with `glockworks format` or `store --create`",
             folder.display()
         ),
         started => Ok(started?),

@@ -91,6 +91,12 @@ impl Job {
         self.output()
     }
 
+    /// The exit code, unless a signal ended it, and the output.
+    #[track_caller]
+    pub fn ends(mut self) -> (Option<i32>, String) {
+        (self.wait().code(), self.output())
+    }
+
     /// The last line, whatever the exit status.
     #[track_caller]
     pub fn json(mut self) -> Value {
@@ -110,6 +116,13 @@ impl Drop for Job {
 pub fn glockworks(words: &str) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_glockworks"));
     command.args(words.split_whitespace());
+    command
+}
+
+/// In the script, `$GLOCKWORKS` is the program.
+pub fn shell(script: &str) -> Command {
+    let mut command = Command::new("bash");
+    command.args(["-c", script]).env("GLOCKWORKS", env!("CARGO_BIN_EXE_glockworks"));
     command
 }
 

@@ -1,12 +1,15 @@
 //! Tests of the real program: real processes, sockets, etcd and mounts. They need root.
 
+mod bad_input;
 mod commands;
 mod deployment;
 mod farm;
+mod fstab;
 mod lock_faults;
 mod mishaps;
 mod self_checks;
 mod starved;
 mod strangers;
+mod unprivileged;
 mod upkeep;
 mod workloads;

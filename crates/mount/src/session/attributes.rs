@@ -119,6 +119,16 @@ impl<F: Operations> Session<F> {
         Ok(changed?.value)
     }
 
+    pub(super) async fn drop_privileges(&self, inode: InodeId) -> Result<()> {
+        let mode = self.filesystem.attributes(inode).await?.value.mode;
+        if mode & (libc::S_ISUID | libc::S_ISGID) != 0 {
+            let changes = AttributeChanges { drop_privileges: true, ..AttributeChanges::default() };
+            self.change_attributes(inode, changes).await?;
+            self.cache.attributes_changed(inode);
+        }
+        Ok(())
+    }
+
     pub(super) async fn usage(&self, call: &mut Call) -> Outcome {
         let usage = self.filesystem.usage().await?;
         call.reply(&UsageOut {

@@ -182,6 +182,10 @@ impl<F: Operations> Session<F> {
             libc::FALLOC_FL_ZERO_RANGE => SpaceChange::Zero { keep_size },
             _ => return Err(Errno::EOPNOTSUPP.into()),
         };
+        // Unlike a write, this request does not say whether the caller may keep the set-id bits.
+        if call.request.header.user != 0 {
+            self.drop_privileges(call.inode).await?;
+        }
         self.filesystem.change_space(call.inode, offset..offset + length, change).await?;
         self.handles.borrow_mut().changed(call.inode);
         call.reply(&())
