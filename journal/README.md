@@ -36,6 +36,10 @@ One entry for each decision that mattered: the problem, what was tried, and what
 - Recalling [pages](recalling-pages.md) and [names](recalling-names.md)
 - [The supervisor](the-supervisor.md)
 
+**Running it**
+- [Mounting from fstab](mounting-from-fstab.md)
+- [What an ordinary user could do](what-an-ordinary-user-could-do.md)
+
 **Speed**
 - [The baseline](baseline.md)
 - [Where the main job's time goes](where-the-main-jobs-time-goes.md)

@@ -29,7 +29,9 @@ pub fn keep_new_files_private() {
 
 /// Logs to standard error. `GLOCKWORKS_LOG` overrides `level`.
 pub fn start_logging(level: &str) {
-    let filter = EnvFilter::try_from_env("GLOCKWORKS_LOG").unwrap_or_else(|_| level.into());
+    // On top of `level`, or a word such as "verbose" would name a module and silence all others.
+    let wanted = std::env::var("GLOCKWORKS_LOG").unwrap_or_default();
+    let filter = EnvFilter::builder().parse_lossy(format!("{level},{wanted}"));
     tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr).init();
 }
 

@@ -103,7 +103,8 @@ impl Session {
                 Err(_) => NetError::Broken(io::ErrorKind::TimedOut.into()),
             };
             if now() >= next_complaint {
-                tracing::warn!(%error, "waiting for the block store");
+                let address = self.client.address;
+                tracing::warn!(%address, %error, "waiting for the block store");
                 next_complaint = now() + COMPLAINT_INTERVAL;
             }
             sleep(pause).await;
