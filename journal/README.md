@@ -11,7 +11,7 @@ One entry for each decision that mattered: the problem, what was tried, and what
 **Membership and fencing**
 - [Who writes the view](who-writes-the-view.md), and [when etcd forgets](when-etcd-forgets.md)
 - [Leases from the disk](leases-from-the-disk.md)
-- [Detecting failures without fencing the healthy](detecting-failures.md)
+- [Detecting failures without fencing the healthy](detecting-failures.md), and [shortening the stall](shortening-the-stall.md)
 - [Running a cluster on one machine](running-a-cluster-on-one-machine.md)
 
 **The block store and the network**

@@ -64,6 +64,8 @@ Saturation (2b0d23c): the whole cluster and 12 clients on two cores with 250 spi
 at normal priority. Nobody was accused, and the longest wait was 0.36 s. The kernel's session groups shielded
 the masters and the store, though not the clients, so this is weaker than it sounds.
 
+The lease has since been hidden in the silence: [shortening-the-stall.md](shortening-the-stall.md).
+
 ## Known limits
 
 A node that is starved for 5 s while all others run well looks exactly like a frozen one, and is fenced. Daemons

@@ -32,6 +32,8 @@ why, and what was added to them.
 
 ## Blame
 
+The figures below have since changed; see [shortening-the-stall.md](shortening-the-stall.md).
+
 A holder that ignores a callback must be fenced in time for its waiter: 12 s of patience and about
 5 s of fencing fit in a 25 s wait. But the holder may itself be waiting, and fencing a healthy node
 loses its work.

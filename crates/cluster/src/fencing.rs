@@ -15,6 +15,10 @@ pub enum Step {
     /// Preempt its key, and those of earlier survivors that did not finish. If the disk cannot
     /// fence, the agent first powers their machines off.
     Preempt,
+    /// See whether a notice is still unanswered, which would show the lease to be older.
+    ReadNotice {
+        slot: u32,
+    },
     /// Prove that the view is the current one, and learn from the ledger whether the slot was used.
     Anchor {
         slot: u32,
@@ -40,40 +44,57 @@ pub enum Step {
     Done,
 }
 
+/// What a step has read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Finding {
+    Nothing,
+    UnansweredSince(Instant),
+    Slot(Use),
+}
+
 pub struct Fencing {
     step: Step,
     slot: Option<u32>,
-    preempted_at: Instant,
+    /// No renewal that counted began after this.
+    last_renewal: Instant,
 }
 
-/// When a lease that began no later than `preempted_at` is surely over. The margin is for clocks
+/// When a lease that began no later than `last_renewal` is surely over. The margin is for clocks
 /// that run at different rates.
-pub fn lease_end(preempted_at: Instant, lease: Duration) -> Instant {
-    preempted_at + lease + lease / 32
+pub fn lease_end(last_renewal: Instant, lease: Duration) -> Instant {
+    last_renewal + lease + lease / 32
 }
 
 impl Fencing {
     pub fn new(slot: Option<u32>) -> Self {
-        Self { step: Step::Preempt, slot, preempted_at: Instant::ORIGIN }
+        Self { step: Step::Preempt, slot, last_renewal: Instant::ORIGIN }
     }
 
     pub fn step(&self) -> Step {
         self.step
     }
 
-    /// The current step has succeeded. `found` is what it read, if it was [`Step::Anchor`].
-    pub fn advance(&mut self, found: Option<Use>, now: Instant) {
+    /// The current step has succeeded.
+    pub fn advance(&mut self, found: Finding, now: Instant) {
         self.step = match (self.step, found) {
             (Step::Preempt, _) => {
-                self.preempted_at = now;
-                self.slot.map_or(Step::Done, |slot| Step::Anchor { slot })
+                self.last_renewal = now;
+                self.slot.map_or(Step::Done, |slot| Step::ReadNotice { slot })
             }
-            (Step::Anchor { slot }, Some(Use::Taken { lease })) => Step::RunAgent { slot, lease },
+            (Step::ReadNotice { slot }, found) => {
+                if let Finding::UnansweredSince(posted_at) = found {
+                    self.last_renewal = self.last_renewal.min(posted_at);
+                }
+                Step::Anchor { slot }
+            }
+            (Step::Anchor { slot }, Finding::Slot(Use::Taken { lease })) => {
+                Step::RunAgent { slot, lease }
+            }
             (Step::RunAgent { slot, lease }, _) => {
-                Step::WaitOutLease { slot, until: lease_end(self.preempted_at, lease) }
+                Step::WaitOutLease { slot, until: lease_end(self.last_renewal, lease) }
             }
             // It never took a lock, or it had given them all back, or this has been done before.
-            (Step::Anchor { .. }, Some(Use::Free)) => Step::Done,
+            (Step::Anchor { .. }, Finding::Slot(Use::Free)) => Step::Done,
             (Step::WaitOutLease { slot, until }, _) if now >= until => Step::Replay { slot },
             (step @ (Step::Anchor { .. } | Step::WaitOutLease { .. }), _) => step,
             (Step::Replay { slot }, _) => Step::Free { slot },
@@ -86,6 +107,7 @@ impl Step {
     pub fn name(self) -> &'static str {
         match self {
             Self::Preempt => "preempt",
+            Self::ReadNotice { .. } => "notice",
             Self::RunAgent { .. } => "agent",
             Self::Anchor { .. } => "anchor",
             Self::WaitOutLease { .. } => "lease",
@@ -104,12 +126,25 @@ mod tests {
     fn the_replay_waits_a_whole_lease_from_the_end_of_the_preempt() {
         let at = |seconds| Instant::ORIGIN + Duration::from_secs(seconds);
         let mut fencing = Fencing::new(Some(3));
-        fencing.advance(None, at(10));
-        fencing.advance(Some(Use::Taken { lease: Duration::from_secs(2) }), at(11));
-        fencing.advance(None, at(11));
-        fencing.advance(None, at(12));
+        fencing.advance(Finding::Nothing, at(10));
+        fencing.advance(Finding::Nothing, at(10));
+        fencing.advance(Finding::Slot(Use::Taken { lease: Duration::from_secs(2) }), at(11));
+        fencing.advance(Finding::Nothing, at(11));
+        fencing.advance(Finding::Nothing, at(12));
         assert!(matches!(fencing.step(), Step::WaitOutLease { .. }));
-        fencing.advance(None, at(13));
+        fencing.advance(Finding::Nothing, at(13));
         assert_eq!(fencing.step(), Step::Replay { slot: 3 });
+    }
+
+    #[test]
+    fn an_unanswered_notice_dates_the_lease() {
+        let at = |seconds| Instant::ORIGIN + Duration::from_secs(seconds);
+        let lease = Duration::from_secs(2);
+        let mut fencing = Fencing::new(Some(3));
+        fencing.advance(Finding::Nothing, at(10));
+        fencing.advance(Finding::UnansweredSince(at(9)), at(10));
+        fencing.advance(Finding::Slot(Use::Taken { lease }), at(10));
+        fencing.advance(Finding::Nothing, at(10));
+        assert_eq!(fencing.step(), Step::WaitOutLease { slot: 3, until: lease_end(at(9), lease) });
     }
 }

@@ -1,4 +1,4 @@
-//! The cluster's part of the disk: for each slot, a record and a sector for lease renewals.
+//! The cluster's part of the disk: for each slot, a record, and sectors for renewals and notices.
 //!
 //! A record says whether the slot's journal needs replay, and which view its writer had. A disk
 //! has no compare-and-swap, so each record has one writer at a time: the slot's member, or whoever
@@ -6,20 +6,23 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use glockworks_disk::{Disk, DiskError, DiskFuture};
+use glockworks_lock::Incarnation;
 use serde::{Deserialize, Serialize};
 
 use crate::View;
 use crate::timing::LEASE;
 use crate::view::Mark;
 
+const TABLE_BYTES: u64 = 5 << 20;
 const RECORDS_OFFSET: u64 = 64 << 10;
-const LEASES_OFFSET: u64 = 8 << 20;
+const LEASES_OFFSET: u64 = RECORDS_OFFSET + TABLE_BYTES;
+const NOTICES_OFFSET: u64 = LEASES_OFFSET + TABLE_BYTES;
 const MAGIC: [u8; 8] = *b"GLKSLOT1";
 
 pub fn capacity(disk: &dyn Disk) -> u32 {
-    ((LEASES_OFFSET - RECORDS_OFFSET) / disk.sector_bytes() as u64) as u32
+    (TABLE_BYTES / disk.sector_bytes() as u64) as u32
 }
 
 /// How many of a volume's slots have a member, or a journal that awaits replay.
@@ -33,6 +36,31 @@ pub fn renew_lease(disk: &dyn Disk, slot: u32, renewals: u64) -> DiskFuture<()> 
     let mut sector = renewals.to_le_bytes().to_vec();
     sector.resize(disk.sector_bytes(), 0);
     disk.write(LEASES_OFFSET + u64::from(slot) * sector.len() as u64, sector.into())
+}
+
+/// A challenge to a slot's member, which takes it down to show that it is alive. Each is unique.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Notice {
+    pub by: Incarnation,
+    pub number: u64,
+}
+
+fn notice_offset(disk: &dyn Disk, slot: u32) -> u64 {
+    NOTICES_OFFSET + u64::from(slot) * disk.sector_bytes() as u64
+}
+
+/// Forced, or a power cut could hide a notice for a while, or bring one back.
+pub fn write_notice(disk: &dyn Disk, slot: u32, notice: Option<Notice>) -> DiskFuture<()> {
+    let words = notice.map_or([0; 2], |notice| [notice.by.0, notice.number]);
+    let mut sector = words.map(u64::to_le_bytes).concat();
+    sector.resize(disk.sector_bytes(), 0);
+    disk.write_forced(notice_offset(disk, slot), sector.into())
+}
+
+pub async fn read_notice(disk: &dyn Disk, slot: u32) -> Result<Option<Notice>, DiskError> {
+    let mut sector = disk.read(notice_offset(disk, slot), disk.sector_bytes()).await?;
+    let (by, number) = (sector.get_u64_le(), sector.get_u64_le());
+    Ok((by != 0).then_some(Notice { by: Incarnation(by), number }))
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -33,7 +33,7 @@ pub use glockworks_lock::{
 pub use ledger::slots_taken;
 pub use master::{MasterSettings, run_master};
 pub use member::{
-    CallError, CallHandler, DemoteFailed, Demoter, Environment, Holder, JoinError, Member,
+    CallError, CallHandler, DemoteFailed, Demoter, Environment, Holder, JoinError, LongJob, Member,
     MemberSettings, OpenDisk, RecordCall, RecordLocks, Recovery,
 };
 pub use status::{ClusterStatus, MasterReport, ask_master_for_hosts, ask_member, inspect, survey};

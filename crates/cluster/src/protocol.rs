@@ -52,6 +52,8 @@ pub enum ToMember {
         number: u64,
         stored: Mark,
     },
+    /// That member may soon be marked dead, and given to this one to fence: post a notice.
+    Suspect(Incarnation),
     /// Another master has this address now, or this one is in another era. Closes the connection.
     Stranger,
     Relayed {

@@ -1,7 +1,8 @@
 //! Every interval that membership depends on, side by side, because they must fit together.
 //!
-//! A silent node costs its waiters `NODE_SILENCE + LEASE` and a replay; that must stay under the
-//! ten seconds that one failure may add. A bad link must be pinned on its master
+//! One failure may add ten seconds to a wait. A silent node costs its waiters `NODE_SILENCE` and a
+//! replay, since its lease runs out meanwhile (`NOTICE + LEASE`). One that keeps a lock costs the
+//! masters' patience (`glockworks_lock::MasterSettings`), `LEASE` and a replay. A bad link must be pinned on its master
 //! (`BAD_LINK`) before it can be pinned on its node (`NODE_SILENCE`). docs/failures.md tells
 //! operators the result.
 
@@ -31,6 +32,8 @@ pub const PROBATION: Duration = milliseconds(3_000);
 /// A standby master that nobody can reach is dropped from the view.
 pub const FORGET_MASTER: Duration = milliseconds(300_000);
 
+/// After this much silence, towards a master or the disk, a member is served a notice.
+pub const NOTICE: Duration = milliseconds(2_000);
 /// A master accuses a member that it has not heard for this long.
 pub const NODE_SILENCE: Duration = milliseconds(5_000);
 /// A member is fenced when it has renewed no lease for this long, while most others did.

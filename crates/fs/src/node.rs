@@ -180,6 +180,7 @@ impl Node {
                 }
                 Want::Room(room, search) => {
                     drop(group.take());
+                    let _searching = self.member.begin_long_job();
                     group = Box::pin(self.find_room(room, search, &mut scraps)).await?;
                 }
             }

@@ -188,4 +188,6 @@ pub enum Blocked {
     /// The replay of a dead node's journal.
     Recovery,
     Disk,
+    /// Nothing: the work is long, and is moving.
+    Working,
 }

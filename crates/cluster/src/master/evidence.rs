@@ -8,7 +8,9 @@ use glockworks_lock::{Incarnation, MasterId};
 use glockworks_runtime::Instant;
 
 use crate::protocol::Pulse;
-use crate::timing::{ABANDONED, CROWD_PATIENCE, DISK_SILENCE, LATE, NODE_SILENCE, PROBATION};
+use crate::timing::{
+    ABANDONED, CROWD_PATIENCE, DISK_SILENCE, LATE, NODE_SILENCE, NOTICE, PROBATION,
+};
 use crate::view::Candidate;
 use crate::{Cause, View};
 
@@ -41,6 +43,10 @@ impl Witness {
 
     pub fn has_disk(&self, now: Instant) -> bool {
         self.renewed_at.is_some_and(|renewed_at| now - renewed_at < LATE)
+    }
+
+    pub fn deserves_notice(&self) -> bool {
+        self.silence.max(self.disk_silence) >= NOTICE
     }
 
     /// What one master's word is not enough for, since the fault may be in its own link.

@@ -92,7 +92,7 @@ impl Hearing<'_> {
                 continue;
             }
             for &victim in &pulse.recovered {
-                if self.recoverer_of(victim) == Some(member) {
+                if recoverer_of(self.view(), victim) == Some(member) {
                     self.draft.push(Change::Remove(victim));
                 }
             }
@@ -166,37 +166,55 @@ impl Hearing<'_> {
         }
     }
 
-    fn recoverer_of(&self, victim: Incarnation) -> Option<Incarnation> {
-        match self.view().members.get(&victim)?.state {
-            MemberState::Dead { recoverer, .. } => recoverer,
-            MemberState::Live => None,
-        }
-    }
-
     /// A recovery stays with its survivor until that one is dead too.
     fn assign_recoveries(&mut self) {
         let view = self.view();
-        let fit = |id, witness: &Witness| {
-            let trusted = |it: &crate::MemberEntry| it.is_live() && it.accusers.is_empty();
-            view.members.get(&id).is_some_and(trusted) && witness.has_disk(self.now)
-        };
-        let mut load: BTreeMap<Incarnation, usize> = (self.evidence.heard(self.now))
-            .filter(|&(id, witness)| fit(id, witness))
-            .map(|(id, _)| (id, 0))
-            .collect();
-        let mut unassigned = Vec::new();
-        for (victim, _) in view.dead() {
-            match self.recoverer_of(victim).filter(|&recoverer| view.is_live(recoverer)) {
-                Some(recoverer) => drop(load.entry(recoverer).and_modify(|count| *count += 1)),
-                None => unassigned.push(victim),
-            }
-        }
-        for member in unassigned {
-            let Some((&to, count)) = load.iter_mut().min_by_key(|(_, count)| **count) else {
-                return;
-            };
-            *count += 1;
+        let is_unassigned =
+            |&victim: &_| !recoverer_of(view, victim).is_some_and(|it| view.is_live(it));
+        let unassigned = view.dead().map(|(victim, _)| victim).filter(is_unassigned).collect();
+        for (member, to) in choose_survivors(unassigned, view, self.evidence, self.now) {
             self.draft.push(Change::AssignRecovery { member, to });
         }
     }
+}
+
+/// Each member that may soon be marked dead, with the survivor who would then fence it.
+pub fn suspects(view: &View, evidence: &Evidence, now: Instant) -> Vec<(Incarnation, Incarnation)> {
+    let suspects = evidence.all().filter(|&(id, it)| it.deserves_notice() && view.is_live(id));
+    choose_survivors(suspects.map(|(id, _)| id).collect(), view, evidence, now)
+}
+
+fn recoverer_of(view: &View, victim: Incarnation) -> Option<Incarnation> {
+    match view.members.get(&victim)?.state {
+        MemberState::Dead { recoverer, .. } => recoverer,
+        MemberState::Live => None,
+    }
+}
+
+/// Pairs each victim with the least burdened member that is fit. Masters with the same evidence
+/// choose alike, before a death and after it.
+fn choose_survivors(
+    victims: Vec<Incarnation>,
+    view: &View,
+    evidence: &Evidence,
+    now: Instant,
+) -> Vec<(Incarnation, Incarnation)> {
+    if victims.is_empty() {
+        return Vec::new();
+    }
+    let fit = |id, witness: &Witness| {
+        let trusted = |it: &crate::MemberEntry| it.is_live() && it.accusers.is_empty();
+        view.members.get(&id).is_some_and(trusted) && witness.has_disk(now)
+    };
+    let mut load: BTreeMap<Incarnation, usize> =
+        evidence.heard(now).filter(|&(id, it)| fit(id, it)).map(|(id, _)| (id, 0)).collect();
+    for recoverer in view.dead().filter_map(|(victim, _)| recoverer_of(view, victim)) {
+        load.entry(recoverer).and_modify(|count| *count += 1);
+    }
+    let choose = |victim| {
+        let (&survivor, count) = load.iter_mut().min_by_key(|(_, count)| **count)?;
+        *count += 1;
+        Some((victim, survivor))
+    };
+    victims.into_iter().map_while(choose).collect()
 }

@@ -197,9 +197,18 @@ impl Server {
                 let state = &mut *self.state.borrow_mut();
                 state.evidence.tick(&state.view, self.clock.now());
                 self.start_probes(state);
+                self.ask_for_notices(state);
             }
             self.news.notify_one();
             sleep(JUDGEMENT).await;
+        }
+    }
+
+    fn ask_for_notices(&self, state: &State) {
+        if state.view.is_serving(self.judge.id) {
+            for (suspect, by) in judge::suspects(&state.view, &state.evidence, self.clock.now()) {
+                state.links.get(&by).inspect(|link| link.send(&ToMember::Suspect(suspect)));
+            }
         }
     }
 

@@ -14,7 +14,7 @@ use tokio::sync::Semaphore;
 
 use super::Core;
 use super::anchor::AnchorError;
-use crate::fencing::{Fencing, Step, lease_end};
+use crate::fencing::{Fencing, Finding, Step, lease_end};
 use crate::ledger::Use;
 use crate::timing::STORE_POLL;
 use crate::{MemberEntry, MemberState, View};
@@ -113,19 +113,23 @@ impl Core {
         victim: Incarnation,
         entry: &MemberEntry,
         displaced: &[Incarnation],
-    ) -> Result<Option<Use>, Failure> {
+    ) -> Result<Finding, Failure> {
         match step {
             Step::Preempt => {
                 let keys = displaced.iter().chain([&victim]);
                 self.power_off_members(keys.clone().copied()).await;
                 try_join_all(keys.map(|key| self.disk.preempt(Key(key.0)))).await?;
             }
+            Step::ReadNotice { slot } => {
+                let since = self.unanswered_since(victim, slot).await?;
+                return Ok(since.map_or(Finding::Nothing, Finding::UnansweredSince));
+            }
             Step::RunAgent { .. } => self.run_extra_agent(victim, entry).await,
             Step::Anchor { slot } => {
                 let ledger = self.check_ledger().await?;
                 self.write_record(&ledger, slot, ledger.usage(slot)).await?;
                 self.confirm_view().await;
-                return Ok(Some(ledger.usage(slot)));
+                return Ok(Finding::Slot(ledger.usage(slot)));
             }
             Step::WaitOutLease { until, .. } => sleep_until(until).await,
             Step::Replay { slot } => self.replay(slot).await?,
@@ -134,7 +138,7 @@ impl Core {
             }
             Step::Done => {}
         }
-        Ok(None)
+        Ok(Finding::Nothing)
     }
 
     async fn replay(&self, slot: u32) -> Result<(), Failure> {

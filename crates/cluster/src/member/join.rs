@@ -11,7 +11,9 @@ use glockworks_net::{NetError, Network, Service};
 use glockworks_runtime::{Tasks, now, random, sleep, timeout};
 use tokio::sync::Notify;
 
-use super::{Anchor, Calls, Core, Duties, Lease, Locks, Masters, Member, Recovery, Register};
+use super::{
+    Anchor, Calls, Core, Duties, Lease, Locks, Masters, Member, Notices, Recovery, Register,
+};
 use crate::ledger::{self, Ledger, Use};
 use crate::observer::Observer;
 use crate::protocol::Wish;
@@ -149,6 +151,7 @@ impl Member {
             lease: Lease::default(),
             anchor: Anchor::default(),
             duties: Duties::new(),
+            notices: Notices::default(),
             locks: Locks::new(Client::new(ClientSettings { trace_modes, ..settings.locks })),
             calls: Calls::default(),
             register: Register::default(),

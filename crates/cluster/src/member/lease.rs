@@ -2,12 +2,14 @@
 //!
 //! A write that began at time t and succeeded proves that the key was not preempted at t. Whoever
 //! preempts it waits a whole lease before touching anything, so this member may use its caches
-//! until t plus the lease. A late renewal only pauses it.
+//! until t plus the lease. A late renewal only pauses it. `notices` has the one shortcut.
 
 use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::future::try_join;
+use glockworks_disk::DiskError;
 use glockworks_runtime::{Instant, now, timeout_at};
 
 use super::Core;
@@ -19,6 +21,8 @@ pub struct Lease {
     until: Cell<Instant>,
     revoked: Cell<bool>,
     renewals: Cell<u64>,
+    /// A notice has been seen, and is not yet known to be durably down.
+    on_notice: Cell<bool>,
 }
 
 impl Lease {
@@ -44,13 +48,13 @@ impl Core {
         while !lease.revoked.get() {
             let (began, slot) = (now(), self.slot());
             let answer = match slot {
-                Some(slot) => ledger::renew_lease(&*self.disk, slot, lease.renewals()).await,
+                Some(slot) => self.renew_once(slot).await,
                 // It has no caches yet, but must show that it is fit to fence others.
-                None => Ledger::read(&*self.disk, 1).await.map(drop),
+                None => Ledger::read(&*self.disk, 1).await.map(|_| false),
             };
             match answer {
                 _ if lease.revoked.get() => return,
-                Ok(()) => self.extend_lease(slot.map(|_| began + length)),
+                Ok(counts) => self.extend_lease(counts.then(|| began + length)),
                 Err(error) => {
                     tracing::warn!(node, %error, "cannot renew the lease");
                     self.note_disk_error(&error);
@@ -64,6 +68,20 @@ impl Core {
             };
             let _ = timeout_at(began + length / RENEWALS_PER_LEASE, given_slot).await;
         }
+    }
+
+    /// Returns whether the renewal counts.
+    async fn renew_once(&self, slot: u32) -> Result<bool, DiskError> {
+        let (lease, disk) = (&self.lease, &*self.disk);
+        let proof = ledger::renew_lease(disk, slot, lease.renewals());
+        let ((), notice) = try_join(proof, ledger::read_notice(disk, slot)).await?;
+        lease.on_notice.set(lease.on_notice.get() || notice.is_some());
+        // One that has lost most masters will be fenced for it, and should not make them wait.
+        if lease.on_notice.get() && !self.masters.has_lost_most(&self.view()) {
+            ledger::write_notice(disk, slot, None).await?;
+            lease.on_notice.set(false);
+        }
+        Ok(!lease.on_notice.get())
     }
 
     fn extend_lease(&self, until: Option<Instant>) {

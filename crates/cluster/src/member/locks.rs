@@ -38,6 +38,8 @@ pub struct Locks {
     leaving: Cell<bool>,
     /// When the flush began that tests whether the disk is the reason for a late demote.
     probe_began: Cell<Option<Instant>>,
+    /// When each began.
+    long_jobs: RefCell<Vec<Instant>>,
 }
 
 enum Outcome {
@@ -58,6 +60,7 @@ impl Locks {
             alarm: Alarm::default(),
             leaving: Cell::new(false),
             probe_began: Cell::default(),
+            long_jobs: RefCell::default(),
         }
     }
 
@@ -110,6 +113,21 @@ impl Drop for Holder {
     fn drop(&mut self) {
         self.core.end_hold(self.key);
         self.core.drive(|client, now| client.unhold(self.lock, now));
+    }
+}
+
+/// While it lasts, and once it is a second old, it excuses this member's late demotes.
+pub struct LongJob {
+    core: Rc<Core>,
+    began: Instant,
+}
+
+impl Drop for LongJob {
+    fn drop(&mut self) {
+        let mut jobs = self.core.locks.long_jobs.borrow_mut();
+        if let Some(place) = jobs.iter().position(|&began| began == self.began) {
+            jobs.swap_remove(place);
+        }
     }
 }
 
@@ -307,6 +325,12 @@ impl Core {
         }
     }
 
+    pub(super) fn begin_long_job(self: &Rc<Self>) -> LongJob {
+        let began = now();
+        self.locks.long_jobs.borrow_mut().push(began);
+        LongJob { core: Rc::clone(self), began }
+    }
+
     /// Tells the client what, beyond other locks, may be holding its demotes up.
     pub(super) fn explain_delays(self: &Rc<Self>) {
         let is_long = |since: Instant| since.elapsed() >= LONG_WAIT;
@@ -321,6 +345,8 @@ impl Core {
             Some(Blocked::Disk)
         } else if let Some((_, peer)) = self.calls.oldest().filter(|&(since, _)| is_long(since)) {
             Some(Blocked::Peer(peer))
+        } else if self.locks.long_jobs.borrow().iter().copied().any(is_long) {
+            Some(Blocked::Working)
         } else {
             self.view.borrow().dead().next().map(|_| Blocked::Recovery)
         };

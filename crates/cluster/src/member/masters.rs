@@ -76,6 +76,10 @@ impl Masters {
         view.serving().filter(|id| links.get(id).is_some_and(|it| it.is_in_touch(now))).collect()
     }
 
+    pub fn has_lost_most(&self, view: &View) -> bool {
+        self.in_touch(view).len() * 2 < view.serving().count()
+    }
+
     fn edit(&self, master: MasterId, edit: impl FnOnce(&mut Link)) {
         self.links.borrow_mut().get_mut(&master).map(edit);
     }
@@ -215,6 +219,7 @@ impl Core {
                     self.learn(update);
                 }
                 ToMember::Confirmed { number, stored } => self.confirmed(number, stored),
+                ToMember::Suspect(suspect) => self.serve_notice(suspect),
                 ToMember::Stranger => return self.note_refusal(master),
                 ToMember::Relayed { from, frame } => self.take_relayed(master, from, frame),
                 ToMember::RelayBroken(peer) => self.relay_broken(master, Some(peer)),

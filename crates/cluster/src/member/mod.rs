@@ -1,8 +1,8 @@
 //! One life of a node or lock client.
 //!
 //! [`Member`] is the handle that its owner holds. Behind it, one [`Core`] is shared by the tasks
-//! of `masters` (connections and pulses), `lease`, `anchor` (the ledger), `duties` (fencing
-//! others), `locks` and `calls`. They all stop together when the incarnation ends.
+//! of `masters` (connections and pulses), `lease`, `anchor` (the ledger), `duties` and
+//! `notices` (fencing others), `locks` and `calls`. They all stop together when the incarnation ends.
 
 mod anchor;
 mod calls;
@@ -12,6 +12,7 @@ mod join;
 mod lease;
 mod locks;
 mod masters;
+mod notices;
 mod peers;
 mod power;
 mod records;
@@ -35,9 +36,10 @@ use self::duties::Duties;
 use self::inspect::Register;
 pub use self::join::{Environment, JoinError, MemberSettings, OpenDisk};
 use self::lease::Lease;
-pub use self::locks::Holder;
 use self::locks::Locks;
+pub use self::locks::{Holder, LongJob};
 use self::masters::Masters;
+use self::notices::Notices;
 pub use self::records::{RecordCall, RecordLocks};
 use crate::protocol::Wish;
 use crate::view::{Candidate, Update};
@@ -157,6 +159,17 @@ impl Member {
         self.core.locks.client.borrow().is_called_back(lock)
     }
 
+    /// Says that the work which keeps a called-back lock here has taken a step, so that a slow
+    /// demote is not taken for a hung one. Only a `step` that is new since the callback counts.
+    pub fn note_progress(&self, lock: LockId, step: u64) {
+        self.core.locks.client.borrow_mut().note_progress(lock, step);
+    }
+
+    /// Marks work that may keep any lock for long, and that waits only for the disk and for locks.
+    pub fn begin_long_job(&self) -> LongJob {
+        self.core.begin_long_job()
+    }
+
     pub fn tenure(&self, lock: LockId) -> Option<Tenure> {
         self.core.locks.client.borrow().tenure(lock).filter(|_| !self.core.is_over())
     }
@@ -218,6 +231,7 @@ struct Core {
     lease: Lease,
     anchor: Anchor,
     duties: Duties,
+    notices: Notices,
     locks: Locks,
     calls: Calls,
     register: Register,
@@ -274,6 +288,7 @@ impl Core {
         self.follow_masters(&view);
         if view.roster_epoch != before.roster_epoch {
             self.drop_departed_peers(&view);
+            self.notices.forget_departed(&view);
         }
         self.take_up_duties(&view);
         self.announce();

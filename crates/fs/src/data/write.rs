@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::{Bytes, BytesMut};
-use glockworks_cluster::{Holder, Mode};
+use glockworks_cluster::{Holder, Kind, Mode};
 use glockworks_format::extents::{self, Extent};
 use glockworks_format::inline;
 
@@ -12,6 +12,7 @@ use super::{PAGE, SIZE_MAX, pages_of, regular_file};
 use crate::attributes::{drop_privileges, touch};
 use crate::hosting::{Segment, Serial, Site, Work, answer};
 use crate::interface::{Error, InodeId, PAGE_BYTES, Result, WriteAt};
+use crate::locking::lock_of;
 use crate::node::Node;
 use crate::setback::{Attempt, Setback};
 use crate::space::{self, Room, Search};
@@ -219,6 +220,7 @@ impl Node {
         data: Bytes,
     ) -> Attempt<()> {
         let segment = Segment { offset, data, may_grow: false, drop_privileges: false };
+        self.member.note_progress(lock_of(Kind::Inode, inode), offset);
         let state = self.inodes.get(inode);
         match state.as_ref().map(|state| (state, state.mode(), state.deferred())) {
             Some((state, _, Some(deferred))) => {

@@ -7,6 +7,7 @@ mod inspect;
 mod links;
 mod records;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use glockworks_runtime::Instant;
@@ -126,8 +127,18 @@ pub struct Client {
     records: Records,
     context: Context,
     blocked: Option<Blocked>,
+    /// Only of locks that are called back.
+    progress: BTreeMap<LockId, Progress>,
     next_excuse: Option<Instant>,
     leaving: bool,
+}
+
+#[derive(Clone, Default, Hash)]
+struct Progress {
+    called_back_at: Instant,
+    steps: BTreeSet<u64>,
+    /// There has been a new step since the master was last told.
+    is_news: bool,
 }
 
 impl Client {
@@ -137,6 +148,7 @@ impl Client {
             records: Records::default(),
             context: Context::new(settings),
             blocked: None,
+            progress: BTreeMap::new(),
             next_excuse: None,
             leaving: false,
         }
@@ -195,6 +207,18 @@ impl Client {
         self.blocked = blocked;
     }
 
+    /// The work that keeps `lock` here has taken a step. If the lock is called back, and the step
+    /// is new since then, the master is told to be patient. Going round in circles earns nothing.
+    pub fn note_progress(&mut self, lock: LockId, step: u64) {
+        if let Some(&called_back_at) = self.context.called_back.get(&lock) {
+            let progress = self.progress.entry(lock).or_default();
+            if progress.called_back_at != called_back_at {
+                *progress = Progress { called_back_at, ..Progress::default() };
+            }
+            progress.is_news |= progress.steps.insert(step);
+        }
+    }
+
     pub fn handle(&mut self, from: MasterId, message: ToClient, now: Instant) {
         self.context.now = now;
         match message {
@@ -237,8 +261,8 @@ impl Client {
             self.update(lock, now, Glock::ring).expect("a glock with an alarm is never dropped");
         }
         self.records.handle_timeout(now, &mut self.context);
-        if self.next_excuse.is_some_and(|due| due <= now) {
-            self.send_excuses(now);
+        if let Some(due) = self.next_excuse.filter(|&due| due <= now) {
+            self.send_excuses(due, now);
             self.next_excuse = (!self.context.called_back.is_empty()).then(|| now + EXCUSE_PERIOD);
         }
     }
@@ -356,7 +380,9 @@ impl Client {
 
     /// The table cannot tell which task waits for what, so any long wait on the node excuses each
     /// late answer that it could explain. That errs towards not fencing, and the master bounds it.
-    fn send_excuses(&mut self, now: Instant) {
+    fn send_excuses(&mut self, due: Instant, now: Instant) {
+        self.progress
+            .retain(|lock, it| self.context.called_back.get(lock) == Some(&it.called_back_at));
         let is_old = |since: Instant| now - since >= EXCUSE_PERIOD;
         // Two, because a wait for a lock is no excuse for keeping that same lock.
         let awaited = (self.context.alarms.iter()).map(|&(_, lock)| lock).filter(|lock| {
@@ -368,13 +394,22 @@ impl Client {
         let excuses: Vec<(LockId, Blocked)> = (self.context.called_back.iter())
             .filter(|&(_, &since)| is_old(since))
             .filter_map(|(&lock, _)| {
-                let is_demoting = self.glocks.get(&lock).is_some_and(Glock::is_demoting);
-                let awaited = if is_demoting { &by_demotes } else { &by_holders };
+                let demote_began = self.glocks.get(&lock).and_then(Glock::demoting_since);
+                let awaited = if demote_began.is_some() { &by_demotes } else { &by_holders };
                 let other = awaited.iter().find(|&&other| other != lock);
-                Some((lock, self.blocked.or(other.copied().map(Blocked::Lock))?))
+                // A demote that had to wait for its holders deserves its own time.
+                let has_moved = demote_began.is_some_and(|began| began + EXCUSE_PERIOD > due)
+                    || self.progress.get(&lock).is_some_and(|progress| progress.is_news);
+                let blocked = match self.blocked {
+                    Some(Blocked::Disk | Blocked::Recovery) => self.blocked,
+                    _ if has_moved => Some(Blocked::Working),
+                    blocked => blocked.or(other.copied().map(Blocked::Lock)),
+                };
+                Some((lock, blocked?))
             })
             .collect();
         for (lock, blocked) in excuses {
+            self.progress.entry(lock).and_modify(|progress| progress.is_news = false);
             self.context.counters.excuses += 1;
             self.context.tell_master(lock, FromGlock::Excuse(blocked));
         }

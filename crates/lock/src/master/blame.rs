@@ -1,7 +1,7 @@
 //! Deciding that a member which still sends heartbeats must be fenced all the same.
 //!
 //! No one sees the whole chain of waits. Each holder that is itself waiting says so, about once a
-//! second, and its master's patience starts again. The holder at the end of the chain has nothing
+//! second, and its master's patience is extended. The holder at the end of the chain has nothing
 //! to say, so it alone runs out. A cycle of excuses ends when its waits time out.
 
 use std::fmt;
@@ -49,6 +49,11 @@ impl Patience {
         Self { spent: Duration::ZERO, ends: patience }
     }
 
+    /// Leaves it at least `more` from now.
+    pub fn extend(&mut self, more: Duration) {
+        self.ends = self.ends.max(self.spent + more);
+    }
+
     /// Returns whether to blame now.
     pub fn tick(&mut self) -> bool {
         self.spent += TICK;
@@ -61,14 +66,17 @@ impl Patience {
 
     /// `None` stands for a lost connection, over which the member may never have heard us.
     pub fn excuse(&mut self, blocked: Option<Blocked>, settings: &MasterSettings) {
-        let limit = match blocked {
-            Some(Blocked::Disk) => settings.disk_excuse_limit,
-            Some(Blocked::Lock(_) | Blocked::Peer(_) | Blocked::Recovery) | None => {
-                settings.excuse_limit
-            }
+        let MasterSettings { patience, excuse_limit, disk_excuse_limit, .. } = *settings;
+        let (limit, more) = match blocked {
+            Some(Blocked::Disk) => (disk_excuse_limit, patience),
+            Some(Blocked::Recovery) | None => (excuse_limit, patience),
+            // The news is up to a second old.
+            Some(Blocked::Working) => (excuse_limit, patience.saturating_sub(2 * TICK)),
+            // A hung member often waits a while for its own victims, and must gain little by it.
+            Some(Blocked::Lock(_) | Blocked::Peer(_)) => (excuse_limit, patience * 3 / 5),
         };
         if self.spent < limit {
-            self.ends = self.spent + settings.patience;
+            self.extend(more);
         }
     }
 }

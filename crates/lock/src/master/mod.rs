@@ -47,7 +47,7 @@ pub struct MasterSettings {
     /// bytes. Requests are still served, since a release may depend on one.
     pub max_locks: usize,
     /// How long a member may leave a callback or an invitation unanswered and unexplained. With
-    /// about five seconds of fencing after it, this must fit well within a waiter's deadline.
+    /// a tick, a lease and a replay after it, this must fit in the 10 s that one failure may cost.
     pub patience: Duration,
     /// How long after a callback other locks, peers and recoveries still count as excuses.
     pub excuse_limit: Duration,
@@ -62,7 +62,7 @@ impl Default for MasterSettings {
             hot_handoffs: 2,
             hot_window: Duration::from_secs(2),
             max_locks: 5_000_000,
-            patience: Duration::from_secs(12),
+            patience: Duration::from_secs(5),
             excuse_limit: Duration::from_secs(60),
             disk_excuse_limit: Duration::from_secs(600),
         }

@@ -149,7 +149,10 @@ impl Shard {
         context.counters.reports += 1;
         self.replace_holdings(member, report, context);
         if let Some(rebuild) = &mut self.rebuild {
-            rebuild.awaited.remove(&member);
+            // While reports keep coming, the rest may only be queued behind them.
+            if rebuild.awaited.remove(&member) {
+                rebuild.patience.extend(context.settings.patience);
+            }
         }
         self.finish_rebuild_if_complete(context);
     }

@@ -9,7 +9,7 @@ fn a_holder_that_ignores_a_callback_is_fenced_in_time_for_the_waiter() {
     let mut rig = Rig::new(2);
     rig.hold(A, EX);
     rig.ask(B, EX);
-    rig.pass(seconds(11));
+    rig.pass(seconds(5));
     assert_eq!(rig.blamed, []);
     rig.pass(seconds(2));
     assert_eq!(rig.blamed, [(A, Fault::IgnoredCallback(LOCK))]);
@@ -31,7 +31,7 @@ fn blame_follows_the_chain_to_its_end() {
     rig.request(B, page(1), rig.waiting_for(EX));
     rig.pass(seconds(3));
     rig.request(C, page(2), rig.waiting_for(EX));
-    rig.pass(seconds(13));
+    rig.pass(seconds(7));
     assert_eq!(rig.blamed, [(D, Fault::IgnoredCallback(page(2)))]);
 }
 
@@ -42,7 +42,7 @@ fn waiting_for_a_lock_is_no_excuse_for_keeping_that_lock() {
     rig.cache(B, LOCK, SH);
     rig.ask(A, EX);
     rig.ask(B, EX);
-    rig.pass(seconds(13));
+    rig.pass(seconds(7));
     assert_eq!(rig.blamed, [(B, Fault::IgnoredCallback(LOCK))]);
 }
 
@@ -55,7 +55,7 @@ fn a_hung_demote_is_not_excused_by_a_wait_for_its_own_victim() {
     rig.run();
     rig.ask(B, EX);
     rig.request(A, other, rig.waiting_for(EX));
-    rig.pass(seconds(13));
+    rig.pass(seconds(7));
     assert_eq!(rig.blamed, [(A, Fault::IgnoredCallback(LOCK))]);
 }
 
@@ -70,7 +70,7 @@ fn excuses_are_bounded() {
         rig.pass(seconds(limit));
         assert_eq!(rig.blamed, []);
         assert_eq!(rig.master().dump(rig.now, 1)[0].callbacks[0].excuse, Some(blocked));
-        rig.pass(seconds(13));
+        rig.pass(seconds(7));
         assert_eq!(rig.blamed[0], (A, Fault::IgnoredCallback(LOCK)));
     }
 }
@@ -92,6 +92,22 @@ fn a_member_that_holds_up_a_rebuild_is_blamed() {
     let mut rig = Rig::new(2);
     rig.replace_master();
     rig.wires.remove(&(1, B));
-    rig.pass(seconds(13));
+    rig.pass(seconds(7));
     assert_eq!(rig.blamed, [(B, Fault::NoReport(LOCK.shard()))]);
+}
+
+#[test]
+fn a_slow_demote_is_not_blamed_until_it_stops_or_goes_in_circles() {
+    let mut rig = Rig::new(2);
+    rig.cache(A, LOCK, EX);
+    rig.ask(B, EX);
+    let mut work = |steps: &[u64]| {
+        for &step in steps {
+            rig.pass(seconds(3));
+            rig.on_node(A, |node| node.client.note_progress(LOCK, step));
+        }
+        rig.blamed.clone()
+    };
+    assert_eq!(work(&[1, 2, 3, 4]), []);
+    assert_eq!(work(&[2, 3, 4])[0], (A, Fault::IgnoredCallback(LOCK)));
 }

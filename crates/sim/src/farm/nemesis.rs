@@ -21,6 +21,9 @@ const SETTLING: Duration = Duration::from_secs(8);
 
 const MOST_SETTLINGS: u32 = 5;
 
+/// What one failure may add to a wait.
+const LONGEST_LONE_STALL: Duration = Duration::from_secs(10);
+
 /// A store that is back within this time has been "restarted at once".
 const BRIEF_STALL: Duration = Duration::from_secs(5);
 
@@ -48,6 +51,13 @@ impl Alibis {
         self.excuses_errors.get()
             || self.may_be_fenced(host)
             || self.excused_until.borrow().get(&host).is_some_and(|&until| start < until)
+    }
+
+    /// Fails the run if a call has taken longer than one failure elsewhere may make it.
+    pub fn check_wait(&self, host: Host, start: Duration, what: impl std::fmt::Debug) {
+        let waited = world().now() - start;
+        let is_excused = waited <= LONGEST_LONE_STALL || self.may_fail(host, start);
+        assert!(is_excused, "{what:x?} waited {waited:?} on {host}, for one failure elsewhere");
     }
 
     /// Whether a message sent now might be held up for long.

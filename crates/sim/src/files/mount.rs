@@ -32,6 +32,8 @@ pub struct Mount {
     kernel: Rc<Kernel>,
     calls_under_way: Cell<usize>,
     is_up: Cell<bool>,
+    /// That takes seconds with no fault, so a long wait says nothing of what a fault added.
+    may_wait_for_space: bool,
 }
 
 impl Mount {
@@ -48,7 +50,9 @@ impl Mount {
             };
         simulation.root.set(kernel.filesystem().root());
         let (farm, calls_under_way) = (Rc::clone(&simulation.farm), Cell::new(0));
-        let mount = Rc::new(Self { life, farm, kernel, calls_under_way, is_up: Cell::new(true) });
+        let (is_up, may_wait_for_space) = (Cell::new(true), simulation.shape.volume.is_tiny());
+        let mount =
+            Rc::new(Self { life, farm, kernel, calls_under_way, is_up, may_wait_for_space });
         simulation.mounts.borrow_mut().insert(mount.life.host, Rc::clone(&mount));
         tokio::select! {
             biased;
@@ -111,6 +115,9 @@ impl Mount {
             let result = mount.kernel.perform(&call).await;
             detail(format_args!("<- {call:x?}: {result:x?}"));
             mount.calls_under_way.update(|calls| calls - 1);
+            if !mount.may_wait_for_space {
+                mount.farm.alibis.check_wait(mount.life.host, start, &call);
+            }
             result.inspect(watch).map_err(|error| mount.judge(&call, error, start))
         });
         answer.await.unwrap_or(Err(Failure::Interrupted))

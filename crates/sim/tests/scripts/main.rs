@@ -12,3 +12,4 @@ mod races;
 mod reaping;
 mod regressions;
 mod stage;
+mod stalls;

@@ -59,6 +59,8 @@ fn a_damaged_group_does_not_keep_other_groups_space() {
 fn an_orphan_that_cannot_be_locked_does_not_keep_a_node_from_its_slot() {
     tell(ROOMY, async |simulation, [a, b, c]| {
         for holder in [b.host, c.host] {
+            // A joiner gets the lowest free slot, and the last round's holder may have left one.
+            remount(simulation, &a).await;
             let (a, holder) =
                 (Node::on(simulation, a.host).await, Node::on(simulation, holder).await);
             let file = a.make_file("orphan", bytes(1, 10)).await;

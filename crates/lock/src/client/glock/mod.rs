@@ -358,8 +358,8 @@ impl Glock {
             && self.demote.is_none()
     }
 
-    pub fn is_demoting(&self) -> bool {
-        self.demote.is_some()
+    pub fn demoting_since(&self) -> Option<Instant> {
+        self.demote.map(|demote| demote.started)
     }
 
     /// No different from a new one.

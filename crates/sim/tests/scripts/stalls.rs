@@ -1,0 +1,73 @@
+//! How long one node's failure keeps another waiting for a file that it had written.
+
+use std::time::Duration;
+
+use glockworks_cluster::timing::LEASE;
+use glockworks_sim::devices::Host;
+use glockworks_sim::farm::Fault;
+use glockworks_sim::files::call::Call;
+use glockworks_sim::world::world;
+
+use crate::stage::{ROOMY, bytes, tell};
+
+const VICTIM: Host = Host::Node(0);
+
+fn costs_under(limit_ms: u64, faults: &'static [Fault]) {
+    tell(ROOMY, async move |simulation, [a, b, _]| {
+        let farm = &simulation.farm;
+        let file = a.make_file("file", bytes(1, 100)).await;
+        a.does(Call::Sync(file)).await;
+        let trouble = faults.iter().map(|&fault| farm.suffer(fault, Duration::from_secs(20)));
+        let wait = async {
+            // A fault begins within this time, and the wait is counted from before it.
+            let start = world().now();
+            world().sleep(Duration::from_millis(201)).await;
+            b.write(file, 0, bytes(2, 100)).await;
+            let waited = world().now() - start;
+            assert!(waited > Duration::from_secs(1), "the fault was not in the way");
+            assert!(waited < Duration::from_millis(limit_ms), "it took {waited:?}");
+        };
+        futures::join!(futures::future::join_all(trouble), wait);
+    });
+}
+
+#[test]
+fn a_node_that_hangs_and_sends_heartbeats_costs_under_ten_seconds() {
+    costs_under(8_500, &[Fault::Hang(VICTIM)]);
+}
+
+#[test]
+fn a_silent_nodes_lease_runs_out_while_the_masters_wait_for_it() {
+    costs_under(5_800, &[Fault::Pause(VICTIM)]);
+    costs_under(5_800, &[Fault::Isolate(VICTIM)]);
+}
+
+#[test]
+fn so_does_the_lease_of_one_that_still_reaches_the_disk() {
+    const fn cut(master: u8) -> Fault {
+        Fault::CutLink(VICTIM, Host::Master(master))
+    }
+    costs_under(5_800, &const { [cut(0), cut(1), cut(2)] });
+}
+
+#[test]
+fn and_of_one_that_reaches_all_but_the_disk() {
+    costs_under(7_500, &[Fault::CutLink(VICTIM, Host::Disk)]);
+}
+
+#[test]
+fn a_notice_that_was_answered_does_not_shorten_a_later_lease() {
+    tell(ROOMY, async |simulation, [a, b, _]| {
+        let farm = &simulation.farm;
+        farm.suffer(Fault::Pause(VICTIM), Duration::from_millis(3_900)).await;
+        let file = a.make_file("file", bytes(1, 100)).await;
+        a.does(Call::Sync(file)).await;
+        farm.alibis.suspect(VICTIM);
+        farm.kill(VICTIM);
+        let killed_at = world().now();
+        b.read(file).await;
+        assert!(world().now() - killed_at >= LEASE);
+        farm.start(VICTIM);
+        farm.until_whole().await;
+    });
+}

@@ -1,0 +1,61 @@
+# Shortening the stall
+
+## The problem
+
+One failure may add 10 s to a wait, and we aim for 3. A node that hung and went on sending heartbeats cost
+14 s: 12 of patience and 2 of lease. A frozen or cut-off one cost 6.5 to 8.6 s: 5 of silence, and then the lease.
+
+## Hiding the lease in the silence
+
+A node that has been frozen for 5 s has had no lease for 3. The survivor only lacked the proof. Of these ways to
+get it, only the last was built.
+
+- *Watch the node's renewals on the disk.* They are not forced, so a power cut can undo one that the node has
+  counted on. The survivor would see an old count and stop waiting too soon.
+- *Force every renewal.* Sound, but each lease would then hang on the disk's slowest operation, and a farm at rest
+  would make 200 forced writes a second.
+- *Make the lease depend on the masters too.* The whole farm would stop reading its caches whenever they are away.
+- *A notice*, chosen. After 2 s of silence, the member that would do the fencing forces a notice into the suspect's slot.
+  A renewal reads that sector, and counts only if it is blank or has been durably blanked. A notice that is still
+  there after the preemption dates the lease. The cost is one small read for each renewal.
+
+A node that is cut off from the masters but not from the disk could go on taking notices down. It leaves them up
+instead, since it is about to be fenced. That has a price for testing: few faults now end in a fencing while the lease
+is running, and with the check of the notice removed on purpose, 400 file seeds still passed.
+`a_notice_that_was_answered_does_not_shorten_a_later_lease` fails on that bug.
+
+**Why not 3 s.** What is left is the silence, and a frozen node cannot be told from one that will wake in a moment. Five
+seconds, less the age of the last pulse and a tick, is what lets a pause of 4 s pass. Each second saved there would come
+off that pause, and a wrong fencing loses a node's unsynced work. So it stays.
+
+## Less patience, and more to say
+
+Patience went from 12 s to 5. So that this fences no honest node, three more things count as excuses: writing back
+a page that this demote has not yet written, a search for room, and the start of a demote that had to wait for its holders.
+A page that comes down again earns nothing, or a program that loops on `msync` would cover for a hung node.
+A rebuild's patience now runs from the last report that came in.
+
+The simulator gained a check that a lone failure keeps no call waiting for 10 s. For these runs every episode was a
+hang of 30 s.
+
+| Rule | Seeds over 10 s | Longest |
+|---|---|---|
+| 6 s, and any excuse gives 6 s more | 3 of 100 | 11.7 s |
+| 6 s; waiting for a lock or a peer gives only 3 s more | 2 of 300 | 10.07 s |
+| 5 s, and 3 s more | 1 of 300 | 11.7 s |
+
+I had expected the first rule to do. But a hung node goes on calling hosts, which wait for its locks, so for 4 s
+its own victims were its excuse. The two seeds of the second rule had also waited 1 to 2 s for a refused truncate. One seed of
+the first had waited for room on a full volume, and the check now leaves such volumes out.
+
+A hung node whose waits never cease is still excused for up to a minute. Closing that needs to know which task waits for what.
+
+## Figures
+
+The longest wait on another node, in the audit with four mounts. The machine's load average was 40 to 80.
+
+| Fault | Before | After |
+|---|---|---|
+| Machine frozen, daemon frozen | 6.5 to 8.6 s | 5.1, 6.0 s |
+| Cut off one way; from all but the disk | The same | 6.0; 5.0 s |
+| Cut off from the disk | 8.0, 8.4 s | 6.0 s |
