@@ -26,7 +26,7 @@ seen to fail with its fix taken out, or before the fix was made.
 | What was seen | Cause | Fix | Test |
 |---|---|---|---|
 | A lookup of a name that was being replaced gave `ESTALE`. 1 of 20,000 seeds. | It queued to settle a link in doubt, and another node settled it and freed the inode first. | The call starts again (a907a59). | `a_lookup_does_not_fail_when_the_inode_that_it_would_settle_is_freed` |
-| `ENOSPC` from `rmdir`. 1 of 20,000. | The reserve was used up, and a deletion did not wait for the reaper. | It waits, and tries once more (50e4385). | None: a script did not reproduce it. The seed passes on its own commit plus the fix. |
+| `ENOSPC` from `rmdir`. 1 of 20,000. | The reserve was used up, and a deletion did not wait for the reaper. | It waits, and tries once more (50e4385). | `a_deletion_waits_for_the_reserve_that_others_have_used_up`, written later: deletions alone never used the reserve up, but punched holes do. |
 | A rejoining node ended with "all journal slots are taken". 1 of 65,000. | Its patience ran while no master could hear it, or free the slots of the dead. | The patience starts at admission (7378cca). | `a_node_that_restarts_in_a_full_farm_waits_for_the_masters` |
 
 ## Two that it missed

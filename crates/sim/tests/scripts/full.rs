@@ -170,3 +170,26 @@ fn a_large_volume_says_soon_that_it_is_full_and_soon_has_room_again() {
         b.write(file, 200 << 30, bytes(2, 512 << 10)).await;
     });
 }
+
+/// A hole may need a block for its file's tree, and a deletion one for the list of what to reap.
+#[test]
+fn a_deletion_waits_for_the_reserve_that_others_have_used_up() {
+    tell(TINY, async |_, [a, _, _]| {
+        let mut holes = Vec::new();
+        for number in 0..30 {
+            let file = a.make_file(format!("file-{number}"), bytes(1, 32 * 4096)).await;
+            let hole = |page: u64| page * 4096..(page + 1) * 4096;
+            let punch = |page| Call::ChangeSpace(file, hole(page), SpaceChange::PunchHole);
+            holes.extend((1..32).step_by(2).map(punch));
+        }
+        for number in 0..280 {
+            a.make_directory(number).await;
+        }
+        fill(&a).await;
+        let mut holes = holes.into_iter();
+        while a.mount.call(holes.next().expect("the reserve has lasted")).await.is_ok() {}
+        for number in 0..280 {
+            a.does(Call::RemoveDirectory(a.name(number))).await;
+        }
+    });
+}
