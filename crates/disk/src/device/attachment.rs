@@ -34,7 +34,7 @@ pub trait Attachment: Send + Sync {
     fn identity(&self) -> Option<String>;
 
     fn read(&self, offset: u64, length: usize) -> Result<Bytes, Fault>;
-    /// Durable on return.
+    /// Durable on return. It needs the claim.
     fn write(&self, offset: u64, data: &[u8]) -> Result<(), Fault>;
     /// Empties the device's write cache, whichever machine filled it.
     fn flush(&self) -> Result<(), Fault>;

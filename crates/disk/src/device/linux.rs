@@ -5,16 +5,21 @@ use std::io::{self, Seek, SeekFrom};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, FileTypeExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 
 use super::attachment::{Attachment, Claim, Fault, Reservations};
+use super::forced;
 use super::nvme::Nvme;
 use super::scsi::Scsi;
 use crate::DiskError;
 
 pub struct BlockDevice {
     file: File,
+    /// Writes go through the claim, so that the kernel keeps it for as long as one is on its way.
+    claim: Mutex<Weak<File>>,
     sector_bytes: usize,
     /// Its folder under /sys.
     description: PathBuf,
@@ -29,9 +34,8 @@ impl BlockDevice {
         if !metadata.file_type().is_block_device() {
             return Err(DiskError::Failed(format!("{name} is not a block device")));
         }
-        let mut options = File::options();
-        options.read(true).write(true).custom_flags(libc::O_DIRECT | libc::O_DSYNC);
-        let file = options.open(path).map_err(unreachable)?;
+        let file = File::options().read(true).custom_flags(libc::O_DIRECT).open(path);
+        let file = file.map_err(unreachable)?;
         let sector_bytes =
             rustix::fs::ioctl_blksszget(&file).map_err(|error| unreachable(error.into()))? as usize;
 
@@ -39,7 +43,7 @@ impl BlockDevice {
         let (major, minor) = (rustix::fs::major(number), rustix::fs::minor(number));
         let description = PathBuf::from(format!("/sys/dev/block/{major}:{minor}"));
         let reservations = find_reservations(file.try_clone().map_err(unreachable)?, &description);
-        Ok(Self { file, sector_bytes, description, reservations })
+        Ok(Self { file, claim: Mutex::default(), sector_bytes, description, reservations })
     }
 
     /// Direct I/O needs memory that starts on a sector.
@@ -96,9 +100,10 @@ impl Attachment for BlockDevice {
     }
 
     fn write(&self, offset: u64, data: &[u8]) -> Result<(), Fault> {
+        let claim = self.claim.lock().upgrade().ok_or(Fault::Conflict)?;
         self.with_buffer(data.len(), |buffer| {
             buffer.copy_from_slice(data);
-            Ok(self.file.write_all_at(buffer, offset)?)
+            Ok(forced::write(&claim, offset, buffer)?)
         })
     }
 
@@ -106,12 +111,15 @@ impl Attachment for BlockDevice {
         Ok(self.file.sync_data()?)
     }
 
-    /// The kernel lets one opener at a time have a block device exclusively. It takes that from a
-    /// killed process only when all its threads have ended, and they end only after their I/O.
+    /// The kernel lets one opener at a time have a block device exclusively.
     fn claim(&self) -> Result<Option<Claim>, Fault> {
         let same_device = format!("/proc/self/fd/{}", self.file.as_raw_fd());
-        match File::options().read(true).custom_flags(libc::O_EXCL).open(same_device) {
-            Ok(file) => Ok(Some(Box::new(file))),
+        let flags = libc::O_EXCL | libc::O_DIRECT | libc::O_DSYNC;
+        match File::options().write(true).custom_flags(flags).open(same_device).map(Arc::new) {
+            Ok(file) => {
+                *self.claim.lock() = Arc::downgrade(&file);
+                Ok(Some(Box::new(file)))
+            }
             Err(error) if error.kind() == io::ErrorKind::ResourceBusy => Ok(None),
             Err(error) => Err(error.into()),
         }

@@ -8,6 +8,7 @@
 //! were well, and the kernel hides the restart, so there would be no knowing when to write again.
 
 mod attachment;
+mod forced;
 mod guard;
 mod linux;
 mod nvme;
