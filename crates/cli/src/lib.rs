@@ -9,6 +9,7 @@ mod init;
 mod inspect;
 mod local;
 mod manual;
+mod orders;
 mod ownership;
 mod progress;
 mod repair;
@@ -40,6 +41,10 @@ enum Command {
     Status(inspect::status::Arguments),
     /// Show the locks that someone is waiting for, and who holds them
     Locks(inspect::locks::Arguments),
+    /// Cut a node off from the disk and free its locks; it loses what it has not synced
+    Fence(orders::FenceArguments),
+    /// Have a master hand its locks to the others, and stand by
+    Drain(orders::DrainArguments),
     /// Check the volume, or repair it; exit with 0 only if it is clean
     Fsck(volume::FsckArguments),
     /// Write the configuration and certificates for a cluster of separate machines
@@ -98,6 +103,8 @@ fn run(command: &Command) -> Result<()> {
         Command::Down(arguments) => local::down::run(arguments),
         Command::Status(arguments) => inspect::status::run(arguments),
         Command::Locks(arguments) => inspect::locks::run(arguments),
+        Command::Fence(arguments) => orders::fence(arguments),
+        Command::Drain(arguments) => orders::drain(arguments),
         Command::Fsck(arguments) => volume::fsck(arguments),
         Command::Init(arguments) => init::run(arguments),
         Command::Certify(arguments) => certify::run(arguments),

@@ -19,6 +19,7 @@ mod ledger;
 mod master;
 mod member;
 pub mod observer;
+mod orders;
 mod protocol;
 mod status;
 mod store;
@@ -31,11 +32,12 @@ pub use glockworks_lock::{
     Deferral, Incarnation, Kind, LockError, LockId, MasterId, Mode, Request, Tenure, Wait, records,
 };
 pub use ledger::slots_taken;
-pub use master::{MasterSettings, run_master};
+pub use master::{MasterSettings, run_master, run_master_until};
 pub use member::{
     CallError, CallHandler, DemoteFailed, Demoter, Environment, Holder, JoinError, LongJob, Member,
     MemberSettings, OpenDisk, RecordCall, RecordLocks, Recovery,
 };
+pub use orders::{Order, give_order};
 pub use status::{ClusterStatus, MasterReport, ask_master_for_hosts, ask_member, inspect, survey};
 pub use store::{
     EtcdSettings, EtcdStore, EtcdTls, MemoryStore, StoreError, StoreFuture, ViewStore, read_view,

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use glockworks_lock::{Incarnation, MasterId};
 use serde::{Deserialize, Serialize};
 
+use crate::Order;
 use crate::observer::Question;
 use crate::view::{Candidate, Mark, Update};
 
@@ -24,6 +25,8 @@ pub enum Opening {
     },
     /// Answered with the host of each of these inodes that has one in this master's shards.
     Hosts(Vec<u64>),
+    /// Answered with `()`.
+    Order(Order),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

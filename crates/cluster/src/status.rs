@@ -95,7 +95,7 @@ pub async fn ask_member<Answer: DeserializeOwned>(
     ask(network, address, Service::Calls, &CallOpening::Inspect { to, question }).await
 }
 
-async fn ask<Answer: DeserializeOwned>(
+pub(crate) async fn ask<Answer: DeserializeOwned>(
     network: &dyn Network,
     address: SocketAddr,
     service: Service,

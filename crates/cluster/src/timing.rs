@@ -29,6 +29,8 @@ pub const MASTER_SILENCE: Duration = milliseconds(3_000);
 pub const BAD_LINK: Duration = milliseconds(4_000);
 /// A master that lost its shards asks for them again no sooner than this.
 pub const PROBATION: Duration = milliseconds(3_000);
+/// How long a master that is told to stop spends on handing over.
+pub const RETIREMENT: Duration = milliseconds(1_200);
 /// A standby master that nobody can reach is dropped from the view.
 pub const FORGET_MASTER: Duration = milliseconds(300_000);
 

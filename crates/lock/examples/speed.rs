@@ -2,14 +2,14 @@
 //!
 //! `cargo run --release -p glockworks-lock --example speed`
 
-#[path = "../tests/farm/mod.rs"]
-mod farm;
+#[path = "../tests/many_clients/mod.rs"]
+mod many_clients;
 
 use std::time::Instant;
 
 use glockworks_lock::Mode;
 
-use farm::{Farm, lock};
+use many_clients::{Farm, lock};
 
 const CLIENTS: usize = 96;
 const HELD: u64 = 500_000;

@@ -1,10 +1,10 @@
 //! Memory and message counts at full size. `examples/speed.rs` measures the times.
 
-mod farm;
+mod many_clients;
 
 use glockworks_lock::{Incarnation, Mode};
 
-use farm::{Farm, lock};
+use many_clients::{Farm, lock};
 
 /// Each size is just past, or just short of, a doubling of the shards' hash tables.
 #[test]

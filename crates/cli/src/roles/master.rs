@@ -1,10 +1,11 @@
-//! `master`. It keeps nothing, so any signal is a fine way to stop it.
+//! `master`. It keeps nothing, so any signal is a safe way to stop it, and `SIGTERM` the smoothest.
 
 use std::rc::Rc;
 
 use anyhow::Result;
-use glockworks_cluster::{MasterSettings, run_master};
+use glockworks_cluster::{MasterSettings, run_master_until};
 use glockworks_runtime::block_on;
+use tokio::signal::unix::{SignalKind, signal};
 
 use crate::config::{ConfigArgument, HotPolicy};
 use crate::wiring::Wiring;
@@ -40,6 +41,9 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     super::become_daemon(&name);
     block_on(async {
         let store = Rc::new(wiring.view_store()?);
-        match run_master(wiring.network(), store, MasterSettings { name, address, locks }).await? {}
+        let settings = MasterSettings { name, address, locks };
+        let mut stop = signal(SignalKind::terminate())?;
+        run_master_until(wiring.network(), store, settings, stop.recv()).await?;
+        Ok(())
     })
 }

@@ -7,6 +7,7 @@ mod farm;
 mod fstab;
 mod lock_faults;
 mod mishaps;
+mod orders;
 mod self_checks;
 mod starved;
 mod strangers;

@@ -8,7 +8,7 @@ use serde_json::json;
 
 use crate::farm::{Farm, Job, glockworks, is_small_machine, seconds};
 
-fn render(farm: &Farm, nodes: usize, flags: &str) -> Job {
+pub fn render(farm: &Farm, nodes: usize, flags: &str) -> Job {
     let procs = if is_small_machine() { nodes * 2 } else { nodes * 4 };
     let mut command = glockworks(&format!("bench render --json --procs {procs} {flags}"));
     Job::start(command.args((0..nodes).map(|node| farm.on(node, ""))))

@@ -23,7 +23,11 @@ const STEADY: Duration = Duration::from_secs(3);
 pub struct Witness {
     pub candidate: Option<Candidate>,
     pub pulse: Pulse,
+    /// An operator wants it fenced.
+    pub is_condemned: bool,
     linked: bool,
+    /// It is live in the view, or awaits replay.
+    is_member: bool,
     /// The start of an unbroken run of contact in both directions, and the last sign of it.
     contact: Option<(Instant, Instant)>,
     renewed_at: Option<Instant>,
@@ -90,10 +94,11 @@ impl Evidence {
     }
 
     pub fn follow(&mut self, view: &View, now: Instant) {
+        self.witnesses.values_mut().for_each(|witness| witness.is_member = false);
         for &member in view.members.keys() {
-            self.witnesses.entry(member).or_default();
+            self.witnesses.entry(member).or_default().is_member = true;
         }
-        self.witnesses.retain(|id, witness| witness.linked || view.members.contains_key(id));
+        self.witnesses.retain(|_, witness| witness.linked || witness.is_member);
         if view.disk_serial != self.sign_of_life.0 {
             self.sign_of_life = (view.disk_serial, now);
         }
@@ -131,6 +136,11 @@ impl Evidence {
     }
 
     pub fn blame(&mut self, member: Incarnation, cause: Cause, now: Instant) {
+        // Whatever is late may be waiting for the silent one, in ways that no excuse covers.
+        let all_are_heard = || self.witnesses.values().all(|it| it.is_heard(now) || !it.is_member);
+        if matches!(cause, Cause::IgnoredCallback(_)) && !all_are_heard() {
+            return;
+        }
         if let Some(witness) = self.witnesses.get_mut(&member)
             && witness.is_heard(now)
             && !(witness.pulse.anchoring && matches!(cause, Cause::NoReport(_)))
@@ -139,6 +149,10 @@ impl Evidence {
         {
             witness.blamed = Some((cause, now));
         }
+    }
+
+    pub fn condemn(&mut self, member: Incarnation) {
+        self.witnesses.entry(member).or_default().is_condemned = true;
     }
 
     /// The live members that have no connection, and are not being probed already.
@@ -164,7 +178,7 @@ impl Evidence {
         if view.is_serving(self.me) {
             self.last_served_at = Some(now);
         }
-        self.witnesses.retain(|id, witness| witness.linked || view.members.contains_key(id));
+        self.witnesses.retain(|_, witness| witness.linked || witness.is_member);
         let live = || self.witnesses.iter().filter(|(id, _)| view.is_live(**id)).map(|(_, it)| it);
         let heard = live().filter(|witness| witness.is_heard(now)).count();
         let silent = live().filter(|witness| !witness.is_heard(now) && !witness.refused).count();

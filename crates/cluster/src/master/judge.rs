@@ -3,6 +3,7 @@
 //! Moving shards costs a moment; fencing a node costs its unsynced data. So one member's word can
 //! bench a master, but it takes most masters to condemn a member that they cannot hear.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
@@ -19,10 +20,23 @@ pub struct Judge {
     pub id: MasterId,
     pub name: String,
     pub address: SocketAddr,
+    pub intent: Cell<Intent>,
+}
+
+/// What this master's operator wants of it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Intent {
+    #[default]
+    Serve,
+    /// It serves only as a last resort.
+    Drain,
+    /// The process is about to end.
+    Retire,
 }
 
 struct Hearing<'a> {
     me: MasterId,
+    intent: Intent,
     evidence: &'a Evidence,
     now: Instant,
     draft: Draft,
@@ -30,12 +44,23 @@ struct Hearing<'a> {
 
 impl Judge {
     pub fn decide(&self, view: &View, evidence: &Evidence, now: Instant) -> Option<Draft> {
-        let mut hearing = Hearing { me: self.id, evidence, now, draft: Draft::after(view) };
+        let mut hearing = Hearing {
+            me: self.id,
+            intent: self.intent.get(),
+            evidence,
+            now,
+            draft: Draft::after(view),
+        };
+        if hearing.intent == Intent::Retire {
+            hearing.draft.push(Change::RemoveMaster(self.id));
+            return view.masters.contains_key(&self.id).then_some(hearing.draft);
+        }
         if !view.masters.contains_key(&self.id) {
             self.enlist(view, &mut hearing.draft);
         }
         hearing.judge_masters(view);
         hearing.take_reports();
+        hearing.obey_orders();
         hearing.consider_serving();
         hearing.judge_members();
         hearing.admit();
@@ -115,6 +140,18 @@ impl Hearing<'_> {
         }
     }
 
+    fn obey_orders(&mut self) {
+        for (member, witness) in self.evidence.all() {
+            if witness.is_condemned && self.view().is_live(member) {
+                self.draft.push(Change::MarkDead { member, cause: Cause::Ordered });
+            }
+        }
+        let (view, me) = (self.view(), self.me);
+        if self.intent == Intent::Drain && view.is_serving(me) && view.serving().count() > 1 {
+            self.draft.push(Change::Drain(me));
+        }
+    }
+
     /// Shards that move stop until every member has reported or been replayed, so a standby waits
     /// until that will be quick.
     fn consider_serving(&mut self) {
@@ -124,7 +161,7 @@ impl Hearing<'_> {
         }
         let in_touch = self.evidence.heard(now).filter(|&(id, _)| view.is_live(id)).count();
         let ready = in_touch == view.members.len() && !self.evidence.is_on_probation(now);
-        if ready || view.serving().next().is_none() {
+        if (ready && self.intent == Intent::Serve) || view.serving().next().is_none() {
             self.draft.push(Change::Promote(self.me));
         }
     }

@@ -139,6 +139,7 @@ fn log(change: &Change, before: &View, after: &View) {
         Change::Bench(id) => {
             tracing::warn!(epoch, master = master(id), "members lost a master; its shards move");
         }
+        Change::Drain(id) => tracing::info!(epoch, master = master(id), "master drained"),
         Change::RemoveMaster(id) => tracing::info!(epoch, master = master(id), "master removed"),
         Change::Admit { member, .. } => {
             tracing::info!(epoch, node = node(member), %member, "member admitted");
@@ -150,7 +151,8 @@ fn log(change: &Change, before: &View, after: &View) {
             tracing::info!(epoch, node = node(member), %member, "this master hears a member again");
         }
         Change::MarkDead { member, cause } => {
-            tracing::warn!(epoch, node = node(member), %member, %cause, "member marked dead");
+            let cause = cause.to_string();
+            tracing::warn!(epoch, node = node(member), %member, cause, "member marked dead");
         }
         Change::AssignRecovery { member, to } => {
             tracing::info!(epoch, node = node(member), %member, by = node(to), "fencing assigned");

@@ -42,11 +42,16 @@ impl Link {
 }
 
 pub async fn serve(server: Rc<Server>, connection: Connection) {
-    let Connection { sender, mut receiver, .. } = connection;
+    let Connection { sender, mut receiver, peer } = connection;
     let Ok(Ok(opening)) = timeout(ABANDONED, receiver.receive()).await else { return };
     let (to, member, candidate, mark) = match opening {
         Opening::Inspect { lock_limit } => return sender.send(&server.report(lock_limit)),
         Opening::Hosts(inodes) => return sender.send(&server.state.borrow().locks.hosts(&inodes)),
+        Opening::Order(order) => {
+            tracing::warn!(?order, from = %peer, "an operator's order");
+            server.take_order(order);
+            return sender.send(&());
+        }
         Opening::Member { to, member, candidate, view } => (to, member, candidate, view),
     };
     let token = random();

@@ -12,10 +12,12 @@ mod links;
 #[cfg(test)]
 mod tests;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::future::pending;
 use std::net::SocketAddr;
+use std::pin::pin;
 use std::rc::Rc;
 
 use glockworks_lock::{self as lock, Fault, Incarnation, MasterAction, MasterId};
@@ -24,12 +26,12 @@ use glockworks_runtime::{Instant, Tasks, now, random, sleep};
 use tokio::sync::Notify;
 
 use self::evidence::Evidence;
-use self::judge::Judge;
+use self::judge::{Intent, Judge};
 use self::links::Link;
 use crate::clock::{Alarm, AttentiveClock};
 use crate::protocol::{ToMember, is_refusal};
-use crate::timing::{ATTEMPT, Backoff, JUDGEMENT};
-use crate::{Cause, MasterReport, View, ViewStore};
+use crate::timing::{ATTEMPT, Backoff, JUDGEMENT, RETIREMENT};
+use crate::{Cause, MasterReport, Order, View, ViewStore};
 
 /// Keeps a report well inside one frame.
 const MOST_LOCKS_REPORTED: usize = 500;
@@ -48,11 +50,27 @@ pub async fn run_master(
     store: Rc<dyn ViewStore>,
     settings: MasterSettings,
 ) -> Result<Infallible, NetError> {
+    run_master_until(network, store, settings, pending()).await
+}
+
+/// As [`run_master`], but at `stop` it hands its shards over and leaves the view, if it can do so
+/// promptly. Then nobody has to find out that it is gone.
+pub async fn run_master_until<T>(
+    network: Rc<dyn Network>,
+    store: Rc<dyn ViewStore>,
+    settings: MasterSettings,
+    stop: impl Future<Output = T>,
+) -> Result<T, NetError> {
+    let mut stop = pin!(stop);
     let mut listener = network.listen(settings.address, Service::Locks)?;
-    let judge =
-        Judge { id: MasterId(random() >> 1), name: settings.name, address: listener.address() };
+    let (id, address) = (MasterId(random() >> 1), listener.address());
+    let judge = Judge { id, name: settings.name, address, intent: Cell::default() };
     tracing::info!(name = judge.name, id = %judge.id, address = %judge.address, "master starting");
-    let view = keeper::first_view(&*store).await;
+    let view = tokio::select! {
+        biased;
+        stopped = &mut stop => return Ok(stopped),
+        view = keeper::first_view(&*store) => view,
+    };
     let clock = AttentiveClock::new(JUDGEMENT);
     let state = State {
         evidence: Evidence::new(judge.id, &view, clock.now()),
@@ -77,10 +95,16 @@ pub async fn run_master(
     server.tasks.spawn(keeper::keep_view(Rc::clone(&server)));
     server.tasks.spawn(Rc::clone(&server).weigh_evidence());
     server.tasks.spawn(Rc::clone(&server).ring_lock_alarms());
-    loop {
-        let connection = listener.accept().await;
-        server.tasks.spawn(links::serve(Rc::clone(&server), connection));
-    }
+    let accepting = Rc::clone(&server);
+    server.tasks.spawn(async move {
+        loop {
+            let connection = listener.accept().await;
+            accepting.tasks.spawn(links::serve(Rc::clone(&accepting), connection));
+        }
+    });
+    let stopped = stop.await;
+    server.retire().await;
+    Ok(stopped)
 }
 
 struct Server {
@@ -119,6 +143,30 @@ impl Drop for StopOnDrop {
 impl Server {
     fn view(&self) -> Rc<View> {
         Rc::clone(&self.state.borrow().view)
+    }
+
+    fn take_order(&self, order: Order) {
+        match order {
+            Order::Fence(member) => self.state.borrow_mut().evidence.condemn(member),
+            _ if self.judge.intent.get() == Intent::Retire => {}
+            Order::Drain => self.judge.intent.set(Intent::Drain),
+            Order::Serve => self.judge.intent.set(Intent::Serve),
+        }
+        self.news.notify_one();
+    }
+
+    /// Members hang up when they have the view without this master, and carry it to the others.
+    async fn retire(&self) {
+        // The last one has nobody to hand over to.
+        if self.view().masters.len() > 1 {
+            self.judge.intent.set(Intent::Retire);
+            self.news.notify_one();
+            let (deadline, mut backoff) = (now() + RETIREMENT, Backoff::new());
+            while !self.state.borrow().links.is_empty() && now() < deadline {
+                backoff.wait().await;
+            }
+        }
+        tracing::info!(shards_left = self.view().shards_of(self.judge.id).len(), "master stopping");
     }
 
     /// `view` must be later than the present one, or of another era.

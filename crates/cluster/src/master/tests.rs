@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use glockworks_lock::{Incarnation, MasterId, ShardId};
+use glockworks_lock::{Incarnation, Kind, LockId, MasterId, ShardId};
 use glockworks_runtime::Instant;
 
 use super::evidence::Evidence;
-use super::judge::Judge;
+use super::judge::{Intent, Judge};
 use crate::protocol::{Loss, Pulse, Wish};
 use crate::timing::{JUDGEMENT, LATE, LEASE, LEDGER_REFRESH};
 use crate::view::Candidate;
@@ -42,7 +42,7 @@ impl Farm {
                     Candidate { name: "n".into(), address, lease: LEASE, volume_slots: 99 };
                 evidence.linked(Incarnation(member), candidate);
             }
-            (Judge { id, name: "m".into(), address }, evidence)
+            (Judge { id, name: "m".into(), address, intent: Default::default() }, evidence)
         };
         let masters = (0..MASTERS).map(master).collect();
         let members = vec![(0, [now; MASTERS as usize]); members as usize];
@@ -194,4 +194,29 @@ fn a_second_survivor_is_told_to_stop_the_first() {
     };
     assert_eq!(displaced, &[Incarnation(0)]);
     assert!(farm.view.is_live(recoverer.unwrap()));
+}
+
+#[test]
+fn nobody_is_blamed_for_a_late_demote_while_another_member_is_silent() {
+    let mut farm = Farm::of(8);
+    let cause = Cause::IgnoredCallback(LockId::new(Kind::Inode, 1, 0));
+    farm.pass(2.0, |member, _| member == 3, nobody);
+    farm.masters[0].1.blame(Incarnation(1), cause, farm.now);
+    farm.pass(0.25, no_link, nobody);
+    assert_eq!(farm.dead(), []);
+    farm.masters[0].1.blame(Incarnation(1), cause, farm.now);
+    farm.pass(0.25, no_link, nobody);
+    assert_eq!(farm.dead(), [(1, cause)]);
+}
+
+#[test]
+fn a_drained_master_serves_only_if_no_other_does() {
+    let mut farm = Farm::of(8);
+    farm.masters[0].0.intent.set(Intent::Drain);
+    farm.pass(10.0, no_link, nobody);
+    assert_eq!(farm.serving(), [1, 2]);
+    farm.pass(10.0, |_, master| master != 0, nobody);
+    assert_eq!(farm.serving(), [0]);
+    farm.pass(10.0, no_link, nobody);
+    assert_eq!((farm.serving(), farm.dead()), (vec![1, 2], vec![]));
 }

@@ -4,6 +4,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::LocalBoxFuture;
@@ -49,8 +50,10 @@ pub struct Calls {
 
 /// The calls to one peer that have no answer yet, oldest first.
 #[derive(Default)]
-pub struct Unanswered(BTreeMap<u64, (Instant, Actor, Caller)>);
+pub struct Unanswered(BTreeMap<u64, (Instant, Actor, Subject, Caller)>);
 
+/// The inode that a call is about, if it is about one.
+pub type Subject = Option<u64>;
 type Caller = oneshot::Sender<Result<Bytes, CallError>>;
 
 impl Unanswered {
@@ -70,9 +73,14 @@ impl Unanswered {
 }
 
 impl Calls {
-    pub fn oldest(&self) -> Option<(Instant, Incarnation)> {
-        let peers = self.peers.borrow();
-        peers.iter().filter_map(|(&id, peer)| Some((peer.unanswered.oldest()?, id))).min()
+    /// For each subject, a peer that has left a call unanswered for `long`.
+    pub fn slow(&self, long: Duration) -> BTreeMap<Subject, Incarnation> {
+        let (peers, now) = (self.peers.borrow(), now());
+        let slow = peers.iter().flat_map(|(&id, peer)| {
+            let old = peer.unanswered.0.values().take_while(|(since, ..)| now - *since >= long);
+            old.map(move |&(_, _, subject, _)| (subject, id))
+        });
+        slow.collect()
     }
 
     /// Who waits for which answer, and since when.
@@ -80,8 +88,9 @@ impl Calls {
         let peers = self.peers.borrow();
         let calls = peers.iter().flat_map(|(&id, peer)| {
             let wanted = peer.unanswered.0.iter().filter(|(_, (.., caller))| !caller.is_closed());
-            wanted
-                .map(move |(&number, &(since, actor, _))| (actor, Awaited::Peer(id, number), since))
+            wanted.map(move |(&number, &(since, actor, ..))| {
+                (actor, Awaited::Peer(id, number), since)
+            })
         });
         calls.collect()
     }
@@ -96,15 +105,17 @@ impl Core {
     pub(super) fn call(
         self: &Rc<Self>,
         to: Incarnation,
+        subject: Subject,
         body: Bytes,
     ) -> impl Future<Output = Result<Bytes, CallError>> + use<> {
-        let answer = self.start_call(to, body);
+        let answer = self.start_call(to, subject, body);
         async move { answer?.await.unwrap_or(Err(CallError::Fenced)) }
     }
 
     fn start_call(
         self: &Rc<Self>,
         to: Incarnation,
+        subject: Subject,
         body: Bytes,
     ) -> Result<oneshot::Receiver<Result<Bytes, CallError>>, CallError> {
         let view = self.view.borrow();
@@ -120,7 +131,7 @@ impl Core {
         let (caller, answer) = oneshot::channel();
         let mut peers = self.calls.peers.borrow_mut();
         let peer = peers.entry(to).or_insert_with(|| self.meet(to, None));
-        peer.unanswered.0.insert(number, (now(), Actor::current(), caller));
+        peer.unanswered.0.insert(number, (now(), Actor::current(), subject, caller));
         self.environment.observer.count(|totals| &mut totals.calls_to_hosts);
         peer.send(self, to, CallFrame::Request { number, roster_epoch: view.roster_epoch, body });
         Ok(answer)

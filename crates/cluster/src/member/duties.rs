@@ -83,13 +83,13 @@ impl Core {
         entry: MemberEntry,
         displaced: Vec<Incarnation>,
     ) {
-        let (node, member, began) = (&entry.name, victim.0, now());
-        if let MemberState::Dead { cause, .. } = entry.state {
-            tracing::warn!(node, member, slot = entry.slot, %cause, "fencing a dead member");
-        }
-        let mut fencing = Fencing::new(entry.slot);
+        let MemberState::Dead { cause, .. } = entry.state else { return };
+        let (node, member, slot, began) = (&entry.name, victim.0, entry.slot, now());
+        let (by, cause) = (&self.candidate.name, cause.to_string());
+        tracing::warn!(node, member, slot, by, cause, "fencing a dead member");
+        let (mut fencing, mut step_began, mut times) = (Fencing::new(slot), began, BTreeMap::new());
         while fencing.step() != Step::Done {
-            let (step, step_began) = (fencing.step(), now());
+            let step = fencing.step();
             self.register.fencings.borrow_mut().insert(victim, (began, step.name()));
             match self.take_step(step, victim, &entry, &displaced).await {
                 Ok(found) => fencing.advance(found, now()),
@@ -98,10 +98,27 @@ impl Core {
                     continue;
                 }
             }
-            let took_ms = step_began.elapsed().as_millis();
+            let took_ms = std::mem::replace(&mut step_began, now()).elapsed().as_millis();
+            *times.entry(step.name()).or_default() += took_ms;
             tracing::info!(node, member, step = step.name(), took_ms, "fencing step done");
         }
-        tracing::info!(node, member, took_ms = began.elapsed().as_millis(), "fencing done");
+        let time = |step| times.get(step).copied().unwrap_or(0_u128);
+        tracing::info!(
+            node,
+            member,
+            slot,
+            by,
+            cause,
+            took_ms = began.elapsed().as_millis(),
+            preempt_ms = time("preempt"),
+            notice_ms = time("notice"),
+            anchor_ms = time("anchor"),
+            agent_ms = time("agent"),
+            lease_ms = time("lease"),
+            replay_ms = time("replay"),
+            free_ms = time("free"),
+            "fencing done"
+        );
         self.register.fencings.borrow_mut().remove(&victim);
         self.duties.fencings.borrow_mut().insert(victim, true);
         self.news.notify_one();

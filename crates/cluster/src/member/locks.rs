@@ -338,19 +338,22 @@ impl Core {
         if called_back.is_some_and(is_long) {
             self.probe_disk();
         }
+        let slow = self.calls.slow(LONG_WAIT);
         let blocked = if self.lease.left().is_zero()
             || self.disk.silent_for() >= LONG_WAIT
             || self.locks.probe_began.get().is_some_and(is_long)
         {
             Some(Blocked::Disk)
-        } else if let Some((_, peer)) = self.calls.oldest().filter(|&(since, _)| is_long(since)) {
-            Some(Blocked::Peer(peer))
+        } else if self.view.borrow().dead().next().is_some() {
+            Some(Blocked::Recovery)
         } else if self.locks.long_jobs.borrow().iter().copied().any(is_long) {
             Some(Blocked::Working)
         } else {
-            self.view.borrow().dead().next().map(|_| Blocked::Recovery)
+            slow.get(&None).copied().map(Blocked::Peer)
         };
-        self.locks.client.borrow_mut().set_blocked(blocked);
+        let mut client = self.locks.client.borrow_mut();
+        client.set_blocked(blocked);
+        client.set_slow_hosts(slow.iter().filter_map(|(&on, &peer)| Some((on?, peer))).collect());
     }
 
     /// A disk can answer writes from its cache while every flush hangs.

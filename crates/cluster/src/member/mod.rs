@@ -186,7 +186,17 @@ impl Member {
         peer: Incarnation,
         request: Bytes,
     ) -> impl Future<Output = Result<Bytes, CallError>> + use<> {
-        self.core.call(peer, request)
+        self.core.call(peer, None, request)
+    }
+
+    /// As [`Self::call`], for work on one inode. Waiting for it excuses no demote of another.
+    pub fn call_about(
+        &self,
+        inode: u64,
+        peer: Incarnation,
+        request: Bytes,
+    ) -> impl Future<Output = Result<Bytes, CallError>> + use<> {
+        self.core.call(peer, Some(inode), request)
     }
 
     /// The handler is called only for live members, in each one's order. Its futures run

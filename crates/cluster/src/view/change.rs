@@ -49,6 +49,8 @@ pub enum Change {
 
     Swept,
     DiskSerial(u64),
+    /// As `Bench`, at the master's own wish.
+    Drain(MasterId),
 }
 
 impl Change {
@@ -100,7 +102,7 @@ impl View {
                 self.masters.insert(master, entry);
             }
             Change::Promote(master) => self.set_serving(master, true),
-            Change::Bench(master) => self.set_serving(master, false),
+            Change::Bench(master) | Change::Drain(master) => self.set_serving(master, false),
             Change::RemoveMaster(master) => {
                 self.set_serving(master, false);
                 self.masters.remove(&master);

@@ -104,6 +104,7 @@ pub enum Cause {
     IgnoredCallback(LockId),
     NoReport(ShardId),
     ConflictingReport(LockId),
+    Ordered,
 }
 
 impl fmt::Display for Cause {
@@ -114,6 +115,7 @@ impl fmt::Display for Cause {
             Self::LostDisk => formatter.write_str("it cannot reach the disk, though others can"),
             Self::GaveUp => formatter.write_str("it gave up; its own log says why"),
             Self::LeftDuringRebuild => formatter.write_str("it left while shards were moving"),
+            Self::Ordered => formatter.write_str("an operator asked for it"),
             Self::IgnoredCallback(lock) => write!(formatter, "it would not give up {lock}"),
             Self::NoReport(shard) => write!(formatter, "it would not report on shard {}", shard.0),
             Self::ConflictingReport(lock) => write!(formatter, "it claimed another's {lock}"),

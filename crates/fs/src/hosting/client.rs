@@ -115,7 +115,9 @@ impl Node {
     ) -> Option<Attempt<Answer>> {
         let request = postcard::to_stdvec(&call).expect("work can always be encoded");
         let asked_at = now();
-        let reply = timeout(ANSWER_PATIENCE, self.member.call(peer, request.into())).await;
+        let reply =
+            timeout(ANSWER_PATIENCE, self.member.call_about(call.inode.0, peer, request.into()))
+                .await;
         let Reply { outcome, glimpse } = postcard::from_bytes(&reply.ok()?.ok()?).ok()?;
         deferred.glimpses.keep(glimpse, asked_at);
         Some(outcome)

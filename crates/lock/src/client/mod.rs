@@ -1,13 +1,13 @@
 //! A node's side of the protocol: its table of cached glocks.
 
 mod context;
+mod excuses;
 mod glock;
 mod hold;
 mod inspect;
 mod links;
 mod records;
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use glockworks_runtime::Instant;
@@ -15,21 +15,18 @@ use hashlink::LinkedHashMap;
 use rustc_hash::FxBuildHasher;
 
 use self::context::Context;
+use self::excuses::Excuses;
 use self::glock::Glock;
 pub use self::inspect::{ClientCounters, GlockDump, LocalWaiterDump};
 use self::records::Records;
-use crate::message::{FromGlock, Report, Session};
+use crate::message::{Report, Session};
 use crate::records::RecordResult;
 use crate::{
-    Blocked, LockError, LockId, MasterId, Mode, Request, ShardId, Tenure, Ticket, ToClient,
-    ToMaster,
+    LockError, LockId, MasterId, Mode, Request, ShardId, Tenure, Ticket, ToClient, ToMaster,
 };
 
 /// How many busy glocks one event may step over while it looks for one to evict.
 const EVICTION_SKIPS: usize = 8;
-
-/// How often a late demote is explained to the master, and how old a wait must be to explain it.
-const EXCUSE_PERIOD: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug)]
 pub struct ClientSettings {
@@ -126,19 +123,8 @@ pub struct Client {
     glocks: LinkedHashMap<LockId, Glock, FxBuildHasher>,
     records: Records,
     context: Context,
-    blocked: Option<Blocked>,
-    /// Only of locks that are called back.
-    progress: BTreeMap<LockId, Progress>,
-    next_excuse: Option<Instant>,
+    excuses: Excuses,
     leaving: bool,
-}
-
-#[derive(Clone, Default, Hash)]
-struct Progress {
-    called_back_at: Instant,
-    steps: BTreeSet<u64>,
-    /// There has been a new step since the master was last told.
-    is_news: bool,
 }
 
 impl Client {
@@ -147,9 +133,7 @@ impl Client {
             glocks: LinkedHashMap::default(),
             records: Records::default(),
             context: Context::new(settings),
-            blocked: None,
-            progress: BTreeMap::new(),
-            next_excuse: None,
+            excuses: Excuses::default(),
             leaving: false,
         }
     }
@@ -201,24 +185,6 @@ impl Client {
         self.shed_where(count, None, now);
     }
 
-    /// Says what the node has been waiting for, outside the lock layer, for over a second. While
-    /// that lasts, masters are told that late demotes are not this node's fault.
-    pub fn set_blocked(&mut self, blocked: Option<Blocked>) {
-        self.blocked = blocked;
-    }
-
-    /// The work that keeps `lock` here has taken a step. If the lock is called back, and the step
-    /// is new since then, the master is told to be patient. Going round in circles earns nothing.
-    pub fn note_progress(&mut self, lock: LockId, step: u64) {
-        if let Some(&called_back_at) = self.context.called_back.get(&lock) {
-            let progress = self.progress.entry(lock).or_default();
-            if progress.called_back_at != called_back_at {
-                *progress = Progress { called_back_at, ..Progress::default() };
-            }
-            progress.is_news |= progress.steps.insert(step);
-        }
-    }
-
     pub fn handle(&mut self, from: MasterId, message: ToClient, now: Instant) {
         self.context.now = now;
         match message {
@@ -244,14 +210,12 @@ impl Client {
                 self.shed_where(count.saturating_sub(self.context.departing), Some(from), now);
             }
         }
-        if self.next_excuse.is_none() && !self.context.called_back.is_empty() {
-            self.next_excuse = Some(now + EXCUSE_PERIOD);
-        }
+        self.plan_excuses(now);
     }
 
     pub fn next_timeout(&self) -> Option<Instant> {
         let alarm = self.context.alarms.first().map(|&(due, _)| due);
-        [alarm, self.next_excuse, self.records.next_timeout()].into_iter().flatten().min()
+        [alarm, self.excuses.due, self.records.next_timeout()].into_iter().flatten().min()
     }
 
     pub fn handle_timeout(&mut self, now: Instant) {
@@ -261,10 +225,7 @@ impl Client {
             self.update(lock, now, Glock::ring).expect("a glock with an alarm is never dropped");
         }
         self.records.handle_timeout(now, &mut self.context);
-        if let Some(due) = self.next_excuse.filter(|&due| due <= now) {
-            self.send_excuses(due, now);
-            self.next_excuse = (!self.context.called_back.is_empty()).then(|| now + EXCUSE_PERIOD);
-        }
+        self.send_excuses_if_due(now);
     }
 
     /// During a demote, still the mode from before it.
@@ -375,43 +336,6 @@ impl Client {
             if last {
                 return;
             }
-        }
-    }
-
-    /// The table cannot tell which task waits for what, so any long wait on the node excuses each
-    /// late answer that it could explain. That errs towards not fencing, and the master bounds it.
-    fn send_excuses(&mut self, due: Instant, now: Instant) {
-        self.progress
-            .retain(|lock, it| self.context.called_back.get(lock) == Some(&it.called_back_at));
-        let is_old = |since: Instant| now - since >= EXCUSE_PERIOD;
-        // Two, because a wait for a lock is no excuse for keeping that same lock.
-        let awaited = (self.context.alarms.iter()).map(|&(_, lock)| lock).filter(|lock| {
-            self.glocks[lock].awaits_master_since(&self.context).is_some_and(is_old)
-        });
-        let by_holders: Vec<LockId> = awaited.clone().take(2).collect();
-        let by_demotes: Vec<LockId> =
-            awaited.filter(|lock| lock.kind.may_hold_up_a_demote()).take(2).collect();
-        let excuses: Vec<(LockId, Blocked)> = (self.context.called_back.iter())
-            .filter(|&(_, &since)| is_old(since))
-            .filter_map(|(&lock, _)| {
-                let demote_began = self.glocks.get(&lock).and_then(Glock::demoting_since);
-                let awaited = if demote_began.is_some() { &by_demotes } else { &by_holders };
-                let other = awaited.iter().find(|&&other| other != lock);
-                // A demote that had to wait for its holders deserves its own time.
-                let has_moved = demote_began.is_some_and(|began| began + EXCUSE_PERIOD > due)
-                    || self.progress.get(&lock).is_some_and(|progress| progress.is_news);
-                let blocked = match self.blocked {
-                    Some(Blocked::Disk | Blocked::Recovery) => self.blocked,
-                    _ if has_moved => Some(Blocked::Working),
-                    blocked => blocked.or(other.copied().map(Blocked::Lock)),
-                };
-                Some((lock, blocked?))
-            })
-            .collect();
-        for (lock, blocked) in excuses {
-            self.progress.entry(lock).and_modify(|progress| progress.is_news = false);
-            self.context.counters.excuses += 1;
-            self.context.tell_master(lock, FromGlock::Excuse(blocked));
         }
     }
 }

@@ -111,3 +111,15 @@ fn a_slow_demote_is_not_blamed_until_it_stops_or_goes_in_circles() {
     assert_eq!(work(&[1, 2, 3, 4]), []);
     assert_eq!(work(&[2, 3, 4])[0], (A, Fault::IgnoredCallback(LOCK)));
 }
+
+#[test]
+fn a_hung_demote_is_excused_by_the_host_of_its_own_inode_and_by_no_other() {
+    for (inode, blames) in [(LOCK.object, 0), (LOCK.object + 1, 1)] {
+        let mut rig = Rig::new(2);
+        rig.cache(A, LOCK, EX);
+        rig.on_node(A, |node| node.client.set_slow_hosts([(inode, incarnation(B))].into()));
+        rig.ask(B, EX);
+        rig.pass(seconds(7));
+        assert_eq!(rig.blamed.len(), blames);
+    }
+}

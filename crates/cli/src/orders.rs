@@ -1,0 +1,118 @@
+//! `fence` and `drain`: telling the masters to act, and waiting until the view shows that they have.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::join_all;
+use glockworks_cluster::{Incarnation, Order, View, give_order, read_view};
+use glockworks_runtime::{block_on, now, sleep, timeout};
+
+use crate::config::ConfigArgument;
+use crate::wiring::Wiring;
+
+const ANSWER_PATIENCE: Duration = Duration::from_secs(2);
+const OUTCOME_PATIENCE: Duration = Duration::from_secs(30);
+const POLL: Duration = Duration::from_millis(50);
+
+#[derive(clap::Args)]
+pub struct FenceArguments {
+    #[command(flatten)]
+    config: ConfigArgument,
+    /// Its name, as `status` shows it, or the number of its incarnation
+    node: String,
+}
+
+#[derive(clap::Args)]
+pub struct DrainArguments {
+    #[command(flatten)]
+    config: ConfigArgument,
+    /// Its name, as `status` shows it
+    master: String,
+    /// Let it take its share again, as restarting it also does
+    #[arg(long)]
+    undo: bool,
+}
+
+pub fn fence(arguments: &FenceArguments) -> Result<()> {
+    let wiring = Wiring::new(&arguments.config.load()?, None)?;
+    let node = &arguments.node;
+    block_on(async {
+        let (began, view) = (now(), current_view(&wiring).await?);
+        let victim = find_member(&view, node)?;
+        let masters = view.masters.values().map(|master| master.address);
+        let answers = join_all(masters.map(|at| tell(&wiring, at, Order::Fence(victim)))).await;
+        ensure!(answers.iter().any(Result::is_ok), "no master answers; see `glockworks status`");
+        await_view(&wiring, |view| !view.members.contains_key(&victim)).await.with_context(
+            || {
+                format!(
+                    "{node} is not fenced yet, but the order stands; `glockworks status` shows why"
+                )
+            },
+        )?;
+        println!(
+            "Fenced {node} in {:.1} s, and its locks are free. If it is running, it joins again.",
+            began.elapsed().as_secs_f64()
+        );
+        Ok(())
+    })
+}
+
+fn find_member(view: &View, node: &str) -> Result<Incarnation> {
+    let named = view.members.iter().filter(|(id, it)| it.name == node || id.to_string() == node);
+    let (live, dead): (Vec<_>, Vec<_>) = named.map(|(&id, _)| id).partition(|&id| view.is_live(id));
+    match (&live[..], &dead[..]) {
+        (&[only], _) | ([], &[only, ..]) => Ok(only),
+        ([], []) => bail!("no node is called {node}; `glockworks status` lists them"),
+        _ => {
+            let numbers: Vec<_> = live.iter().map(ToString::to_string).collect();
+            bail!("several nodes are called {node}; name one of {}", numbers.join(", "))
+        }
+    }
+}
+
+pub fn drain(arguments: &DrainArguments) -> Result<()> {
+    let wiring = Wiring::new(&arguments.config.load()?, None)?;
+    let (name, undo) = (&arguments.master, arguments.undo);
+    block_on(async {
+        let view = current_view(&wiring).await?;
+        let (&id, entry) = (view.masters.iter().find(|(_, entry)| entry.name == *name))
+            .with_context(|| {
+                format!("no master is called {name}; `glockworks status` lists them")
+            })?;
+        let has_heir = view.serving().any(|other| other != id);
+        ensure!(undo || has_heir, "no other master is serving; start one first");
+        let order = if undo { Order::Serve } else { Order::Drain };
+        tell(&wiring, entry.address, order)
+            .await
+            .with_context(|| format!("cannot reach {name}"))?;
+        await_view(&wiring, |view| view.is_serving(id) == undo).await.with_context(|| {
+            format!("{name} has the order, but cannot obey yet; `glockworks status` shows why")
+        })?;
+        match undo {
+            true => println!("{name} has its share of the locks again."),
+            false => println!("{name} has handed its locks to the others, and can be stopped."),
+        }
+        Ok(())
+    })
+}
+
+async fn current_view(wiring: &Wiring) -> Result<View> {
+    let view = read_view(&wiring.view_store()?).await;
+    view?.context("etcd knows of no cluster; start the masters")
+}
+
+async fn tell(wiring: &Wiring, master: SocketAddr, order: Order) -> Result<()> {
+    let answer = timeout(ANSWER_PATIENCE, give_order(&*wiring.network(), master, order)).await;
+    Ok(answer.ok().context("it may be paused or cut off")??)
+}
+
+async fn await_view(wiring: &Wiring, is_done: impl Fn(&View) -> bool) -> Option<()> {
+    let store = wiring.view_store().ok()?;
+    let watch = async {
+        while !read_view(&store).await.is_ok_and(|view| view.as_ref().is_some_and(&is_done)) {
+            sleep(POLL).await;
+        }
+    };
+    timeout(OUTCOME_PATIENCE, watch).await.ok()
+}

@@ -1,0 +1,30 @@
+//! What an operator can tell the masters to do.
+
+use std::net::SocketAddr;
+
+use glockworks_lock::Incarnation;
+use glockworks_net::{NetError, Network, Service};
+use serde::{Deserialize, Serialize};
+
+use crate::protocol::Opening;
+use crate::status::ask;
+
+/// A master remembers an order for as long as it runs, and acts on it when the view can change.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Order {
+    /// Mark this member dead. Any one master can.
+    Fence(Incarnation),
+    /// Hand all shards to the other masters, and serve only if none of them does.
+    Drain,
+    /// Undoes that.
+    Serve,
+}
+
+/// Returns once the master has taken note. It waits for as long as the master is silent.
+pub async fn give_order(
+    network: &dyn Network,
+    master: SocketAddr,
+    order: Order,
+) -> Result<(), NetError> {
+    ask(network, master, Service::Locks, &Opening::Order(order)).await
+}
