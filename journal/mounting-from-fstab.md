@@ -50,3 +50,8 @@ releases files in the background, so the helper tries for a second.
 The package was installed in a fresh Debian 12 tree, booted under its own systemd in private namespaces. With
 all roles on that one machine, `poweroff` just after an unsynced 20 MB copy took under 4 s, the node left
 cleanly, and after the next boot the mounts were back and the copy whole.
+
+Six such trees on a private bridge then followed [deployment.md](../docs/deployment.md), by a script that ran its
+code blocks. That worked, but killing all six and booting them again did not: each got its address a second
+after systemd had started, the node ended at once with "no route", and systemd tries a mount only once. A node now
+waits for a route as it does for the store.

@@ -3,6 +3,7 @@
 use std::net::IpAddr;
 use std::path::PathBuf;
 use std::rc::Rc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use glockworks_cluster::TraceFile;
@@ -10,8 +11,10 @@ use glockworks_mount::{MountSettings, NodeSettings, Restrictions};
 use glockworks_runtime::block_on;
 use nix::errno::Errno;
 
-use crate::config::ConfigArgument;
+use crate::config::{Config, ConfigArgument};
 use crate::wiring::{Wiring, own_address};
+
+const ROUTE_POLL: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -53,7 +56,8 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         None => nix::unistd::gethostname()?.to_string_lossy().into_owned(),
     };
     crate::certify::check_name(&name)?;
-    let address = arguments.address.map_or_else(|| own_address(&config), Ok)?;
+    let usual_address = await_route(&config);
+    let address = arguments.address.unwrap_or(usual_address);
     ensure!(
         !address.is_unspecified() && !address.is_multicast() && super::is_here((address, 0).into()),
         "{address} is not one of this machine's addresses; `ip address` lists them"
@@ -86,6 +90,21 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         };
         Ok(glockworks_mount::run(&environment, settings).await?)
     })
+}
+
+/// After a power cut a machine is often up before its switch, and a line in fstab is tried only once.
+fn await_route(config: &Config) -> IpAddr {
+    let mut has_complained = false;
+    loop {
+        match own_address(config) {
+            Ok(address) => return address,
+            Err(_) if has_complained => std::thread::sleep(ROUTE_POLL),
+            Err(error) => {
+                eprintln!("Waiting for the network: {error:#}");
+                has_complained = true;
+            }
+        }
+    }
 }
 
 /// To systemd or `mount.glockworks`, if one of them is waiting.

@@ -66,3 +66,22 @@ fn a_cluster_put_together_by_hand_works() {
     node.signal(Signal::SIGTERM);
     node.succeeds();
 }
+
+#[test]
+fn a_node_that_starts_before_its_network_waits_for_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let script = r#"
+        set -e
+        "$0" init . --store 192.0.2.1 --masters 192.0.2.1 --etcd 192.0.2.1
+        mkdir mnt
+        timeout 60 "$0" mount mnt 2>log &
+        trap 'cat log; kill $!' EXIT
+        says() { until grep -q "$1" log; do kill -0 $!; sleep 0.05; done; }
+        says 'Waiting for the network'
+        ip link set lo up && ip address add 192.0.2.1 dev lo
+        says 'waiting for the block store'
+    "#;
+    let mut command = Command::new("unshare");
+    command.args(["--net", "bash", "-c", script, env!("CARGO_BIN_EXE_glockworks")]);
+    Job::start(command.current_dir(&folder)).succeeds();
+}
