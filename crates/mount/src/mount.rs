@@ -22,8 +22,6 @@ use crate::session::{Handles, Session};
 use crate::supervisor::{self, LEASE_MARGIN, Link};
 use crate::{MountError, Restrictions, blocking, identify};
 
-/// The sockets and the lease get a turn after this many requests.
-const REQUESTS_PER_TURN: usize = 32;
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 /// How often to look at a lease that is short or has lapsed.
 const ANXIOUS_INTERVAL: Duration = Duration::from_millis(20);
@@ -196,7 +194,7 @@ impl Mount {
         }
         let connection =
             mount_table::mount(device, &self.source, &self.mount_point, self.restrictions)?;
-        let mut reader = Reader::new(device.clone())?;
+        let mut reader = Reader::new(device.clone());
         let kernel = handshake::answer(device, reader.next().await?)?;
         if !kernel.maps_direct_handles {
             tracing::warn!(
@@ -289,16 +287,13 @@ async fn dispatch_requests<F: Operations>(
     link: &Link,
 ) -> Result<(), Errno> {
     loop {
-        for _ in 0..REQUESTS_PER_TURN {
-            let request = reader.next().await?;
-            // The supervisor may have taken earlier requests, which this one must not overtake.
-            if link.is_covering() {
-                link.pass_on(&request);
-                return Ok(());
-            }
-            session.dispatch(request);
+        let request = reader.next().await?;
+        // The supervisor may have taken earlier requests, which this one must not overtake.
+        if link.is_covering() {
+            link.pass_on(&request);
+            return Ok(());
         }
-        tokio::task::yield_now().await;
+        session.dispatch(request);
     }
 }
 

@@ -7,6 +7,7 @@ use std::mem;
 use std::task::{Poll, Waker};
 
 use bytes::Bytes;
+use glockworks_runtime::wake_last;
 use smallvec::SmallVec;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 
@@ -65,7 +66,7 @@ impl Outbox {
     fn grew(&self, bytes: usize) {
         self.queued_bytes.set(self.queued_bytes.get() + bytes);
         if let Some(writer) = self.writer.take() {
-            writer.wake();
+            wake_last(writer);
         }
     }
 

@@ -4,9 +4,9 @@ use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
-use glockworks_runtime::{sleep, timeout};
+use glockworks_runtime::{Socket, sleep, timeout};
 use rustls::pki_types::ServerName;
-use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
+use socket2::{Domain, SockRef, TcpKeepalive, Type};
 use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
@@ -43,7 +43,7 @@ impl Transport {
     /// A non-blocking listener that is not yet tied to any thread's event loop.
     pub fn bind(address: SocketAddr) -> Result<std::net::TcpListener, NetError> {
         let bind = || {
-            let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+            let socket = socket2::Socket::new(Domain::for_address(address), Type::STREAM, None)?;
             socket.set_reuse_address(true)?;
             socket.set_nonblocking(true)?;
             socket.bind(&address.into())?;
@@ -87,7 +87,7 @@ impl Transport {
         socket: TcpStream,
         buffer_bytes: usize,
     ) -> Result<Stream, NetError> {
-        let socket = BufReader::with_capacity(buffer_bytes, socket);
+        let socket = buffered(socket, buffer_bytes)?;
         let Some(tls) = &self.tls else { return Ok(Box::new(socket)) };
         let name = ServerName::try_from(MEMBER_NAME).expect("the member name is a valid DNS name");
         let connector = TlsConnector::from(tls.client.clone());
@@ -99,10 +99,10 @@ impl Transport {
     /// The server's side of [`Self::secure_outgoing`].
     pub async fn secure_incoming(
         &self,
-        socket: impl Duplex + 'static,
+        socket: TcpStream,
         buffer_bytes: usize,
     ) -> Result<Stream, NetError> {
-        let socket = BufReader::with_capacity(buffer_bytes, socket);
+        let socket = buffered(socket, buffer_bytes)?;
         let Some(tls) = &self.tls else { return Ok(Box::new(socket)) };
         let acceptor = TlsAcceptor::from(tls.server.clone());
         let mut stream = acceptor.accept(socket).await.map_err(NetError::Tls)?;
@@ -110,6 +110,11 @@ impl Transport {
         stream.get_mut().1.set_buffer_limit(None);
         Ok(Box::new(stream))
     }
+}
+
+/// Moves a socket from the side thread's loop, which connected it, to whichever loop polls it.
+fn buffered(socket: TcpStream, buffer_bytes: usize) -> io::Result<BufReader<Socket>> {
+    Ok(BufReader::with_capacity(buffer_bytes, Socket::new(socket.into_std()?)?))
 }
 
 fn tune(socket: TcpStream) -> io::Result<TcpStream> {

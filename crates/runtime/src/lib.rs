@@ -7,6 +7,8 @@
 //! `tokio::sync` is safe to use under both, except `watch`, which wakes its waiters in a random
 //! order. `tokio::select!` is safe only with `biased;`.
 
+mod event_loop;
+mod socket;
 mod tasks;
 mod time;
 mod woken;
@@ -17,6 +19,8 @@ use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
 
+pub use event_loop::{BusyTime, Source, block_on, next_turn, wake_last};
+pub use socket::Socket;
 pub use tasks::{Tasks, spawn, yield_now};
 pub use time::{Instant, TimedOut, now, sleep, sleep_until, timeout, timeout_at, wall_clock};
 pub use woken::when_woken;
@@ -42,19 +46,6 @@ pub fn simulate(simulation: Option<Rc<dyn Simulation>>) {
 
 fn simulation() -> Option<Rc<dyn Simulation>> {
     SIMULATION.with_borrow(Clone::clone)
-}
-
-/// Runs `main` and the tasks that it spawns on this thread, with the machine's clock and sockets.
-///
-/// # Panics
-/// If the process has no file descriptors left for the event loop.
-pub fn block_on<T>(main: impl Future<Output = T>) -> T {
-    let runtime = tokio::runtime::Builder::new_current_thread()
-        .enable_all()
-        .build()
-        .expect("cannot create an event loop; raise the limit on open files");
-    // The set would otherwise poll `main` each time that any task runs.
-    tokio::task::LocalSet::new().block_on(&runtime, when_woken(main))
 }
 
 pub fn random() -> u64 {

@@ -1,19 +1,25 @@
 //! Background tasks, and groups of them that end together.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
+use std::pin::Pin;
 use std::rc::Rc;
-use std::task::Poll;
+use std::task::{Context, Poll, Waker};
 
-use futures::future::{AbortHandle, abortable, poll_fn};
+use futures::future::{LocalBoxFuture, poll_fn};
+use pin_project_lite::pin_project;
 use slab::Slab;
 
-use crate::simulation;
+use crate::{event_loop, simulation};
 
 /// Runs `task` until it ends or the process does.
 pub fn spawn(task: impl Future<Output = ()> + 'static) {
+    spawn_boxed(Box::pin(task));
+}
+
+fn spawn_boxed(task: LocalBoxFuture<'static, ()>) {
     match simulation() {
-        Some(simulation) => simulation.spawn(Box::pin(task)),
-        None => drop(tokio::task::spawn_local(task)),
+        Some(simulation) => simulation.spawn(task),
+        None => event_loop::spawn(task),
     }
 }
 
@@ -33,42 +39,62 @@ pub async fn yield_now() {
 /// Tasks that must not outlive their owner, such as those of one incarnation of a node.
 #[derive(Default)]
 pub struct Tasks {
-    running: Rc<RefCell<Running>>,
+    group: Rc<Group>,
 }
 
 #[derive(Default)]
-struct Running {
-    handles: Slab<AbortHandle>,
-    stopped: bool,
+struct Group {
+    /// One for each task; empty until that has had to wait.
+    wakers: RefCell<Slab<Option<Waker>>>,
+    stopped: Cell<bool>,
 }
 
 impl Tasks {
     /// Does nothing once the group is stopped.
     pub fn spawn(&self, task: impl Future<Output = ()> + 'static) {
-        if self.running.borrow().stopped {
-            return;
+        if !self.group.stopped.get() {
+            let key = self.group.wakers.borrow_mut().insert(None);
+            spawn(Grouped { task, group: Rc::clone(&self.group), key, has_waited: false });
         }
-        let (task, handle) = abortable(task);
-        let key = self.running.borrow_mut().handles.insert(handle);
-        let running = Rc::clone(&self.running);
-        spawn(async move {
-            if task.await.is_ok() {
-                running.borrow_mut().handles.try_remove(key);
-            }
-        });
     }
 
     /// No task of the group is polled again. Dropping the group does the same.
     pub fn stop(&self) {
-        let stopped = Running { handles: Slab::new(), stopped: true };
-        for (_, handle) in self.running.replace(stopped).handles {
-            handle.abort();
-        }
+        self.group.stopped.set(true);
+        self.group.wakers.take().into_iter().filter_map(|(_, waker)| waker).for_each(Waker::wake);
     }
 }
 
 impl Drop for Tasks {
     fn drop(&mut self) {
         self.stop();
+    }
+}
+
+pin_project! {
+    struct Grouped<F> {
+        #[pin]
+        task: F,
+        group: Rc<Group>,
+        key: usize,
+        has_waited: bool,
+    }
+}
+
+impl<F: Future<Output = ()>> Future for Grouped<F> {
+    type Output = ();
+
+    fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<()> {
+        let this = self.project();
+        let is_over = || this.group.stopped.get();
+        if is_over() || this.task.poll(context).is_ready() || is_over() {
+            this.group.wakers.borrow_mut().try_remove(*this.key);
+            return Poll::Ready(());
+        }
+        // It is a whole task, so any of its wakers is as good as the latest.
+        if !std::mem::replace(this.has_waited, true) {
+            this.group.wakers.borrow_mut()[*this.key] = Some(context.waker().clone());
+        }
+        Poll::Pending
     }
 }

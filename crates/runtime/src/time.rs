@@ -1,9 +1,16 @@
 //! The monotonic clock that every deadline uses, and the wall clock that only timestamps use.
 
 use std::ops::{Add, Sub};
+use std::pin::Pin;
 use std::sync::LazyLock;
+use std::task::{Context, Poll, ready};
 use std::time::{Duration, SystemTime};
 
+use futures::FutureExt;
+use futures::future::LocalBoxFuture;
+use pin_project_lite::pin_project;
+
+use crate::event_loop::Timer;
 use crate::simulation;
 
 static ORIGIN: LazyLock<std::time::Instant> = LazyLock::new(std::time::Instant::now);
@@ -46,7 +53,11 @@ impl Sub for Instant {
 }
 
 pub fn now() -> Instant {
-    simulation().map_or_else(|| Instant::ORIGIN + ORIGIN.elapsed(), |simulation| simulation.now())
+    simulation().map_or_else(machine_now, |simulation| simulation.now())
+}
+
+pub(crate) fn machine_now() -> Instant {
+    Instant::ORIGIN + ORIGIN.elapsed()
 }
 
 /// Time since 1970. It may jump either way, so no protocol may depend on it.
@@ -57,15 +68,39 @@ pub fn wall_clock() -> Duration {
     }
 }
 
-pub async fn sleep_until(deadline: Instant) {
-    match simulation() {
-        Some(simulation) => simulation.sleep_until(deadline).await,
-        None => tokio::time::sleep_until((*ORIGIN + (deadline - Instant::ORIGIN)).into()).await,
-    }
+pub fn sleep_until(deadline: Instant) -> impl Future<Output = ()> {
+    Sleep::Until(deadline)
 }
 
-pub async fn sleep(duration: Duration) {
-    sleep_until(now() + duration).await;
+/// The time counts from the first poll.
+pub fn sleep(duration: Duration) -> impl Future<Output = ()> {
+    Sleep::For(duration)
+}
+
+enum Sleep {
+    For(Duration),
+    Until(Instant),
+    OnMachine(Timer),
+    Simulated(LocalBoxFuture<'static, ()>),
+}
+
+impl Future for Sleep {
+    type Output = ();
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<()> {
+        loop {
+            let deadline = match &mut *self {
+                Self::For(duration) => now() + *duration,
+                Self::Until(deadline) => *deadline,
+                Self::OnMachine(timer) => return timer.poll_unpin(context),
+                Self::Simulated(sleep) => return sleep.poll_unpin(context),
+            };
+            *self = match simulation() {
+                Some(simulation) => Self::Simulated(simulation.sleep_until(deadline)),
+                None => Self::OnMachine(Timer::new(deadline)),
+            };
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -73,17 +108,44 @@ pub async fn sleep(duration: Duration) {
 pub struct TimedOut;
 
 /// Drops `work` at the deadline. Work that is ready at once never sets a timer.
-pub async fn timeout_at<T>(
+pub fn timeout_at<F: Future>(
     deadline: Instant,
-    work: impl Future<Output = T>,
-) -> Result<T, TimedOut> {
-    tokio::select! {
-        biased;
-        output = work => Ok(output),
-        () = sleep_until(deadline) => Err(TimedOut),
+    work: F,
+) -> impl Future<Output = Result<F::Output, TimedOut>> {
+    Timeout { work: Some(work), sleep: Sleep::Until(deadline) }
+}
+
+/// The time counts from when `work` first has to wait.
+pub fn timeout<F: Future>(
+    limit: Duration,
+    work: F,
+) -> impl Future<Output = Result<F::Output, TimedOut>> {
+    Timeout { work: Some(work), sleep: Sleep::For(limit) }
+}
+
+pin_project! {
+    /// An `async fn` would hold `work` twice over, and copy it.
+    struct Timeout<F> {
+        #[pin]
+        work: Option<F>,
+        sleep: Sleep,
     }
 }
 
-pub async fn timeout<T>(limit: Duration, work: impl Future<Output = T>) -> Result<T, TimedOut> {
-    timeout_at(now() + limit, work).await
+impl<F: Future> Future for Timeout<F> {
+    type Output = Result<F::Output, TimedOut>;
+
+    fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        let mut this = self.project();
+        let work = this.work.as_mut().as_pin_mut().expect("polled after it was ready");
+        let outcome = match work.poll(context) {
+            Poll::Ready(output) => Ok(output),
+            Poll::Pending => {
+                ready!(this.sleep.poll_unpin(context));
+                Err(TimedOut)
+            }
+        };
+        this.work.set(None);
+        Poll::Ready(outcome)
+    }
 }

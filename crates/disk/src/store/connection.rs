@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use glockworks_net::{NetError, Outbox, Stream};
-use glockworks_runtime::{Instant, now, spawn, timeout, when_woken};
+use glockworks_runtime::{Instant, next_turn, now, spawn, timeout, when_woken};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
@@ -179,7 +179,7 @@ impl Connection {
             turn_bytes += cost;
             if turn_bytes >= TURN_BYTES {
                 turn_bytes = 0;
-                tokio::task::yield_now().await;
+                next_turn().await;
             }
             self.wait_until(|| {
                 self.open_bytes.get() + self.outbox.queued_bytes() < MEMORY_LIMIT_BYTES

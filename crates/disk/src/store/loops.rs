@@ -5,12 +5,11 @@
 //! packed onto as few loops as can carry them, and move when that number changes.
 
 use std::net::{SocketAddr, TcpStream};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use glockworks_runtime::{sleep, spawn};
-use tokio::runtime::{Handle, RuntimeMetrics};
+use glockworks_runtime::{BusyTime, sleep, spawn};
 use tokio::sync::mpsc;
 
 use super::connection::{self, Client};
@@ -39,7 +38,7 @@ pub struct Loops {
 
 struct EventLoop {
     inbox: mpsc::UnboundedSender<Message>,
-    metrics: OnceLock<RuntimeMetrics>,
+    busy: BusyTime,
 }
 
 impl Loops {
@@ -47,7 +46,7 @@ impl Loops {
     pub fn new(count: usize) -> (Arc<Self>, Vec<mpsc::UnboundedReceiver<Message>>) {
         let (loops, inboxes) = (0..count)
             .map(|_| mpsc::unbounded_channel())
-            .map(|(inbox, receiver)| (EventLoop { inbox, metrics: OnceLock::new() }, receiver))
+            .map(|(inbox, receiver)| (EventLoop { inbox, busy: BusyTime::default() }, receiver))
             .unzip();
         (Arc::new(Self { loops, in_use: AtomicUsize::new(count) }), inboxes)
     }
@@ -72,7 +71,7 @@ impl Loops {
         export: Arc<Export>,
         mut inbox: mpsc::UnboundedReceiver<Message>,
     ) {
-        self.loops[index].metrics.get_or_init(|| Handle::current().metrics());
+        self.loops[index].busy.measure_this_loop();
         loop {
             let host = connection::Host { export: Arc::clone(&export), loops: self.clone(), index };
             match inbox.recv().await {
@@ -86,12 +85,7 @@ impl Loops {
     /// Keeps the number of loops in use matched to the load.
     pub async fn balance(&self) {
         // Time spent waiting for a core or for the page cache counts too, since clients wait it out.
-        let busy_times = || -> Vec<Duration> {
-            let metrics = self.loops.iter().map(|event_loop| event_loop.metrics.get());
-            metrics
-                .map(|it| it.map_or(Duration::ZERO, |it| it.worker_total_busy_duration(0)))
-                .collect()
-        };
+        let busy_times = || Vec::from_iter(self.loops.iter().map(|it| it.busy.total()));
         let mut packing = Packing { in_use: self.loops.len(), calm_reviews: 0 };
         loop {
             let (began, before) = (Instant::now(), busy_times());

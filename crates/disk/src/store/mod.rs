@@ -13,7 +13,6 @@ mod export;
 mod host;
 mod loops;
 mod negotiation;
-mod socket;
 mod traffic;
 mod volatile;
 mod volume;

@@ -11,7 +11,6 @@ use tokio::net::TcpStream;
 use super::access::Gate;
 use super::buffer::ALIGNMENT;
 use super::export::Export;
-use super::socket::RoamingSocket;
 use crate::nbd::{self, Attach, Attached, export_flag, info, option, option_reply};
 
 const READ_BUFFER_BYTES: usize = 128 << 10;
@@ -40,7 +39,6 @@ pub async fn negotiate(
     if export.transport.tls.is_some() {
         insist_on_tls(&mut socket).await?;
     }
-    let socket = RoamingSocket::new(socket);
     let mut stream = export.transport.secure_incoming(socket, READ_BUFFER_BYTES).await?;
     let wants_padding = flags & u32::from(nbd::NO_ZEROES) == 0;
     let choice = haggle(export, &mut stream, wants_padding).await?;

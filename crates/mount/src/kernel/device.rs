@@ -1,6 +1,7 @@
 //! `/dev/fuse`: requests in, replies and notifications out.
 
 use std::fs::File;
+use std::future::poll_fn;
 use std::io::{self, IoSlice};
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
@@ -9,9 +10,8 @@ use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
 use glockworks_fs::interface::PAGE_BYTES;
+use glockworks_runtime::Source;
 use nix::errno::Errno;
-use tokio::io::Interest;
-use tokio::io::unix::AsyncFd;
 use zerocopy::IntoBytes;
 
 use super::Request;
@@ -115,31 +115,23 @@ impl AsRawFd for Device {
 
 /// Takes requests from a device that is mounted.
 pub struct Reader {
-    device: AsyncFd<Device>,
+    device: Source<Device>,
     buffer: BytesMut,
 }
 
 impl Reader {
-    /// The kernel reports an unmount as an error event.
-    const EVENTS: Interest = Interest::READABLE.add(Interest::ERROR);
-
-    #[expect(unsafe_code, reason = "the event loop cannot know that a descriptor stays open")]
-    pub fn new(device: Device) -> io::Result<Self> {
-        // SAFETY: a `Device` keeps one and the same descriptor open for as long as it lives.
-        let device = unsafe { AsyncFd::register_with_interest(device, Self::EVENTS) }?;
-        Ok(Self { device, buffer: BytesMut::with_capacity(BUFFER_BYTES) })
+    pub fn new(device: Device) -> Self {
+        Self { device: Source::new(device), buffer: BytesMut::with_capacity(BUFFER_BYTES) }
     }
 
     /// Cancel-safe. Fails with `ENODEV` once the file system is unmounted.
     pub async fn next(&mut self) -> Result<Request, Errno> {
-        loop {
-            let mut ready = self.device.ready(Self::EVENTS).await.map_err(|_| Errno::EIO)?;
-            match read_into(ready.get_inner(), &mut self.buffer) {
-                Ok(()) => break,
-                Err(Errno::EAGAIN) => ready.clear_ready(),
+        let mut read = |device: &Device| Ok(read_into(device, &mut self.buffer)?);
+        while let Err(error) = poll_fn(|context| self.device.poll_read(context, &mut read)).await {
+            match error.raw_os_error().map_or(Errno::EIO, Errno::from_raw) {
                 // The caller was killed while we read its request.
-                Err(Errno::ENOENT | Errno::EINTR) => {}
-                Err(error) => return Err(error),
+                Errno::ENOENT => {}
+                error => return Err(error),
             }
         }
         // A request that nearly fills the buffer takes it along, which saves copying it.

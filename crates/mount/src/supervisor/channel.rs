@@ -6,7 +6,7 @@ use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
 
 use bytes::Bytes;
-use glockworks_runtime::spawn;
+use glockworks_runtime::{Socket, spawn};
 use nix::sys::socket::{ControlMessage, ControlMessageOwned, MsgFlags, recvmsg, sendmsg};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -48,8 +48,7 @@ where
     Out: Serialize + 'static,
     In: DeserializeOwned + 'static,
 {
-    socket.set_nonblocking(true)?;
-    let (reader, mut writer) = tokio::net::UnixStream::from_std(socket)?.into_split();
+    let (reader, mut writer) = (Socket::new(socket.try_clone()?)?, Socket::new(socket)?);
     let (sender, mut outgoing) = unbounded_channel::<Out>();
     let (incoming, receiver) = unbounded_channel();
     spawn(async move {
@@ -60,6 +59,7 @@ where
                 break;
             }
         }
+        let _already_gone = writer.shutdown().await;
     });
     spawn(async move {
         let mut reader = BufReader::new(reader);

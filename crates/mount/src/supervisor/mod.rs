@@ -125,7 +125,7 @@ impl Supervisor {
     async fn cover(&mut self, mut order: Option<Order>) -> io::Result<()> {
         tracing::warn!("the node has no lease; emptying the kernel's cache and holding calls");
         let mut cover = Cover::begin(self.device.clone(), &self.board);
-        let mut reader = Some(Reader::new(self.device.clone())?);
+        let mut reader = Some(Reader::new(self.device.clone()));
         let refuse_at = now() + LONGEST_HOLD;
         let mut purges_owed = 0;
         self.report(Report::Covering);
@@ -166,9 +166,9 @@ impl Supervisor {
         }
     }
 
-    async fn purge_for_the_last_time(&self) -> io::Result<()> {
+    async fn purge_for_the_last_time(&self) {
         let mut cover = Cover::begin(self.device.clone(), &self.board);
-        let mut reader = Some(Reader::new(self.device.clone())?);
+        let mut reader = Some(Reader::new(self.device.clone()));
         cover.refuse(Errno::ENOTCONN);
         while !cover.purge.is_done() {
             tokio::select! {
@@ -177,7 +177,6 @@ impl Supervisor {
                 request = next_request(&mut reader) => cover.take(request),
             }
         }
-        Ok(())
     }
 
     fn report(&self, report: Report) {

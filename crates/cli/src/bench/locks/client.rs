@@ -51,14 +51,14 @@ pub async fn run(plan: &'static Plan, number: u16, messages: &Sender<Message>) -
             None => sleep(Duration::from_millis(10)).await,
         }
     };
-    let alarm = Alarm::new()?;
+    let mut alarm = Alarm::new()?;
     alarm.sleep_until(start_ns).await?;
 
     loop {
         let fenced = tokio::select! {
             biased;
             () = client.member.fenced() => true,
-            worked = client.work(&alarm, end_ns) => worked.map(|()| false)?,
+            worked = client.work(&mut alarm, end_ns) => worked.map(|()| false)?,
             () = client.keep_reporting(messages, !held.is_empty()) => false,
         };
         plan.held[usize::from(number)].until_ns.store(0, Ordering::SeqCst);
@@ -114,7 +114,7 @@ impl Client {
     }
 
     /// Ends when every request that was due before `end_ns` has its answer.
-    async fn work(self: &Rc<Self>, alarm: &Alarm, end_ns: u64) -> Result<()> {
+    async fn work(self: &Rc<Self>, alarm: &mut Alarm, end_ns: u64) -> Result<()> {
         let arguments = &self.plan.arguments;
         let Some(rate) = arguments.rate else {
             let stream = async || {
@@ -154,7 +154,7 @@ impl Client {
                 biased;
                 outcome = granting => Some(outcome),
                 // Long enough for the request to leave, so that its cancel races the grant.
-                () = tokio::task::yield_now(), if impatient => None,
+                () = glockworks_runtime::next_turn(), if impatient => None,
             };
             let can_go_on = !matches!(outcome, Some(Err(LockError::Fenced)));
             match outcome {
