@@ -7,6 +7,7 @@
 //! `tokio::sync` is safe to use under both, except `watch`, which wakes its waiters in a random
 //! order. `tokio::select!` is safe only with `biased;`.
 
+mod allocator;
 mod event_loop;
 mod socket;
 mod tasks;
@@ -19,6 +20,7 @@ use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
 
+pub use allocator::Allocator;
 pub use event_loop::{BusyTime, Source, block_on, next_turn, wake_last};
 pub use socket::Socket;
 pub use tasks::{Tasks, spawn, yield_now};

@@ -128,6 +128,7 @@ impl EventLoop {
         watch(&timers::open()?, CLOCK_EVENT)?;
         watch(&wakers::open()?, BELL_EVENT)?;
         scheduler::open();
+        crate::allocator::open();
         EPOLL.set(Some(Arc::clone(&epoll)));
         Ok(Self { epoll, events: Vec::with_capacity(EVENTS_PER_TURN), measured: None })
     }
@@ -172,5 +173,6 @@ impl Drop for EventLoop {
         timers::close();
         wakers::close();
         drop((EPOLL.take(), NEXT_TURN.take(), BUSY_TIME.take()));
+        crate::allocator::close();
     }
 }
