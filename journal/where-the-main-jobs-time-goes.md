@@ -63,4 +63,4 @@ the baseline's 786, 998 and 976. The peak is nearly carried, but tasks are still
    returns 60 to 100 page locks.
 3. **No commit before asking the host.** An inode could stay unsure for its short life, and spare inodes be
    committed ahead. That takes two forced writes out from under the kernel's lock on the directory.
-4. **An event loop of our own.** Scheduling tasks, timers and readiness is over a quarter of a node's user time.
+4. **An event loop of our own.** Since done: see [an-event-loop-of-our-own.md](an-event-loop-of-our-own.md).
