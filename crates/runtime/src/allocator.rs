@@ -18,7 +18,7 @@ const STEPS_PER_DOUBLING: usize = 8;
 const LARGEST_BYTES: usize = 18 << 10;
 const CLASSES: usize = Class::of(LARGEST_BYTES).index + 1;
 /// With [`MOST_BLOCKS`], this bounds what one loop keeps at under 2 MiB.
-const SHELF_BYTES: usize = 48 << 10;
+const SHELF_BYTES: usize = 32 << 10;
 const MOST_BLOCKS: usize = 64;
 
 /// For a program's `#[global_allocator]`.
