@@ -39,7 +39,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
             ensure!(size.0 <= limit.0.max(now.0), "this volume can grow to {limit} at most");
             grow_store(&config, &wiring, size).await?;
         }
-        grow_volume(&wiring).await
+        grow_volume(&config, &wiring).await
     })?;
     let (before, after) = (before.volume_bytes(), after.volume_bytes());
     if after == before {
@@ -68,8 +68,10 @@ async fn grow_store(config: &Config, wiring: &Wiring, size: Size) -> Result<()> 
 }
 
 /// As a member, so that it may write, and is fenced if it stalls while it has the lock.
-async fn grow_volume(wiring: &Wiring) -> Result<(Geometry, Geometry)> {
-    let (environment, settings) = wiring.membership("grow").await?;
+async fn grow_volume(config: &Config, wiring: &Wiring) -> Result<(Geometry, Geometry)> {
+    // An agent finds a member's machine by its name.
+    let name = if config.relies_on_agent() { nix::unistd::gethostname()? } else { "grow".into() };
+    let (environment, settings) = wiring.membership(&name.to_string_lossy()).await?;
     let joining = timeout(PATIENCE, Member::join(&environment, settings)).await;
     let member = joining.context("cannot join the cluster; see `glockworks status`")??;
     let grown = async {

@@ -48,9 +48,9 @@ pub trait Disk {
     /// Makes `key` this handle's own, durably. A handle has at most one key in its life. While any
     /// key is registered, a handle without one can read but not write.
     fn register(&self, key: Key) -> DiskFuture<()>;
-    /// Once this returns, no write of `key` takes effect, queued ones included, and what it did
-    /// write is as durable as it will ever be. A second later its reads fail too. Needs no key;
-    /// preempting one's own is how to leave.
+    /// Once this returns, no request of `key` takes effect, queued ones included, and what it did
+    /// write is as durable as it will ever be. Needs no key; preempting one's own is
+    /// how to leave.
     ///
     /// The store also bans a key that has yet to register. A device cannot, so preempt only keys
     /// that have registered, and never use one twice.

@@ -3,6 +3,7 @@
 mod bad_input;
 mod commands;
 mod deployment;
+mod device;
 mod farm;
 mod fstab;
 mod lock_faults;

@@ -26,11 +26,12 @@ use crate::Key;
 const PARKED: Key = Key(u64::from_be_bytes(*b"\xffGLKPARK"));
 const NEVER_REGISTERED: Key = Key(u64::from_be_bytes(*b"\xffGLKNONE"));
 
-/// How long a key counts as registered after it was seen. Nobody touches what its owner had locked
-/// until a lease after the preempt, so this must be less than a lease.
+/// How long a key counts as registered after it was seen.
 const SIGHTING: Duration = Duration::from_secs(1);
-/// For a device that cannot abort a victim's commands to finish those that it has accepted.
-const DRAIN: Duration = Duration::from_secs(1);
+/// A preempt outwaits the victim's last sighting, with a margin for clocks that differ in rate.
+const SETTLE: Duration = Duration::from_millis(1_030);
+/// Or longer, for a device that cannot abort the victim's commands to finish them.
+const DRAIN: Duration = Duration::from_secs(2);
 
 pub struct Guard {
     attachment: Box<dyn Attachment>,
@@ -169,9 +170,8 @@ impl Guard {
                 self.remove(reservations, own, PARKED)?;
             }
         }
-        if self.fencing != Fencing::Reservations {
-            sleep(DRAIN);
-        }
+        // Even if the key had gone already, since that may have been only just now.
+        sleep(if self.fencing == Fencing::Reservations { SETTLE } else { DRAIN });
         // A write that was cut short may be in the device's cache and nowhere else.
         self.attachment.flush()
     }

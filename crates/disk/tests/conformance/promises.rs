@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use glockworks_disk::{Disk, DiskError, Key};
-use glockworks_runtime::{block_on, random, sleep, timeout};
+use glockworks_runtime::{block_on, random, timeout};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -52,7 +52,7 @@ macro_rules! conformance {
     (@fencing $site:expr) => {
         $crate::conformance!(@tests $site;
             a_preempted_key_can_neither_write_nor_preempt
-            a_preempted_key_soon_cannot_read
+            a_preempted_key_cannot_read
             no_queued_write_lands_once_a_preempt_has_returned
             of_two_that_preempt_each_other_one_survives
             without_a_key_a_disk_in_use_is_read_only
@@ -158,11 +158,10 @@ pub async fn a_preempted_key_can_neither_write_nor_preempt(site: &impl Site) {
     assert_eq!(survivor.read(0, 4096).await, Ok(filled(1, 4096)));
 }
 
-pub async fn a_preempted_key_soon_cannot_read(site: &impl Site) {
+pub async fn a_preempted_key_cannot_read(site: &impl Site) {
     let (victim, survivor) = (site.join(0, 1).await, site.join(1, 2).await);
     victim.read(0, 4096).await.unwrap();
     survivor.preempt(Key(1)).await.unwrap();
-    sleep(Duration::from_secs(1)).await;
     assert_eq!(victim.read(0, 4096).await, Err(DiskError::Fenced));
 }
 
