@@ -93,7 +93,9 @@ impl<'a> Site<'a> {
             Work::ExtendedAttribute(name) => Answer::Bytes(attributes::extended(at, inode, name)?),
             Work::ExtendedAttributeNames => Answer::Names(attributes::extended_names(at, inode)?),
             Work::Find(name) => {
-                self.state.modified_seconds.set(at.inode(inode)?.modified.seconds.get());
+                let stored = at.inode(inode)?;
+                self.state.modified_seconds.set(stored.modified.seconds.get());
+                self.state.scout.entries.set(stored.entries.get());
                 Answer::Found(names::entries::find(at, inode, name)?)
             }
             Work::List { position, limit } => {

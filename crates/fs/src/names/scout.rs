@@ -19,6 +19,8 @@ use crate::setback::Attempt;
 use crate::storage::View;
 
 const BATCH: usize = 256;
+/// So many inodes in a batch cost about as much processor time as one that is fetched alone.
+const BATCHED_PER_MISS: u32 = 6;
 
 #[derive(Default)]
 pub(crate) struct Scout {
@@ -28,9 +30,17 @@ pub(crate) struct Scout {
     is_listed: Cell<bool>,
     is_out: Cell<bool>,
     position: Cell<u64>,
+    pub(crate) entries: Cell<u64>,
 }
 
 impl Scout {
+    /// Without a listing to go by, a batch waits until the misses have cost as much as it will.
+    /// Sooner, and a farm that starts on a new library spends its first seconds on guesses.
+    fn misses_worth_a_batch(&self) -> u32 {
+        let entries = if self.is_listed.get() { 0 } else { self.entries.get().min(BATCH as u64) };
+        (entries as u32 / BATCHED_PER_MISS).max(2)
+    }
+
     pub(super) fn note_listing(&self, position: u64) {
         if position == 0 {
             self.position.set(0);
@@ -47,7 +57,7 @@ impl Node {
             return;
         }
         scout.misses.update(|misses| misses + 1);
-        if scout.misses.get() < 2 << scout.passes.get().min(16) {
+        if scout.misses.get() < scout.misses_worth_a_batch() << scout.passes.get().min(16) {
             return;
         }
         scout.misses.set(0);
