@@ -1,12 +1,11 @@
 //! Reading pages for the kernel's cache, and guessing which pages of a hot file will be used.
 //!
 //! A fault does not say how far a process will go. The kernel guesses a window around it, and more
-//! windows after that. Those are only ever tried for. If one is refused, the kernel asks for its
+//! windows after that. Those are only ever tried for, the first two in one go. If one is refused, the kernel asks for its
 //! pages one at a time, as they are touched. When two such come in a row, this node *claims* the
 //! next few from whoever has them, and keeps their contents ready.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
@@ -16,7 +15,6 @@ use glockworks_cluster::Mode;
 use glockworks_runtime::{Instant, now};
 
 use super::PAGE;
-use crate::hosting::Deferred;
 use crate::interface::{Error, InodeId, PAGE_BYTES};
 use crate::locking::InodeState;
 use crate::node::Node;
@@ -30,6 +28,43 @@ const CLAIM_WHILE: Duration = Duration::from_millis(100);
 /// The kernel reads a further window as soon as one is touched, and the third is seldom used.
 const WINDOWS_ON_TRUST: u32 = 2;
 
+/// A run of pages that were read ahead, whose locks have not left, and that have not been written
+/// since. Only whole ones, which neither an append nor a longer size can change.
+#[derive(Default)]
+struct Ready {
+    first: u64,
+    data: Bytes,
+}
+
+impl Ready {
+    fn pages(&self) -> Range<u64> {
+        self.first..self.first + (self.data.len() / PAGE) as u64
+    }
+
+    /// Also drops the pages before them.
+    fn take(&mut self, pages: &Range<u64>) -> Option<Bytes> {
+        if pages.start < self.first || pages.end > self.pages().end {
+            return None;
+        }
+        let taken = self.data.split_to((pages.end - self.first) as usize * PAGE);
+        let skipped = (pages.start - self.first) as usize * PAGE;
+        self.first = pages.end;
+        Some(taken.slice(skipped..))
+    }
+
+    fn spoil(&mut self, pages: Range<u64>) {
+        let ready = self.pages();
+        if pages.start > ready.start {
+            self.data.truncate((pages.start.min(ready.end) - ready.start) as usize * PAGE);
+        } else if pages.end > ready.start {
+            self.take(&(ready.start..pages.end.min(ready.end)));
+        }
+        if self.pages().is_empty() {
+            *self = Self::default();
+        }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Guesses {
     /// The page after the last one that was asked for alone, and so was certainly used.
@@ -37,8 +72,7 @@ pub(crate) struct Guesses {
     /// The end of the last writable window, and how many have followed each other.
     windows: Cell<(u64, u32)>,
     claims: Cell<(Instant, u32)>,
-    /// Claimed pages whose locks have not left, and that have not been written since.
-    ready: RefCell<BTreeMap<u64, Bytes>>,
+    ready: RefCell<Ready>,
     /// Counts the reasons to doubt a read that was under way.
     spoilings: Cell<u64>,
 }
@@ -47,26 +81,32 @@ impl Guesses {
     /// Call before these pages are written through this node, or their locks leave it.
     pub(crate) fn spoil(&self, pages: Range<u64>) {
         self.spoilings.update(|count| count + 1);
-        self.ready.borrow_mut().extract_if(pages, |_, _| true).for_each(drop);
+        self.ready.borrow_mut().spoil(pages);
     }
 
     /// The file has been closed, so what comes next is other work.
     pub(crate) fn start_afresh(&self) {
         self.after_fault.set(None);
         self.windows.take();
+        self.ready.take();
     }
 
-    fn trusts_window(&self, pages: &Range<u64>) -> bool {
+    /// Notes a writable window, and says how many pages from its start on are worth trying for.
+    fn pages_for_window(&self, pages: &Range<u64>) -> u64 {
         let (end, earlier) = self.windows.get();
         let count = if end == pages.start { earlier + 1 } else { 1 };
         self.windows.set((pages.end, count));
-        count <= WINDOWS_ON_TRUST || self.after_fault.get().is_some()
+        let windows = match self.after_fault.get() {
+            Some(_) => 1,
+            None => (WINDOWS_ON_TRUST + 1).saturating_sub(count),
+        };
+        u64::from(windows) * (pages.end - pages.start)
     }
 
     /// Notes a fault, and says how many pages from there on are worth having.
     fn pages_for_fault(&self, page: u64) -> u64 {
         let goes_on = self.after_fault.replace(Some(page + 1)) == Some(page);
-        if !goes_on || self.ready.borrow().contains_key(&page) {
+        if !goes_on || self.ready.borrow().pages().contains(&page) {
             return 1;
         }
         let recent = Some(self.claims.get()).filter(|(since, _)| since.elapsed() < CLAIM_WHILE);
@@ -87,37 +127,26 @@ impl Node {
         let held = self.lock(inode, mode).await?;
         let Some(deferred) = held.deferred() else { return self.read_pages(&held, pages).await };
         deferred.pages.note_fill();
-        if pages.end - pages.start == 1 {
-            return self.fill_fault(&held, &deferred, pages.start, mode).await;
-        }
-        if writable && !deferred.guesses.trusts_window(&pages) {
+        let (guesses, count) = (&deferred.guesses, pages.end - pages.start);
+        let holders = if count == 1 {
+            let claimed = pages.start..pages.start + guesses.pages_for_fault(pages.start);
+            self.claim_pages(&held, &deferred, claimed, mode).await?
+        } else {
+            let tried = if writable { guesses.pages_for_window(&pages) } else { count };
+            self.try_for_pages(inode, &deferred, pages.start..pages.start + tried, mode).await?
+        };
+        if (holders.len() as u64) < count {
             return Err(Error::OnePageAtATime.into());
         }
-        let _pages = self.try_all_pages(inode, &deferred, pages.clone(), mode).await?;
-        self.read_pages(&held, pages).await
-    }
-
-    async fn fill_fault(
-        self: &Rc<Self>,
-        state: &InodeState,
-        deferred: &Deferred,
-        page: u64,
-        mode: Mode,
-    ) -> Attempt<Bytes> {
-        let guesses = &deferred.guesses;
-        let pages = page..page + guesses.pages_for_fault(page);
-        let holders = self.claim_pages(state, deferred, pages, mode).await?;
-        if let Some(ready) = guesses.ready.borrow_mut().remove(&page) {
+        if let Some(ready) = guesses.ready.borrow_mut().take(&pages) {
             return Ok(ready);
         }
         let spoilings = guesses.spoilings.get();
-        let mut rest = self.read_pages(state, page..page + holders.len() as u64).await?;
-        let wanted = rest.split_to(rest.len().min(PAGE));
-        if guesses.spoilings.get() == spoilings {
-            // Only whole pages, which neither an append nor a longer size can change.
-            let whole =
-                (0..rest.len() / PAGE).map(|index| rest.slice(index * PAGE..).slice(..PAGE));
-            guesses.ready.replace((page + 1..).zip(whole).collect());
+        let mut rest =
+            self.read_pages(&held, pages.start..pages.start + holders.len() as u64).await?;
+        let wanted = rest.split_to(rest.len().min(count as usize * PAGE));
+        if guesses.spoilings.get() == spoilings && !rest.is_empty() {
+            guesses.ready.replace(Ready { first: pages.end, data: rest });
         }
         Ok(wanted)
     }

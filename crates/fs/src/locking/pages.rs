@@ -14,7 +14,7 @@ use glockworks_runtime::yield_now;
 
 use super::{ALL_PAGES, InodeState, patient};
 use crate::hosting::Deferred;
-use crate::interface::{Error, InodeId, Result};
+use crate::interface::{InodeId, Result};
 use crate::node::Node;
 
 #[derive(Default)]
@@ -108,18 +108,15 @@ impl Node {
         Ok(holders)
     }
 
-    /// As [`Self::lock_pages`], for a guess: it takes nothing from another node.
-    pub(crate) async fn try_all_pages(
+    /// Takes as many of `pages`, from their start, as no other node has.
+    pub(crate) async fn try_for_pages(
         &self,
         inode: InodeId,
         deferred: &Deferred,
         pages: Range<u64>,
         mode: Mode,
     ) -> Result<Vec<Holder>> {
-        let count = pages.end - pages.start;
-        let request = Request::new(mode, Wait::Try);
-        let holders = self.try_pages((inode, deferred), pages, request).await?;
-        if holders.len() as u64 == count { Ok(holders) } else { Err(Error::OnePageAtATime) }
+        self.try_pages((inode, deferred), pages, Request::new(mode, Wait::Try)).await
     }
 
     /// Gets free pages' locks in the background, so that they are cached when needed.
