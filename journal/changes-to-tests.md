@@ -91,3 +91,4 @@ same false alarm. That would fail a good run, not pass a bad one.
 | `crates/lock/tests/protocol/blame.rs` expects no blame at 5 s and blame by 7 s, in place of 11 and 13 | The patience was shortened on purpose. Blame must come sooner; an unexplained delay of 5 to 11 s is no longer promised to pass. | Not yet |
 | The simulator's new limit of 10 s on a call leaves out the tiny volume | Before its first commit, one seed failed it with a call that also waited for room, which takes up to 3 s with no fault. | Not yet |
 | `an_orphan_that_cannot_be_locked_does_not_keep_a_node_from_its_slot` remounts its node before each round | It assumed that the node would get its own slot back. That is so only if none lower is free, and the hung holder, once fenced, frees one if it happened to join first. New timing dealt that order. | Not yet |
+| The simulator's kernel asks for attributes after a lookup that gave them no time | Not after a failure. It showed a lookup's attributes as they were, which the real kernel never does once they have run out, and the file system now relies on that. | Not yet |

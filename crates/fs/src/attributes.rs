@@ -78,10 +78,8 @@ pub(crate) fn change_hosted(
     changes: &AttributeChanges,
 ) -> Step<()> {
     let stored = require_sure(change, inode)?;
-    let is_inherited = changes.permissions.is_some() || changes.group.is_some();
-    if changes.size.is_some_and(|size| size < stored.size.get())
-        || (is_directory(&stored) && is_inherited)
-    {
+    let changes_access = changes.permissions.or(changes.user).or(changes.group).is_some();
+    if changes.size.is_some_and(|size| size < stored.size.get()) || changes_access {
         return Err(Setback::Changed.into());
     }
     apply(change, inode, changes).map(drop)
@@ -135,8 +133,7 @@ impl Node {
             None => answer!(Description, self.perform(state, Work::Describe).await?),
         };
         if let Some(deferred) = state.deferred() {
-            let Attributes { mode, group, .. } = description.attributes;
-            deferred.inheritance.set(Some((mode, group)));
+            deferred.last_seen.note(description.attributes);
         }
         Ok(description)
     }
@@ -164,6 +161,7 @@ impl Node {
                 Err(Setback::Changed | Setback::Failed(Error::NoSpace)) => {}
                 outcome => {
                     let attributes = answer!(Description, outcome?).attributes;
+                    access.state.deferred().inspect(|deferred| deferred.last_seen.note(attributes));
                     return Ok(self.cacheable(&access.state, attributes));
                 }
             }

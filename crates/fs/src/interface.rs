@@ -234,7 +234,9 @@ pub trait UpperCache {
 pub trait Operations: 'static {
     fn root(&self) -> InodeId;
 
-    /// A missing name is an answer like any other, and can be cached.
+    /// A missing name is an answer like any other, and can be cached. If a file's attributes may not
+    /// be kept at all, its times and size may be old: no older than this node has seen them, but not
+    /// fit to be shown.
     async fn lookup(
         &self,
         directory: InodeId,

@@ -85,6 +85,43 @@ fn a_store_that_a_hot_file_has_no_room_for_fails_the_sync_of_every_handle() {
     farm.stop_and_check();
 }
 
+/// A lookup is answered from what the node last saw, which the kernel takes for the size and owner.
+#[test]
+fn looking_up_a_hot_file_loses_no_stores_and_shows_nothing_old() {
+    let farm = Farm::start("--nodes 2");
+    let files = [0, 1].map(|node| {
+        let mut options = File::options();
+        options.read(true).write(true).create(true).open(farm.on(node, "frame")).unwrap()
+    });
+    let memory = File::options().write(true).open("/proc/self/mem").unwrap();
+    for round in 1..=10_u64 {
+        for file in files.iter().cycle().take(10) {
+            file.write_all_at(&[2], 0).unwrap();
+        }
+        // Keeps the name out of the kernel's cache, so that each path to it is a lookup.
+        for turn in 0..4 {
+            File::create(farm.on(turn % 2, &format!("{round}-{turn}"))).unwrap();
+        }
+        fs::metadata(farm.on(0, "frame")).unwrap();
+        let end = round * MIB;
+        files[0].write_all_at(&[3], end - 1).unwrap();
+        let mapping = memmap2::MmapOptions::new().len(end as usize).map_raw(&files[0]).unwrap();
+        let address = mapping.as_ptr().addr() as u64 + end - 8192;
+        memory.write_all_at(&pattern(round, 4096), address).unwrap();
+        assert_eq!(fs::metadata(farm.on(0, "frame")).unwrap().len(), end);
+
+        let mut stored = vec![0; 4096];
+        files[1].read_exact_at(&mut stored, end - 8192).unwrap();
+        assert!(stored == pattern(round, 4096), "the stores of round {round} were lost");
+        files[1].write_all_at(&[4], end).unwrap();
+        assert_eq!(fs::metadata(farm.on(0, "frame")).unwrap().len(), end + 1);
+        std::os::unix::fs::fchown(&files[1], Some(round as u32), None).unwrap();
+        assert_eq!(fs::metadata(farm.on(0, "frame")).unwrap().uid(), round as u32);
+    }
+    drop(files);
+    farm.stop_and_check();
+}
+
 #[test]
 fn two_nodes_can_shorten_a_hot_file_while_both_are_storing_to_it() {
     let farm = Farm::start("--nodes 2");

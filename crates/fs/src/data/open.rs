@@ -15,7 +15,7 @@ impl Node {
         let held = self.lock(inode, Mode::Shared).await?;
         match held.deferred() {
             // An inode is freed only under an exclusive lock, so one answer holds for the deferral.
-            Some(deferred) if deferred.inheritance.get().is_some() => {}
+            Some(deferred) if deferred.last_seen.get().is_some() => {}
             Some(_) => _ = self.describe(&held).await?,
             None => {
                 let stored = self.inspect(View::Current, |reading| reading.inode(inode)).await?;

@@ -12,7 +12,7 @@ use super::{PAGE, SIZE_MAX, pages_of, regular_file};
 use crate::attributes::{drop_privileges, touch};
 use crate::hosting::{Segment, Serial, Site, Work, answer};
 use crate::interface::{Error, InodeId, PAGE_BYTES, Result, WriteAt};
-use crate::locking::lock_of;
+use crate::locking::{InodeState, lock_of};
 use crate::node::Node;
 use crate::setback::{Attempt, Setback};
 use crate::space::{self, Room, Search};
@@ -194,21 +194,34 @@ impl Node {
         drop_privileges: bool,
     ) -> Attempt<u64> {
         let held = self.lock(inode, Mode::Exclusive).await?;
-        let WriteAt::Offset(offset) = at else {
-            let append = |serial| Work::Append { data, drop_privileges, serial };
-            return Ok(answer!(Offset, self.perform_once(&held, append).await?));
-        };
-        let pages = pages_of(offset, data.len());
-        let _pages = self.lock_pages(&held, pages.clone(), Mode::Exclusive).await?;
-        self.recall_pages(&held, pages, false).await;
-        let segment = Segment { offset, data, may_grow: true, drop_privileges };
-        match held.deferred() {
-            Some(deferred) => {
-                self.post(&held.state, &deferred, segment).await.or(Err(Error::Fenced))??;
+        let length = data.len() as u64;
+        let offset = match at {
+            WriteAt::End => {
+                let append = |serial| Work::Append { data, drop_privileges, serial };
+                answer!(Offset, self.perform_once(&held, append).await?)
             }
-            None => self.transact(|change| write_segment(change, inode, &segment)).await?,
+            WriteAt::Offset(offset) => {
+                let segment = Segment { offset, data, may_grow: true, drop_privileges };
+                self.overwrite(&held.state, segment).await?;
+                offset
+            }
+        };
+        if let Some(deferred) = held.deferred().filter(|_| length > 0) {
+            deferred.last_seen.note_written_up_to(offset + length);
         }
         Ok(offset)
+    }
+
+    async fn overwrite(self: &Rc<Self>, state: &Rc<InodeState>, segment: Segment) -> Attempt<()> {
+        let pages = pages_of(segment.offset, segment.data.len());
+        let _pages = self.lock_pages(state, pages.clone(), Mode::Exclusive).await?;
+        self.recall_pages(state, pages, false).await;
+        match state.deferred() {
+            Some(deferred) => {
+                Ok(self.post(state, &deferred, segment).await.or(Err(Error::Fenced))??)
+            }
+            None => self.transact(|change| write_segment(change, state.id, &segment)).await,
+        }
     }
 
     /// Takes no holder, since a demote may be waiting for it. The demote waits for its recall, and

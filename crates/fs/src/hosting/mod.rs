@@ -15,6 +15,7 @@ mod client;
 mod cooling;
 mod execute;
 mod glimpse;
+mod last_seen;
 mod outbox;
 mod server;
 mod work;
@@ -29,6 +30,7 @@ use tokio::sync::Mutex;
 use self::cooling::Activity;
 pub(crate) use self::execute::Site;
 use self::glimpse::Glimpses;
+use self::last_seen::LastSeen;
 use self::outbox::Outbox;
 pub(crate) use self::work::{Answer, Description, Segment, Serial, Work, answer};
 use crate::data::Guesses;
@@ -53,8 +55,7 @@ pub(crate) struct Deferred {
     pub(crate) outbox: Outbox,
     pub(crate) pages: PageLocks,
     pub(crate) guesses: Guesses,
-    /// A directory's mode and group, which only an exclusive lock can change.
-    pub(crate) inheritance: Cell<Option<(u32, u32)>>,
+    pub(crate) last_seen: LastSeen,
     /// Which inodes may know their names in this directory. See [`crate::names::KnownName`].
     pub(crate) name_hints: RefCell<FxHashMap<Bytes, InodeId>>,
 }
@@ -73,7 +74,7 @@ impl Deferred {
             outbox: Outbox::default(),
             pages: PageLocks::default(),
             guesses: Guesses::default(),
-            inheritance: Cell::default(),
+            last_seen: LastSeen::default(),
             name_hints: RefCell::default(),
         }
     }

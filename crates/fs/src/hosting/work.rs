@@ -46,7 +46,7 @@ pub(crate) struct Segment {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Work {
     Describe,
-    /// Anything but making a file shorter, or changing what a directory's children inherit.
+    /// Anything but making a file shorter, or changing owners or permissions.
     SetAttributes(AttributeChanges, Option<Serial>),
     ExtendedAttribute(Bytes),
     ExtendedAttributeNames,

@@ -111,15 +111,12 @@ impl Node {
         inode: InodeId,
         new: &NewInode,
     ) -> Attempt<Attributes> {
-        let inheritance = match parent.deferred().and_then(|deferred| deferred.inheritance.get()) {
-            Some(known) => known,
-            None => {
-                let Attributes { mode, group, .. } = self.describe(parent).await?.attributes;
-                (mode, group)
-            }
+        let above = match parent.deferred().and_then(|deferred| deferred.last_seen.get()) {
+            Some(seen) => seen,
+            None => self.describe(parent).await?.attributes,
         };
         let made = self.transact(|change| {
-            make_inode(change, inode, new, parent.id, inheritance)?;
+            make_inode(change, inode, new, parent.id, (above.mode, above.group))?;
             links::add_unsure(change, inode, (parent.id, name))?;
             change.inode(inode)
         });

@@ -46,8 +46,12 @@ impl Node {
                 self.note_cold_lookup(&directory);
             }
             let held = self.lock(child.inode, Mode::Shared).await?;
-            let attributes = match self.describe(&held).await {
-                Ok(description) if description.attributes.links > 0 => description.attributes,
+            let described = match held.deferred().and_then(|it| it.last_seen.of_plain_file()) {
+                Some(seen) => Ok(seen),
+                None => self.describe(&held).await.map(|description| description.attributes),
+            };
+            let attributes = match described {
+                Ok(attributes) if attributes.links > 0 => attributes,
                 // The name went meanwhile. If it still stands for the same dead inode, it is damage.
                 Ok(_) | Err(Setback::Failed(Error::Stale)) if gone != Some(child) => {
                     gone = Some(child);

@@ -99,6 +99,9 @@ impl<F: Operations> Session<F> {
         };
         if has_flag(how.flags, libc::O_TRUNC) {
             file.size = 0;
+        } else if found.keep_for.is_zero() {
+            let fresh = self.filesystem.attributes(file.inode).await;
+            file = fresh.inspect_err(|_| self.filesystem.close(file.inode))?.value;
         }
         Ok(Some((self.entry(&file, Duration::ZERO), opened)))
     }

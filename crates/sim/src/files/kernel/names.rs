@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use glockworks_fs::interface::{Attributes, Entry, InodeId, Listed, NewInode, Operations, Result};
+use glockworks_fs::interface::{
+    Attributes, Cacheable, Entry, Error, InodeId, Listed, NewInode, Operations, Result,
+};
 use glockworks_runtime::now;
 
 use super::Kernel;
@@ -19,9 +21,22 @@ impl Kernel {
             return Ok(Answer::Status(self.attributes(target).await?.into()));
         }
         let directory = self.inode(at.directory);
-        let _locked = directory.lock.read().await;
-        let found = self.ask_for_name(at).await?;
-        Ok(found.map_or(Answer::Missing, |attributes| Answer::Status(attributes.into())))
+        loop {
+            let found = {
+                let _locked = directory.lock.read().await;
+                self.ask_for_name(at).await?
+            };
+            let Some(found) = found else { return Ok(Answer::Missing) };
+            if !found.keep_for.is_zero() {
+                return Ok(Answer::Status(found.value.into()));
+            }
+            // The kernel shows no attributes that have run out, and starts over if the inode has gone.
+            match self.attributes(found.value.inode).await {
+                Ok(fresh) if fresh.links > 0 => return Ok(Answer::Status(fresh.into())),
+                Ok(_) | Err(Error::Stale) => {}
+                Err(error) => return Err(error),
+            }
+        }
     }
 
     pub(in crate::files) fn cached_name(&self, at: &Name) -> Option<Option<InodeId>> {
@@ -29,13 +44,13 @@ impl Kernel {
         cached.filter(|(_, until)| now() < *until).map(|(target, _)| target)
     }
 
-    async fn ask_for_name(&self, at: &Name) -> Result<Option<Attributes>> {
+    async fn ask_for_name(&self, at: &Name) -> Result<Option<Cacheable<Attributes>>> {
         let changes_before = self.local_changes.get();
         let answer = in_time(at, self.filesystem().lookup(at.directory, &at.name)).await?;
         let target = answer.value.map(|attributes| attributes.value.inode);
         let kept = (target, self.expiry(&answer));
         self.inode(at.directory).names.borrow_mut().insert(at.name.clone(), kept);
-        Ok(answer.value.map(|attributes| self.keep_attributes(attributes, changes_before)))
+        Ok(answer.value.inspect(|&attributes| _ = self.keep_attributes(attributes, changes_before)))
     }
 
     pub(super) async fn create(
@@ -91,7 +106,7 @@ impl Kernel {
             for at in &names {
                 affected.extend(match self.cached_name(at) {
                     Some(target) => target,
-                    None => self.ask_for_name(at).await?.map(|attributes| attributes.inode),
+                    None => self.ask_for_name(at).await?.map(|attributes| attributes.value.inode),
                 });
             }
         }

@@ -1,0 +1,37 @@
+//! What a node may trust of a deferred inode without asking its host.
+//!
+//! No host changes an inode's owners or permissions, or frees it, or changes a file's links, or
+//! makes a file shorter. Those all end the deferral. So one description serves for as long as the
+//! deferral lasts, wherever the times and the exact size do not matter.
+
+use std::cell::Cell;
+
+use crate::interface::Attributes;
+
+#[derive(Default)]
+pub(crate) struct LastSeen(Cell<Option<Attributes>>);
+
+impl LastSeen {
+    /// The size is the greatest that this node has seen, since an upper cache that is told a
+    /// smaller one drops its pages beyond it.
+    pub(crate) fn get(&self) -> Option<Attributes> {
+        self.0.get()
+    }
+
+    /// As [`Self::get`], but only for a file whose whole mode is still certain: a write clears the
+    /// bits that raise a program's privileges.
+    pub(crate) fn of_plain_file(&self) -> Option<Attributes> {
+        let bits = libc::S_IFMT | libc::S_ISUID | libc::S_ISGID;
+        self.get().filter(|seen| seen.mode & bits == libc::S_IFREG)
+    }
+
+    /// Answers can come in any order.
+    pub(crate) fn note(&self, attributes: Attributes) {
+        let size = self.get().map_or(0, |seen| seen.size).max(attributes.size);
+        self.0.set(Some(Attributes { size, ..attributes }));
+    }
+
+    pub(crate) fn note_written_up_to(&self, end: u64) {
+        self.0.update(|seen| seen.map(|seen| Attributes { size: seen.size.max(end), ..seen }));
+    }
+}
