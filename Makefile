@@ -26,7 +26,7 @@ soak: build
 	scripts/isolated target/release/audit soak --minutes $(MINUTES) --clusters $(CLUSTERS) --nodes $(NODES)
 
 demo: build
-	@scripts/isolated scripts/demo
+	@scripts/isolated target/release/glockworks demo --plot target/demo.svg
 
 deb: build
 	@scripts/install-missing deb

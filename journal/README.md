@@ -40,6 +40,7 @@ One entry for each decision that mattered: the problem, what was tried, and what
 **Running it**
 - [Mounting from fstab](mounting-from-fstab.md)
 - [What an ordinary user could do](what-an-ordinary-user-could-do.md)
+- [Looking into a stuck farm](looking-into-a-stuck-farm.md)
 
 **Speed**
 - [The baseline](baseline.md)

@@ -92,3 +92,5 @@ same false alarm. That would fail a good run, not pass a bad one.
 | The simulator's new limit of 10 s on a call leaves out the tiny volume | Before its first commit, one seed failed it with a call that also waited for room, which takes up to 3 s with no fault. | Not yet |
 | `an_orphan_that_cannot_be_locked_does_not_keep_a_node_from_its_slot` remounts its node before each round | It assumed that the node would get its own slot back. That is so only if none lower is free, and the hung holder, once fenced, frees one if it happened to join first. New timing dealt that order. | Not yet |
 | The simulator's kernel asks for attributes after a lookup that gave them no time | Not after a failure. It showed a lookup's attributes as they were, which the real kernel never does once they have run out, and the file system now relies on that. | Not yet |
+| `up_starts_only_what_is_not_running` expects `status` to exit with 3 while a master is dead, in place of 0 | The exit status was given a meaning on purpose. The text expected is the same. | Not yet |
+| `glockworks demo` offers 30% of what a trial of 3 s carries, in place of 12 tasks a second for each core, and runs 8 nodes in place of 16 | Its first run failed with 102 tasks missed and a wait of 22 s. It took the cores to be idle, offered 216 a second where 148 were done, and was seconds behind before anything was killed. The verdict asks the same. See [looking-into-a-stuck-farm.md](looking-into-a-stuck-farm.md). | Not yet |

@@ -55,6 +55,8 @@ pub struct Config {
     pub nodes: Nodes,
     #[serde(default)]
     pub fence_agent: FenceAgent,
+    #[serde(default)]
+    pub metrics: Metrics,
     pub local: Option<Local>,
 }
 
@@ -103,6 +105,21 @@ pub struct Nodes {
     pub memory: Size,
     pub fence_agent: String,
     pub trace: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Metrics {
+    pub enabled: bool,
+    pub store_port: u16,
+    pub master_port: u16,
+    pub node_port: u16,
+}
+
+impl Default for Metrics {
+    fn default() -> Self {
+        Self { enabled: false, store_port: 7410, master_port: 7411, node_port: 7412 }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
@@ -170,6 +187,7 @@ impl Config {
             },
             nodes: Nodes { memory: Size(256 << 20), fence_agent: String::new(), trace: false },
             fence_agent: FenceAgent::default(),
+            metrics: Metrics::default(),
             local: None,
         }
     }
@@ -322,6 +340,10 @@ impl Config {
                 &self.fence_agent.machines,
                 r#"{ render-01 = { plug = "1" } }"#
             ),
+            metrics = self.metrics.enabled,
+            store_metrics = self.metrics.store_port,
+            master_metrics = self.metrics.master_port,
+            node_metrics = self.metrics.node_port,
         );
         if let Some(Local { nodes, addresses }) = &self.local {
             text += &format!(

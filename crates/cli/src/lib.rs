@@ -3,12 +3,14 @@
 mod bench;
 mod certify;
 mod config;
+mod demo;
 mod grow;
 mod helper;
 mod init;
 mod inspect;
 mod local;
 mod manual;
+mod metrics;
 mod orders;
 mod ownership;
 mod progress;
@@ -41,6 +43,8 @@ enum Command {
     Status(inspect::status::Arguments),
     /// Show the locks that someone is waiting for, and who holds them
     Locks(inspect::locks::Arguments),
+    /// Watch the hottest paths and the busiest nodes
+    Top(inspect::top::Arguments),
     /// Cut a node off from the disk and free its locks; it loses what it has not synced
     Fence(orders::FenceArguments),
     /// Have a master hand its locks to the others, and stand by
@@ -67,6 +71,8 @@ enum Command {
     Supervise,
     #[command(hide = true)]
     Tend(helper::tend::Arguments),
+    /// Render on a throwaway cluster, kill a node and a master meanwhile, and check every answer
+    Demo(demo::Arguments),
     /// Measure the cluster, and check its answers
     #[command(subcommand)]
     Bench(bench::Bench),
@@ -88,6 +94,7 @@ pub fn main() -> ExitCode {
     match run(&usage::parse()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) if error.is::<AlreadyReported>() => ExitCode::FAILURE,
+        Err(error) if error.is::<inspect::NeedsAttention>() => ExitCode::from(3),
         Err(error) => {
             eprintln!("glockworks: {}", one_line(&error));
             ExitCode::FAILURE
@@ -103,6 +110,7 @@ fn run(command: &Command) -> Result<()> {
         Command::Down(arguments) => local::down::run(arguments),
         Command::Status(arguments) => inspect::status::run(arguments),
         Command::Locks(arguments) => inspect::locks::run(arguments),
+        Command::Top(arguments) => inspect::top::run(arguments),
         Command::Fence(arguments) => orders::fence(arguments),
         Command::Drain(arguments) => orders::drain(arguments),
         Command::Fsck(arguments) => volume::fsck(arguments),
@@ -116,6 +124,7 @@ fn run(command: &Command) -> Result<()> {
         Command::Mount(arguments) => roles::node::run(arguments),
         Command::Supervise => roles::node::supervise(),
         Command::Tend(arguments) => helper::tend::run(arguments),
+        Command::Demo(arguments) => demo::run(arguments),
         Command::Bench(bench) => bench::run(bench),
         Command::Completions(arguments) => manual::completions(arguments),
         Command::Manual(arguments) => manual::pages(arguments),

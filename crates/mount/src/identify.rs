@@ -23,6 +23,7 @@ use crate::cache::{KernelCache, open_node};
 /// Opening the mount is a call like any other, and waits if the root's lock or the disk is stuck.
 const PATIENCE: Duration = Duration::from_millis(600);
 const MOST_STUCK_THREADS: usize = 4;
+const MOST_ANCESTORS: usize = 6;
 
 static NAMING: AtomicUsize = AtomicUsize::new(0);
 
@@ -34,9 +35,10 @@ pub fn identifier(mount_point: PathBuf, cache: Rc<KernelCache>) -> Identifier {
         let processes = blocking::start(move || {
             threads.into_iter().map(|thread| (thread, process_of(thread))).collect()
         });
+        let root = (cache.root.get().0, "/".to_owned());
         join(timeout(PATIENCE, paths), timeout(PATIENCE, processes))
             .map(|(paths, processes)| Identities {
-                paths: paths.unwrap_or_default(),
+                paths: paths.into_iter().flatten().chain([root]).collect(),
                 processes: processes.unwrap_or_default(),
             })
             .boxed_local()
@@ -65,7 +67,9 @@ fn process_of(thread: u32) -> Option<Process> {
         Some(value.split('\t').next()?.to_owned())
     };
     let pid = field(thread, "Tgid")?.parse().ok()?;
+    let parent_of = |&child: &u32| field(child, "PPid")?.parse().ok();
     Some(Process {
+        ancestors: std::iter::successors(parent_of(&pid), parent_of).take(MOST_ANCESTORS).collect(),
         pid,
         command: field(pid, "Name")?,
         user: field(pid, "Uid")?.parse().ok()?,

@@ -1,9 +1,9 @@
 //! Benchmarks that check their own answers.
 
 pub mod locks;
-mod measure;
+pub mod measure;
 mod populate;
-mod render;
+pub mod render;
 
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};

@@ -1,20 +1,27 @@
 //! `locks`: who is waiting, and for whom.
 
-use anyhow::{Context, Result};
-use glockworks_cluster::View;
-use glockworks_lock::{Incarnation, LockDump};
+use std::path::{Component, Path, PathBuf};
+
+use anyhow::Result;
 use glockworks_runtime::block_on;
 use serde::Serialize;
 
-use super::{NOT_RUNNING, print_table};
+use super::asking::Asker;
+use super::contention::{Contended, Holder, Waiter};
+use super::snapshot::{Party, Snapshot};
+use super::text::{printable, span, table};
 use crate::config::ConfigArgument;
-use crate::wiring::Wiring;
-use crate::wording::some_of;
+
+/// Of each lock's holders, and of its waiters. The JSON has them all.
+const MOST_SHOWN: usize = 5;
 
 #[derive(clap::Args)]
+#[command(after_help = "Exit status: 0 if nothing is stuck, 3 if something is, 1 on an error.")]
 pub struct Arguments {
     #[command(flatten)]
     config: ConfigArgument,
+    /// Only this path, the folders above it and all below it: on a mount, or from the volume's root
+    path: Option<PathBuf>,
     /// Show at most this many locks
     #[arg(long, default_value_t = 20)]
     limit: u16,
@@ -23,128 +30,126 @@ pub struct Arguments {
     json: bool,
 }
 
-#[derive(Default, Serialize)]
+#[derive(Serialize)]
 struct Overview {
     held: u64,
-    contended: u64,
-    /// The longest wait comes first.
-    locks: Vec<Lock>,
+    /// These two count what the limit leaves out, too.
+    contended: usize,
+    stuck: usize,
+    locks: Vec<Contended>,
     /// What is missing from the above.
     warnings: Vec<String>,
 }
 
-#[derive(Serialize)]
-struct Lock {
-    lock: String,
-    master: String,
-    mode: String,
-    hot: bool,
-    holders: Vec<Holder>,
-    waiters: Vec<Waiter>,
-}
-
-#[derive(Serialize)]
-struct Holder {
-    node: String,
-    dead: bool,
-    called_back_ms: Option<u128>,
-    waiting_for: Option<String>,
-}
-
-#[derive(Serialize)]
-struct Waiter {
-    node: String,
-    mode: String,
-    waited_ms: u128,
-}
-
 pub fn run(arguments: &Arguments) -> Result<()> {
-    let limit = arguments.limit.into();
-    let status = block_on(Wiring::new(&arguments.config.load()?, None)?.survey(limit))?;
-    let view = status.view.context(NOT_RUNNING)?;
-    let mut overview = Overview::default();
-    for (address, report) in status.masters {
-        let entry = view.masters.values().find(|entry| entry.address == address);
-        let master = entry.map_or_else(|| address.to_string(), |entry| entry.name.clone());
-        let report = match report {
-            Ok(report) => report,
-            Err(error) => {
-                overview.warnings.push(format!("{master}: {error}"));
-                continue;
-            }
-        };
-        overview.held += report.counters.locks;
-        overview.contended += report.counters.contended_locks;
-        overview.locks.extend(report.locks.iter().map(|dump| describe(dump, &master, &view)));
-        if let Some(shard) = report.shards.iter().find(|shard| !shard.awaited.is_empty()) {
-            let awaited = some_of(shard.awaited.iter().map(|&member| name_of(member, &view)));
-            overview.warnings.push(format!("{master} is rebuilding, and waits for {awaited}"));
+    let config = arguments.config.load()?;
+    let snapshot = block_on(async {
+        let asker = Asker::new(&config)?;
+        anyhow::Ok(Snapshot::take(&asker, asker.view().await?).await)
+    })?;
+    let (mut locks, mut warnings) = (snapshot.contention(), snapshot.warnings());
+    if let Some(path) = &arguments.path {
+        let wanted = in_volume(path, &std::env::current_dir()?, &mount_points()?);
+        let nameless = locks.iter().filter(|it| it.inode.is_some() && it.path.is_none()).count();
+        if nameless > 0 {
+            warnings.push(format!(
+                "No node can name the files of {nameless} locks, which are left out"
+            ));
         }
+        locks.retain(|lock| {
+            let path = lock.path.as_deref().map(|path| path.trim_end_matches(" (deleted)"));
+            path.is_some_and(|path| {
+                Path::new(path).starts_with(&wanted) || wanted.starts_with(path)
+            })
+        });
     }
-    overview.locks.sort_by_key(|lock| std::cmp::Reverse(lock.longest_wait_ms()));
-    overview.locks.truncate(limit);
+    let (contended, stuck) = (locks.len(), locks.iter().filter(|lock| lock.stuck).count());
+    locks.truncate(arguments.limit.into());
+    let held = snapshot.masters.values().map(|report| report.counters.locks).sum();
+    let overview = Overview { held, contended, stuck, locks, warnings };
 
     if arguments.json {
         println!("{}", serde_json::to_string(&overview)?);
-        return Ok(());
+    } else {
+        overview.locks.iter().for_each(print);
+        println!("Locks held: {held}. With waiters: {contended}. Stuck: {stuck}.");
+        overview.warnings.iter().for_each(|warning| println!("{warning}."));
     }
-    if !overview.locks.is_empty() {
-        let heading = ["LOCK", "MASTER", "MODE", "LONGEST WAIT", "HOLDERS", "WAITERS"];
-        print_table(heading, overview.locks.iter().map(Lock::row).collect());
-    }
-    println!("Locks held: {}. Locks with waiters: {}.", overview.held, overview.contended);
-    overview.warnings.iter().for_each(|warning| println!("Warning: {warning}"));
-    Ok(())
+    super::verdict(stuck == 0)
 }
 
-fn name_of(member: Incarnation, view: &View) -> String {
-    view.members.get(&member).map_or_else(|| member.to_string(), |entry| entry.name.clone())
-}
+fn print(lock: &Contended) {
+    let Contended { description, kind, master, .. } = lock;
+    let name = if *kind == "glock" { &lock.lock } else { *kind };
+    let host = lock.host.as_ref().map(|host| format!(", hosted by {host}")).unwrap_or_default();
+    let stuck = if lock.stuck { "  STUCK" } else { "" };
+    println!("{}{stuck}  ({name} at {master}{host})", printable(description));
 
-fn describe(dump: &LockDump, master: &str, view: &View) -> Lock {
-    let holder = |&(member, _): &(Incarnation, _)| {
-        let callback = dump.callbacks.iter().find(|callback| callback.member == member);
-        Holder {
-            node: name_of(member, view),
-            dead: !view.is_live(member),
-            called_back_ms: callback.map(|callback| callback.age.as_millis()),
-            waiting_for: callback.and_then(|it| it.excuse).map(|excuse| format!("{excuse:?}")),
-        }
-    };
-    let waiters = dump.waiters.iter().map(|waiter| Waiter {
-        node: name_of(waiter.member, view),
-        mode: waiter.mode.to_string(),
-        waited_ms: waiter.age.as_millis(),
+    let holders = some(&lock.holders, |Holder { party, mode, held_ms, called_back_ms, .. }| {
+        let asked = called_back_ms.map(|ms| format!("called back {} ago", span(ms)));
+        row("holds", mode, party, *held_ms, asked)
     });
-    Lock {
-        lock: dump.lock.to_string(),
-        master: master.to_owned(),
-        mode: dump.mode.to_string(),
-        hot: dump.hot,
-        holders: dump.holders.iter().map(holder).collect(),
-        waiters: waiters.collect(),
+    let waiters = some(&lock.waiters, |Waiter { party, mode, waited_ms }| {
+        row("wants", mode, party, Some(*waited_ms), None)
+    });
+    let heading = ["", "MODE", "NODE", ">PID", "COMMAND", ">FOR", ""];
+    table(heading, holders.chain(waiters)).iter().for_each(|line| println!("  {line}"));
+    for (place, link) in lock.chain.iter().enumerate() {
+        let lead = if place == 0 { "chain" } else { "   ->" };
+        println!(
+            "  {lead}  {}",
+            printable(&format!("{} waits for {}", link.waiter, link.waits_for))
+        );
     }
+    println!("  root   {}\n", printable(&lock.root.explanation));
 }
 
-impl Lock {
-    fn longest_wait_ms(&self) -> u128 {
-        self.waiters.iter().map(|waiter| waiter.waited_ms).max().unwrap_or(0)
-    }
+fn some<T>(all: &[T], row: impl Fn(&T) -> [String; 7]) -> impl Iterator<Item = [String; 7]> {
+    let rest = all.len().checked_sub(MOST_SHOWN).filter(|&rest| rest > 0).map(|rest| {
+        std::array::from_fn(
+            |column| if column == 2 { format!("{rest} more") } else { String::new() },
+        )
+    });
+    all.iter().take(MOST_SHOWN).map(row).chain(rest)
+}
 
-    fn row(&self) -> [String; 6] {
-        let holder = |holder: &Holder| match (&holder.waiting_for, holder.called_back_ms) {
-            _ if holder.dead => format!("{} (being fenced)", holder.node),
-            (Some(what), _) => format!("{} (waits for {what})", holder.node),
-            (None, Some(ms)) => format!("{} (called back {ms} ms ago)", holder.node),
-            (None, None) => holder.node.clone(),
-        };
-        [
-            self.lock.clone(),
-            self.master.clone(),
-            format!("{}{}", self.mode, if self.hot { ", hot" } else { "" }),
-            format!("{} ms", self.longest_wait_ms()),
-            some_of(self.holders.iter().map(holder)),
-            some_of(self.waiters.iter().map(|waiter| format!("{} {}", waiter.node, waiter.mode))),
-        ]
-    }
+fn row(
+    verb: &str,
+    mode: &str,
+    party: &Party,
+    ms: Option<u64>,
+    note: Option<String>,
+) -> [String; 7] {
+    let or_dash = |text: Option<String>| text.unwrap_or("-".to_owned());
+    [
+        verb.to_owned(),
+        mode.to_owned(),
+        party.node.clone(),
+        or_dash(party.pid.map(|pid| pid.to_string())),
+        or_dash(party.command.clone()),
+        or_dash(ms.map(span)),
+        party.doing.iter().cloned().chain(note).collect::<Vec<_>>().join("; "),
+    ]
+}
+
+fn mount_points() -> Result<Vec<PathBuf>> {
+    let mut mounts = procfs::mounts()?;
+    mounts.retain(|mount| mount.fs_vfstype == "fuse.glockworks");
+    Ok(mounts.into_iter().map(|mount| mount.fs_file.into()).collect())
+}
+
+/// By spelling alone, since asking a stuck mount about the path would hang. So no link is followed.
+pub(super) fn in_volume(path: &Path, here: &Path, mount_points: &[PathBuf]) -> PathBuf {
+    let from_root = |path: &Path| {
+        path.components().fold(PathBuf::from("/"), |mut whole, part| {
+            match part {
+                Component::Normal(name) => whole.push(name),
+                Component::ParentDir => drop(whole.pop()),
+                Component::RootDir | Component::CurDir | Component::Prefix(_) => {}
+            }
+            whole
+        })
+    };
+    let whole = from_root(&here.join(path));
+    from_root(mount_points.iter().find_map(|mount| whole.strip_prefix(mount).ok()).unwrap_or(path))
 }

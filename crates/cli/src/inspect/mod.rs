@@ -1,21 +1,34 @@
-//! `status` and `locks`: looking at a running cluster from outside. Neither waits for what is broken.
+//! `status`, `locks` and `top`: looking at a running cluster from outside.
+//!
+//! They touch no mount, and every question has a deadline, so none of them waits for what is broken.
+//! `asking` puts the questions. A `snapshot` holds the answers about waits, from which `contention`
+//! lists what is fought over and `chain` follows each wait to its root.
 
+mod asking;
+mod chain;
+mod contention;
 pub mod locks;
+mod snapshot;
 pub mod status;
+#[cfg(test)]
+mod tests;
+mod text;
+pub mod top;
+
+use std::time::Duration;
+
+use anyhow::Result;
 
 const NOT_RUNNING: &str = "neither etcd nor any master answers, so the cluster is not running";
 
-fn print_table<const COLUMNS: usize>(heading: [&str; COLUMNS], rows: Vec<[String; COLUMNS]>) {
-    let rows: Vec<_> = std::iter::once(heading.map(str::to_owned)).chain(rows).collect();
-    let width = |column: usize| rows.iter().map(|row| row[column].len()).max().unwrap_or(0);
-    let widths: [usize; COLUMNS] = std::array::from_fn(width);
-    for row in &rows {
-        let cells = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  "));
-        println!("{}", cells.collect::<String>().trim_end());
-    }
-}
+/// No wait for the cluster is this long unless something has failed or is overloaded.
+const STUCK: Duration = Duration::from_secs(3);
 
-/// Puts node-2 before node-10.
-fn natural_order(name: &str) -> (usize, String) {
-    (name.len(), name.to_owned())
+/// The command worked, and has shown something that is wrong. It has an exit status of its own.
+#[derive(Debug, thiserror::Error)]
+#[error("something needs attention")]
+pub struct NeedsAttention;
+
+fn verdict(is_well: bool) -> Result<()> {
+    if is_well { Ok(()) } else { Err(NeedsAttention.into()) }
 }

@@ -45,6 +45,9 @@ pub struct Settings {
     /// Record every change of a lock's mode in DIR/trace
     #[arg(long)]
     trace: bool,
+    /// Serve metrics for Prometheus, on the ports that DIR/cluster.toml gives
+    #[arg(long)]
+    metrics: bool,
 }
 
 impl Settings {
@@ -83,6 +86,7 @@ impl Settings {
         config.nodes.memory = self.node_memory.unwrap_or(config.nodes.memory);
         config.nodes.trace |= self.trace;
         config.store.iter_mut().for_each(|store| store.lose_unflushed |= self.lose_unflushed);
+        config.metrics.enabled |= self.metrics;
         config.validate()?;
         Ok(config)
     }

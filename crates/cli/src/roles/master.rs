@@ -8,6 +8,7 @@ use glockworks_runtime::block_on;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::config::{ConfigArgument, HotPolicy};
+use crate::metrics;
 use crate::wiring::Wiring;
 
 /// What a master needs, at most, to remember that one node holds one lock.
@@ -41,9 +42,15 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     super::become_daemon(&name);
     block_on(async {
         let store = Rc::new(wiring.view_store()?);
+        let network = wiring.network();
+        if config.metrics.enabled {
+            let at = (address.ip(), config.metrics.master_port).into();
+            let fill = async move |page: &mut _| metrics::master(page, &wiring, address).await;
+            metrics::serve(at, "master", &name, fill);
+        }
         let settings = MasterSettings { name, address, locks };
         let mut stop = signal(SignalKind::terminate())?;
-        run_master_until(wiring.network(), store, settings, stop.recv()).await?;
+        run_master_until(network, store, settings, stop.recv()).await?;
         Ok(())
     })
 }

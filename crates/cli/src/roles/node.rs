@@ -12,6 +12,7 @@ use glockworks_runtime::block_on;
 use nix::errno::Errno;
 
 use crate::config::{Config, ConfigArgument};
+use crate::metrics;
 use crate::wiring::{Wiring, own_address};
 
 const ROUTE_POLL: Duration = Duration::from_millis(250);
@@ -73,6 +74,11 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         let (mut environment, member) = wiring.membership(&name).await?;
         if let Some(path) = config.trace_file(&name)? {
             environment.trace = Some(Rc::new(TraceFile::open(path)?));
+        }
+        if config.metrics.enabled {
+            let observer = Rc::clone(&environment.observer);
+            let fill = async move |page: &mut _| metrics::node(page, &observer, &wiring).await;
+            metrics::serve((address, config.metrics.node_port).into(), "node", &name, fill);
         }
         let settings = NodeSettings {
             member,

@@ -1,9 +1,13 @@
 //! `store`. Every start is a recovery, so any signal is a fine way to stop it.
 
+use std::rc::Rc;
+
 use anyhow::{Result, bail};
 use glockworks_disk::{Store, StoreError, StoreSettings};
+use glockworks_runtime::block_on;
 
 use crate::config::{Config, ConfigArgument};
+use crate::metrics;
 use crate::wiring::Wiring;
 
 #[derive(clap::Args)]
@@ -19,13 +23,23 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     let config = arguments.config.load()?;
     super::check_free(config.store()?.address)?;
     super::become_daemon("the store");
-    start(StoreSettings {
+    let store = start(StoreSettings {
         create_bytes: arguments.create.then_some(config.store()?.size.0),
         lose_unflushed_writes: config.store()?.lose_unflushed,
         trace: config.trace_file("store")?,
         ..settings(&config)?
-    })?
-    .run()
+    })?;
+    if !config.metrics.enabled {
+        store.run();
+    }
+    let (store, folder) = (Rc::new(store), config.store_folder()?);
+    block_on(async {
+        let store = Rc::clone(&store);
+        let at = (store.address().ip(), config.metrics.store_port);
+        let fill = async move |page: &mut _| metrics::store(page, &store.traffic(), &folder);
+        metrics::serve(at.into(), "store", "store", fill);
+        std::future::pending().await
+    })
 }
 
 pub fn settings(config: &Config) -> Result<StoreSettings> {

@@ -21,7 +21,7 @@ fn up_starts_only_what_is_not_running() {
     assert!(farm.is_healthy());
 
     farm.kill("master-1");
-    assert!(farm.run("status").succeeds().contains("attention: master-1"));
+    assert!(farm.run("status").needs_attention().contains("attention: master-1"));
     farm.up("").succeeds();
     for (name, pid) in SERVERS.into_iter().zip(pids) {
         assert_eq!(farm.pid(name) == pid, name != "master-1", "{name}");

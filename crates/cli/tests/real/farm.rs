@@ -60,6 +60,10 @@ impl Job {
         self.child.try_wait().unwrap().is_none()
     }
 
+    pub fn pid(&self) -> u32 {
+        self.child.id()
+    }
+
     pub fn signal(&self, signal: Signal) {
         kill(Pid::from_raw(self.child.id() as i32), signal).unwrap();
     }
@@ -89,9 +93,19 @@ impl Job {
     }
 
     #[track_caller]
-    pub fn fails(mut self) -> String {
+    pub fn fails(self) -> String {
+        self.ends_with(1)
+    }
+
+    #[track_caller]
+    pub fn needs_attention(self) -> String {
+        self.ends_with(3)
+    }
+
+    #[track_caller]
+    fn ends_with(mut self, code: i32) -> String {
         let status = self.wait();
-        assert_eq!(status.code(), Some(1), "{}:\n{}", self.command, self.output());
+        assert_eq!(status.code(), Some(code), "{}:\n{}", self.command, self.output());
         self.output()
     }
 

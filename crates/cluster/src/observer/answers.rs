@@ -187,4 +187,6 @@ pub struct Process {
     pub user: u32,
     /// By a signal or a debugger.
     pub stopped: bool,
+    /// The nearest few, from its parent up.
+    pub ancestors: Vec<u32>,
 }

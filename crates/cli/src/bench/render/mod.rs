@@ -17,7 +17,8 @@ use serde::Serialize;
 
 use super::in_parallel;
 use super::measure::{Waits, nanoseconds, now_ns, positive, rounded};
-use job::{Job, SEARCH_PATH, SHADERS, TEXTURE_FOLDERS, TEXTURE_TILES, Task, shader_source};
+pub use job::Job;
+use job::{SEARCH_PATH, SHADERS, TEXTURE_FOLDERS, TEXTURE_TILES, Task, shader_source};
 use notebook::{Note, Notebook};
 pub use worker::{WorkerArguments, work};
 
@@ -99,19 +100,22 @@ impl Story {
 }
 
 #[derive(Default, Serialize)]
-struct Report {
-    tasks: u64,
-    per_s: f64,
-    p50_ms: f64,
-    p99_ms: f64,
-    max_ms: f64,
-    slowest_node_share: f64,
-    wrong: usize,
-    errors: u64,
-    nodes_with_errors: std::collections::BTreeSet<usize>,
-    hung: u64,
-    missed: u64,
-    checked: bool,
+pub struct Report {
+    pub tasks: u64,
+    pub per_s: f64,
+    pub p50_ms: f64,
+    pub p99_ms: f64,
+    pub max_ms: f64,
+    pub slowest_node_share: f64,
+    pub wrong: usize,
+    pub errors: u64,
+    pub nodes_with_errors: std::collections::BTreeSet<usize>,
+    pub hung: u64,
+    pub missed: u64,
+    pub checked: bool,
+    /// When each task was due, from the start, and how long it took from then.
+    #[serde(skip)]
+    pub timeline_ns: Vec<(u64, u64)>,
 }
 
 pub fn run(arguments: &Arguments) -> Result<()> {
@@ -124,18 +128,22 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         rate: arguments.rate,
         textures: arguments.textures,
     };
+    let report = perform(&job, |_| ())?;
+    report.print();
+    println!("  Its files      {}", job.seen_from(0).root().display());
+    super::conclude(&report, arguments.json, report.is_faultless())
+}
+
+/// Calls `meanwhile` with the time of the start, once the workers have been set going.
+pub fn perform(job: &Job, meanwhile: impl FnOnce(u64)) -> Result<Report> {
     let root = job.seen_from(0).root().to_owned();
-    prepare(&job).with_context(|| format!("cannot prepare {}", root.display()))?;
-    let (start_ns, stories) = render(&job)?;
+    prepare(job).with_context(|| format!("cannot prepare {}", root.display()))?;
+    let (start_ns, stories) = render(job, meanwhile)?;
 
     println!("Checking every tile, output and log line");
-    let checked = check::check(&job, &stories)
+    let checked = check::check(job, &stories)
         .inspect_err(|error| eprintln!("The check could not finish: {error:#}"));
-    let report = report(&job, start_ns, &stories, checked.ok());
-    report.print();
-    println!("  Its files      {}", root.display());
-    let faults = report.wrong as u64 + report.errors + report.hung + report.missed;
-    super::conclude(&report, arguments.json, report.checked && faults == 0)
+    Ok(report(job, start_ns, &stories, checked.ok()))
 }
 
 fn prepare(job: &Job) -> Result<()> {
@@ -170,7 +178,7 @@ fn prepare(job: &Job) -> Result<()> {
 }
 
 /// Workers are processes, as on a farm. Threads would queue for their shared address space.
-fn render(job: &Job) -> Result<(u64, Vec<Story>)> {
+fn render(job: &Job, meanwhile: impl FnOnce(u64)) -> Result<(u64, Vec<Story>)> {
     let folder = tempfile::tempdir()?;
     let notebook = Notebook(folder.path().to_owned());
     notebook.write_job(job)?;
@@ -194,6 +202,7 @@ fn render(job: &Job) -> Result<(u64, Vec<Story>)> {
     println!("Rendering for {seconds} s: {} processes on {} mounts", job.workers, mounts.len());
 
     let deadline = Instant::now() + Duration::from_secs_f64(*seconds) + worker::GRACE + PATIENCE;
+    meanwhile(start_ns);
     let mut stories = Vec::new();
     for (number, worker) in (0..).zip(&mut workers) {
         let ending = wait_for(worker, deadline)?;
@@ -226,6 +235,7 @@ fn report(job: &Job, start_ns: u64, stories: &[Story], checked: Option<Vec<Strin
         wrong.extend(story.wrong.iter().map(|complaint| format!("node {node}: {complaint}")));
         for done in &story.done {
             waits.add(done.ended_ns - done.due_ns);
+            report.timeline_ns.push((done.due_ns - start_ns, done.ended_ns - done.due_ns));
             end_ns = end_ns.max(done.ended_ns);
         }
         match &story.ending {
@@ -256,7 +266,11 @@ fn report(job: &Job, start_ns: u64, stories: &[Story], checked: Option<Vec<Strin
 }
 
 impl Report {
-    fn print(&self) {
+    pub fn is_faultless(&self) -> bool {
+        self.checked && self.wrong as u64 + self.errors + self.hung + self.missed == 0
+    }
+
+    pub fn print(&self) {
         let Self { tasks, per_s, p50_ms, p99_ms, max_ms, wrong, errors, hung, missed, .. } = self;
         println!();
         println!("  Tasks          {tasks}, or {per_s:.0} a second");

@@ -1,0 +1,256 @@
+//! `status`: every process, the shards, the space, and whether anything needs attention.
+
+mod processes;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::Result;
+use futures::future::{join_all, join4};
+use glockworks_cluster::observer::{Question, Summary};
+use glockworks_cluster::{ClusterStatus, Incarnation, MemberState, View, ViewStore};
+use glockworks_fs::interface::Usage;
+use glockworks_runtime::{block_on, timeout};
+use indicatif::{HumanBytes, HumanCount};
+use serde::Serialize;
+
+use self::processes::{Process, State};
+use super::asking::Asker;
+use super::text::{milliseconds, span, table};
+use super::{NOT_RUNNING, STUCK};
+use crate::config::{Config, ConfigArgument};
+use crate::wiring::Wiring;
+use crate::wording::some_of;
+
+const PATIENCE: Duration = Duration::from_secs(2);
+const NEARLY_FULL_PERCENT: u64 = 95;
+
+#[derive(clap::Args)]
+#[command(after_help = "Exit status: 0 if all is well, 3 if something needs attention, 1 if the \
+    cluster is not running or on an error.")]
+pub struct Arguments {
+    #[command(flatten)]
+    config: ConfigArgument,
+    /// Print one line of JSON
+    #[arg(long)]
+    json: bool,
+}
+
+type Summaries = BTreeMap<Incarnation, Summary>;
+
+#[derive(Serialize)]
+struct Status {
+    healthy: bool,
+    /// Why not, in words.
+    problems: Vec<String>,
+    /// Of the view. `None` if the cluster is not running.
+    epoch: Option<u64>,
+    store: Process,
+    etcd: Vec<Process>,
+    masters: Vec<Process>,
+    nodes: Vec<Process>,
+    shards: Shards,
+    fencings: Vec<Fencing>,
+    space: Option<Space>,
+}
+
+#[derive(Default, Serialize)]
+struct Shards {
+    granting: usize,
+    rebuilding: usize,
+    /// They have no master, or one that does not answer.
+    unserved: usize,
+}
+
+#[derive(Serialize)]
+struct Fencing {
+    node: String,
+    cause: String,
+    by: Option<String>,
+    /// These two are the word of the node that does it.
+    step: Option<String>,
+    running_ms: Option<u64>,
+}
+
+#[derive(Clone, Copy, Serialize)]
+struct Space {
+    total_bytes: u64,
+    free_bytes: u64,
+    total_inodes: u64,
+    free_inodes: u64,
+}
+
+pub fn run(arguments: &Arguments) -> Result<()> {
+    let mut status = block_on(gather(&arguments.config.load()?))?;
+    status.problems = status.problems();
+    status.healthy = status.problems.is_empty();
+    if arguments.json {
+        println!("{}", serde_json::to_string(&status)?);
+    } else {
+        status.print();
+    }
+    if status.epoch.is_none() {
+        return Err(crate::AlreadyReported.into());
+    }
+    super::verdict(status.healthy)
+}
+
+async fn gather(config: &Config) -> Result<Status> {
+    let (wiring, asker) = (&Wiring::new(config, None)?, Asker::new(config)?);
+    let etcd = config.etcd.addresses.iter().enumerate().map(async |(index, &address)| {
+        let read = async { Ok(wiring.view_store_at(&[address])?.read().await.map(|_| "")?.into()) };
+        Process::new(format!("etcd-{index}"), address, ask(read).await)
+    });
+    let mut space = None;
+    let store = ask(async {
+        let disk = wiring.reach_disk().await?;
+        let volume = glockworks_format::read_geometry(&*disk).await?;
+        space = glockworks_fs::read_usage(&*disk).await.ok().map(Space::from);
+        Ok(format!("a volume of {}", HumanBytes(volume.volume_bytes())))
+    });
+    let summaries = async {
+        let view = asker.view().await.ok()?;
+        Some((asker.members::<Summary>(&view, |_| Some(Question::Summary)).await, view))
+    };
+    let (store, etcd, survey, asked) =
+        join4(store, join_all(etcd), wiring.survey(0), summaries).await;
+    let survey = survey?;
+    let (summaries, asked) = asked.map_or_else(Default::default, |(all, view)| (all, Some(view)));
+    Ok(Status {
+        healthy: false,
+        problems: Vec::new(),
+        epoch: survey.view.as_ref().map(|view| view.epoch),
+        store: match (&config.store, &config.device) {
+            (Some(configured), _) => Process::new("store", configured.address, store),
+            (_, Some(device)) if !device.path.exists() => {
+                let detail = "not attached to this machine; the nodes' leases show its health";
+                Process::new("device", None, (State::Elsewhere, detail.into()))
+            }
+            (None, _) => Process::new("device", None, store),
+        },
+        etcd,
+        masters: processes::masters(&survey),
+        nodes: processes::nodes(config, &survey, asked.as_ref(), &summaries),
+        shards: Shards::count(&survey),
+        fencings: survey.view.iter().flat_map(|view| fencings(view, &summaries)).collect(),
+        space,
+    })
+}
+
+async fn ask(question: impl Future<Output = Result<String>>) -> (State, String) {
+    match timeout(PATIENCE, question).await {
+        Ok(Ok(detail)) => (State::Up, detail),
+        Ok(Err(error)) => (State::Down, error.to_string()),
+        Err(_) => (State::Down, "no answer; it may be paused, cut off or without quorum".into()),
+    }
+}
+
+fn fencings(view: &View, summaries: &Summaries) -> impl Iterator<Item = Fencing> {
+    view.members.iter().filter_map(|(&victim, entry)| {
+        let MemberState::Dead { cause, recoverer, .. } = &entry.state else { return None };
+        let theirs = recoverer.iter().flat_map(|by| summaries.get(by));
+        let progress = theirs.flat_map(|it| &it.fencings).find(|it| it.victim == victim);
+        Some(Fencing {
+            node: entry.name.clone(),
+            cause: cause.to_string(),
+            by: recoverer.and_then(|by| Some(view.members.get(&by)?.name.clone())),
+            step: progress.map(|progress| progress.step.clone()),
+            running_ms: progress.map(|progress| milliseconds(progress.age)),
+        })
+    })
+}
+
+impl Shards {
+    fn count(survey: &ClusterStatus) -> Self {
+        let mut shards = Self::default();
+        let reports = || survey.masters.iter().filter_map(|(_, report)| report.as_ref().ok());
+        for (number, owner) in survey.view.iter().flat_map(|view| (0..).zip(&view.shards)) {
+            let report = reports().find(|report| owner.is_some_and(|(id, _)| id == report.id));
+            let dump = report.map(|it| it.shards.iter().find(|dump| dump.shard.0 == number));
+            match dump {
+                Some(Some(dump)) if dump.awaited.is_empty() => shards.granting += 1,
+                Some(_) => shards.rebuilding += 1,
+                None => shards.unserved += 1,
+            }
+        }
+        shards
+    }
+}
+
+impl From<Usage> for Space {
+    fn from(Usage { total_bytes, free_bytes, total_inodes, free_inodes }: Usage) -> Self {
+        Self { total_bytes, free_bytes, total_inodes, free_inodes }
+    }
+}
+
+fn percent_used(free: u64, total: u64) -> u64 {
+    (u128::from(total - free) * 100 / u128::from(total.max(1))) as u64
+}
+
+impl Status {
+    fn all(&self) -> impl Iterator<Item = &Process> {
+        [&self.store].into_iter().chain(&self.etcd).chain(&self.masters).chain(&self.nodes)
+    }
+
+    fn problems(&self) -> Vec<String> {
+        if self.epoch.is_none() {
+            return vec![format!("Stopped: {NOT_RUNNING}")];
+        }
+        let mut problems = Vec::new();
+        let unwell = self.all().filter(|it| !matches!(it.state, State::Up | State::Elsewhere));
+        let unwell = some_of(unwell.map(|it| &it.name));
+        if !unwell.is_empty() {
+            problems.push(format!("In need of attention: {unwell}"));
+        }
+        let is_stuck = |node: &&Process| node.longest_wait_ms >= Some(milliseconds(STUCK));
+        if let Some(longest) =
+            self.nodes.iter().filter(is_stuck).flat_map(|it| it.longest_wait_ms).max()
+        {
+            let (who, longest) =
+                (some_of(self.nodes.iter().filter(is_stuck).map(|it| &it.name)), span(longest));
+            problems.push(format!("Calls on {who} have waited {longest}; see `glockworks locks`"));
+        }
+        if let Some(Space { total_bytes, free_bytes, total_inodes, free_inodes }) = self.space {
+            let used =
+                percent_used(free_bytes, total_bytes).max(percent_used(free_inodes, total_inodes));
+            if used >= NEARLY_FULL_PERCENT {
+                problems.push(format!("The volume is {used}% full; delete something, or grow it"));
+            }
+        }
+        problems
+    }
+
+    fn print(&self) {
+        let rows = self.all().map(|process| {
+            let address = process.address.map(|address| address.to_string()).unwrap_or_default();
+            let state = format!("{:?}", process.state).to_lowercase();
+            [process.name.clone(), address, state, process.detail.clone()]
+        });
+        table(["PROCESS", "ADDRESS", "STATE", ""], rows).iter().for_each(|line| println!("{line}"));
+        println!();
+        if self.epoch.is_some() {
+            let Shards { granting, rebuilding, unserved } = self.shards;
+            println!("Shards   {granting} granting, {rebuilding} rebuilding, {unserved} unserved");
+        }
+        if let Some(Space { total_bytes, free_bytes, total_inodes, free_inodes }) = self.space {
+            let (used, total) = (HumanBytes(total_bytes - free_bytes), HumanBytes(total_bytes));
+            let (files, room) = (HumanCount(total_inodes - free_inodes), HumanCount(total_inodes));
+            let percent = percent_used(free_bytes, total_bytes);
+            println!("Space    {used} of {total} used ({percent}%); {files} of {room} files");
+        }
+        for Fencing { node, by, step, running_ms, .. } in &self.fencings {
+            let progress = match (by, step, running_ms) {
+                (Some(by), Some(step), Some(ms)) => {
+                    format!("by {by}, for {} now; at the step \"{step}\"", span(*ms))
+                }
+                (Some(by), ..) => format!("by {by}, which reports no step in progress"),
+                (None, ..) => "waits for a live node to do it; mount one".to_owned(),
+            };
+            println!("Fencing  {node} {progress}");
+        }
+        self.problems.iter().for_each(|problem| println!("{problem}."));
+        if self.healthy {
+            println!("All is well.");
+        }
+    }
+}

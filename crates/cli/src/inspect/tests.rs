@@ -1,0 +1,27 @@
+//! The rest is tested on real clusters, in `tests/real/seeing.rs`.
+
+use std::path::Path;
+
+use super::locks::in_volume;
+use super::text::table;
+
+#[test]
+fn a_path_is_taken_from_a_mount_or_else_from_the_volumes_root() {
+    let mounts = ["/mnt/farm".into(), "/mnt/farm2".into()];
+    for (path, here, expected) in [
+        ("/mnt/farm/shots/a", "/root", "/shots/a"),
+        ("/mnt/farm2/shots/", "/root", "/shots"),
+        ("/mnt/farm", "/root", "/"),
+        ("../b/./c", "/mnt/farm/shots/a", "/shots/b/c"),
+        ("/shots/a", "/mnt/farm/other", "/shots/a"),
+        ("shots/a", "/root", "/shots/a"),
+    ] {
+        assert_eq!(in_volume(Path::new(path), Path::new(here), &mounts), Path::new(expected));
+    }
+}
+
+#[test]
+fn a_table_aligns_by_characters_and_passes_on_no_escapes() {
+    let rows = [["été".to_owned(), "7".to_owned()], ["\x1b[2J".to_owned(), "1234".to_owned()]];
+    assert_eq!(table(["NAME", ">PID"], rows), ["NAME   PID", "été      7", "?[2J  1234"]);
+}
