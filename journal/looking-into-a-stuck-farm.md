@@ -44,8 +44,10 @@ the 216 offered. Waits passed 5 s before the first kill and reached 22 s, 102 ta
 FAILED. It now runs flat out for 3 s, and offers 30% of that.
 
 The README's picture is its next run, with 8 nodes on the same busy machine, which then carried only 104 tasks a second. The
-stall of a second at 26 s has no fault behind it. It comes at about the 768th task, when the fourth frame is created; the cause
-has not been traced.
+stall of a second at 26 s has no fault behind it. It comes at about the 768th task, when the fourth frame is created. Polling
+`locks` through 70 s at 30 tasks a second, with no faults, caught two more (p99 843 ms, median 35 ms). Each was a `create` that
+wanted `frames` exclusive, behind one shared holder that was emptying its kernel's cache. Probably that holder was waiting out a
+name's timeout ([recalling-names.md](recalling-names.md)), which a folder earns when it changes only every 9 s. That is not mended.
 
 ## Not checked
 
