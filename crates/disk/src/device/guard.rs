@@ -11,6 +11,7 @@
 //!
 //! Every method blocks, and may be repeated after [`Fault::Away`].
 
+use std::collections::BTreeSet;
 use std::sync::OnceLock;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -137,12 +138,11 @@ impl Guard {
         // A path that is down keeps this machine's last key, and would be a way round the fence
         // when it came back. Any key that has lost some of its paths is one that has been given up.
         let paths = |keys: &[Key], key| keys.iter().filter(|&&other| other == key).count();
-        for &other in &after {
-            if other != key && (other == PARKED || paths(&after, other) < paths(&before, other)) {
-                self.remove(reservations, key, other)?;
-            }
-        }
-        Ok(())
+        let is_stale = |&other: &Key| {
+            other != key && (other == PARKED || paths(&after, other) < paths(&before, other))
+        };
+        let stale: BTreeSet<Key> = after.iter().copied().filter(is_stale).collect();
+        stale.into_iter().try_for_each(|other| self.remove(reservations, key, other, false))
     }
 
     fn enrol(&self, reservations: &dyn Reservations, key: Key) -> Result<(), Fault> {
@@ -165,9 +165,9 @@ impl Guard {
         let own = self.key().unwrap_or(PARKED);
         if let Some(reservations) = self.reservations()? {
             keep_reserved(reservations, own)?;
-            self.remove(reservations, own, victim)?;
+            self.remove(reservations, own, victim, true)?;
             if own != PARKED {
-                self.remove(reservations, own, PARKED)?;
+                self.remove(reservations, own, PARKED, false)?;
             }
         }
         // Even if the key had gone already, since that may have been only just now.
@@ -176,8 +176,15 @@ impl Guard {
         self.attachment.flush()
     }
 
-    fn remove(&self, reservations: &dyn Reservations, own: Key, victim: Key) -> Result<(), Fault> {
-        let answer = match reservations.preempt(own, victim, true) {
+    /// A key that has been given up needs no abort, which could only hit its machine's next join.
+    fn remove(
+        &self,
+        reservations: &dyn Reservations,
+        own: Key,
+        victim: Key,
+        abort: bool,
+    ) -> Result<(), Fault> {
+        let answer = match reservations.preempt(own, victim, abort) {
             Err(Fault::Unsupported(_)) if self.fencing == Fencing::WeakReservations => {
                 reservations.preempt(own, victim, false)
             }
