@@ -21,7 +21,7 @@ use std::time::Duration;
 use futures::future::LocalBoxFuture;
 
 pub use allocator::Allocator;
-pub use event_loop::{BusyTime, Source, block_on, next_turn, wake_last};
+pub use event_loop::{BusyTime, Source, block_on, next_turn, try_block_on, wake_last};
 pub use socket::Socket;
 pub use tasks::{Tasks, spawn, yield_now};
 pub use time::{Instant, TimedOut, now, sleep, sleep_until, timeout, timeout_at, wall_clock};

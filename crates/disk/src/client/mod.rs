@@ -5,6 +5,7 @@ mod requests;
 #[cfg(test)]
 mod requests_tests;
 mod session;
+mod wire;
 
 use std::cell::Cell;
 use std::net::SocketAddr;

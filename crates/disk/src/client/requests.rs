@@ -54,7 +54,7 @@ impl Operation {
         }
     }
 
-    fn transfer_bytes(&self) -> u64 {
+    pub fn transfer_bytes(&self) -> u64 {
         match self {
             Self::Change { content: Content::Zeros(_), .. } => 0,
             _ => self.range().end - self.range().start,

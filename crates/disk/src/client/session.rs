@@ -3,18 +3,20 @@
 use std::cell::{Cell, RefCell};
 use std::io;
 use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use bytes::{BufMut, Bytes};
+use bytes::Bytes;
 use futures::FutureExt;
 use glockworks_net::{NetError, Outbox, Stream};
 use glockworks_runtime::{Instant, now, random, sleep, timeout, when_woken};
-use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::sync::oneshot;
 
 use super::StoreClient;
 use super::handshake::{self, HandshakeError};
 use super::requests::{Action, Operation, Requests};
+use super::wire::{self, Signs};
 use crate::extents::Content;
 use crate::nbd::{self, Attach, Attached, Reply, Request, Witness, command, command_flag};
 use crate::{DiskError, Key};
@@ -30,6 +32,10 @@ const SILENT_TICKS_BEFORE_PING: u32 = 2;
 const SILENT_TICKS_BEFORE_RECONNECTING: u32 = 10;
 /// No real request has it, so the reply is ignored.
 const PING_COOKIE: u64 = 0;
+/// Only transfers this long count as parts of a stream.
+const BULK_BYTES: u64 = 512 << 10;
+/// A stream begins with this much in one tick, and ends with less than a quarter of it.
+const STREAM_BYTES: u64 = 16 << 20;
 
 type Caller = oneshot::Sender<Result<Bytes, DiskError>>;
 
@@ -40,7 +46,9 @@ pub struct Session {
     key: Cell<Option<Key>>,
     requests: RefCell<Requests<Caller>>,
     outbox: RefCell<Rc<Outbox>>,
-    heard: Cell<bool>,
+    signs: Arc<Signs>,
+    /// Asked for in long transfers, since the watchdog's last tick.
+    bulk_bytes: Cell<u64>,
 }
 
 impl Session {
@@ -52,7 +60,8 @@ impl Session {
             key: Cell::new(None),
             requests: RefCell::new(Requests::new()),
             outbox: RefCell::default(),
-            heard: Cell::new(false),
+            signs: Arc::default(),
+            bulk_bytes: Cell::new(0),
         }
     }
 
@@ -64,6 +73,10 @@ impl Session {
         &self,
         operation: Operation,
     ) -> impl Future<Output = Result<Bytes, DiskError>> + use<> {
+        if operation.transfer_bytes() >= BULK_BYTES {
+            self.bulk_bytes.update(|bytes| bytes + operation.transfer_bytes());
+            self.signs.streaming.fetch_or(self.bulk_bytes.get() >= STREAM_BYTES, Relaxed);
+        }
         let (caller, answer) = oneshot::channel();
         self.step(|requests| requests.submit(operation, caller, now()));
         answer.map(|answer| answer.unwrap_or_else(|_| Err(closed())))
@@ -115,9 +128,11 @@ impl Session {
     /// Runs until the handle has failed for good.
     pub async fn run(self: Rc<Self>, mut stream: Stream, mut run: Witness) {
         loop {
-            let outcome = self.converse(stream, run).await;
+            let error = self.converse(stream, run).await;
             self.step(Requests::handle_disconnected);
-            let Err(error) = outcome else { return };
+            if self.requests.borrow().failure().is_some() {
+                return;
+            }
             tracing::warn!(%error, "lost the connection to the block store");
             match self.connect().await {
                 Ok((next, attached)) => (stream, run) = (next, attached.witness),
@@ -129,69 +144,61 @@ impl Session {
         }
     }
 
-    async fn converse(&self, stream: Stream, run: Witness) -> io::Result<()> {
-        let (reader, writer) = tokio::io::split(stream);
+    async fn converse(&self, stream: Stream, run: Witness) -> io::Error {
         let outbox = Rc::new(Outbox::default());
         self.outbox.replace(Rc::clone(&outbox));
         self.step(|requests| requests.handle_connected(now()));
-        let outcome = tokio::select! {
+        let take = |reply, payload| self.take_reply(reply, payload, run);
+        let error = tokio::select! {
             biased;
-            outcome = outbox.write_to(writer, || ()) => outcome,
-            outcome = when_woken(self.receive(reader, run)) => outcome,
-            outcome = when_woken(self.watch(&outbox)) => outcome,
+            error = wire::carry(stream, &outbox, &self.signs, take) => error,
+            error = when_woken(self.watch(&outbox)) => error,
         };
         self.outbox.take();
-        outcome
+        error
     }
 
-    async fn receive(&self, mut stream: impl AsyncRead + Unpin, run: Witness) -> io::Result<()> {
-        while self.requests.borrow().failure().is_none() {
-            let reply = Reply::read_attached(&mut stream).await?;
-            self.heard.set(true);
-            let length = reply.payload_bytes as usize;
-            let mut payload = Vec::with_capacity(length).limit(length);
-            while payload.has_remaining_mut() {
-                if stream.read_buf(&mut payload).await? == 0 {
-                    return Err(io::ErrorKind::UnexpectedEof.into());
-                }
-                self.heard.set(true);
+    /// Fails if the connection is of no further use.
+    fn take_reply(&self, reply: Reply, payload: Bytes, run: Witness) -> io::Result<()> {
+        let expected = self.requests.borrow().expected_bytes(reply.cookie);
+        let whole = reply.error != 0 || expected.is_none_or(|bytes| bytes == payload.len() as u64);
+        nbd::require(whole, "a read came back with the wrong length")?;
+        let range = self.requests.borrow().range_of(reply.cookie);
+        let result = match reply.error {
+            0 => Ok(payload),
+            nbd::error::FENCED => Err(DiskError::Fenced),
+            nbd::error::RESERVED => Err(DiskError::Reserved),
+            nbd::error::NO_SPACE => Err(DiskError::NoSpace),
+            nbd::error::INVALID if !range.is_empty() => {
+                Err(DiskError::OutOfRange { offset: range.start, length: range.end - range.start })
             }
-            let range = self.requests.borrow().range_of(reply.cookie);
-            let result = match reply.error {
-                0 => Ok(Bytes::from(payload.into_inner())),
-                nbd::error::FENCED => Err(DiskError::Fenced),
-                nbd::error::RESERVED => Err(DiskError::Reserved),
-                nbd::error::NO_SPACE => Err(DiskError::NoSpace),
-                nbd::error::INVALID if !range.is_empty() => Err(DiskError::OutOfRange {
-                    offset: range.start,
-                    length: range.end - range.start,
-                }),
-                code => Err(DiskError::Failed(format!("error {code}; see the block store's log"))),
-            };
-            let expected = self.requests.borrow().expected_bytes(reply.cookie);
-            let whole = result.is_err() || expected.is_none_or(|bytes| bytes == length as u64);
-            nbd::require(whole, "a read came back with the wrong length")?;
-            self.client.observe(Witness { position: reply.position, ..run });
-            self.step(|requests| requests.handle_reply(reply.cookie, result, now()));
-        }
-        Ok(())
+            code => Err(DiskError::Failed(format!("error {code}; see the block store's log"))),
+        };
+        self.client.observe(Witness { position: reply.position, ..run });
+        self.step(|requests| requests.handle_reply(reply.cookie, result, now()));
+        self.requests
+            .borrow()
+            .failure()
+            .map_or(Ok(()), |error| Err(io::Error::other(error.clone())))
     }
 
     /// Fails if the connection has died without a word. The store answers a ping without touching
     /// its disk, so a slow flush is not mistaken for that.
-    async fn watch(&self, outbox: &Outbox) -> io::Result<()> {
+    async fn watch(&self, outbox: &Outbox) -> io::Error {
         let mut silent_ticks = 0;
         while silent_ticks < SILENT_TICKS_BEFORE_RECONNECTING {
             sleep(WATCHDOG_TICK).await;
+            self.signs.streaming.fetch_and(self.bulk_bytes.take() >= STREAM_BYTES / 4, Relaxed);
             let idle = self.requests.borrow().oldest().is_none();
-            silent_ticks = if self.heard.replace(false) || idle { 0 } else { silent_ticks + 1 };
+            silent_ticks =
+                if self.signs.heard.swap(false, Relaxed) || idle { 0 } else { silent_ticks + 1 };
             if silent_ticks == SILENT_TICKS_BEFORE_PING {
                 let ping =
                     Request { command: command::PING, cookie: PING_COOKIE, ..Default::default() };
                 outbox.append(|buffer| ping.encode(buffer));
             }
         }
-        Err(io::Error::new(io::ErrorKind::TimedOut, "it has stopped answering"))
+        io::Error::new(io::ErrorKind::TimedOut, "it has stopped answering")
     }
 
     fn step(&self, event: impl FnOnce(&mut Requests<Caller>)) {

@@ -52,11 +52,16 @@ thread_local! {
 /// # Panics
 /// If the process has no file descriptors or threads left, or this thread already runs a loop.
 pub fn block_on<T>(main: impl Future<Output = T>) -> T {
-    const ADVICE: &str = "cannot create an event loop; raise the limits on open files and threads";
+    try_block_on(main)
+        .expect("cannot create an event loop; raise the limits on open files and threads")
+}
+
+/// As [`block_on`], for a process that can do without this loop.
+pub fn try_block_on<T>(main: impl Future<Output = T>) -> io::Result<T> {
     let mut side = tokio::runtime::Builder::new_multi_thread();
-    let side = side.worker_threads(1).thread_name("side-loop").enable_all().build().expect(ADVICE);
+    let side = side.worker_threads(1).thread_name("side-loop").enable_all().build()?;
     let _entered = side.enter();
-    let mut event_loop = EventLoop::open().expect(ADVICE);
+    let mut event_loop = EventLoop::open()?;
     let mut main = pin!(main);
     let main_waker = wakers::for_task(MAIN);
     loop {
@@ -68,7 +73,7 @@ pub fn block_on<T>(main: impl Future<Output = T>) -> T {
                 } else if let Poll::Ready(output) =
                     main.as_mut().poll(&mut Context::from_waker(&main_waker))
                 {
-                    return output;
+                    return Ok(output);
                 }
             }
         }

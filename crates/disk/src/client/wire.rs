@@ -1,0 +1,149 @@
+//! Moves one connection's bytes: requests out, whole replies in.
+//!
+//! That is done on the caller's thread, except while a stream is passing. Then the cipher and the
+//! socket would take half of that thread's time, so the connection goes to a thread of its own. It
+//! moves only between two replies, and takes along whatever has not been written yet.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use bytes::{BufMut, Bytes};
+use glockworks_net::{Outbox, Stream};
+use glockworks_runtime::{try_block_on, when_woken};
+use tokio::io::{AsyncRead, AsyncReadExt};
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+
+use crate::nbd::Reply;
+
+/// What the session and whichever thread has the connection tell each other.
+#[derive(Default)]
+pub struct Signs {
+    /// Set whenever bytes come.
+    pub heard: AtomicBool,
+    /// Whether the connection should have a thread of its own.
+    pub streaming: AtomicBool,
+}
+
+enum News {
+    Reply(Reply, Bytes),
+    Over(io::Result<Returned>),
+}
+
+struct Returned {
+    stream: Stream,
+    unwritten: Vec<Bytes>,
+    /// What is still in here comes after `unwritten`.
+    unfetched: UnboundedReceiver<Vec<Bytes>>,
+}
+
+/// Runs until the connection or `take` fails. Dropping the future closes the connection.
+pub async fn carry(
+    mut stream: Stream,
+    outbox: &Outbox,
+    signs: &Arc<Signs>,
+    mut take: impl FnMut(Reply, Bytes) -> io::Result<()>,
+) -> io::Error {
+    loop {
+        if let Err(error) = pump(&mut stream, outbox, signs, false, &mut take).await {
+            return error;
+        }
+        match Box::pin(pump_aside(stream, outbox, signs, &mut take)).await {
+            Ok(returned) => stream = returned,
+            Err(error) => return error,
+        }
+    }
+}
+
+/// Ends well after the first reply at which the connection belongs on the other thread.
+async fn pump(
+    stream: &mut Stream,
+    outbox: &Outbox,
+    signs: &Signs,
+    is_aside: bool,
+    mut take: impl FnMut(Reply, Bytes) -> io::Result<()>,
+) -> io::Result<()> {
+    let (mut reader, writer) = tokio::io::split(stream);
+    let receive = async {
+        loop {
+            let (reply, payload) = read_reply(&mut reader, &signs.heard).await?;
+            take(reply, payload)?;
+            if signs.streaming.load(Ordering::Relaxed) != is_aside {
+                return Ok(());
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        outcome = outbox.write_to(writer, || ()) => outcome,
+        outcome = when_woken(receive) => outcome,
+    }
+}
+
+async fn read_reply(
+    stream: &mut (impl AsyncRead + Unpin),
+    heard: &AtomicBool,
+) -> io::Result<(Reply, Bytes)> {
+    let reply = Reply::read_attached(stream).await?;
+    heard.store(true, Ordering::Relaxed);
+    let length = reply.payload_bytes as usize;
+    let mut payload = Vec::with_capacity(length).limit(length);
+    while payload.has_remaining_mut() {
+        if stream.read_buf(&mut payload).await? == 0 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        heard.store(true, Ordering::Relaxed);
+    }
+    Ok((reply, payload.into_inner().into()))
+}
+
+/// Lends the connection to a new thread, which ends when this does.
+async fn pump_aside(
+    stream: Stream,
+    outbox: &Outbox,
+    signs: &Arc<Signs>,
+    mut take: impl FnMut(Reply, Bytes) -> io::Result<()>,
+) -> io::Result<Stream> {
+    let ((outgoing, to_write), (tell, mut news)) = (unbounded_channel(), unbounded_channel());
+    let signs = Arc::clone(signs);
+    std::thread::Builder::new().name("disk-stream".into()).spawn(move || {
+        let outcome = try_block_on(borrow(stream, to_write, &signs, &tell)).flatten();
+        let _nobody_waits = tell.send(News::Over(outcome));
+    })?;
+    let Returned { stream, mut unwritten, mut unfetched } = loop {
+        tokio::select! {
+            biased;
+            () = outbox.has_more() => drop(outgoing.send(outbox.take_unwritten())),
+            news = news.recv() => match news.expect("the thread says when it is over") {
+                News::Reply(reply, payload) => take(reply, payload)?,
+                News::Over(outcome) => break outcome?,
+            },
+        }
+    };
+    unwritten.extend(std::iter::from_fn(|| unfetched.try_recv().ok()).flatten());
+    unwritten.extend(outbox.take_unwritten());
+    unwritten.into_iter().for_each(|bytes| outbox.push(bytes));
+    Ok(stream)
+}
+
+async fn borrow(
+    mut stream: Stream,
+    mut to_write: UnboundedReceiver<Vec<Bytes>>,
+    signs: &Signs,
+    tell: &UnboundedSender<News>,
+) -> io::Result<Returned> {
+    let outbox = Outbox::default();
+    let abandoned = || io::Error::from(io::ErrorKind::ConnectionAborted);
+    let pass_on = |reply, payload| tell.send(News::Reply(reply, payload)).map_err(|_| abandoned());
+    let fetch = async {
+        while let Some(pieces) = to_write.recv().await {
+            pieces.into_iter().for_each(|bytes| outbox.push(bytes));
+        }
+    };
+    tokio::select! {
+        biased;
+        () = fetch => return Err(abandoned()),
+        outcome = pump(&mut stream, &outbox, signs, true, pass_on) => outcome?,
+    }
+    Ok(Returned { stream, unwritten: outbox.take_unwritten(), unfetched: to_write })
+}
