@@ -11,6 +11,7 @@ mod error;
 mod framing;
 mod hello;
 mod outbox;
+mod stream;
 mod tcp;
 mod tls;
 mod transport;
@@ -23,6 +24,7 @@ pub use connection::{
 pub use error::NetError;
 pub use hello::PROTOCOL_VERSION;
 pub use outbox::Outbox;
+pub use stream::{SharedStream, Stream};
 pub use tcp::TcpNetwork;
 pub use tls::Tls;
-pub use transport::{Stream, Transport};
+pub use transport::Transport;

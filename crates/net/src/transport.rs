@@ -7,12 +7,12 @@ use std::time::Duration;
 use glockworks_runtime::{Socket, sleep, timeout};
 use rustls::pki_types::ServerName;
 use socket2::{Domain, SockRef, TcpKeepalive, Type};
-use tokio::io::{AsyncRead, AsyncWrite, BufReader};
+use tokio::io::BufReader;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::certificates::MEMBER_NAME;
-use crate::{NetError, Tls};
+use crate::{NetError, Stream, Tls};
 
 /// Short, because a fresh attempt notices a mended link sooner than TCP's own back-off does.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -20,13 +20,6 @@ const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
 const DEAD_PEER_TIMEOUT: Duration = Duration::from_secs(30);
 const ACCEPT_RETRY_PAUSE: Duration = Duration::from_millis(100);
 const LISTEN_BACKLOG: i32 = 4096;
-
-pub trait Duplex: AsyncRead + AsyncWrite + Unpin + Send {}
-
-impl<T: AsyncRead + AsyncWrite + Unpin + Send> Duplex for T {}
-
-/// Reads are buffered. Writes need a flush.
-pub type Stream = Box<dyn Duplex>;
 
 /// How one process makes and accepts connections.
 #[derive(Clone, Debug)]

@@ -1,7 +1,7 @@
 //! A connected stream socket on the machine's event loop.
 
 use std::io::{self, IoSlice};
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
@@ -14,13 +14,39 @@ use crate::Source;
 const MOST_SLICES: usize = 1024;
 
 /// It belongs to the loop that polled it last, so it can move between threads.
-pub struct Socket(Source<OwnedFd>);
+pub struct Socket {
+    source: Source<OwnedFd>,
+    /// How many bytes should have come before a reader is woken, and how many the kernel was told.
+    low_water: usize,
+    kernels_low_water: usize,
+}
 
 impl Socket {
     pub fn new(socket: impl Into<OwnedFd>) -> io::Result<Self> {
         let socket = socket.into();
         rustix::io::ioctl_fionbio(&socket, true)?;
-        Ok(Self(Source::new(socket)))
+        Ok(Self { source: Source::new(socket), low_water: 1, kernels_low_water: 1 })
+    }
+
+    /// From now on, a read that has to wait does so until this many bytes have come, or the end.
+    pub fn wake_reader_at(&mut self, bytes: usize) {
+        self.low_water = bytes;
+    }
+
+    /// If enough has come already, the kernel reports that at once.
+    #[cold]
+    #[expect(unsafe_code, reason = "there is no safe wrapper for this option")]
+    fn tell_low_water(&mut self) -> io::Result<()> {
+        let (socket, bytes) = (self.source.get_ref().as_raw_fd(), self.low_water as libc::c_int);
+        let (value, size) = ((&raw const bytes).cast(), size_of_val(&bytes) as libc::socklen_t);
+        // SAFETY: the call only reads `bytes`, which has that size and outlives it.
+        if unsafe { libc::setsockopt(socket, libc::SOL_SOCKET, libc::SO_RCVLOWAT, value, size) }
+            != 0
+        {
+            return Err(io::Error::last_os_error());
+        }
+        self.kernels_low_water = self.low_water;
+        Ok(())
     }
 }
 
@@ -34,9 +60,13 @@ impl AsyncRead for Socket {
         // SAFETY: `recv` only ever initialises the room.
         let room = unsafe { buffer.unfilled_mut() };
         let receive = |socket: &OwnedFd| Ok(net::recv(socket, &mut *room, RecvFlags::empty())?.1);
-        let length = ready!(self.0.poll_read(context, receive))?;
+        let received = self.source.poll_read(context, receive);
+        if received.is_pending() && self.low_water != self.kernels_low_water {
+            self.tell_low_water()?;
+        }
+        let length = ready!(received)?;
         if (1..room.len()).contains(&length) {
-            self.0.note_short_read();
+            self.source.note_short_read();
         }
         // SAFETY: the kernel has just filled that many bytes.
         unsafe { buffer.assume_init(length) };
@@ -52,7 +82,7 @@ impl AsyncWrite for Socket {
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
         let send = |socket: &OwnedFd| Ok(net::send(socket, bytes, SendFlags::NOSIGNAL)?);
-        self.0.poll_write(context, send)
+        self.source.poll_write(context, send)
     }
 
     /// `writev` would go through the file layer first, which is more code to bring into the cache.
@@ -68,7 +98,7 @@ impl AsyncWrite for Socket {
         let send = |socket: &OwnedFd| {
             Ok(net::sendmsg(socket, slices, &mut Default::default(), SendFlags::NOSIGNAL)?)
         };
-        self.0.poll_write(context, send)
+        self.source.poll_write(context, send)
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -80,6 +110,6 @@ impl AsyncWrite for Socket {
     }
 
     fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Poll::Ready(Ok(net::shutdown(self.0.get_ref(), Shutdown::Write)?))
+        Poll::Ready(Ok(net::shutdown(self.source.get_ref(), Shutdown::Write)?))
     }
 }

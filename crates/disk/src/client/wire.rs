@@ -9,9 +9,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::{BufMut, Bytes};
-use glockworks_net::{Outbox, Stream};
+use glockworks_net::{Outbox, SharedStream, Stream};
 use glockworks_runtime::{try_block_on, when_woken};
-use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use crate::nbd::Reply;
@@ -63,10 +62,10 @@ async fn pump(
     is_aside: bool,
     mut take: impl FnMut(Reply, Bytes) -> io::Result<()>,
 ) -> io::Result<()> {
-    let (mut reader, writer) = tokio::io::split(stream);
+    let stream = SharedStream::new(stream);
     let receive = async {
         loop {
-            let (reply, payload) = read_reply(&mut reader, &signs.heard).await?;
+            let (reply, payload) = read_reply(&stream, &signs.heard).await?;
             take(reply, payload)?;
             if signs.streaming.load(Ordering::Relaxed) != is_aside {
                 return Ok(());
@@ -75,25 +74,20 @@ async fn pump(
     };
     tokio::select! {
         biased;
-        outcome = outbox.write_to(writer, || ()) => outcome,
+        outcome = outbox.write_to(&stream, || ()) => outcome,
         outcome = when_woken(receive) => outcome,
     }
 }
 
 async fn read_reply(
-    stream: &mut (impl AsyncRead + Unpin),
+    mut stream: &SharedStream<'_>,
     heard: &AtomicBool,
 ) -> io::Result<(Reply, Bytes)> {
-    let reply = Reply::read_attached(stream).await?;
+    let reply = Reply::read_attached(&mut stream).await?;
     heard.store(true, Ordering::Relaxed);
     let length = reply.payload_bytes as usize;
     let mut payload = Vec::with_capacity(length).limit(length);
-    while payload.has_remaining_mut() {
-        if stream.read_buf(&mut payload).await? == 0 {
-            return Err(io::ErrorKind::UnexpectedEof.into());
-        }
-        heard.store(true, Ordering::Relaxed);
-    }
+    stream.read_payload(&mut payload, || heard.store(true, Ordering::Relaxed)).await?;
     Ok((reply, payload.into_inner().into()))
 }
 

@@ -8,9 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use glockworks_net::{NetError, Outbox, Stream};
+use glockworks_net::{NetError, Outbox, SharedStream, Stream};
 use glockworks_runtime::{Instant, next_turn, now, spawn, timeout, when_woken};
-use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
 
@@ -75,7 +74,7 @@ impl Host {
 
     /// Until the connection ends, or moves to another loop.
     pub async fn serve(self, client: Client) {
-        let Client { stream, peer, gate, history, next_request } = client;
+        let Client { mut stream, peer, gate, history, next_request } = client;
         let connection = Rc::new(Connection {
             host: self,
             gate,
@@ -84,22 +83,21 @@ impl Host {
             open_bytes: Cell::new(0),
             memory_freed: Notify::new(),
         });
-        let (mut reader, mut writer) = tokio::io::split(stream);
+        let shared = SharedStream::new(&mut stream);
         let on_progress = || connection.memory_freed.notify_waiters();
         let outcome = tokio::select! {
             biased;
             // First, so that a client that has been hung up on is sent nothing more.
             () = when_woken(connection.gate.hung_up()) => Ok(None),
-            outcome = connection.outbox.write_to(&mut writer, on_progress) => outcome.map(|()| None),
-            outcome = when_woken(connection.receive(&mut reader, next_request)) => outcome.map(Some),
+            outcome = connection.outbox.write_to(&shared, on_progress) => outcome.map(|()| None),
+            outcome = when_woken(connection.receive(&shared, next_request)) => outcome.map(Some),
         };
         match outcome {
             Ok(next_request @ Some(_)) => {
                 let Connection { host, gate, history, .. } =
                     Rc::into_inner(connection).expect("it moves only with no request open");
                 let home = host.loops.home(gate.id);
-                let client =
-                    Client { stream: reader.unsplit(writer), peer, gate, history, next_request };
+                let client = Client { stream, peer, gate, history, next_request };
                 host.loops.send(home, Message::Moved(client));
             }
             Err(error) if error.kind() == io::ErrorKind::InvalidData => {
@@ -140,7 +138,7 @@ impl Connection {
     /// Returns when the connection is ready to move, with the request to carry on from.
     async fn receive(
         self: &Rc<Self>,
-        mut stream: impl AsyncRead + Unpin,
+        mut stream: &SharedStream<'_>,
         mut next_request: Option<Request>,
     ) -> io::Result<Request> {
         let (mut turn_bytes, mut move_by) = (0, None);
@@ -163,7 +161,7 @@ impl Connection {
             let mut payload = Bytes::new();
             if request.command == command::WRITE {
                 let mut buffer = Buffer::new(request.length as usize);
-                stream.read_exact(&mut buffer).await?;
+                stream.read_payload(&mut &mut buffer[..], || ()).await?;
                 payload = buffer.freeze();
             }
 
