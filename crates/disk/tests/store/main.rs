@@ -6,3 +6,4 @@ mod growing;
 mod moving;
 mod rig;
 mod standard_tools;
+mod streaming;
