@@ -4,7 +4,6 @@ use std::net::SocketAddr;
 use std::rc::Rc;
 use std::task::{Context, Poll};
 
-use bytes::Bytes;
 use futures::future::{LocalBoxFuture, poll_fn};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -68,8 +67,12 @@ pub trait FrameSink {
 
 /// A network's side of a [`Receiver`].
 pub trait FrameSource {
-    /// Once it has failed, it keeps failing.
-    fn poll_frame(&mut self, context: &mut Context<'_>) -> Poll<Result<Bytes, NetError>>;
+    /// Shows the next frame to `decode`, wherever it lies. Once it has failed, it keeps failing.
+    fn poll_frame(
+        &mut self,
+        context: &mut Context<'_>,
+        decode: &mut dyn FnMut(&[u8]),
+    ) -> Poll<Result<(), NetError>>;
 }
 
 /// The sending half. When its last clone is dropped, the peer gets what was queued and then
@@ -111,8 +114,12 @@ impl Receiver {
     /// Cancel-safe. Messages that came in one read are returned without a task switch. After an
     /// error the connection is of no further use: drop both halves.
     pub async fn receive<Message: DeserializeOwned>(&mut self) -> Result<Message, NetError> {
-        let frame = poll_fn(|context| self.0.poll_frame(context)).await?;
-        postcard::from_bytes(&frame).map_err(|error| {
+        let decoded = poll_fn(|context| {
+            let mut decoded = None;
+            let decode = &mut |frame: &[u8]| decoded = Some(postcard::from_bytes(frame));
+            self.0.poll_frame(context, decode).map_ok(|()| decoded.expect("a frame was shown"))
+        });
+        decoded.await?.map_err(|error| {
             tracing::warn!(%error, "a peer sent a malformed message");
             NetError::Malformed(error)
         })

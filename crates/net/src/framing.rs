@@ -3,20 +3,18 @@
 use std::cell::{Cell, RefCell};
 use std::io;
 use std::net::SocketAddr;
-use std::pin::{Pin, pin};
+use std::pin::Pin;
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker, ready};
 
-use bytes::{Buf, Bytes, BytesMut};
 use glockworks_runtime::Tasks;
-use tokio::io::{AsyncReadExt, AsyncWrite};
+use tokio::io::{AsyncBufRead, AsyncWrite};
 
 use crate::{
     Connection, FrameSink, FrameSource, MAX_FRAME_BYTES, NetError, Outbox, Receiver, Sender, Stream,
 };
 
 const LENGTH_BYTES: usize = 4;
-const READ_BYTES: usize = 4096;
 /// Far above any honest burst, such as a node reporting all its locks to a new master.
 const BACKLOG_LIMIT_BYTES: usize = 256 << 20;
 
@@ -41,7 +39,7 @@ pub fn frame(stream: Stream, peer: SocketAddr) -> Connection {
     });
     Connection {
         sender: Sender::new(Sink(Rc::clone(&link))),
-        receiver: Receiver::new(Source { link, buffer: BytesMut::new() }),
+        receiver: Receiver::new(Source { link, partial: Vec::new() }),
         peer,
     }
 }
@@ -143,48 +141,73 @@ impl Drop for Sink {
 
 struct Source {
     link: Rc<Link>,
-    buffer: BytesMut,
+    /// The start of a frame that did not come in one piece. Most do, and are decoded where they lie.
+    partial: Vec<u8>,
 }
 
 impl FrameSource for Source {
-    fn poll_frame(&mut self, context: &mut Context<'_>) -> Poll<Result<Bytes, NetError>> {
-        while !self.link.is_closed() {
-            let length = self.buffer.first_chunk().map(|bytes| u32::from_be_bytes(*bytes) as usize);
-            match length {
-                Some(length) if length > MAX_FRAME_BYTES => {
-                    self.link.close(NetError::OversizedFrame(length));
-                }
-                Some(length) if self.buffer.len() >= LENGTH_BYTES + length => {
-                    self.buffer.advance(LENGTH_BYTES);
-                    return Poll::Ready(Ok(self.buffer.split_to(length).freeze()));
-                }
-                _ => ready!(self.poll_fill(context, length.unwrap_or(0))),
-            }
+    fn poll_frame(
+        &mut self,
+        context: &mut Context<'_>,
+        decode: &mut dyn FnMut(&[u8]),
+    ) -> Poll<Result<(), NetError>> {
+        let polled = match self.link.stream.borrow_mut().as_mut() {
+            Some(stream) => poll_frame(Pin::new(stream), &mut self.partial, context, decode),
+            None => Poll::Ready(Err(NetError::Closed)),
+        };
+        if polled.is_pending() {
+            self.link.reader.set(Some(context.waker().clone()));
         }
-        Poll::Ready(Err(self.link.cause_of_close.take().unwrap_or(NetError::Closed)))
+        polled.map_err(|cause| {
+            self.link.close(cause);
+            self.link.cause_of_close.take().unwrap_or(NetError::Closed)
+        })
     }
 }
 
-impl Source {
-    /// Reads some more, or closes the link.
-    fn poll_fill(&mut self, context: &mut Context<'_>, frame_bytes: usize) -> Poll<()> {
-        let missing = (LENGTH_BYTES + frame_bytes).saturating_sub(self.buffer.len());
-        self.buffer.reserve(missing.max(READ_BYTES));
-        let read =
-            |mut stream: Pin<&mut Stream>| pin!(stream.read_buf(&mut self.buffer)).poll(context);
-        match self.link.poll_stream(read) {
-            Poll::Pending => {
-                self.link.reader.set(Some(context.waker().clone()));
-                return Poll::Pending;
-            }
-            Poll::Ready(Ok(0)) => self.link.close(NetError::Closed),
-            Poll::Ready(Ok(_)) => {}
-            Poll::Ready(Err(error)) => self.link.close(match error.kind() {
-                io::ErrorKind::UnexpectedEof => NetError::Closed,
-                io::ErrorKind::InvalidData => NetError::Tls(error),
-                _ => NetError::Broken(error),
-            }),
+fn poll_frame(
+    mut stream: Pin<&mut Stream>,
+    partial: &mut Vec<u8>,
+    context: &mut Context<'_>,
+    decode: &mut dyn FnMut(&[u8]),
+) -> Poll<Result<(), NetError>> {
+    loop {
+        let piece = ready!(stream.as_mut().poll_fill_buf(context)).map_err(explain)?;
+        if piece.is_empty() {
+            return Poll::Ready(Err(NetError::Closed));
         }
-        Poll::Ready(())
+        if partial.is_empty()
+            && let Some(whole) = piece.get(..bytes_needed(piece)?)
+        {
+            decode(&whole[LENGTH_BYTES..]);
+            let taken = whole.len();
+            stream.consume(taken);
+            return Poll::Ready(Ok(()));
+        }
+        let missing = bytes_needed(partial)? - partial.len();
+        let taken = missing.min(piece.len());
+        partial.reserve_exact(missing);
+        partial.extend_from_slice(&piece[..taken]);
+        stream.as_mut().consume(taken);
+        if partial.len() == bytes_needed(partial)? {
+            decode(&std::mem::take(partial)[LENGTH_BYTES..]);
+            return Poll::Ready(Ok(()));
+        }
+    }
+}
+
+/// The size of the frame that starts so, or of its length if that is not all there.
+fn bytes_needed(start: &[u8]) -> Result<usize, NetError> {
+    match start.first_chunk().map_or(0, |length| u32::from_be_bytes(*length) as usize) {
+        length if length > MAX_FRAME_BYTES => Err(NetError::OversizedFrame(length)),
+        length => Ok(LENGTH_BYTES + length),
+    }
+}
+
+fn explain(error: io::Error) -> NetError {
+    match error.kind() {
+        io::ErrorKind::UnexpectedEof => NetError::Closed,
+        io::ErrorKind::InvalidData => NetError::Tls(error),
+        _ => NetError::Broken(error),
     }
 }

@@ -7,7 +7,7 @@ use std::task::{Context, Poll};
 
 use bytes::BufMut;
 use glockworks_runtime::Socket;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, BufReader, ReadBuf};
+use tokio::io::{AsyncBufRead, AsyncRead, AsyncReadExt, AsyncWrite, BufReader, ReadBuf};
 use tokio_rustls::{client, server};
 
 /// More than TLS can have taken from the socket while it still has nothing to hand on.
@@ -17,7 +17,7 @@ const LUMP_BYTES: usize = 512 << 10;
 /// Less than this comes in a segment or two anyway.
 const SMALLEST_LUMP_BYTES: usize = 128 << 10;
 
-pub trait Duplex: AsyncRead + AsyncWrite + Unpin + Send {
+pub trait Duplex: AsyncBufRead + AsyncWrite + Unpin + Send {
     fn socket(&mut self) -> &mut Socket;
 }
 

@@ -146,3 +146,28 @@ fn a_malformed_message_is_an_error() {
         assert!(matches!(server.receiver.receive::<bool>().await, Err(NetError::Malformed(_))));
     });
 }
+
+#[test]
+fn a_frame_may_be_cut_anywhere() {
+    run(async {
+        let mut listener = listen(&PLAIN);
+        let mut socket = raw_hello(listener.address(), glockworks_net::PROTOCOL_VERSION).await;
+        socket.set_nodelay(true).unwrap();
+        let mut server = listener.accept().await;
+        let frames = b"\0\0\0\x03\x02ab\0\0\0\0\0\0\0\x02\x01c";
+        for piece_bytes in 1..=frames.len() {
+            let send = async {
+                for piece in frames.chunks(piece_bytes) {
+                    socket.write_all(piece).await.unwrap();
+                    glockworks_runtime::sleep(Duration::from_millis(1)).await;
+                }
+            };
+            let receive = async {
+                assert_eq!(server.receiver.receive::<String>().await.unwrap(), "ab");
+                server.receiver.receive::<()>().await.unwrap();
+                assert_eq!(server.receiver.receive::<String>().await.unwrap(), "c");
+            };
+            futures::join!(send, receive);
+        }
+    });
+}

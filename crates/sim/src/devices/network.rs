@@ -268,13 +268,18 @@ impl Drop for Sink {
 struct Source(Rc<Socket>);
 
 impl FrameSource for Source {
-    fn poll_frame(&mut self, context: &mut Context<'_>) -> Poll<Result<Bytes, NetError>> {
+    fn poll_frame(
+        &mut self,
+        context: &mut Context<'_>,
+        decode: &mut dyn FnMut(&[u8]),
+    ) -> Poll<Result<(), NetError>> {
         let stream = &mut *self.0.incoming.stream.borrow_mut();
         match stream.frames.front_mut() {
             Some((sent, frame)) if Some(*sent) <= stream.arrived => {
                 let frame = frame.take().ok_or(NetError::Closed)?;
                 stream.frames.pop_front();
-                Poll::Ready(Ok(frame))
+                decode(&frame);
+                Poll::Ready(Ok(()))
             }
             _ => {
                 stream.reader = Some(context.waker().clone());
