@@ -65,19 +65,22 @@ impl DataBuffer {
         self.gathered.insert(block, page);
     }
 
-    /// Ends the gathering of one commit. Returns its disk writes, by address.
-    pub(super) fn seal(&mut self) -> Vec<(u64, Bytes)> {
+    /// Ends the gathering of one commit. Returns the blocks of each of its disk writes.
+    pub(super) fn seal(&mut self) -> Vec<Run> {
         self.sealed = std::mem::take(&mut self.gathered);
-        let pages: Vec<_> = self.sealed.iter().collect();
-        pages
-            .chunk_by(|(block, _), (next, _)| **block + 1 == **next)
+        let blocks = Vec::from_iter(self.sealed.keys().copied());
+        blocks
+            .chunk_by(|block, next| block + 1 == *next)
             .flat_map(|run| run.chunks(WRITE_BLOCKS_MAX))
-            .map(|run| {
-                let mut data = BytesMut::with_capacity(run.len() * BLOCK);
-                run.iter().for_each(|(_, page)| data.extend_from_slice(page));
-                (run[0].0 * BLOCK_BYTES, data.freeze())
-            })
+            .map(|run| Run { start: run[0], length: run.len() as u32 })
             .collect()
+    }
+
+    /// The address and contents of one of the writes that [`Self::seal`] returned.
+    pub(super) fn sealed_write(&self, run: Run) -> (u64, Bytes) {
+        let mut data = BytesMut::with_capacity(run.length as usize * BLOCK);
+        self.sealed.range(run.start..run.end()).for_each(|(_, page)| data.extend_from_slice(page));
+        (run.start * BLOCK_BYTES, data.freeze())
     }
 
     pub(super) fn note_written(&mut self) {

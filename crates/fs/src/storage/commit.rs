@@ -17,8 +17,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use bytes::Bytes;
 use futures::future::{try_join, try_join_all};
 use glockworks_disk::DiskError;
-use glockworks_format::BLOCK_BYTES;
 use glockworks_format::journal::{Mark, RecordBuilder, Ring, Write};
+use glockworks_format::{BLOCK_BYTES, Run};
 
 use super::{BLOCK, Owner, Settling, Storage};
 
@@ -26,6 +26,8 @@ use super::{BLOCK, Owner, Settling, Storage};
 const FORCED_WRITES_MAX: usize = 16;
 /// Copying more data than this into a record would cost more than the round trip that it saves.
 const COPIED_DATA_BYTES_MAX: usize = 32 << 10;
+/// Copying this much data together takes long enough for the disk to start on the first of it.
+const STREAMED_BYTES_MIN: usize = 4 << 20;
 /// Placing old blocks rides along with commits that callers wait for, so it goes in small loads.
 const BACKGROUND_PLACEMENTS: usize = 32;
 
@@ -128,19 +130,26 @@ impl<'a> Committer<'a> {
         let forgetting = self.plan_settling(&mut placing, &mut record);
         let number = storage.cache.borrow().gathering();
         let changes = storage.cache.borrow_mut().seal(&mut record);
-        let data = storage.buffer.borrow_mut().seal();
+        let runs = storage.buffer.borrow_mut().seal();
         storage.progress.raise();
 
-        let data_bytes: usize = data.iter().map(|(_, bytes)| bytes.len()).sum();
+        let data_bytes: usize = runs.iter().map(|run| run.length as usize * BLOCK).sum();
         let at_once = forgetting.is_empty()
             && data_bytes <= COPIED_DATA_BYTES_MAX
             && (record.len() + 2 * data_bytes) as u64 + BLOCK_BYTES <= self.ring.free_bytes();
+        let gather =
+            || Vec::from_iter(runs.iter().map(|&run| storage.buffer.borrow().sealed_write(run)));
         if at_once {
+            let data = gather();
             self.copy_data(&data, &mut record);
             let write = self.append(number, &record);
             try_join(self.write_first_step(data, placing), self.write_forced(write)).await?;
         } else {
-            self.write_first_step(data, placing).await?;
+            if data_bytes < STREAMED_BYTES_MIN {
+                self.write_first_step(gather(), placing).await?;
+            } else {
+                self.stream_first_step(&runs, placing).await?;
+            }
             let mut write = self.append(number, &record);
             if write.is_none() && !record.is_empty() {
                 self.place_everything().await?;
@@ -220,6 +229,29 @@ impl<'a> Committer<'a> {
                 .await?;
             disk.flush().await?;
         }
+        placing.into_iter().for_each(|address| cache.borrow_mut().note_placed(address));
+        Ok(())
+    }
+
+    /// The first step of a large commit. Each long write leaves as soon as it has been put together.
+    async fn stream_first_step(
+        &self,
+        runs: &[Run],
+        placing: BTreeSet<u64>,
+    ) -> Result<(), DiskError> {
+        let Storage { disk, cache, buffer, .. } = self.storage;
+        let place = |&address| disk.write(address, cache.borrow().durable_image(address));
+        let mut writes = Vec::from_iter(placing.iter().map(place));
+        for &run in runs {
+            let (address, bytes) = buffer.borrow().sealed_write(run);
+            let is_long = bytes.len() >= STREAMED_BYTES_MIN / 8;
+            writes.push(disk.write(address, bytes));
+            if is_long {
+                glockworks_runtime::next_turn().await;
+            }
+        }
+        try_join_all(writes).await?;
+        disk.flush().await?;
         placing.into_iter().for_each(|address| cache.borrow_mut().note_placed(address));
         Ok(())
     }

@@ -81,9 +81,11 @@ pub fn try_block_on<T>(main: impl Future<Output = T>) -> io::Result<T> {
     }
 }
 
-/// Lets this turn's messages leave and the next turn's events in. Only for the machine; see also
-/// [`yield_now`](crate::yield_now).
+/// Lets this turn's messages leave and the next turn's events in. The simulator has no turns.
 pub async fn next_turn() {
+    if crate::simulation().is_some() {
+        return crate::yield_now().await;
+    }
     let mut asked = false;
     poll_fn(|context| {
         if std::mem::replace(&mut asked, true) {
