@@ -1,0 +1,46 @@
+# Streaming one file
+
+**The problem.** One node wrote a large file at 0.38 of the speed of the store's own disk, and another read it at 0.32.
+The target is 0.5. A profile showed the node's one thread busy for 85% of both runs. About half of that was the
+cipher, its copies and the socket; most of the rest was the kernel copying to or from `/dev/fuse`.
+
+**How it was measured.** The store's disk was so busy with other work that plain `fio` on it gave 300 to 770 MiB/s. So
+these runs had the store on `tmpfs`, on six cores of a machine at a load average of 100 or more, without
+link-time optimisation. They compare builds, roughly, and say nothing about the ratio to a disk.
+
+| MiB/s, 1 GiB in 1 MiB blocks | Write | Read on another node |
+|---|---|---|
+| Before | 335, 372, 428, 450 | 494, 622, 667, 715 |
+| The connection on a thread of its own | 559, 594 | 773, 819 |
+| And fewer wakes | 595, 569 | 808, 943 |
+| And a large commit sent as it is put together | 625, 619, 621, 472, 608, 316 | 633, 763, 939, 345, 337, 429 |
+
+The low figures at the end of the last row came while compilers were using the same cores; its last two of each had only four cores.
+
+## A thread for the connection
+
+While long transfers exceed 64 MiB/s, the disk's client lends its connection to a new thread
+(`disk/src/client/wire.rs`). Only bytes move there. What is kept, resent and answered is still decided on the node's
+thread, so nothing else had to become thread-safe. The connection comes back when the stream ends, since two more
+wakes for each small request would cost the main job dearly.
+
+Reasoned about and not tried: answering the kernel from other threads, which would help only reads; a second connection,
+which would need an order between the two; and rustls's unbuffered interface, which in 0.23 saves one copy on
+reading and adds one on writing.
+
+## Fewer wakes
+
+The receiver was faster than the sender, so it slept again and again, and waking it was a fifth of the sender's time.
+A reader that knows how much is coming now sets `SO_RCVLOWAT`. Waking fell from 20 and 22% of the two senders' samples to 13 and 14%.
+
+## What did not help
+
+A commit copies each mebibyte together again from its pages. Sending the kernel's own buffer in its place, where the
+two were the same, changed nothing in the profile and was dropped. Our guess at the reason: a buffer that does not start on
+a page spans 257, so the kernel cuts each write in two. The copy now overlaps the sending instead.
+
+## What is left
+
+A read passes through four threads that each take 0.7 to 1 s for a gibibyte: the store's loop, the connection's thread,
+the node's reply, and the reader itself, which the kernel makes allocate and charge each 4 KiB page. Going much
+beyond 1 GiB/s needs all four to be cheaper.
