@@ -158,6 +158,7 @@ impl Mount {
         if let Ok(Ended::Fenced) = outcome {
             membership.abandon();
             self.cache.guard_against_all_awaited();
+            self.cache.let_all_absences_lapse();
             tokio::select! {
                 biased;
                 () = link.purge() => self.cache.all_pages_gone(),

@@ -21,7 +21,7 @@ pub type Place<'a> = (InodeId, &'a Bytes);
 /// A change that has been answered, but that its caller may not have taken in.
 pub(super) struct Unseen {
     watch: Watch,
-    names: Names,
+    pub names: Names,
 }
 
 /// Holds back walks until it is dropped, which must be in the same poll as the reply.
@@ -98,6 +98,7 @@ impl KernelCache {
 
     /// Makes the next walk through each ask for its attributes, which is what can be held back.
     fn directories_changed(&self, places: &[Place]) {
+        places.iter().for_each(|&place| self.absence_changed(place));
         for same in places.chunk_by(|one, other| one.0 == other.0) {
             self.attributes_changed(same[0].0);
         }

@@ -11,6 +11,7 @@ use nix::errno::Errno;
 use rustc_hash::FxHashMap;
 
 use super::KernelCache;
+use super::absences::{Absences, LASTING_TIMEOUT};
 use super::callers::{Caller, USUAL_RECEIPT};
 use super::changes::{Place, Unseen};
 use super::receipts::Answer;
@@ -26,6 +27,7 @@ pub(super) type Names = FxHashMap<Bytes, Given>;
 pub struct Metadata {
     attributes: Option<Given>,
     names: Names,
+    pub(super) absences: Absences,
     pub(super) unseen: Option<Box<Unseen>>,
     recall: Option<Shared<LocalBoxFuture<'static, ()>>>,
 }
@@ -38,11 +40,13 @@ pub(super) struct Given {
     pub child: Option<InodeId>,
     /// A rename has brought the name from the directory that it was given in.
     is_stray: bool,
+    /// It is missing, and may stay so in the kernel past the lease.
+    is_lasting: bool,
 }
 
 impl Given {
     fn new(timeout: Duration, child: Option<InodeId>) -> Self {
-        Self { at: now(), timeout, child, is_stray: false }
+        Self { at: now(), timeout, child, is_stray: false, is_lasting: false }
     }
 
     pub fn again(self, at: Instant) -> Self {
@@ -55,7 +59,7 @@ impl Given {
         received_by.min(self.at + USUAL_RECEIPT) + self.timeout + ROUNDING
     }
 
-    fn may_be_cached(self, now: Instant) -> bool {
+    pub fn may_be_cached(self, now: Instant) -> bool {
         now < self.end(now)
     }
 
@@ -73,7 +77,9 @@ impl Metadata {
         self.names.retain(|_, given| given.may_be_cached(now));
         self.names.shrink_to(2 * self.names.len());
         self.recall.take_if(|recall| recall.peek().is_some());
-        self.attributes.is_some() || !self.names.is_empty() || self.recall.is_some()
+        self.unseen.take_if(|unseen| !unseen.names.values().any(|it| it.may_be_cached(now)));
+        let has_names = self.absences.prune(now) || !self.names.is_empty() || self.unseen.is_some();
+        has_names || self.attributes.is_some() || self.recall.is_some()
     }
 }
 
@@ -89,6 +95,7 @@ impl KernelCache {
         if timeout.is_zero()
             || !caller.can_be_watched()
             || self.guard_of(inode, caller.thread).is_some()
+            || self.existing(inode, |cached| cached.metadata.absences.have_lapsed()) == Some(true)
         {
             return Duration::ZERO;
         }
@@ -109,10 +116,12 @@ impl KernelCache {
         if keep_for.is_zero() || !caller.can_be_watched() {
             return Duration::ZERO;
         }
+        let is_lasting = child.is_none()
+            && self.existing(directory, |cached| cached.metadata.absences.has_room()) == Some(true);
         let earned = self.familiarity.borrow_mut().earned(directory, name, now());
-        let timeout = with_margin(keep_for).min(earned);
+        let timeout = if is_lasting { LASTING_TIMEOUT } else { with_margin(keep_for).min(earned) };
         if !timeout.is_zero() {
-            let given = Given::new(timeout, child);
+            let given = Given { is_lasting, ..Given::new(timeout, child) };
             self.note_name(directory, name, given);
             let name = Some((directory, name.clone(), given));
             self.await_receipt_of(caller, |answer| answer.name = name);
@@ -139,14 +148,27 @@ impl KernelCache {
 
     fn note_name(&self, directory: InodeId, name: &Bytes, given: Given) {
         self.record(directory, now(), |cached| {
-            let entry = cached.metadata.names.entry(name.clone());
-            entry.and_modify(|old| *old = old.renewed(given)).or_insert(given);
+            let Metadata { names, absences, .. } = &mut cached.metadata;
+            if given.is_lasting {
+                return absences.insert(name, given);
+            }
+            let old = names.get(name).copied();
+            let is_new = |old: Given| old.timeout < given.timeout / 2;
+            if given.child.is_none() && old.is_none_or(is_new) {
+                absences.count(given.timeout);
+            }
+            names.insert(name.clone(), old.unwrap_or(given).renewed(given));
         });
     }
 
     pub(super) fn given_name(&self, (directory, name): Place) -> Option<Given> {
-        let given = self.existing(directory, |cached| cached.metadata.names.get(name).copied());
-        given.flatten().filter(|given| given.may_be_cached(now()))
+        self.existing(directory, |cached| {
+            let Metadata { names, absences, .. } = &cached.metadata;
+            let both = absences.get(name).into_iter().chain(names.get(name));
+            both.filter(|given| given.may_be_cached(now()))
+                .max_by_key(|it| it.at + it.timeout)
+                .copied()
+        })?
     }
 
     /// A rename carries the kernel's entry to its new name, timeout and all. Call before the
@@ -199,6 +221,7 @@ impl KernelCache {
     pub(super) fn take_back_metadata(&self, inode: InodeId) -> LocalBoxFuture<'static, ()> {
         let mut awaited =
             self.awaited(|answer| answer.has_name_in(inode) || answer.has_attributes_of(inode));
+        self.let_absences_lapse(inode);
         let outstanding = self.existing(inode, |cached| {
             let metadata = &mut cached.metadata;
             metadata.prune(now());
@@ -212,7 +235,10 @@ impl KernelCache {
             attributes.is_some() && self.device.invalidate_attributes(node) == Err(Errno::ENOENT);
         if arriving {
             self.existing(inode, |cached| cached.size.doubt());
-        } else if names.is_empty() && !is_recalling {
+        } else if names.is_empty()
+            && !is_recalling
+            && !awaited.iter().any(|it| it.has_name_in(inode))
+        {
             return ready(()).boxed_local();
         }
 

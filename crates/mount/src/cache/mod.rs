@@ -1,5 +1,6 @@
 //! What the kernel has been given, and how it is taken back.
 
+mod absences;
 mod barrier;
 mod callers;
 mod changes;
@@ -22,6 +23,7 @@ use glockworks_runtime::{Instant, now};
 use nix::errno::Errno;
 use rustc_hash::FxHashMap;
 
+pub use self::absences::Lapse;
 pub use self::barrier::{Barrier, open_node};
 pub use self::callers::Caller;
 pub use self::changes::Place;

@@ -23,7 +23,7 @@ use crate::blocking;
 /// Three of these, which a busy thread needs, are less than a straggler's delay.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
 
-type Guard = Shared<LocalBoxFuture<'static, ()>>;
+pub type Guard = Shared<LocalBoxFuture<'static, ()>>;
 
 #[derive(Default)]
 pub struct Receipts {

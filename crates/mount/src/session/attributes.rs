@@ -2,22 +2,26 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use glockworks_fs::interface::{
     AttributeChanges, Attributes, Error, InodeId, NewTime, Operations, PAGE_BYTES, Result,
     Timestamp,
 };
-use glockworks_runtime::timeout;
+use glockworks_runtime::{now, timeout, timeout_at};
 use nix::errno::Errno;
 
 use super::Session;
 use super::call::{Call, Outcome};
 use super::truncates::Notice;
+use crate::cache::Lapse;
 use crate::kernel::abi::{AttributesOut, GetAttributesIn, SetAttributesIn, Stat, UsageOut, change};
 
 /// Each write through a direct handle is a request, so programs should make them large.
 const PREFERRED_TRANSFER_BYTES: u32 = 64 << 10;
 /// Nothing bounds how long a thread can be starved, but every call must end.
 const GUARD_PATIENCE: Duration = Duration::from_secs(20);
+/// Names that take longer than this to expire may be queued behind the very call that waits.
+const USUAL_EXPIRY: Duration = Duration::from_millis(2);
 const LONGEST_NAME: u32 = 255;
 
 pub fn has_type(attributes: &Attributes, file_type: u32) -> bool {
@@ -60,6 +64,9 @@ impl<F: Operations> Session<F> {
         if let Some(guard) = self.cache.guard_of(call.inode, call.thread()) {
             timeout(GUARD_PATIENCE, guard).await.or(Err(Errno::EIO))?;
         }
+        if let Some(lapse) = self.cache.lapse_in(call.inode) {
+            Box::pin(self.see_past(call.inode, lapse)).await?;
+        }
         let attributes = self.filesystem.attributes(call.inode).await;
         // A cached read comes here first. Its file may have been freed while this node was fenced.
         if let Err(Error::Stale) = attributes {
@@ -72,6 +79,22 @@ impl<F: Operations> Session<F> {
             self.cache.enforce_size(call.inode).await;
         }
         call.reply(&attributes_out(stat, timeout))
+    }
+
+    /// Ends when a walk that is under way can find no name in `directory` wrongly missing.
+    async fn see_past(&self, directory: InodeId, Lapse { names, expiry }: Lapse) -> Outcome {
+        if timeout(USUAL_EXPIRY, expiry.clone()).await.is_ok() {
+            return Ok(());
+        }
+        let patience_ends = now() + GUARD_PATIENCE;
+        for found in
+            join_all(names.iter().map(|name| self.filesystem.lookup(directory, name))).await
+        {
+            if found?.value.is_some() {
+                return Ok(timeout_at(patience_ends, expiry).await.or(Err(Errno::EIO))?);
+            }
+        }
+        Ok(())
     }
 
     pub(super) async fn set_attributes(&self, call: &mut Call, _notice: Option<Notice>) -> Outcome {

@@ -80,6 +80,8 @@ struct State {
     upper: Rc<dyn UpperCache>,
     frozen_since: Rc<Cell<Option<Instant>>>,
     fenced: Cell<bool>,
+    /// The lookups that found nothing, which `statfs` shows as the number of inodes.
+    misses: Cell<u64>,
 }
 
 async fn dawdle(name: &[u8]) {
@@ -108,7 +110,14 @@ impl Node {
         upper: Rc<dyn UpperCache>,
         frozen_since: Rc<Cell<Option<Instant>>>,
     ) -> Self {
-        Self(Rc::new(State { volume, member, upper, frozen_since, fenced: Cell::new(false) }))
+        Self(Rc::new(State {
+            volume,
+            member,
+            upper,
+            frozen_since,
+            fenced: Cell::new(false),
+            misses: Cell::new(0),
+        }))
     }
 
     async fn lock(&self, inode: InodeId, exclusive: bool) -> Result<Held> {
@@ -208,6 +217,7 @@ impl Operations for Node {
             Some(inode) => self.keep(Some(self.attributes(inode).await?)),
             None => self.keep(None),
         };
+        self.0.misses.update(|misses| misses + u64::from(found.value.is_none()));
         if self.0.volume.with(directory, |it| it.is_hot) {
             found.keep_for = Duration::ZERO;
         }
@@ -362,6 +372,7 @@ impl Operations for Node {
         Err(Error::NoSuchAttribute)
     }
     async fn usage(&self) -> Result<Usage> {
-        Err(Error::NotPermitted)
+        let total_inodes = self.0.misses.get();
+        Ok(Usage { total_bytes: 0, free_bytes: 0, total_inodes, free_inodes: 0 })
     }
 }

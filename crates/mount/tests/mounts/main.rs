@@ -1,5 +1,6 @@
 //! The kernel's side of coherence, on real mounts. Needs root.
 
+mod absences;
 mod cluster;
 mod double;
 mod failures;
@@ -45,6 +46,10 @@ fn main() {
         names::a_change_that_takes_effect_and_fails_leaves_no_old_name,
         names::a_name_is_gone_here_once_it_shows_in_a_hot_directory_elsewhere,
         names::a_lookup_that_is_starved_past_a_recall_leaves_no_old_name,
+        absences::a_search_path_is_remembered_until_another_node_adds_to_it,
+        absences::a_search_path_is_forgotten_by_a_node_that_was_fenced,
+        absences::a_name_that_cannot_be_expired_yet_is_not_missed,
+        absences::calls_that_queue_in_a_searched_directory_do_not_wait_for_its_names_to_run_out,
         locks::a_total_kept_under_flock_is_exact,
         locks::closing_any_descriptor_drops_a_process_lock_at_once,
         locks::a_description_lock_lasts_until_its_last_descriptor_is_closed,
