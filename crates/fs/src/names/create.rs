@@ -117,8 +117,10 @@ impl Node {
         };
         let made = self.transact(|change| {
             make_inode(change, inode, new, parent.id, (above.mode, above.group))?;
+            // Read first, since a long unsure link takes a block for the moment.
+            let made = change.inode(inode)?;
             links::add_unsure(change, inode, (parent.id, name))?;
-            change.inode(inode)
+            Ok(made)
         });
         let attributes = attributes_of(&made.await?);
         let child = Child { inode, file_type: new.mode & libc::S_IFMT };

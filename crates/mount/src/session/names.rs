@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use glockworks_fs::interface::{
-    Attributes, Entry, Error, NewInode, Operations, RenameMode, Result,
+    Attributes, Cacheable, Entry, Error, NewInode, Operations, RenameMode, Result,
 };
 use nix::errno::Errno;
 use zerocopy::IntoBytes;
@@ -30,6 +30,11 @@ fn missing_entry(timeout: Duration) -> EntryOut {
     EntryOut { name_seconds, name_nanoseconds, ..EntryOut::default() }
 }
 
+fn keeping_attributes(entry: EntryOut, timeout: Duration) -> EntryOut {
+    let (attributes_seconds, attributes_nanoseconds) = (timeout.as_secs(), timeout.subsec_nanos());
+    EntryOut { attributes_seconds, attributes_nanoseconds, ..entry }
+}
+
 impl<F: Operations> Session<F> {
     /// An entry whose attributes the kernel may not keep.
     pub(super) fn entry(&self, attributes: &Attributes, name_timeout: Duration) -> EntryOut {
@@ -39,11 +44,19 @@ impl<F: Operations> Session<F> {
 
     /// The kernel would install a new name's attributes even after a recall, so it may keep only
     /// the name.
-    pub(super) fn new_entry(&self, call: &Call, name: &Bytes, entry: &Entry) -> EntryOut {
+    fn new_link(&self, call: &Call, name: &Bytes, entry: &Entry) -> EntryOut {
         let child = Some(entry.value.value.inode);
         let timeout =
             self.cache.give_name((call.inode, name), child, entry.keep_for, call.caller());
         self.entry(&entry.value.value, timeout)
+    }
+
+    /// A new inode's attributes may be kept too: until it has them the kernel does not know the
+    /// inode, which tells a recall to wait.
+    pub(super) fn new_entry(&self, call: &Call, name: &Bytes, entry: &Entry) -> EntryOut {
+        let Cacheable { value, keep_for } = entry.value;
+        let timeout = self.cache.give_attributes(value.inode, keep_for, call.caller());
+        keeping_attributes(self.new_link(call, name, entry), timeout)
     }
 
     /// Every change to names passes through here, in the same poll as its reply.
@@ -92,11 +105,8 @@ impl<F: Operations> Session<F> {
             let name_timeout =
                 self.cache.give_name((call.inode, &name), Some(inode), found.keep_for, caller);
             let timeout = self.cache.give_attributes(inode, attributes.keep_for, caller);
-            return call.reply(&EntryOut {
-                attributes_seconds: timeout.as_secs(),
-                attributes_nanoseconds: timeout.subsec_nanos(),
-                ..self.entry(&attributes.value, name_timeout)
-            });
+            let entry = self.entry(&attributes.value, name_timeout);
+            return call.reply(&keeping_attributes(entry, timeout));
         }
     }
 
@@ -123,7 +133,7 @@ impl<F: Operations> Session<F> {
         let linked = self.filesystem.link(inode, call.inode, &name).await;
         self.cache.attributes_changed(inode);
         let entry = self.note_change(call, &[(call.inode, &name)], linked)?;
-        let entry = self.new_entry(call, &name, &entry);
+        let entry = self.new_link(call, &name, &entry);
         call.reply(&entry)
     }
 
