@@ -50,10 +50,10 @@ impl Glimpses {
         let (now, mut changers) = (now(), self.changers.borrow_mut());
         changers.retain(|&(other, at)| other != by && now - at < CROWD_WHILE);
         changers.push_back((by, now));
-        let tick = if changers.len() < CROWD { TICK } else { CROWD_TICK };
-        if changers.len() == CROWD {
+        if changers.len() > CROWD {
             changers.pop_front();
         }
+        let tick = if changers.len() < CROWD { TICK } else { CROWD_TICK };
         let calm_since = self.calm_since.get().unwrap_or(now);
         self.calm_since.set(Some(calm_since));
         self.offered_until.set(now + tick.min((now - calm_since) / CALM_PER_TICK));
