@@ -1,6 +1,6 @@
 # Each target first installs whatever it needs and the machine lacks (Debian 12, with Rust).
 
-.PHONY: deb studio build test soak lint demo clean
+.PHONY: build lint test soak demo deb studio clean
 
 build:
 	@scripts/install-missing build run

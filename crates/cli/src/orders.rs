@@ -99,7 +99,8 @@ pub fn drain(arguments: &DrainArguments) -> Result<()> {
 
 async fn current_view(wiring: &Wiring) -> Result<View> {
     let view = read_view(&wiring.view_store()?).await;
-    view?.context("etcd knows of no cluster; start the masters")
+    let view = view.context("etcd is not running or has no quorum; see `glockworks status`")?;
+    view.context("etcd knows of no cluster; start the masters")
 }
 
 async fn tell(wiring: &Wiring, master: SocketAddr, order: Order) -> Result<()> {

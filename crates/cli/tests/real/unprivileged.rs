@@ -118,21 +118,24 @@ fn the_clusters_files_and_processes_are_shut(farm: &Farm) {
 }
 
 fn the_commands_and_services_refuse(farm: &Farm) {
-    for words in [
-        "status",
-        "locks",
-        "fsck",
-        "format --force",
-        "store",
-        "etcd",
-        "master --index 0",
-        "mount mnt/0",
-        "certify me /var/tmp/me",
-        "bench locks",
-        "up .",
-        "down .",
-    ] {
-        assert_refused(farm, &format!("$GLOCKWORKS {words}"), "run this as root");
+    let help = assert_allowed(farm, "$GLOCKWORKS --help");
+    let listed = help.lines().skip_while(|line| *line != "Commands:").skip(1);
+    let commands: Vec<_> = listed.map_while(|line| line.split_whitespace().next()).collect();
+    assert!(commands.contains(&"fence"), "{help}");
+    for command in commands {
+        let arguments = match command {
+            // These touch no cluster.
+            "init" | "completions" | "manual" | "help" => continue,
+            "up" | "down" => ".",
+            "format" => "--force",
+            "mount" => "mnt/0",
+            "certify" => "me /var/tmp/me",
+            "fence" => "node-0",
+            "drain" => "master-0",
+            "bench" => "locks",
+            _ => "",
+        };
+        assert_refused(farm, &format!("$GLOCKWORKS {command} {arguments}"), "run this as root");
     }
 
     // Suppose that the user has learnt the configuration, and tries certificates of their own.
@@ -151,6 +154,7 @@ fn the_commands_and_services_refuse(farm: &Farm) {
         // Trusting both authorities, so that it is the other side that says no.
         ("cat ca-cert.pem >>tls/ca-cert.pem; $GLOCKWORKS fsck", "received fatal alert"),
         ("$GLOCKWORKS status", "down"),
+        ("$GLOCKWORKS fence node-0", "glockworks: "),
         (&etcd, "Error"),
         ("sed -i 's/^tls = true/tls = false/' cluster.toml; $GLOCKWORKS fsck", "runs with TLS"),
         ("$GLOCKWORKS status", "down"),
