@@ -1,6 +1,6 @@
 # Each target first installs whatever it needs and the machine lacks (Debian 12, with Rust).
 
-.PHONY: build lint test soak demo deb studio clean
+.PHONY: build lint test soak fuzz demo deb studio clean
 
 build:
 	@scripts/install-missing build run
@@ -24,6 +24,12 @@ NODES ?= 3,4,8
 soak: build
 	@scripts/install-missing test
 	scripts/isolated target/release/audit soak --minutes $(MINUTES) --clusters $(CLUSTERS) --nodes $(NODES)
+
+# Each fuzz target for this long, from fresh seeds (docs/fuzzing.md).
+SECONDS_EACH ?= 60
+fuzz:
+	@scripts/install-missing build
+	FUZZ_SECONDS=$(SECONDS_EACH) cargo test --workspace --locked --no-fail-fast -- fuzz --nocapture
 
 demo: build
 	@scripts/isolated target/release/glockworks demo --plot target/demo.svg

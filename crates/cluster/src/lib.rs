@@ -15,6 +15,8 @@
 mod agent;
 mod clock;
 mod fencing;
+#[cfg(test)]
+mod fuzz;
 mod ledger;
 mod master;
 mod member;

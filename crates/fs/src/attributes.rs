@@ -44,7 +44,7 @@ pub(crate) fn is_directory(inode: &Inode) -> bool {
 pub(crate) fn attributes_of(inode: &Inode) -> Attributes {
     let time =
         |time: Time| Timestamp { seconds: time.seconds.get(), nanoseconds: time.nanoseconds.get() };
-    let allocated_bytes = inode.blocks.get() * BLOCK_BYTES;
+    let allocated_bytes = inode.blocks.get().saturating_mul(BLOCK_BYTES);
     Attributes {
         inode: InodeId(inode.id()),
         mode: inode.mode.get(),

@@ -77,11 +77,11 @@ impl Filesystem {
         settings: Settings,
     ) -> std::result::Result<Self, StartError> {
         let (disk, slot) = (member.disk(), member.slot());
-        let geometry = read_geometry(&*disk).await?.allowing_growth();
+        let geometry = read_geometry(&*disk).await?;
         let node = Rc::new(Node {
             member,
             upper,
-            geometry,
+            geometry: geometry.allowing_growth(),
             settings,
             storage: Storage::new(disk, geometry, &settings),
             space: Space::new(&geometry, slot),

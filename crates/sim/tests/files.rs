@@ -27,7 +27,12 @@ fn a_seed_replays_exactly() {
 #[test]
 fn a_damaged_volume_works_again_after_its_repair() {
     let tally = common::run_seeds(Subject::Repair, 0..16);
-    for what in ["repairs", "repairs with losses", "trees compared with the model"] {
+    for what in [
+        "repairs",
+        "repairs with losses",
+        "calls refused because of damage",
+        "trees compared with the model",
+    ] {
         assert!(tally.get(what) > 0, "the seeds had no {what}");
     }
 }

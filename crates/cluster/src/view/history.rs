@@ -161,7 +161,7 @@ impl Update {
     /// The epoch that its sender has reached.
     pub fn epoch(&self) -> u64 {
         match self {
-            Self::Steps { from, steps } => from.epoch + steps.len() as u64,
+            Self::Steps { from, steps } => from.epoch.saturating_add(steps.len() as u64),
             Self::Whole(view) => view.epoch,
         }
     }

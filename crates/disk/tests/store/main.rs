@@ -2,6 +2,7 @@
 
 mod durability;
 mod fencing;
+mod fuzz;
 mod growing;
 mod moving;
 mod rig;

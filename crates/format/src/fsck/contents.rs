@@ -134,6 +134,8 @@ impl Tally<'_, '_> {
         self.require_whole_attribute();
         let (counted, owned) = (self.inode.blocks.get(), self.data_blocks + nodes);
         self.require(counted == owned, format_args!("counts {counted} blocks but has {owned}"));
+        let is_directory = self.inode.file_type() == Some(FileType::Directory);
+        self.require(is_directory || self.inode.entries == 0, "counts entries, but can have none");
         let (size, inline) = (self.inode.size.get(), self.inline_bytes);
         let is_link = self.inode.file_type() == Some(FileType::SymbolicLink);
         self.require(

@@ -195,7 +195,7 @@ impl Mender<'_> {
                 extent.logical..extent.logical_end()
             ));
         }
-        if contents.needs_new_tree {
+        if contents.has_changed() {
             self.changed.insert(contents.inode().id(), contents);
         }
     }
@@ -246,7 +246,7 @@ impl Mender<'_> {
     }
 
     /// An id for a new inode.
-    pub(super) fn unused_inode(&mut self) -> Result<u64, RepairError> {
+    pub(super) fn unused_inode(&mut self) -> Option<u64> {
         let geometry = self.geometry;
         let generation = (glockworks_runtime::random() % u64::from(GENERATION_MAX)) as u32 + 1;
         (0..geometry.groups())
@@ -254,7 +254,6 @@ impl Mender<'_> {
             .flat_map(|first| first..first + geometry.inodes_per_group())
             .map(|sector| inode::id(generation, sector))
             .find(|&id| self.census.at(id).is_none())
-            .ok_or(RepairError::NoRoom)
     }
 
     pub(super) fn make_directory(&mut self, id: u64, permissions: u32) {

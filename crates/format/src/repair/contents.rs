@@ -64,6 +64,10 @@ impl Contents {
         self.faults.insert((description.to_string(), true));
     }
 
+    pub(super) fn has_changed(&self) -> bool {
+        self.needs_new_tree || !self.faults.is_empty()
+    }
+
     pub(super) fn take_actions(&mut self) -> impl Iterator<Item = Action> + use<> {
         let id = self.inode().id();
         std::mem::take(&mut self.faults).into_iter().map(move |(description, loses)| Action {
@@ -182,10 +186,11 @@ impl Sifter<'_> {
             contents.inode_mut().size.set(inline);
         }
         let data: u64 = contents.extents.iter().map(|extent| u64::from(extent.length)).sum();
-        if inode.blocks != data + contents.nodes.len() as u64
-            || inode.entries != contents.entries.len() as u64
-        {
-            contents.mend("count its blocks and entries again");
+        let (blocks, entries) = (data + contents.nodes.len() as u64, contents.entries.len() as u64);
+        if inode.blocks != blocks || inode.entries != entries {
+            contents.faults.insert(("count its blocks and entries again".to_owned(), false));
+            let inode = contents.inode_mut();
+            (inode.blocks, inode.entries) = (blocks.into(), entries.into());
         }
         contents.needs_new_tree |= inode.has_flag(Inode::UNSURE);
         contents

@@ -7,7 +7,8 @@
 //!
 //! No tree is changed in place. A new one goes to blocks that nothing refers to, and then the
 //! inode's one sector switches to it. So a repair that is cut short has lost nothing that the next
-//! one needs, and until that has finished the superblock keeps nodes out.
+//! one needs, and until that has finished the superblock keeps nodes out. Only on a volume with no
+//! free block is a tree written over another, and the plan then says so.
 
 mod census;
 mod contents;

@@ -12,6 +12,13 @@ use crate::fsck::READS_IN_FLIGHT;
 
 const LOST_AND_FOUND: &str = "lost+found";
 
+/// Where inodes without a name go: the root itself, if there is no inode left for a directory.
+struct Refuge {
+    directory: u64,
+    path: String,
+    prefix: &'static str,
+}
+
 impl Mender<'_> {
     pub(super) async fn read_directories(&mut self) -> Result<(), RepairError> {
         let volume = self.volume;
@@ -78,9 +85,10 @@ impl Mender<'_> {
             if lost_and_found.is_none() {
                 lost_and_found = Some(self.lost_and_found().await?);
             }
-            let (directory, path) = lost_and_found.as_ref().expect("it was just found");
-            let name = self.add_name(*directory, &inode.id.to_string(), inode.id).await?;
-            self.mend(format_args!("inode {}: has no name; make it /{path}/{name}", inode.id));
+            let Refuge { directory, path, prefix } = lost_and_found.as_ref().expect("it was found");
+            let name =
+                self.add_name(*directory, &format!("{prefix}{}", inode.id), inode.id).await?;
+            self.mend(format_args!("inode {}: has no name; make it {path}/{name}", inode.id));
         }
         if deleted > 0 {
             self.mend(format_args!("free {deleted} inodes that had been deleted"));
@@ -132,20 +140,23 @@ impl Mender<'_> {
         Ok(())
     }
 
-    /// Its id and its name, which is another if a file has the usual one.
-    async fn lost_and_found(&mut self) -> Result<(u64, String), RepairError> {
+    /// It gets another name if a file has the usual one.
+    async fn lost_and_found(&mut self) -> Result<Refuge, RepairError> {
         let root = self.geometry.root_inode();
+        let refuge = |directory, name| Refuge { directory, path: format!("/{name}"), prefix: "" };
         if let Some(found) = self.change(root).await?.entries.get(LOST_AND_FOUND.as_bytes())
             && found.file_type == FileType::Directory
         {
-            return Ok((found.inode, LOST_AND_FOUND.to_owned()));
+            return Ok(refuge(found.inode, LOST_AND_FOUND));
         }
-        let id = self.unused_inode()?;
+        let Some(id) = self.unused_inode() else {
+            return Ok(Refuge { directory: root, path: String::new(), prefix: "lost+found-" });
+        };
         // Its files may come from directories that shielded them.
         self.make_directory(id, 0o700);
         let name = self.add_name(root, LOST_AND_FOUND, id).await?;
         self.mend(format_args!("make the directory /{name}"));
-        Ok((id, name))
+        Ok(refuge(id, &name))
     }
 
     /// Returns the name, which gets a suffix if it is taken.

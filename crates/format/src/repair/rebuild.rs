@@ -29,7 +29,7 @@ impl BlocksMut for Draft<'_> {
     }
 
     fn allocate(&mut self, _owner: u64) -> Result<u64, RepairError> {
-        let address = self.space.allocate(1)?.start * BLOCK_BYTES;
+        let address = self.space.allocate_node()? * BLOCK_BYTES;
         self.blocks.insert(address, vec![0; BLOCK_BYTES as usize]);
         Ok(address)
     }
@@ -50,8 +50,8 @@ impl From<Collision> for RepairError {
 impl Mender<'_> {
     pub(super) fn rebuild_changed(&mut self) -> Result<(), RepairError> {
         for (id, mut contents) in std::mem::take(&mut self.changed) {
+            self.copy_shared(&mut contents);
             self.actions.extend(contents.take_actions());
-            self.copy_shared(&mut contents)?;
             let mut sector =
                 if contents.needs_new_tree { self.build_tree(contents)? } else { contents.sector };
             seal(&mut sector);
@@ -60,18 +60,22 @@ impl Mender<'_> {
         Ok(())
     }
 
-    fn copy_shared(&mut self, contents: &mut Contents) -> Result<(), RepairError> {
+    fn copy_shared(&mut self, contents: &mut Contents) {
         for shared in std::mem::take(&mut contents.shared) {
             let mut left = Some(shared);
             while let Some(extent) = left {
-                let run = self.space.allocate(extent.length)?;
+                let Some(run) = self.space.allocate(extent.length) else {
+                    let blocks = extent.logical..extent.logical_end();
+                    contents
+                        .lose(format_args!("no room to copy {blocks:?}, which will read as zeros"));
+                    break;
+                };
                 self.writes.copies.extend((extent.physical..).zip(run.start..run.end()));
                 let copy = Extent { physical: run.start, length: run.length, ..extent };
                 contents.extents.push(copy);
                 left = extent.clip(&(copy.logical_end()..u64::MAX));
             }
         }
-        Ok(())
     }
 
     /// Returns the inode's sector.

@@ -21,6 +21,7 @@ pub(super) struct Space {
     released: Vec<Run>,
     /// No group before this one has a block to give.
     next_group: u32,
+    has_reused: bool,
 }
 
 impl Space {
@@ -32,6 +33,7 @@ impl Space {
             map_before: Vec::new(),
             released: Vec::new(),
             next_group: 0,
+            has_reused: false,
         }
     }
 
@@ -70,7 +72,7 @@ impl Space {
     }
 
     /// Up to `wanted` blocks that were free and that nothing claims. All claims must have been made.
-    pub(super) fn allocate(&mut self, wanted: u32) -> Result<Run, RepairError> {
+    pub(super) fn allocate(&mut self, wanted: u32) -> Option<Run> {
         while self.next_group < self.geometry.groups() {
             let group = self.next_group;
             let mut taken = self.header(group).block_bitmap().to_vec();
@@ -82,12 +84,23 @@ impl Space {
             if let Some(bits) = bitmap::runs(&taken, all, false, wanted.into()).next() {
                 let start = self.geometry.data_blocks(group).start + bits.start;
                 let run = Run { start, length: (bits.end - bits.start) as u32 };
-                self.header(group).mark(run)?;
-                return Ok(run);
+                self.header(group).mark(run).expect("it was just found free");
+                return Some(run);
             }
             self.next_group += 1;
         }
-        Err(RepairError::NoRoom)
+        None
+    }
+
+    /// On a full volume it falls back on what has been released, such as the old tree itself.
+    pub(super) fn allocate_node(&mut self) -> Result<u64, RepairError> {
+        if let Some(run) = self.allocate(1) {
+            return Ok(run.start);
+        }
+        let Run { start, length } = self.released.pop().ok_or(RepairError::NoRoom)?;
+        self.released.extend((length > 1).then(|| Run { start: start + 1, length: length - 1 }));
+        self.has_reused = true;
+        Ok(start)
     }
 }
 
@@ -122,6 +135,11 @@ impl Mender<'_> {
     }
 
     pub(super) fn rebuild_space(&mut self) {
+        if self.space.has_reused {
+            self.mend(
+                "write new trees over old ones, for lack of room: DO NOT INTERRUPT this repair",
+            );
+        }
         for run in std::mem::take(&mut self.space.released) {
             self.space.header_for(run).free(run).expect("only what was claimed is released");
         }

@@ -39,6 +39,8 @@ pub trait BlocksMut: Blocks {
     fn write(&mut self, place: Place) -> Result<&mut [u8], Self::Error>;
 
     /// The address of a data block to be a tree node of inode `owner`. `write` then gives zeros.
+    ///
+    /// A damaged tree can lead to a free block, so this must fail rather than give one it has read.
     fn allocate(&mut self, owner: u64) -> Result<u64, Self::Error>;
 
     fn free(&mut self, place: Place) -> Result<(), Self::Error>;

@@ -211,6 +211,7 @@ fn inodes_and_bitmaps_must_agree_both_ways() {
 fn an_inodes_fields_must_match_its_items() {
     finds(&[Contents], |it| it.volume.inode(it.frame).blocks += 1);
     finds(&[Contents], |it| it.volume.inode(it.scene).entries -= 1);
+    finds(&[Contents], |it| it.volume.inode(it.frame).entries += 1);
     finds(&[Contents], |it| it.volume.inode(it.link).size += 1);
     finds(&[Contents], |it| _ = it.volume.give_blocks(it.shots, 0, 1));
     finds(&[Contents], |it| ORPHANS.add(&mut it.volume, it.frame, id(it.link)).unwrap());

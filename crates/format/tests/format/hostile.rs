@@ -24,7 +24,7 @@ fn scribble(bytes: &mut [u8], scribbles: &[(isize, u8)]) {
 }
 
 /// Stops at the first error, as a transaction would.
-fn use_everything(volume: &mut Volume, tree: Tree) -> Result<(), Damage> {
+pub fn use_everything(volume: &mut Volume, tree: Tree) -> Result<(), Damage> {
     inline::read(volume, tree)?;
     unsure_links::list(volume, tree)?;
     receipts::get(volume, tree, 0)?;

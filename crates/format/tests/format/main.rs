@@ -1,6 +1,7 @@
 //! The format, tested through its public interface.
 
 mod checking;
+mod fuzz;
 mod groups;
 mod growing;
 mod hostile;

@@ -225,6 +225,27 @@ fn blocks_with_two_owners_are_copied() {
 }
 
 #[test]
+fn a_volume_with_no_free_block_is_repaired_with_a_warning() {
+    let (sample, before) = damaged(|it| {
+        it.make_unsure(it.frame, it.shots, "frame");
+        let geometry = it.volume.geometry;
+        while it.volume.group().allocate(0, u32::MAX).is_some() {}
+        for group in 1..geometry.groups() {
+            let mut block = vec![0; BLOCK_BYTES as usize];
+            GroupHeader::initialize(&mut block, &geometry, group).allocate(0, u32::MAX);
+            seal(&mut block);
+            it.volume.cache.insert(geometry.group_place(group).address, block);
+            GroupMap::insert(it.volume.write(geometry.map_place(group)).unwrap(), group);
+        }
+        vec![]
+    });
+    let actions = plan(&*sample.volume.disk).actions;
+    assert!(actions.iter().any(|action| action.description.contains("DO NOT INTERRUPT")));
+    repair(&*sample.volume.disk);
+    assert_eq!(list(&sample.volume.disk), before);
+}
+
+#[test]
 fn sound_journals_are_replayed_and_a_damaged_one_is_discarded() {
     let (mut sample, _) = damaged(|it| vec![it.volume.geometry.journal_place(0)]);
     sample.volume.create(sample.root, "new", FileType::Regular);
@@ -240,7 +261,7 @@ fn a_repair_that_is_cut_short_keeps_nodes_out_and_loses_nothing_more() {
     let (mut sample, _) = damaged(|it| {
         share_blocks(it);
         unlink(it, it.root, "link");
-        it.volume.inode(it.frame).blocks += 1;
+        it.make_unsure(it.frame, it.shots, "frame");
         let unmarked = it.volume.create(it.scene, "a/b", FileType::Regular);
         it.volume.group().free_inode(id(unmarked)).unwrap();
         vec![it.nodes_of(it.scene)[0], it.volume.geometry.group_place(0)]

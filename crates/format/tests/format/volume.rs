@@ -49,14 +49,19 @@ impl BlocksMut for Volume {
 
     fn allocate(&mut self, owner: u64) -> Result<u64, Damage> {
         let address = self.allocate_run(1).start * BLOCK_BYTES;
-        self.cache.insert(address, vec![0; BLOCK_BYTES as usize]);
-        self.nodes.insert(Place { address, kind: BlockKind::TreeNode, owner });
+        let place = Place { address, kind: BlockKind::TreeNode, owner };
+        if self.cache.insert(address, vec![0; BLOCK_BYTES as usize]).is_some() {
+            return Err(place.damage("is in use, but marked free"));
+        }
+        self.nodes.insert(place);
         self.nodes_ever_allocated += 1;
         Ok(address)
     }
 
     fn free(&mut self, place: Place) -> Result<(), Damage> {
-        assert!(self.nodes.remove(&place), "{place} is freed twice");
+        if !self.nodes.remove(&place) {
+            return Err(place.damage("is freed twice"));
+        }
         self.cache.remove(&place.address);
         self.dirty.remove(&place);
         self.inode(self.slot()).slot_blocks -= 1;

@@ -150,3 +150,18 @@ macro_rules! answer {
     };
 }
 pub(crate) use answer;
+
+#[cfg(test)]
+mod fuzz {
+    use super::*;
+
+    #[test]
+    fn calls() {
+        glockworks_fuzz::decoder::<Call<Work>>(50_000);
+    }
+
+    #[test]
+    fn replies() {
+        glockworks_fuzz::decoder::<Reply>(50_000);
+    }
+}

@@ -121,7 +121,7 @@ impl Node {
         } as u32
             / 8;
         let least = if need == Need::Scraps { 1 } else { room.ample() };
-        self.notice_growth().await?;
+        self.storage.notice_growth().await?;
         let (mut survey, mut second_best) = (Survey::new(self, room), Vec::new());
         loop {
             let guesses = survey.next().await?;

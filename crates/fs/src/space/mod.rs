@@ -57,8 +57,6 @@ fn reserve_per_group(geometry: &Geometry) -> u32 {
 
 pub(crate) struct Space {
     slot_inode: InodeId,
-    /// The volume as this node last saw it, for its totals. It may grow at any time.
-    latest: Cell<Geometry>,
     /// The groups whose locks this node has and is not giving up, oldest first.
     groups: RefCell<Vec<u32>>,
     /// Groups that are left alone, for fsck to mend.
@@ -81,7 +79,6 @@ impl Space {
         let home = (u64::from(slot.reverse_bits()) * u64::from(geometry.groups())) >> 32;
         Self {
             slot_inode: InodeId(geometry.slot_inode(slot)),
-            latest: Cell::new(*geometry),
             groups: RefCell::default(),
             damaged_groups: RefCell::default(),
             next_block: Cell::default(),

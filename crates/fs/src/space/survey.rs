@@ -68,7 +68,7 @@ impl<'a> Survey<'a> {
     }
 
     pub(super) fn has_had_a_glance(&self) -> bool {
-        self.seen_afield >= GLANCE.min(self.node.space.latest.get().groups())
+        self.seen_afield >= GLANCE.min(self.node.storage.latest_geometry().groups())
     }
 
     /// Some more groups, each with the room that it seems to have. `None` once it is hopeless.
@@ -80,7 +80,8 @@ impl<'a> Survey<'a> {
     }
 
     async fn choose(&mut self) -> Attempt<Option<Vec<u32>>> {
-        let (groups, bearings) = (self.node.space.latest.get().groups(), &self.node.space.bearings);
+        let (groups, bearings) =
+            (self.node.storage.latest_geometry().groups(), &self.node.space.bearings);
         if self.neighbours_seen < NEIGHBOURS.min(groups) {
             let first = bearings.neighbour.get() + self.neighbours_seen;
             let count = self.batch.min(groups - self.neighbours_seen);
@@ -93,7 +94,7 @@ impl<'a> Survey<'a> {
         let mut chosen = Vec::new();
         if groups > FEW_GROUPS && self.seen_afield % (4 * GLANCE) == GLANCE {
             let tally = self.node.tally().await?;
-            let (free, total) = tally.free_of(self.room, &self.node.space.latest.get());
+            let (free, total) = tally.free_of(self.room, &self.node.storage.latest_geometry());
             if free * NEEDLE <= total {
                 // What little there is, is mostly where some node has just deleted something.
                 chosen = tally.last_freed_groups;

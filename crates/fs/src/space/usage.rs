@@ -6,9 +6,7 @@ use std::time::Duration;
 
 use futures::future::try_join;
 use glockworks_disk::Disk;
-use glockworks_format::{
-    BLOCK_BYTES, Geometry, Inode, SUPERBLOCK_BYTES, VolumeError, read_geometry,
-};
+use glockworks_format::{BLOCK_BYTES, Geometry, Inode, VolumeError, read_geometry};
 use glockworks_runtime::{Instant, now};
 
 use super::{Room, reserve_per_group};
@@ -78,19 +76,6 @@ impl Node {
         Ok(())
     }
 
-    pub(super) async fn notice_growth(&self) -> Result<()> {
-        let superblock = self.member.disk().read(0, SUPERBLOCK_BYTES).await?;
-        match Geometry::from_superblock(&superblock) {
-            Ok(read) if read.groups() > self.space.latest.get().groups() => {
-                tracing::info!(bytes = read.volume_bytes(), "the volume has grown");
-                self.space.latest.set(read);
-            }
-            Ok(_) => {}
-            Err(error) => tracing::error!(%error, "cannot see whether the volume has grown"),
-        }
-        Ok(())
-    }
-
     async fn tally_others(&self) -> Result<Tally> {
         let mut tally = Tally::default();
         self.survey_slots(|_, sector| tally.add(Inode::view(sector))).await?;
@@ -116,9 +101,9 @@ impl Node {
             Some((blocks, inodes, at)) if at.elapsed() < FRESH_FOR => {
                 Tally { blocks, inodes, ..Tally::default() }
             }
-            _ => try_join(self.tally_others(), self.notice_growth()).await?.0,
+            _ => try_join(self.tally_others(), self.storage.notice_growth()).await?.0,
         };
-        Ok(self.with_own_slot(others).await?.usage(&self.space.latest.get()))
+        Ok(self.with_own_slot(others).await?.usage(&self.storage.latest_geometry()))
     }
 }
 

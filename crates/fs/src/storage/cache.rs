@@ -94,6 +94,10 @@ impl Cache {
         self.owners.get(&owner).map_or(0, |holdings| holdings.last_commit)
     }
 
+    pub(super) fn contains(&self, address: u64) -> bool {
+        self.blocks.contains_key(&address)
+    }
+
     pub(super) fn get(&self, place: Place, view: View) -> Result<Option<&Bytes>, Error> {
         let Some(block) = self.blocks.get(&place.address) else { return Ok(None) };
         if block.owner != Owner::of(place) {

@@ -17,7 +17,9 @@ use bytes::{Bytes, BytesMut};
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, Shared};
 use glockworks_disk::{Disk, DiskError};
-use glockworks_format::{BLOCK_BYTES, BlockKind, Geometry, Inode, Place, Run};
+use glockworks_format::{
+    BLOCK_BYTES, BlockKind, Damage, Geometry, Inode, Place, Run, SUPERBLOCK_BYTES,
+};
 
 use self::buffer::DataBuffer;
 use self::cache::Cache;
@@ -68,7 +70,10 @@ type Loading = Shared<LocalBoxFuture<'static, std::result::Result<Bytes, DiskErr
 
 pub(crate) struct Storage {
     disk: Rc<dyn Disk>,
+    /// For addresses, which are the same at any size.
     geometry: Geometry,
+    /// As the superblock was when last read. The volume may grow at any time.
+    latest_geometry: Cell<Geometry>,
     /// Bounds on what one commit holds, and so on the time that a demote can take.
     commit_metadata_bytes: usize,
     commit_data_bytes: usize,
@@ -86,7 +91,8 @@ impl Storage {
         let journal = geometry.journal(0);
         Self {
             disk,
-            geometry,
+            geometry: geometry.allowing_growth(),
+            latest_geometry: Cell::new(geometry),
             commit_metadata_bytes: ((journal.end - journal.start) as usize / 8)
                 .min(settings.cache_bytes() / 8),
             commit_data_bytes: settings.buffer_bytes(),
@@ -97,6 +103,33 @@ impl Storage {
             progress: Signal::default(),
             stopped: Cell::new(false),
         }
+    }
+
+    pub(crate) fn latest_geometry(&self) -> Geometry {
+        self.latest_geometry.get()
+    }
+
+    pub(crate) async fn notice_growth(&self) -> Result<()> {
+        match Geometry::from_superblock(&self.disk.read(0, SUPERBLOCK_BYTES).await?) {
+            Ok(read) if read.groups() > self.latest_geometry().groups() => {
+                tracing::info!(bytes = read.volume_bytes(), "the volume has grown");
+                self.latest_geometry.set(read);
+            }
+            Ok(_) => {}
+            Err(error) => tracing::error!(%error, "cannot see whether the volume has grown"),
+        }
+        Ok(())
+    }
+
+    /// Checks a block that has just been read. It may point into groups that are newer than this
+    /// node's idea of the volume, but not into any that the superblock lacks now.
+    async fn verify(&self, block: &[u8], place: Place) -> Result<std::result::Result<(), Damage>> {
+        let verdict = self.latest_geometry().verify(block, place);
+        if verdict.is_ok() || self.geometry.verify(block, place).is_err() {
+            return Ok(verdict);
+        }
+        self.notice_growth().await?;
+        Ok(self.latest_geometry().verify(block, place))
     }
 
     /// Runs `body` once. Its changes take effect together if it succeeds, and otherwise not at all.
@@ -219,15 +252,18 @@ impl Storage {
         let length = self.geometry.length_of(place.kind);
         let start = || self.start_loading(place.address, length);
         let loading = self.cache.borrow_mut().join_load(place, start);
-        let outcome = loading.clone().await;
+        let outcome = match loading.clone().await {
+            Ok(block) => self.verify(&block, place).await.map(|verdict| (block, verdict)),
+            Err(error) => Err(error.into()),
+        };
         if !self.cache.borrow_mut().end_load(place, &loading) {
             return Ok(());
         }
-        let block = outcome?;
+        let (block, verdict) = outcome?;
         // An inode's sector may be another's by now, which is not ours to cache. Or it may never
         // have been written, if the id comes from a creation that a crash undid.
         let is_inode = place.kind == BlockKind::Inode;
-        match self.geometry.verify(&block, place) {
+        match verdict {
             Ok(()) if is_inode && !Inode::view(&block).is(place.owner) => return Err(Error::Stale),
             Err(damage) if is_inode && damage.is_unwritten() => return Err(Error::Stale),
             verdict => verdict?,

@@ -205,7 +205,11 @@ impl BlocksMut for Transaction<'_> {
         let urgent = self.may_use_reserve || self.geometry.group_of_inode(owner).is_none();
         let room = if urgent { Room::Reserve } else { Room::Blocks };
         let address = crate::space::allocate(self, room, None, 1)?.start * BLOCK_BYTES;
-        self.create_block(Place { address, kind: BlockKind::TreeNode, owner });
+        let place = Place { address, kind: BlockKind::TreeNode, owner };
+        if self.cache.contains(address) {
+            return Err(place.damage("is in use, but marked free").into());
+        }
+        self.create_block(place);
         Ok(address)
     }
 

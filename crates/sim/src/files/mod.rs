@@ -67,6 +67,8 @@ pub struct Simulation {
     mounts: RefCell<BTreeMap<Host, Rc<Mount>>>,
     root: Cell<InodeId>,
     is_over: Cell<bool>,
+    /// Mounts made while this is set may refuse calls because of damage.
+    is_damaged: Cell<bool>,
     /// If set, one in so many of the calls that change something is timed out early.
     pub odds_of_timeout: Rc<Cell<Option<u64>>>,
 }
@@ -125,6 +127,7 @@ impl Simulation {
             mounts: RefCell::default(),
             root: Cell::new(InodeId(0)),
             is_over: Cell::new(false),
+            is_damaged: Cell::new(false),
             odds_of_timeout: Rc::default(),
         });
         simulation.boot().await;

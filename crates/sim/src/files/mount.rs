@@ -34,6 +34,7 @@ pub struct Mount {
     is_up: Cell<bool>,
     /// That takes seconds with no fault, so a long wait says nothing of what a fault added.
     may_wait_for_space: bool,
+    expects_damage: bool,
 }
 
 impl Mount {
@@ -51,8 +52,16 @@ impl Mount {
         simulation.root.set(kernel.filesystem().root());
         let (farm, calls_under_way) = (Rc::clone(&simulation.farm), Cell::new(0));
         let (is_up, may_wait_for_space) = (Cell::new(true), simulation.shape.volume.is_tiny());
-        let mount =
-            Rc::new(Self { life, farm, kernel, calls_under_way, is_up, may_wait_for_space });
+        let expects_damage = simulation.is_damaged.get();
+        let mount = Rc::new(Self {
+            life,
+            farm,
+            kernel,
+            calls_under_way,
+            is_up,
+            may_wait_for_space,
+            expects_damage,
+        });
         simulation.mounts.borrow_mut().insert(mount.life.host, Rc::clone(&mount));
         tokio::select! {
             biased;
@@ -132,6 +141,10 @@ impl Mount {
 
     fn judge(&self, call: &Call, error: Error, start: Duration) -> Failure {
         match error {
+            Error::Damaged(_) if self.expects_damage => {
+                world().count("calls refused because of damage", 1);
+                Failure::Refused(error)
+            }
             Error::Damaged(_) | Error::OnePageAtATime => panic!("{call:x?}: {error}"),
             _ if error == cut_short() => {
                 world().count("calls cut short", 1);

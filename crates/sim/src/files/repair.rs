@@ -1,7 +1,8 @@
 //! Damages a volume that real nodes have written, repairs it, and has them use it again.
 //!
 //! First the damage is only to what can be derived, so every tenant must find its tree exactly as
-//! it was. Then it is to anything, so all that can be asked is that what is left works.
+//! it was. Then it is to anything, so all that can be asked is that what is left works; and that
+//! nodes which meet it before the repair give errors, and neither crash nor hang.
 
 use std::rc::Rc;
 
@@ -11,15 +12,18 @@ use glockworks_format::{
     seal,
 };
 use glockworks_fs::interface::{InodeId, WriteAt};
-use libc::{S_IFDIR, S_IFREG};
+use libc::{S_IFDIR, S_IFLNK, S_IFREG};
 
-use super::call::{Call, Data, Name};
+use super::call::{Answer, Call, Data, Name};
 use super::mount::{Mount, Outcome};
 use super::{Shape, Simulation, work_under_faults};
 use crate::world::{note, world};
 
 /// Groups fill from their start, so that is where most tree nodes are.
 const BLOCKS_SEARCHED_PER_GROUP: u64 = 1024;
+
+/// Damage can put a directory inside itself.
+const DEPTH_MAX: u32 = 6;
 
 pub async fn simulate() {
     let (simulation, world) = (Simulation::start(Shape::draw()).await, world());
@@ -45,10 +49,21 @@ pub async fn simulate() {
     simulation.stop().await;
     let vandal = Vandal::new(&simulation).await;
     let metadata = vandal.metadata().await;
+    // No node mounts a damaged slot or journal.
+    let mountable: Vec<_> = metadata.iter().copied().filter(|&it| !vandal.is_of_slot(it)).collect();
+    let is_used_damaged = dice.one_in(2);
     for _ in 0..dice.magnitude(1..64) {
-        vandal.change(dice.pick(&metadata), dice.pick(&[rot, scribble])).await;
+        let place = dice.pick(if is_used_damaged { &mountable } else { &metadata });
+        vandal.change(place, dice.pick(&[rot, scribble, scribble])).await;
     }
-    repair(&*vandal.disk).await;
+    if is_used_damaged {
+        simulation.is_damaged.set(true);
+        simulation.boot().await;
+        try_everything(&simulation, simulation.root(), DEPTH_MAX).await;
+        simulation.farm.shut_down().await;
+        simulation.is_damaged.set(false);
+    }
+    repair(&*Vandal::new(&simulation).await.disk).await;
     simulation.boot().await;
     let used = use_everything(&simulation.any_mount().await, simulation.root()).await;
     used.expect("a repaired volume must work");
@@ -82,6 +97,43 @@ async fn use_everything(mount: &Rc<Mount>, directory: InodeId) -> Outcome<()> {
         }
     }
     Ok(())
+}
+
+async fn try_everything(simulation: &Simulation, directory: InodeId, depth: u32) {
+    let attempt = async |call| simulation.any_mount().await.call(call).await;
+    let Ok(listed) = attempt(Call::List(directory)).await else { return };
+    _ = attempt(Call::create(Name::new(directory, "new"), S_IFDIR)).await;
+    for (name, (inode, file_type)) in listed.listing().entries {
+        let at = Name::new(directory, name);
+        // The kernel goes no further with an inode that is not what its name said.
+        let found = attempt(Call::Lookup(at.clone())).await;
+        if !found
+            .is_ok_and(|found| found != Answer::Missing && found.status().file_type == file_type)
+        {
+            continue;
+        }
+        let calls = match file_type {
+            S_IFDIR if depth > 0 => {
+                Box::pin(try_everything(simulation, inode, depth - 1)).await;
+                vec![Call::RemoveDirectory(at)]
+            }
+            S_IFREG => vec![
+                Call::Read { inode, bytes: 0..1 << 20, cached: false },
+                Call::Write(inode, WriteAt::Offset(100), Data(vec![1; 9000].into())),
+                Call::Write(inode, WriteAt::End, Data(vec![1; 100].into())),
+                Call::ListExtended(inode),
+                Call::Truncate(inode, 5000),
+                Call::Unlink(at),
+            ],
+            S_IFLNK => vec![Call::ReadLink(inode), Call::Unlink(at)],
+            _ => continue,
+        };
+        for call in calls {
+            if !world().dice.one_in(3) {
+                _ = attempt(call).await;
+            }
+        }
+    }
 }
 
 fn rot(block: &mut [u8]) {
@@ -139,6 +191,11 @@ impl Vandal {
     fn is_derived(&self, place: Place) -> bool {
         matches!(place.kind, BlockKind::GroupHeader | BlockKind::GroupMap)
             || self.geometry.slot_table().contains(&place.address)
+    }
+
+    fn is_of_slot(&self, place: Place) -> bool {
+        let owner = self.geometry.inode_address(place.owner);
+        place.kind == BlockKind::JournalHeader || self.geometry.slot_table().contains(&owner)
     }
 
     /// Nearly every metadata block, and some that have been freed.
