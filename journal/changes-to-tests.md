@@ -88,6 +88,8 @@ same false alarm. That would fail a good run, not pass a bad one.
 |---|---|---|
 | `a_damaged_group_does_not_keep_other_groups_space` waits 1 s before its first `statfs` | It took that figure 0.34 s after one from the empty volume, and a node keeps other nodes' counts for 0.5 s. It passed only while the dice chose another node for the first. | Not yet |
 | `populate_makes_exactly_the_files_asked_for` passes `--file-size 0` | It counts empty files, and found 28,100 of 30,500 once the default had become a mix of sizes. The flag is the old default, the assertions are the same, and a new test covers the mix. | Not yet |
+| `what_was_deleted_is_freed_and_does_not_come_back` takes its expected usage from the same volume, before the damage | It took it from a second sample volume. Each has a random id, which keys the hash of names, so their directories can differ by a block. It still demands equality. | Not yet |
+| The format tests' stand-in volume returns damage, instead of panicking, when a node is freed twice or a cached block is allocated | The fuzzer gives it trees that really do point at one node twice, and a node must not panic on those. The tests of sound trees unwrap every result, so they fail as before. | Not yet |
 | `crates/lock/tests/protocol/blame.rs` expects no blame at 5 s and blame by 7 s, in place of 11 and 13 | The patience was shortened on purpose. Blame must come sooner; an unexplained delay of 5 to 11 s is no longer promised to pass. | Not yet |
 | The simulator's new limit of 10 s on a call leaves out the tiny volume | Before its first commit, one seed failed it with a call that also waited for room, which takes up to 3 s with no fault. | Not yet |
 | `an_orphan_that_cannot_be_locked_does_not_keep_a_node_from_its_slot` remounts its node before each round | It assumed that the node would get its own slot back. That is so only if none lower is free, and the hung holder, once fenced, frees one if it happened to join first. New timing dealt that order. | Not yet |

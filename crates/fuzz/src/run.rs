@@ -48,7 +48,7 @@ pub fn run(cases: u64, memory_bytes: u64, mut case: impl FnMut(&mut Fuzzer)) {
             _ = panic::catch_unwind(AssertUnwindSafe(|| case(&mut Fuzzer::new(seed))));
         });
         let replay = format_args!("repeat it with {SEED_VARIABLE}={seed}");
-        assert!(panics() == before, "a case panicked; {replay}");
+        assert!(panics() == before, "a case, or another test, panicked; {replay}");
         assert!(
             memory.bytes_max <= memory_bytes,
             "a case took {} bytes; {replay}",

@@ -1,12 +1,16 @@
 //! Whatever is on the disk, under good checksums: nothing panics or hangs, and a repair ends clean.
 
+use std::cell::Cell;
 use std::rc::Rc;
+use std::time::Duration;
 
 use futures::executor::block_on;
+use futures::future::LocalBoxFuture;
 use glockworks_disk::{Disk, MemoryDisk, MemoryMedium};
 use glockworks_format::journal::{RecordBuilder, Write};
 use glockworks_format::*;
 use glockworks_fuzz::{Fuzzer, run};
+use glockworks_runtime::{Instant, Simulation, simulate};
 
 use crate::checking::Sample;
 use crate::hostile::use_everything;
@@ -17,6 +21,31 @@ use crate::volume::{Volume, id};
 const MEMORY_BYTES: u64 = 64 << 20;
 const RECORD_CHECKSUM: std::ops::Range<usize> = 4..8;
 
+/// The volume's id decides the shape of its trees, so it must be the same in every run.
+struct Predictable(Cell<u64>);
+
+impl Simulation for Predictable {
+    fn now(&self) -> Instant {
+        Instant::ORIGIN
+    }
+
+    fn wall_clock(&self) -> Duration {
+        Duration::ZERO
+    }
+
+    fn sleep_until(&self, _: Instant) -> LocalBoxFuture<'static, ()> {
+        unreachable!("the format has no timers")
+    }
+
+    fn spawn(&self, _: LocalBoxFuture<'static, ()>) {
+        unreachable!("the format has no tasks")
+    }
+
+    fn random(&self) -> u64 {
+        self.0.replace(self.0.get() + 1)
+    }
+}
+
 /// A volume with every kind of item, to be copied for each case.
 struct Original {
     medium: MemoryMedium,
@@ -26,6 +55,7 @@ struct Original {
 
 impl Original {
     fn new() -> Self {
+        simulate(Some(Rc::new(Predictable(Cell::new(1)))));
         let mut sample = Sample::new();
         let (open, freed) = (sample.orphan(FileType::Regular), sample.orphan(FileType::Fifo));
         sample.make_unsure(open, sample.root, "unsure");

@@ -150,7 +150,10 @@ fn losing_all_the_allocation_state_loses_nothing() {
 
 #[test]
 fn what_was_deleted_is_freed_and_does_not_come_back() {
+    let usage = |report: Report| (report.used_blocks, report.used_inodes);
+    let mut used_before = (0, 0);
     let Outcome { sample, before, after, .. } = repaired(|it| {
+        used_before = usage(it.volume.check());
         let open = it.orphan(FileType::Regular);
         it.volume.give_blocks(open, 0, 3);
         let dying = it.orphan(FileType::Regular);
@@ -158,9 +161,8 @@ fn what_was_deleted_is_freed_and_does_not_come_back() {
         vec![it.slot.root()]
     });
     assert_eq!(after, before);
-    let usage = |report: Report| (report.used_blocks, report.used_inodes);
     let report = block_on(fsck(&*sample.volume.disk, |_| {})).unwrap();
-    assert_eq!(usage(report), usage(Sample::new().volume.check()));
+    assert_eq!(usage(report), used_before);
 }
 
 #[test]
