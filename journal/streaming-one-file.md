@@ -41,6 +41,9 @@ a page spans 257, so the kernel cuts each write in two. The copy now overlaps th
 
 ## What is left
 
+The writer's peak memory rose from 45 to 77 MiB, of a budget of 256, and glibc still held 57 MiB three seconds after the stream,
+against 25 before. The ratio to the disk has to be measured again on an idle machine.
+
 A read passes through four threads that each take 0.7 to 1 s for a gibibyte: the store's loop, the connection's thread,
 the node's reply, and the reader itself, which the kernel makes allocate and charge each 4 KiB page. Going much
 beyond 1 GiB/s needs all four to be cheaper.
