@@ -12,6 +12,7 @@ pub mod addresses;
 pub mod down;
 mod etcd;
 mod mounts;
+mod placement;
 pub mod process;
 mod settings;
 pub mod up;

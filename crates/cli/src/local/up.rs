@@ -160,6 +160,7 @@ impl Up {
                     if !mounted.contains(&self.folder.mount(index)) {
                         ownership::create_folder(&self.folder.mount(index), 0o755)?;
                     }
+                    super::placement::place_node(&mut command, index, self.nodes);
                     command.arg("mount").arg(self.folder.mount(index));
                     command.arg(format!("--name={service}"));
                     command.arg(format!("--address={}", self.block.of(service)))
