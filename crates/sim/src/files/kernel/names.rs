@@ -21,6 +21,7 @@ impl Kernel {
             return Ok(Answer::Status(self.attributes(target).await?.into()));
         }
         let directory = self.inode(at.directory);
+        let mut may_start_over = true;
         loop {
             let found = {
                 let _locked = directory.lock.read().await;
@@ -30,11 +31,11 @@ impl Kernel {
             if !found.keep_for.is_zero() {
                 return Ok(Answer::Status(found.value.into()));
             }
-            // The kernel shows no attributes that have run out, and starts over if the inode has gone.
+            // The kernel shows no attributes that have run out. If the inode has gone, it starts
+            // over, but only once.
             match self.attributes(found.value.inode).await {
-                Ok(fresh) if fresh.links > 0 => return Ok(Answer::Status(fresh.into())),
-                Ok(_) | Err(Error::Stale) => {}
-                Err(error) => return Err(error),
+                Err(Error::Stale) if std::mem::take(&mut may_start_over) => {}
+                fresh => return Ok(Answer::Status(fresh?.into())),
             }
         }
     }
