@@ -9,7 +9,7 @@ use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
 
-use crate::cluster::{Cluster, MemoryLimit, Process, process};
+use crate::cluster::{Cluster, FIRST_GIGABYTES, MemoryLimit, Process, process};
 use crate::faults::{self, Kind, Stage};
 use crate::load::{CHANGED_OBJECTS, Crew, Probe, Workload};
 use crate::lock_load::LockClients;
@@ -53,7 +53,8 @@ impl Plan {
     fn up_flags(&self) -> Vec<String> {
         let nodes = self.scenario.nodes;
         let mut flags = format!(
-            "--nodes {nodes} --etcd-members 3 --size 256G --hot-policy {} --lose-unflushed --trace",
+            "--nodes {nodes} --etcd-members 3 --size {FIRST_GIGABYTES}G --hot-policy {} \
+             --lose-unflushed --trace",
             self.hot_policy
         );
         if self.is_squeezed() {

@@ -39,7 +39,7 @@ const KILLS: [Kind; 8] = [
     KillMasterAndHolder,
     KillReplayer,
 ];
-const PAUSES: [Kind; 10] = [
+const PAUSES: [Kind; 11] = [
     BlinkDaemon,
     StallDaemon,
     BlinkMaster,
@@ -50,6 +50,7 @@ const PAUSES: [Kind; 10] = [
     FreezeStore,
     FreezeEtcdMember,
     FreezeEverything,
+    HangDaemon,
 ];
 const CUTS: [Kind; 12] = [
     CutNode,
@@ -105,6 +106,11 @@ pub fn all() -> Vec<Scenario> {
             &[JumpClock, JumpClock, JumpClock, KillDaemon, KillMaster, RestartStore],
         ),
         farm("exhaustion", "The volume fills; the CPUs are saturated", &[FillVolume, SaturateCpus]),
+        farm(
+            "upkeep",
+            "An operator fences a node, drains and restarts masters, and grows the volume",
+            &[FenceNode, DrainMaster, RollMasters, GrowVolume, GrowFullVolume],
+        ),
         Scenario {
             seconds: 180,
             ..farm("any", "Faults of every kind, one at a time", Kind::value_variants())

@@ -10,6 +10,7 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::Mutex;
+use std::sync::atomic::AtomicU64;
 
 use anyhow::{Context, Result, bail};
 pub use cgroup::MemoryLimit;
@@ -22,6 +23,7 @@ use crate::record::Node;
 use crate::time::{SECOND, wait_until};
 
 pub const MASTERS: u16 = 3;
+pub const FIRST_GIGABYTES: u64 = 256;
 const COMMAND_LIMIT_SECONDS: u64 = 180;
 
 pub struct Cluster {
@@ -32,12 +34,22 @@ pub struct Cluster {
     /// The library to preload, if each process is to have a wall clock of its own.
     clock_library: Option<PathBuf>,
     commanding: Mutex<()>,
+    /// The volume's size, which some faults raise.
+    pub gigabytes: AtomicU64,
 }
 
 impl Cluster {
     pub fn new(program: &Path, folder: PathBuf, nodes: Node, etcd_members: u16) -> Self {
         let (program, commanding) = (program.into(), Mutex::default());
-        Self { program, folder, nodes, etcd_members, clock_library: None, commanding }
+        Self {
+            program,
+            folder,
+            nodes,
+            etcd_members,
+            clock_library: None,
+            commanding,
+            gigabytes: FIRST_GIGABYTES.into(),
+        }
     }
 
     pub fn etcd(&self) -> Vec<Process> {
@@ -94,6 +106,20 @@ impl Cluster {
 
     pub fn fsck(&self) -> Result<String> {
         self.run(self.command(&["fsck"]))
+    }
+
+    pub fn order(&self, words: &[&str]) -> Result<String> {
+        self.run(self.command(words))
+    }
+
+    /// Empty if the cluster does not answer.
+    pub fn state_of_master(&self, master: Process) -> String {
+        let output = self.command(&["status", "--json"]).output().map(|it| it.stdout);
+        let status: serde_json::Value =
+            serde_json::from_slice(&output.unwrap_or_default()).unwrap_or_default();
+        let mut masters = status["masters"].as_array().into_iter().flatten();
+        let entry = masters.find(|it| it["name"] == master.to_string());
+        entry.and_then(|it| it["state"].as_str()).unwrap_or_default().into()
     }
 
     /// Saves what the cluster says of itself, for whoever looks into a failure.

@@ -39,7 +39,7 @@ pub struct Injection<'a> {
     /// Processes that this fault gives a reason to end by themselves.
     pub may_end: Vec<Process>,
     draw: Draw,
-    random: StdRng,
+    pub random: StdRng,
 }
 
 impl<'a> Injection<'a> {
@@ -125,8 +125,18 @@ impl<'a> Injection<'a> {
             EmptyStore => self.outage(Everyone).return_with_empty_disks(&store),
 
             JumpClock => self.jump_clocks(),
-            FillVolume => self.reach(NobodyElseFenced).fill_volume(number),
+            FillVolume => self.reach(NobodyElseFenced).fill_volume(number, Self::stay_full),
             SaturateCpus => self.reach(NobodyElseFenced).saturate_cpus(),
+            HangDaemon => {
+                let length = self.length(PAST_THE_LEASE);
+                self.strike(number).hang(number, length)
+            }
+
+            FenceNode => self.strike(number).order_fence(number),
+            DrainMaster => self.drain(master[0]),
+            RollMasters => masters.iter().try_for_each(|&master| self.replace_gently(master)),
+            GrowVolume => self.grow(),
+            GrowFullVolume => self.reach(NobodyElseFenced).fill_volume(number, Self::grow_and_work),
         }
     }
 
@@ -294,14 +304,18 @@ impl<'a> Injection<'a> {
         pause(6 * SECOND)
     }
 
-    fn fill_volume(&mut self, node: Node) -> Result<()> {
+    fn stay_full(&mut self) -> Result<()> {
+        pause(self.length(PAST_THE_LEASE))
+    }
+
+    fn fill_volume(&mut self, node: Node, meanwhile: fn(&mut Self) -> Result<()>) -> Result<()> {
         let Stage { cluster, crew, events } = self.stage;
         self.fault.fills_volume = true;
         self.note(format!("fill the volume from node-{node}"));
         if !crew.run_once(Probe::Fill, [node])? {
             events.trouble("filling the volume did not end in ENOSPC");
         }
-        pause(self.length(PAST_THE_LEASE))?;
+        meanwhile(self)?;
         self.note("delete the filler from another node");
         if !crew.run_once(Probe::Free, [(node + 1) % cluster.nodes])? {
             events.trouble("a file could not be deleted from the full volume");

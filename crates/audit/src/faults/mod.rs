@@ -3,7 +3,9 @@
 //! A round is one fault, or several that overlap. After each, every node must work again.
 
 mod disks;
+mod hang;
 mod inject;
+mod upkeep;
 
 use std::thread;
 
@@ -70,6 +72,12 @@ pub enum Kind {
     JumpClock,
     FillVolume,
     SaturateCpus,
+    HangDaemon,
+    FenceNode,
+    DrainMaster,
+    RollMasters,
+    GrowVolume,
+    GrowFullVolume,
 }
 
 impl Kind {
@@ -89,6 +97,11 @@ impl Kind {
                 | OldStore
                 | EmptyStore
                 | FillVolume
+                | FenceNode
+                | DrainMaster
+                | RollMasters
+                | GrowVolume
+                | GrowFullVolume
         )
     }
 }

@@ -2,7 +2,7 @@
 
 use super::contention::{Hold, holds};
 use super::{Promise, Verdict};
-use crate::record::{Call, Chore, Fault, Reach, Record, Reply, Request};
+use crate::record::{Call, Chore, Fault, Object, Reach, Record, Reply, Request};
 use crate::time::{Nanos, SECOND, Span, seconds};
 
 const LONGEST_CALL: Nanos = 30 * SECOND;
@@ -93,6 +93,11 @@ fn counted(record: &Record, call: &Call, wait: Span) -> Nanos {
     wait.without(excused).iter().map(|part| part.length()).sum()
 }
 
+/// A thread that gets no processor for a quarter of a second within a truncate may be refused.
+fn is_slow_truncate(call: &Call) -> bool {
+    matches!(call.request, Request::Write(Object::Margin(_), 0)) && call.span.length() >= SECOND / 4
+}
+
 fn judge_failure(record: &Record, call: &Call, verdict: &mut Verdict) {
     let reached = record.faults_during(call.span).any(|fault| !spares(fault, call));
     // A descriptor that lost data in a fence reports it when it is next used, however late.
@@ -108,6 +113,7 @@ fn judge_failure(record: &Record, call: &Call, verdict: &mut Verdict) {
         Reply::Error(libc::ENOTCONN | libc::ECONNABORTED) | Reply::Signal(libc::SIGKILL) => struck,
         Reply::Error(libc::ENOENT) if call.request == Request::Chore(Chore::Attach) => struck,
         Reply::Error(libc::ESTALE | libc::ENOLCK | libc::ETIMEDOUT) => reached,
+        Reply::Error(libc::EBUSY) if is_slow_truncate(call) => true,
         _ => return verdict.blame(Promise::Freshness, "an error that no fault explains", &[call]),
     };
     if !expected {
@@ -119,7 +125,7 @@ fn judge_failure(record: &Record, call: &Call, verdict: &mut Verdict) {
 mod tests {
     use super::*;
     use crate::judge::story::Story;
-    use crate::record::{Guard, Object};
+    use crate::record::{Guard, Margin};
 
     const SYNC: Request = Request::Sync(Object::Log(0));
     const COUNTER: Object = Object::Counter(Guard::Flock);
@@ -152,6 +158,15 @@ mod tests {
     fn one_failure_may_add_ten_seconds_to_a_wait_elsewhere() {
         Story::new().crash(1, 1.0).slow(0, 1.0, 10.0, SYNC).passes();
         Story::new().crash(1, 1.0).slow(0, 1.0, 12.0, SYNC).breaks(Promise::Containment);
+    }
+
+    #[test]
+    fn only_a_slow_truncate_may_be_refused() {
+        let crop = Request::Write(Object::Margin(Margin::Inner), 0);
+        let refused = |request| Story::new().call(0, 1.0, request, Reply::Error(libc::EBUSY));
+        refused(crop).breaks(Promise::Freshness);
+        refused(crop).until(1.3).passes();
+        refused(SYNC).until(1.3).breaks(Promise::Freshness);
     }
 
     #[test]

@@ -37,9 +37,13 @@ impl Story {
     }
 
     pub fn slow(self, node: Node, from: f64, to: f64, request: Request) -> Self {
-        let mut story = self.done(node, from, request);
-        story.record.calls.last_mut().unwrap().span.to = time(to);
-        story
+        self.done(node, from, request).until(to)
+    }
+
+    /// Makes the last call end then.
+    pub fn until(mut self, to: f64) -> Self {
+        self.record.calls.last_mut().unwrap().span.to = time(to);
+        self
     }
 
     pub fn event(mut self, event: Event) -> Self {

@@ -2,10 +2,11 @@
 
 use std::fs::{self, File};
 use std::io;
+use std::os::unix::fs::PermissionsExt;
 
 use super::client::{Client, Step};
 use super::stamp;
-use crate::record::{Chore, Guard, Node, Object, SHADER_HOME};
+use crate::record::{Chore, Guard, Margin, Node, Object, SHADER_HOME};
 
 /// The one directory in which every node creates, renames and deletes.
 pub const SHARED: &str = "out";
@@ -17,6 +18,12 @@ pub const QUIET: Node = 10_000;
 /// Likewise for objects that no other node reads until the end. Another node's read makes a change
 /// durable, and so would hide a sync that does nothing.
 pub const PRIVATE: Node = 20_000;
+/// Likewise for its word in the file that keeps being made shorter.
+pub const CANVAS: Node = 30_000;
+pub const SWATCHES: u8 = 64;
+pub const PLUGIN_FOLDERS: u32 = 8;
+/// The log whose owner, group and permissions keep changing.
+pub const LABELLED_LOG: Object = Object::Log(LOGS);
 pub const TEXTURES: u16 = 64;
 pub const SHADERS: u8 = 16;
 pub const LOGS: u8 = 3;
@@ -33,7 +40,11 @@ pub fn path(object: Object) -> String {
         Object::Size(node @ QUIET..) => format!("{}/size", quiet_folder(node)),
         Object::Replaced(node @ QUIET..) => format!("{}/replaced", quiet_folder(node)),
         Object::Pages(node) => format!("probes/pages-{node}"),
+        Object::Word(CANVAS..) | Object::Margin(_) => "probes/canvas".into(),
         Object::Word(_) => "probes/words".into(),
+        Object::Swatch(node, number) => format!("swatches/{node}-{number}"),
+        Object::Label(_) => path(LABELLED_LOG),
+        Object::Plugin(number) => format!("{}/{number}", plugin_folder(number)),
         Object::Size(node) => format!("probes/size-{node}"),
         Object::ModifiedTime(node) => format!("probes/time-{node}"),
         Object::ExtendedAttribute(node) => format!("probes/attribute-{node}"),
@@ -54,11 +65,17 @@ pub fn quiet_folder(number: Node) -> String {
     format!("quiet-{}", number - QUIET)
 }
 
+pub fn plugin_folder(number: u32) -> String {
+    format!("plugins-{}", number % PLUGIN_FOLDERS)
+}
+
 /// The length of an object's contents, for those that have any.
 pub fn length(object: Object) -> usize {
     match object {
         Object::Pages(_) => 8 << 10,
         Object::Replaced(_) => 6000,
+        Object::Swatch(..) | Object::Margin(Margin::Outer) => 4096,
+        Object::Margin(Margin::Inner) => 2048,
         // Seldom a whole number of pages, so neighbouring tiles share one.
         Object::Tile(task) => (16 << 10) + (stamp::hash(task) % (12 << 10)) as usize * 8,
         Object::Output(task) if task % 100 == 0 => 2 << 20,
@@ -71,7 +88,9 @@ pub fn length(object: Object) -> usize {
 
 pub fn offset(object: Object) -> u64 {
     match object {
-        Object::Word(node) => 8 * u64::from(node),
+        Object::Word(node) => 8 * u64::from(node % CANVAS),
+        Object::Margin(Margin::Inner) => 2048,
+        Object::Margin(Margin::Outer) => 4096,
         Object::Tile(task) => {
             let earlier = task - task % TILES_PER_FRAME..task;
             earlier.map(|task| length(Object::Tile(task)) as u64).sum()
@@ -82,11 +101,17 @@ pub fn offset(object: Object) -> u64 {
 
 /// Gives every object its initial value, durably.
 pub fn prepare(client: &Client) -> Step<()> {
-    let mut folders = ["probes", "frames", "textures", "claims", SHARED].map(String::from).to_vec();
+    let mut folders =
+        ["probes", "frames", "textures", "claims", "swatches", SHARED].map(String::from).to_vec();
     folders.extend((0..=SHADER_HOME).map(|folder| format!("shaders-{folder}")));
+    folders.extend((0..PLUGIN_FOLDERS).map(plugin_folder));
 
     let mut objects: Vec<_> = GUARDS.map(Object::Counter).into();
     objects.extend((0..LOGS).map(Object::Log));
+    objects.push(LABELLED_LOG);
+    for node in 0..client.nodes {
+        objects.extend((0..SWATCHES).map(|number| Object::Swatch(node, number)));
+    }
     objects.extend((0..TEXTURES).map(Object::Texture));
     objects.extend((0..SHADERS).map(|name| Object::Shader { folder: SHADER_HOME, name }));
     for kind in [
@@ -110,6 +135,7 @@ pub fn prepare(client: &Client) -> Step<()> {
         client.lap();
         fs::write(path, contents)?;
         let file = File::open(path)?;
+        file.set_permissions(fs::Permissions::from_mode(0o644))?;
         file.set_modified(std::time::UNIX_EPOCH)?;
         file.sync_all()
     };
@@ -119,6 +145,7 @@ pub fn prepare(client: &Client) -> Step<()> {
             create(&path(object), &stamp::encode(object, object.initial_value(), length(object)))?;
         }
         create(&path(Object::Word(0)), &[0; 4096])?;
+        create(&path(Object::Word(CANVAS)), &[0; 2048])?;
         (0..ANCHORS).try_for_each(|number| create(&format!("{SHARED}/anchor-{number}"), &[]))?;
         folders.iter().try_for_each(|folder| File::open(folder)?.sync_all())
     })

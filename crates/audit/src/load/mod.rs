@@ -7,6 +7,8 @@ mod board;
 pub mod client;
 mod contend;
 mod crew;
+mod hot;
+mod idle;
 pub mod layout;
 mod mapping;
 mod pressure;
@@ -55,23 +57,32 @@ pub enum Probe {
     CountInMapping,
     CountUnderLocks,
     ClaimNames,
+    Relabel,
+    Paint,
+    Crop,
+    Retouch,
+    Review(Node),
+    Install,
+    Search,
     CreateEntries,
     Sweep,
     Scribble,
     Prepare,
     Fill,
+    Occupy,
     Free,
     Verify,
 }
 
 impl Probe {
     fn runs_once(self) -> bool {
-        matches!(self, Self::Prepare | Self::Fill | Self::Free | Self::Verify)
+        matches!(self, Self::Prepare | Self::Fill | Self::Occupy | Self::Free | Self::Verify)
     }
 
     fn name(self) -> String {
         match self {
             Self::Stare(..) => "Stare".into(),
+            Self::Review(_) => "Review".into(),
             other => format!("{other:?}"),
         }
     }
@@ -87,11 +98,19 @@ impl Probe {
             Self::CountInMapping => contend::count_in_a_mapping(client),
             Self::CountUnderLocks => contend::count_under_locks(client),
             Self::ClaimNames => contend::claim_names(client),
+            Self::Relabel => hot::relabel(client),
+            Self::Paint => hot::paint(client),
+            Self::Crop => hot::crop(client),
+            Self::Retouch => idle::retouch(client),
+            Self::Review(owner) => idle::review(client, owner),
+            Self::Install => idle::install(client),
+            Self::Search => idle::search(client),
             Self::CreateEntries => contend::create_entries(client),
             Self::Sweep => pressure::sweep(client),
             Self::Scribble => pressure::scribble(client),
             Self::Prepare => layout::prepare(client),
             Self::Fill => pressure::fill(client),
+            Self::Occupy => pressure::occupy(client),
             Self::Free => pressure::free(client),
             Self::Verify => {
                 let objects: Vec<Object> = client.chore(Chore::Open, || {
@@ -118,7 +137,7 @@ impl Workload {
         use Access::{ReadOnly, ReadWrite};
         let (next, further) = ((node + 1) % nodes, (node + 2) % nodes);
         let cached_pages = [Via::Mapping, Via::Sendfile][usize::from(node % 2)];
-        let farm = [
+        let mut farm = vec![
             Probe::Render,
             Probe::Render,
             Probe::Own,
@@ -142,9 +161,16 @@ impl Workload {
             Probe::Stare(Object::Pages(QUIET + further), Via::Handle, ReadOnly),
             Probe::Stare(Object::Size(QUIET + next), Via::Name, ReadOnly),
             Probe::Stare(Object::Replaced(QUIET + next), Via::Name, ReadOnly),
+            Probe::Relabel,
+            Probe::Paint,
+            Probe::Retouch,
+            Probe::Review(next),
+            Probe::Install,
+            Probe::Search,
         ];
+        farm.extend((next == 0).then_some(Probe::Crop));
         match self {
-            Self::Farm => farm.into(),
+            Self::Farm => farm,
             Self::FarmUnderPressure => [&farm[..], &[Probe::Sweep, Probe::Scribble]].concat(),
             Self::HotDirectory => vec![Probe::CreateEntries; 4],
         }

@@ -34,6 +34,18 @@ pub fn fill(client: &Client) -> Step<()> {
     })
 }
 
+/// Takes a little more than a full volume has left, and gives it back.
+pub fn occupy(client: &Client) -> Step<()> {
+    client.chore(Chore::Fill, || {
+        let path = format!("{FILLER}-{}", client.node);
+        let file = File::create(&path)?;
+        client.lap();
+        fallocate(&file, FallocateFlags::empty(), 0, 1 << 20)?;
+        client.lap();
+        fs::remove_file(path)
+    })
+}
+
 pub fn free(client: &Client) -> Step<()> {
     client.chore(Chore::Free, || fs::remove_file(FILLER))
 }

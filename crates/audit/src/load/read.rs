@@ -12,7 +12,7 @@ use super::client::{Client, Step};
 use super::mapping::Mapping;
 use super::stamp::{self, LINE_LENGTH};
 use super::{Access, OWNED, layout};
-use crate::record::{Chore, Object, Reply, Request, Via};
+use crate::record::{Chore, Label, Object, Reply, Request, Via};
 
 pub const ATTRIBUTE: &str = "user.audit";
 
@@ -30,12 +30,14 @@ pub fn read_range(file: &File, offset: u64, length: usize) -> io::Result<Vec<u8>
     Ok(bytes)
 }
 
-fn decode(object: Object, mut bytes: Vec<u8>) -> Reply {
+pub fn decode(object: Object, mut bytes: Vec<u8>) -> Reply {
     let length = layout::length(object);
     match (object, bytes.first_chunk()) {
         (Object::Counter(_), Some(word)) => return Reply::value(u64::from_le_bytes(*word)),
         // A crash may lose the growing of a frame in which nothing was synced yet.
         (Object::Tile(_), _) => bytes.resize(length, 0),
+        // What has been cut off counts as zeros.
+        (Object::Margin(_), _) => bytes.resize(length, 0),
         _ => {}
     }
     match (object, stamp::decode(object, &bytes, length)) {
@@ -48,9 +50,18 @@ fn decode(object: Object, mut bytes: Vec<u8>) -> Reply {
     }
 }
 
-fn by_handle(object: Object, file: &File) -> io::Result<Reply> {
+fn label_of(label: Label, attributes: &fs::Metadata) -> Reply {
+    Reply::value(u64::from(match label {
+        Label::Owner => attributes.uid(),
+        Label::Group => attributes.gid(),
+        Label::Permissions => attributes.mode() & 0o7777,
+    }))
+}
+
+pub fn by_handle(object: Object, file: &File) -> io::Result<Reply> {
     Ok(match object {
         Object::Size(_) => Reply::value(file.metadata()?.len()),
+        Object::Label(label) => label_of(label, &file.metadata()?),
         _ => decode(object, read_range(file, layout::offset(object), layout::length(object))?),
     })
 }
@@ -59,14 +70,17 @@ fn by_name(client: &Client, object: Object) -> io::Result<Reply> {
     let path = layout::path(object);
     match object {
         Object::Size(_) => Ok(Reply::value(fs::metadata(path)?.len())),
+        Object::Label(label) => Ok(label_of(label, &fs::metadata(path)?)),
         Object::ModifiedTime(_) => Ok(Reply::value(fs::metadata(path)?.mtime() as u64)),
         Object::ExtendedAttribute(_) => Ok(match xattr::get(path, ATTRIBUTE)? {
             Some(bytes) => stamp::decode(object, &bytes, 64),
             None => Reply::value(0),
         }),
-        Object::Flag(_) | Object::Entry(_) | Object::Claim(_) | Object::Shader { .. } => {
-            Ok(Reply::value(fs::exists(path)?.into()))
-        }
+        Object::Flag(_)
+        | Object::Entry(_)
+        | Object::Claim(_)
+        | Object::Shader { .. }
+        | Object::Plugin(_) => Ok(Reply::value(fs::exists(path)?.into())),
         _ => match (File::open(path), object) {
             (Err(error), Object::Tile(_) | Object::Output(_))
                 if error.kind() == ErrorKind::NotFound =>
@@ -170,7 +184,7 @@ pub fn map(client: &Client, object: Object) -> Step<Mapping> {
     map_file(client, object, &client.open(object)?, Access::ReadWrite)
 }
 
-fn map_file(client: &Client, object: Object, file: &File, access: Access) -> Step<Mapping> {
+pub fn map_file(client: &Client, object: Object, file: &File, access: Access) -> Step<Mapping> {
     let (offset, length) = (layout::offset(object), layout::length(object));
     client.chore(Chore::Open, || match access {
         Access::ReadOnly => Mapping::read_only(file, offset, length),

@@ -83,7 +83,7 @@ fn write_tile(client: &Client, tile: Object) -> Step<()> {
     client.act(Request::Sync(tile), move || mapping.sync().inspect(|()| client.lap()))
 }
 
-fn append(client: &Client, log: Object, mut file: &File) -> Step<()> {
+pub fn append(client: &Client, log: Object, mut file: &File) -> Step<()> {
     let line = client.fresh_value() << 16 | u64::from(client.orders.place);
     client.act(Request::Append(log, line), || match file.write(&stamp::encode_line(line))? {
         stamp::LINE_LENGTH => Ok(()),

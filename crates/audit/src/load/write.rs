@@ -43,7 +43,7 @@ pub fn open_directory(client: &Client, path: &str) -> Step<File> {
 }
 
 /// A writer that starts again after a crash would otherwise overwrite the evidence of a loss.
-fn take_stock(client: &Client, objects: &[Object]) -> Step<()> {
+pub fn take_stock(client: &Client, objects: &[Object]) -> Step<()> {
     objects.iter().try_for_each(|&object| read::read(client, object).map(drop))
 }
 

@@ -25,6 +25,14 @@ pub enum Object {
     Flag(Node),
     /// A file that is replaced by renaming a new one over it.
     Replaced(Node),
+    /// One of a node's many small files, which another node keeps mapped and read-only.
+    Swatch(Node, u8),
+    /// An attribute of a log that every node appends to.
+    Label(Label),
+    /// Part of a file that every node stores to: filled with a value, or cut off (0).
+    Margin(Margin),
+    /// A name on a search path: long absent (0), and then there for good (1).
+    Plugin(u32),
     /// A render task's part of a frame: unwritten (0) or written (1).
     Tile(u32),
     /// A render task's output: absent (0) or published (1).
@@ -42,6 +50,21 @@ pub enum Object {
     Claim(u32),
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Label {
+    Owner,
+    Group,
+    Permissions,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Margin {
+    /// The second half of the page that every node stores to.
+    Inner,
+    /// The page after it.
+    Outer,
+}
+
 /// Shaders are found only in this folder, the last of their search path.
 pub const SHADER_HOME: u8 = 4;
 
@@ -49,13 +72,17 @@ impl Object {
     pub fn initial_value(self) -> u64 {
         match self {
             Self::Texture(_) => 1,
+            Self::Label(Label::Permissions) => 0o644,
             Self::Shader { folder, .. } => u64::from(folder == SHADER_HOME),
             _ => 0,
         }
     }
 
     pub fn is_stored_through_a_mapping(self) -> bool {
-        matches!(self, Self::Word(_) | Self::Tile(_) | Self::Counter(Guard::Atomic))
+        matches!(
+            self,
+            Self::Word(_) | Self::Tile(_) | Self::Margin(_) | Self::Counter(Guard::Atomic)
+        )
     }
 }
 

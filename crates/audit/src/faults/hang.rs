@@ -1,0 +1,61 @@
+//! A daemon that answers the masters and renews its lease, but cannot give up a lock.
+//!
+//! Only its threads that recall pages and names from the kernel are stopped, as a debugger would.
+
+use std::collections::BTreeSet;
+use std::{fs, thread};
+
+use anyhow::Result;
+use nix::sys::ptrace;
+use nix::sys::wait::{WaitPidFlag, waitpid};
+use nix::unistd::Pid;
+
+use super::inject::Injection;
+use crate::cluster::Process;
+use crate::record::{Node, files_in};
+use crate::time::{Nanos, seconds, wait_until};
+
+/// What `ps` calls those threads.
+const THREAD_NAME: &str = "notifier";
+
+impl Injection<'_> {
+    pub fn hang(&mut self, node: Node, length: Nanos) -> Result<()> {
+        let daemon = Process::Node(node);
+        self.may_end.push(daemon);
+        // Another fault may have killed it.
+        let Some(pid) = self.stage.cluster.pid(daemon) else { return Ok(()) };
+        self.note(format!("stop {daemon}'s recalls for {:.1} s", seconds(length)));
+        // The threads go on when the thread that traces them ends.
+        let stopped = thread::scope(|scope| {
+            scope.spawn(|| stop_threads(pid, length)).join().expect("tracing does not panic")
+        })?;
+        self.note(format!("thaw {stopped} threads"));
+        if stopped == 0 && self.stage.cluster.pid(daemon) == Some(pid) {
+            self.stage.events.trouble(format!("no {THREAD_NAME} of {daemon} could be stopped"));
+        }
+        Ok(())
+    }
+}
+
+/// Keeps looking, because the daemon may start more. Says how many there were.
+fn stop_threads(pid: u32, length: Nanos) -> Result<usize> {
+    let mut stopped = BTreeSet::new();
+    wait_until(length, || {
+        for task in files_in(format!("/proc/{pid}/task").as_ref()) {
+            if fs::read_to_string(task.join("comm")).is_ok_and(|name| name.trim() == THREAD_NAME)
+                && let Some(id) = task.file_name().and_then(|name| name.to_str()?.parse().ok())
+                && !stopped.contains(&id)
+                && ptrace::seize(Pid::from_raw(id), ptrace::Options::empty()).is_ok()
+            {
+                let _ = ptrace::interrupt(Pid::from_raw(id));
+                stopped.insert(id);
+            }
+        }
+        // A daemon that is killed meanwhile lingers until its tracer has collected these.
+        for &id in &stopped {
+            let _ = waitpid(Pid::from_raw(id), Some(WaitPidFlag::WNOHANG | WaitPidFlag::__WALL));
+        }
+        false
+    })?;
+    Ok(stopped.len())
+}
