@@ -37,11 +37,17 @@ after a cut.
 All four misses have one cause. The load was built to make things race, and so it kept everything hot,
 shared and writable, while much of the product's caching serves what is quiet, private or read-only.
 
-## Still missed
+## One recall in 100
 
-One recall of read-only pages in 100 went unnoticed for 20 s, even with the read-only readers. Most recalls
-are of pages that nobody looks at again. Bugs that rare are left to the soak; whether an hour finds this one
-was not tried.
+One recall of read-only pages in 100 went unnoticed for 20 s, even with the read-only readers. A skipped recall of
+a busy page is mended by the next, and the quiet pages had only about one recall a second between them. So each
+node now rewrites 64 files in turn, which another keeps mapped: 80 recalls a second on 4 nodes, each of a page
+that is read again before its next change.
 
-The additions take each node from 12 client processes to 19, and the new fault changes what a seed draws in
-`cuts`, `any` and `overlapping`. To repeat an earlier failure, use the audit of its own commit.
+The bug was planted anew in 470b464, and `calm` run with seeds 1 to 3. The old audit caught it once, after 7.6 s of
+load. The new one caught it each time, after 2.0, 4.0 and 4.5 s. A first attempt, which also forgot that the page
+was cached, was too coarse to tell them apart: both caught it within 3 s.
+
+The first additions took each node from 12 client processes to 19, and the new fault changed what a seed draws in
+`cuts`, `any` and `overlapping`. To repeat an earlier failure, use the audit of its own commit. The later ones
+make it 25 processes, and six more kinds of fault.
