@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use clap::Parser;
-use glockworks_sim::world::Detail;
+use glockworks_sim::files::scale::{self, Act};
+use glockworks_sim::world::{self, Detail};
 use glockworks_sim::{Subject, Tally};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(60);
@@ -43,6 +44,13 @@ enum Arguments {
         #[arg(long)]
         json: bool,
     },
+    /// Runs one night of a large farm, and prints what each part of it cost.
+    Scale {
+        #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u16).range(10..=4000))]
+        nodes: u16,
+        #[arg(long, default_value_t = 0)]
+        seed: u64,
+    },
 }
 
 fn parse_seeds(text: &str) -> anyhow::Result<Range<u64>> {
@@ -56,6 +64,13 @@ fn main() -> anyhow::Result<ExitCode> {
             let jobs =
                 jobs.map_or_else(|| std::thread::available_parallelism().map(Into::into), Ok)?;
             run(subject, seeds, jobs, most_failures, patience)
+        }
+        Arguments::Scale { nodes, seed } => {
+            println!("{}", Act::HEADING);
+            let night = scale::simulate(nodes, |act| println!("{act}"));
+            let replay = format!("glockworks-sim scale --nodes {nodes} --seed {seed}");
+            world::run(seed, replay, Detail::OnFailure, night);
+            Ok(ExitCode::SUCCESS)
         }
         Arguments::Replay { subject, seed, verbose, json } => {
             let detail = if verbose { Detail::Everything } else { Detail::OnFailure };

@@ -172,6 +172,7 @@ impl Client {
             let second = self.write(offset + split as u64, data.slice(split..), forced);
             return Box::pin(try_join(first, second).map(|both| both.map(drop)));
         }
+        self.disk.links.traffic.borrow_mut().disk_bytes += data.len() as u64;
         world.trace(FxBuildHasher.hash_one((offset, &data)));
         detail(format_args!("disk: write {offset:#x}+{:#x}, forced: {forced}", data.len()));
         self.submit(move |client| {
@@ -199,6 +200,7 @@ impl Disk for Handle {
     fn read(&self, offset: u64, length: usize) -> DiskFuture<Bytes> {
         self.0.disk.reads.update(|reads| reads + 1);
         detail(format_args!("disk: read {offset:#x}+{length:#x}"));
+        self.0.disk.links.traffic.borrow_mut().disk_bytes += length as u64;
         self.0.submit(move |client| client.session.read(offset, length))
     }
 

@@ -17,7 +17,7 @@ pub enum Host {
     Disk,
     ViewStore,
     Master(u8),
-    Node(u8),
+    Node(u16),
 }
 
 impl Host {
@@ -26,7 +26,7 @@ impl Host {
             Self::Disk => Ipv4Addr::new(10, 0, 0, 1),
             Self::ViewStore => Ipv4Addr::new(10, 0, 0, 2),
             Self::Master(index) => Ipv4Addr::new(10, 0, 1, index),
-            Self::Node(index) => Ipv4Addr::new(10, 0, 2, index),
+            Self::Node(index) => Ipv4Addr::new(10, 0, 2 + (index >> 8) as u8, index as u8),
         })
     }
 }
@@ -52,7 +52,19 @@ struct Cut {
     held_up: Vec<Box<dyn FnOnce()>>,
 }
 
+/// What has been sent since somebody last took the count.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Traffic {
+    pub frames: u64,
+    pub frame_bytes: u64,
+    pub connections: u64,
+    pub views: u64,
+    pub store_bytes: u64,
+    pub disk_bytes: u64,
+}
+
 pub struct Links {
+    pub traffic: RefCell<Traffic>,
     usual_delay: Duration,
     /// A straggler may take as long as in a congestion, and so is overtaken by whole exchanges.
     odds_of_straggling: u64,
@@ -66,6 +78,7 @@ const CONGESTED_DELAY: Duration = Duration::from_millis(100);
 impl Links {
     pub fn new(usual_delay: Duration, odds_of_straggling: u64) -> Rc<Self> {
         Rc::new(Self {
+            traffic: RefCell::default(),
             usual_delay,
             odds_of_straggling,
             congestions: Cell::new(0),

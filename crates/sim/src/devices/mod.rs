@@ -6,6 +6,6 @@ mod network;
 mod view_store;
 
 pub use disk::SharedDisk;
-pub use links::{Host, Links, Route};
+pub use links::{Host, Links, Route, Traffic};
 pub use network::Switch;
 pub use view_store::SharedViewStore;

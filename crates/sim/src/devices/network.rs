@@ -104,6 +104,7 @@ impl Interface {
             return Err(NetError::WrongService(service));
         }
         let (there, back) = (Pipe::new(&switch.links, there), Pipe::new(&switch.links, back));
+        switch.links.traffic.borrow_mut().connections += 1;
         let own = SocketAddr::new(self.address, switch.free_port());
         let (accepted, backlog) =
             (switch.socket(port.owner, [&back, &there], own), port.backlog.clone());
@@ -244,6 +245,9 @@ impl FrameSink for Sink {
             encode(&mut frame);
             assert!(frame.len() <= MAX_FRAME_BYTES, "a frame of {} bytes was sent", frame.len());
             world.trace(FxBuildHasher.hash_one(&frame));
+            let mut traffic = self.0.outgoing.links.traffic.borrow_mut();
+            traffic.frames += 1;
+            traffic.frame_bytes += frame.len() as u64;
             self.0.outgoing.push(Some(frame.into()));
         }
     }

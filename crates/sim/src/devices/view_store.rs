@@ -89,14 +89,25 @@ impl Client {
     }
 }
 
+fn length(value: &Option<Bytes>) -> u64 {
+    value.as_ref().map_or(0, |bytes| bytes.len() as u64)
+}
+
 impl ViewStore for Client {
     fn read(&self) -> StoreFuture<Option<Bytes>> {
-        self.call(|store| store.value.borrow().clone())
+        self.call(|store| {
+            let value = store.value.borrow().clone();
+            store.links.traffic.borrow_mut().store_bytes += length(&value);
+            value
+        })
     }
 
     fn swap(&self, expected: Option<Bytes>, value: Bytes) -> StoreFuture<bool> {
         self.call(move |store| {
             let matches = *store.value.borrow() == expected;
+            let mut traffic = store.links.traffic.borrow_mut();
+            traffic.views += u64::from(matches);
+            traffic.store_bytes += length(&expected) + value.len() as u64;
             if matches {
                 store.backups.borrow_mut().extend(store.value.replace(Some(value)));
             }

@@ -58,7 +58,7 @@ impl Fault {
     pub fn draw(farm: &Farm) -> Self {
         let world = world();
         let dice = &world.dice;
-        let node = || Host::Node(dice.below(farm.plan.nodes.into()) as u8);
+        let node = || Host::Node(dice.below(farm.plan.nodes.into()) as u16);
         let master = || Host::Master(dice.below(farm.plan.masters.into()) as u8);
         let process = || if dice.percent(55) { node() } else { master() };
         let machine = || dice.pick(&[node(), master(), master(), Host::Disk, Host::ViewStore]);

@@ -40,7 +40,7 @@ const LONGEST_RECOVERY: Duration = Duration::from_secs(60);
 pub type Program = dyn Fn(Rc<Member>, Rc<Life>) -> LocalBoxFuture<'static, ()>;
 
 pub struct Plan {
-    pub nodes: u8,
+    pub nodes: u16,
     pub masters: u8,
     pub slots: u32,
     pub medium: MemoryMedium,

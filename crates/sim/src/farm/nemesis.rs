@@ -113,7 +113,8 @@ impl Farm {
         self.episode(self.nodes().collect(), true, join_all(faults)).await;
     }
 
-    async fn episode(&self, suspects: Vec<Host>, excuses_errors: bool, trouble: impl Future) {
+    /// Returns with the farm whole. Only `suspects` may be fenced meanwhile.
+    pub async fn episode(&self, suspects: Vec<Host>, excuses_errors: bool, trouble: impl Future) {
         let (world, alibis) = (world(), &self.alibis);
         alibis.suspects.replace(suspects.into_iter().collect());
         alibis.excuses_errors.set(excuses_errors);

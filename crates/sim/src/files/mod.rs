@@ -10,6 +10,7 @@ mod kernel;
 mod model;
 pub mod mount;
 pub mod repair;
+pub mod scale;
 mod tenant;
 mod volume;
 
@@ -37,7 +38,7 @@ const HURRIED_REST: Duration = Duration::from_micros(500);
 /// The farm that a run is on.
 #[derive(Clone, Copy, Debug)]
 pub struct Shape {
-    pub nodes: u8,
+    pub nodes: u16,
     pub policy: HotPolicy,
     pub volume: Volume,
     pub memory_bytes: u64,
@@ -105,12 +106,18 @@ async fn work_under_faults(simulation: &Rc<Simulation>) -> Vec<Tenant> {
 impl Simulation {
     /// Formats a volume, and mounts it on every node.
     pub async fn start(shape: Shape) -> Rc<Self> {
+        let simulation = Self::prepare(shape).await;
+        simulation.boot().await;
+        simulation
+    }
+
+    async fn prepare(shape: Shape) -> Rc<Self> {
         note(format_args!("{shape:?}"));
         let settings = Settings { memory_bytes: shape.memory_bytes };
         let plan = Plan {
             nodes: shape.nodes,
             masters: 3,
-            slots: Volume::SLOTS,
+            slots: shape.volume.slots,
             medium: shape.volume.format().await,
             master_locks: MasterSettings { policy: shape.policy, ..MasterSettings::default() },
             client_locks: ClientSettings {
@@ -120,7 +127,7 @@ impl Simulation {
             recovery: Rc::new(JournalRecovery),
             trace: None,
         };
-        let simulation = Rc::new(Self {
+        Rc::new(Self {
             shape,
             farm: Farm::new(plan, Rc::new(Lives::default())),
             settings,
@@ -129,9 +136,7 @@ impl Simulation {
             is_over: Cell::new(false),
             is_damaged: Cell::new(false),
             odds_of_timeout: Rc::default(),
-        });
-        simulation.boot().await;
-        simulation
+        })
     }
 
     async fn boot(self: &Rc<Self>) {

@@ -23,12 +23,18 @@ pub struct Volume {
     pub size_bytes: u64,
     pub sector_bytes: usize,
     pub journal_bytes: u64,
+    pub slots: u32,
 }
 
 impl Volume {
     pub const SLOTS: u32 = 12;
     /// Room for about five megabytes of files.
-    pub const TINY: Self = Self { size_bytes: 34 << 20, sector_bytes: 512, journal_bytes: 1 << 20 };
+    pub const TINY: Self = Self {
+        size_bytes: 34 << 20,
+        sector_bytes: 512,
+        journal_bytes: 1 << 20,
+        slots: Self::SLOTS,
+    };
     pub const ROOMY: Self = Self { size_bytes: 1 << 30, ..Self::TINY };
 
     pub(super) fn draw() -> Self {
@@ -37,7 +43,7 @@ impl Volume {
         let journal_kib =
             if size_bytes == TINY_BYTES { 1024 } else { world.dice.pick(&[1024, 4096]) };
         let sector_bytes = world.dice.pick(&[512, 4096]);
-        Self { size_bytes, sector_bytes, journal_bytes: journal_kib << 10 }
+        Self { size_bytes, sector_bytes, journal_bytes: journal_kib << 10, slots: Self::SLOTS }
     }
 
     /// Whether the workloads are expected to fill it.
@@ -47,7 +53,7 @@ impl Volume {
 
     pub(super) async fn format(&self) -> MemoryMedium {
         let medium = MemoryMedium::new(self.size_bytes, self.sector_bytes);
-        let layout = Layout { slots: Some(Self::SLOTS), journal_bytes: Some(self.journal_bytes) };
+        let layout = Layout { slots: Some(self.slots), journal_bytes: Some(self.journal_bytes) };
         mkfs(&*medium.open(), MkfsOptions { force: false, layout }).await.expect("cannot format");
         medium
     }

@@ -112,7 +112,7 @@ impl Simulation {
 
     /// The masters must count as many holdings as the clients do, and have nobody waiting.
     async fn check_totals(&self) {
-        let (world, host) = (world(), Host::Node(u8::MAX));
+        let (world, host) = (world(), Host::Node(u8::MAX.into()));
         let network = self.farm.switch.plug_in(host, world.current_process());
         let store = self.farm.view_store.connect(host, world.current_process());
         let deadline = world.now() + LONGEST_CALL;

@@ -40,7 +40,7 @@ fn claimed_pages_show_later_writes_from_any_node() {
 
 #[test]
 fn a_crowded_directory_has_the_right_link_count_on_every_node() {
-    const NODES: u8 = 10;
+    const NODES: u16 = 10;
     tell(Shape { nodes: NODES, ..ROOMY }, async |simulation, [a, _, _]| {
         let mut nodes = Vec::new();
         for index in 0..NODES {

@@ -59,7 +59,7 @@ fn the_owner_of_a_hot_file_can_be_changed_on_a_full_volume() {
 /// Its predecessor still has a slot, which only the masters can free.
 #[test]
 fn a_node_that_restarts_in_a_full_farm_waits_for_the_masters() {
-    tell(Shape { nodes: Volume::SLOTS as u8, ..ROOMY }, async |simulation, [a, ..]| {
+    tell(Shape { nodes: Volume::SLOTS as u16, ..ROOMY }, async |simulation, [a, ..]| {
         let farm = &simulation.farm;
         farm.masters().chain([a.host]).for_each(|host| farm.kill(host));
         farm.start(a.host);
