@@ -52,6 +52,9 @@ pub const ABANDONED: Duration = milliseconds(15_000);
 /// Joins and leaves are gathered for this long after the last change. Every change is sent to every
 /// member, so a thousand joins must not be a thousand changes.
 pub const GATHERING: Duration = milliseconds(40);
+/// No view follows another by less than this for each member, which bounds the messages that views
+/// cost a master in a second, whatever the size of the farm.
+pub const SPACING_PER_MEMBER: Duration = Duration::from_micros(150);
 /// How often a master reads the view store unprompted.
 pub const STORE_POLL: Duration = milliseconds(1_000);
 /// The limit on one request to the view store, or one attempt to connect.

@@ -9,7 +9,7 @@ use glockworks_runtime::{Instant, now, random, sleep_until, timeout_at};
 use super::{Server, State};
 use crate::protocol::ToMember;
 use crate::store::swap_view;
-use crate::timing::{Backoff, GATHERING, STORE_POLL};
+use crate::timing::{Backoff, GATHERING, SPACING_PER_MEMBER, STORE_POLL};
 use crate::view::{Change, Kinship};
 use crate::{Era, StoreError, View, ViewStore, read_view};
 
@@ -66,13 +66,18 @@ async fn propose(server: &Server) -> Result<Proposal, StoreError> {
     let view = server.view();
     let (next, changes) = {
         let State { evidence, adopted_at, .. } = &*server.state.borrow();
-        if evidence.saw_fork() {
+        let spacing = SPACING_PER_MEMBER * view.members.len() as u32;
+        if adopted_at.elapsed() < spacing {
+            return Ok(Proposal::NotBefore(*adopted_at + spacing));
+        } else if evidence.saw_fork() {
             tracing::error!("the disk shows changes that the view store has forgotten");
             (dawn(view.disk_serial), Vec::new())
         } else if let Some(draft) = server.judge.decide(&view, evidence, server.clock.now()) {
             let changes = draft.changes().to_vec();
-            if changes.iter().all(Change::is_routine) && adopted_at.elapsed() < GATHERING {
-                return Ok(Proposal::NotBefore(*adopted_at + GATHERING));
+            // Longer, so that one master's routine cannot crowd out another's urgent change.
+            let gathered = *adopted_at + GATHERING.max(2 * spacing);
+            if changes.iter().all(Change::is_routine) && now() < gathered {
+                return Ok(Proposal::NotBefore(gathered));
             }
             (draft.finish(random() as u32), changes)
         } else {

@@ -80,7 +80,7 @@ impl Core {
                 Err(AnchorError::Fork | AnchorError::Ending) => return,
             }
             let refresh = now() + LEDGER_REFRESH;
-            self.until(|| self.view.borrow().elder() == Some(self.incarnation)).await;
+            self.until(|| self.is_elder.get()).await;
             let owed = self.until(|| self.owes_anchor(self.view.borrow().shard_epoch()));
             let _ = timeout_at(refresh, owed).await;
         }
@@ -88,7 +88,7 @@ impl Core {
 
     /// Whether a move of shards in `epoch` waits for this member to anchor it.
     pub(super) fn owes_anchor(&self, epoch: u64) -> bool {
-        self.anchor.epoch() < Some(epoch) && self.view.borrow().elder() == Some(self.incarnation)
+        self.anchor.epoch() < Some(epoch) && self.is_elder.get()
     }
 
     pub(super) async fn write_own_record(

@@ -69,7 +69,7 @@ impl Core {
         }
         // An earlier sweeper is among the dead until its writes have been stopped.
         if !view.swept
-            && view.elder() == Some(self.incarnation)
+            && self.is_elder.get()
             && view.dead().next().is_none()
             && !self.duties.sweeping.replace(true)
         {

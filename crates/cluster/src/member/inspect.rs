@@ -73,7 +73,7 @@ impl Core {
             locks: self.locks.client.borrow().counters(),
             totals: self.environment.observer.totals(),
             fencings: self.fencings(),
-            is_elder: self.view.borrow().elder() == Some(self.incarnation),
+            is_elder: self.is_elder.get(),
         }
     }
 

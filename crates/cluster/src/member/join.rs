@@ -1,6 +1,6 @@
 //! How an incarnation begins, and how it ends by choice.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::net::{IpAddr, SocketAddr};
 use std::rc::Rc;
 use std::time::Duration;
@@ -25,6 +25,8 @@ use crate::{FenceAgent, ModeTrace, TraceEvent, View, ViewStore, read_view};
 const SLOT_PATIENCE: Duration = Duration::from_secs(25);
 /// For giving back every lock and the slot.
 const LEAVE_PATIENCE: Duration = Duration::from_secs(20);
+
+const LIKELY_SLOTS: u32 = 32;
 
 /// Opens a handle that has no key yet.
 pub type OpenDisk = Rc<dyn Fn() -> DiskFuture<Rc<dyn Disk>>>;
@@ -124,7 +126,11 @@ impl Member {
         }
         let incarnation = view.era.incarnation(random());
         disk.register(Key(incarnation.0)).await?;
-        let found = Ledger::read(&*disk, settings.slots).await?.serial();
+        // The elder, who keeps the serial up to date, is seldom far from the first slot.
+        let mut found = Ledger::read(&*disk, settings.slots.min(LIKELY_SLOTS)).await?.serial();
+        if found < view.disk_serial {
+            found = Ledger::read(&*disk, settings.slots).await?.serial();
+        }
         if found < view.disk_serial {
             disk.preempt(Key(incarnation.0)).await?;
             return Err(JoinError::StaleDisk { found, expected: view.disk_serial });
@@ -144,6 +150,7 @@ impl Member {
             environment: environment.clone(),
             disk,
             view: RefCell::new(Rc::new(view)),
+            is_elder: Cell::new(false),
             end_reason: RefCell::new(None),
             changed: Notify::new(),
             news: Notify::new(),

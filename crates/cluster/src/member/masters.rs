@@ -8,14 +8,17 @@ use std::rc::Rc;
 use futures::future::{AbortHandle, abortable};
 use glockworks_lock::{MasterId, ToClient};
 use glockworks_net::{Connection, NetError, Sender, Service};
-use glockworks_runtime::{Instant, sleep, timeout};
+use glockworks_runtime::{Instant, random, sleep, timeout};
 
 use super::Core;
 use crate::clock::AttentiveClock;
 use crate::protocol::{Loss, Opening, Pulse, ToMaster, ToMember, Wish, is_refusal};
 use crate::timing::{ATTEMPT, Backoff, LATE, MASTER_SILENCE, PULSE};
-use crate::view::Kinship;
+use crate::view::{Kinship, Update};
 use crate::{View, read_view};
+
+/// About how many members pass a new view on at once.
+const HERALDS: u64 = 16;
 
 pub struct Masters {
     pub wish: Cell<Wish>,
@@ -108,7 +111,11 @@ impl Core {
             });
         }
         drop(links);
-        self.gossip();
+        // The others do it at a master's next echo, if it is still behind.
+        let members = view.members.len() as u64;
+        if members <= HERALDS || random() % members < HERALDS {
+            self.gossip();
+        }
         if !view.members.contains_key(&self.incarnation) {
             self.news.notify_one();
         }
@@ -193,8 +200,8 @@ impl Core {
 
     async fn talk_to_master(self: &Rc<Self>, master: MasterId, connection: Connection) {
         let Connection { sender, mut receiver, .. } = connection;
-        let (member, candidate, view) = (self.incarnation, self.candidate.clone(), self.view());
-        sender.send(&Opening::Member { to: master, member, candidate, view: view.mark() });
+        let (member, candidate) = (self.incarnation, self.candidate.clone());
+        sender.send(&Opening::Member { to: master, member, candidate, view: self.view().mark() });
         self.masters.edit(master, |link| link.sender = Some(sender));
         // These wait for the anchor, and only as long as this connection lasts.
         let held_back = glockworks_runtime::Tasks::default();
@@ -291,9 +298,10 @@ impl Core {
             if self.masters.in_touch(&self.view()).is_empty()
                 && let Ok(Some(stored)) = read_view(&*self.environment.store).await
             {
-                match self.view().kinship(&stored) {
+                let kinship = self.view.borrow().kinship(&stored);
+                match kinship {
                     Kinship::Same | Kinship::Earlier => {}
-                    Kinship::Later => self.adopt(stored),
+                    Kinship::Later => self.adopt(Update::Whole(Box::new(stored))),
                     Kinship::FarLater | Kinship::Fork | Kinship::OtherEra => {
                         return self.give_up("the view that it belonged to has been lost");
                     }

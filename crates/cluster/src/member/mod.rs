@@ -17,7 +17,7 @@ mod peers;
 mod power;
 mod records;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::error::Error;
 use std::rc::Rc;
 use std::time::Duration;
@@ -231,6 +231,8 @@ struct Core {
     environment: Environment,
     disk: Rc<dyn Disk>,
     view: RefCell<Rc<View>>,
+    /// By that view. It is asked often, and takes a look at every member.
+    is_elder: Cell<bool>,
     end_reason: RefCell<Option<String>>,
     /// Signals the rare events: a new view, a lease regained, a confirmation, the end.
     /// Not a `watch`, which wakes its waiters in a random order that no seed could replay.
@@ -273,30 +275,36 @@ impl Core {
     }
 
     fn learn(self: &Rc<Self>, update: Update) {
-        let updated = self.view.borrow().updated(update);
-        match updated {
-            Ok(Some(view)) => self.adopt(view),
+        let news = self.view.borrow().news_in(update);
+        match news {
+            Ok(Some(news)) => self.adopt(news),
             Ok(None) => {}
             Err(_) => self.give_up("it has lost track of the view, or the view store went back"),
         }
     }
 
-    fn adopt(self: &Rc<Self>, view: View) {
-        let view = Rc::new(view);
-        let before = self.view.replace(Rc::clone(&view));
+    fn adopt(self: &Rc<Self>, news: Update) {
+        let (was_member, roster_epoch) = {
+            let view = &mut *self.view.borrow_mut();
+            let before = (view.members.contains_key(&self.incarnation), view.roster_epoch);
+            Rc::make_mut(view).take_in(news);
+            before
+        };
+        let view = self.view();
+        self.is_elder.set(view.elder() == Some(self.incarnation));
         let leaving = matches!(self.masters.wish.get(), Wish::Leave { .. });
         match view.members.get(&self.incarnation).map(|entry| &entry.state) {
             _ if leaving => {}
             Some(MemberState::Dead { cause, .. }) => {
                 return self.end(&format!("it was marked dead, because {cause}"));
             }
-            None if before.members.contains_key(&self.incarnation) => {
+            None if was_member => {
                 return self.end("it was fenced while it was out of touch");
             }
             Some(MemberState::Live) | None => {}
         }
         self.follow_masters(&view);
-        if view.roster_epoch != before.roster_epoch {
+        if view.roster_epoch != roster_epoch {
             self.drop_departed_peers(&view);
             self.notices.forget_departed(&view);
         }

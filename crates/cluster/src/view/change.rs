@@ -1,7 +1,6 @@
 //! The view's transitions. Applying the same changes to the same view gives the same result
 //! everywhere, so changes travel in place of whole views.
 
-use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 use glockworks_lock::{Epoch, Incarnation, MasterId};
@@ -86,15 +85,26 @@ impl Draft {
     /// `stamp` is random, and tells this view from any other with the same epoch.
     pub fn finish(self, stamp: u32) -> View {
         let Self { mut view, changes } = self;
-        view.give_out_slots();
-        let serving: Vec<_> = view.serving().collect();
-        shards::balance(&mut view.shards, &serving, Epoch(view.epoch));
-        view.history.push(Step { stamp, changes });
+        view.seal(Step { stamp, changes });
         view
     }
 }
 
 impl View {
+    /// Does what a [`Draft`] did elsewhere, without a copy.
+    pub(super) fn take_step(&mut self, step: Step) {
+        self.epoch += 1;
+        step.changes.iter().for_each(|change| self.apply(change));
+        self.seal(step);
+    }
+
+    fn seal(&mut self, step: Step) {
+        self.give_out_slots();
+        let serving: Vec<_> = self.serving().collect();
+        shards::balance(&mut self.shards, &serving, Epoch(self.epoch));
+        self.history.push(step);
+    }
+
     fn apply(&mut self, change: &Change) {
         match *change {
             Change::AddMaster { master, ref name, address } => {
@@ -169,14 +179,17 @@ impl View {
 
     /// Oldest member first, so that nobody older than the elder ever gains a slot.
     fn give_out_slots(&mut self) {
-        if !self.swept {
+        let is_waiting = |entry: &MemberEntry| entry.is_live() && entry.slot.is_none();
+        if !self.swept || !self.members.values().any(is_waiting) {
             return;
         }
-        let taken: BTreeSet<u32> = self.members.values().filter_map(|entry| entry.slot).collect();
-        let free = (0..).filter(|slot| !taken.contains(slot));
-        let mut waiting: Vec<_> = (self.members.values_mut())
-            .filter(|entry| entry.is_live() && entry.slot.is_none())
-            .collect();
+        // There is room for everyone in the first so many.
+        let mut is_free = vec![true; self.members.len()];
+        for slot in self.members.values().filter_map(|entry| entry.slot) {
+            is_free.get_mut(slot as usize).into_iter().for_each(|is_free| *is_free = false);
+        }
+        let free = (0..).zip(is_free).filter_map(|(slot, is_free)| is_free.then_some(slot));
+        let mut waiting: Vec<_> = self.members.values_mut().filter(|it| is_waiting(it)).collect();
         waiting.sort_by_key(|entry| entry.joined_epoch);
         for (entry, slot) in waiting.into_iter().zip(free) {
             if slot >= entry.volume_slots {

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Change, Draft, Era, View};
+use super::{Change, Era, View};
 
 const STAMPS_KEPT: usize = 256;
 const STEPS_KEPT: usize = 8;
@@ -127,26 +127,39 @@ impl View {
 
     /// The view that `update` leads to, or `None` if it holds no news.
     pub(crate) fn updated(&self, update: Update) -> Result<Option<Self>, Unrelated> {
+        Ok(self.news_in(update)?.map(|news| {
+            let mut view = self.clone();
+            view.take_in(news);
+            view
+        }))
+    }
+
+    /// `news` must come from [`Self::news_in`].
+    pub(crate) fn take_in(&mut self, news: Update) {
+        match news {
+            Update::Whole(view) => *self = *view,
+            Update::Steps { steps, .. } => steps.into_iter().for_each(|step| self.take_step(step)),
+        }
+    }
+
+    /// The part of `update` that this view lacks.
+    pub(crate) fn news_in(&self, update: Update) -> Result<Option<Update>, Unrelated> {
         match update {
             Update::Whole(view) => match self.kinship(&view) {
                 Kinship::Same | Kinship::Earlier => Ok(None),
-                Kinship::Later => Ok(Some(*view)),
+                Kinship::Later => Ok(Some(Update::Whole(view))),
                 Kinship::FarLater | Kinship::Fork | Kinship::OtherEra => Err(Unrelated),
             },
             Update::Steps { from, steps } if self.follows(from) => {
-                let mut newer: Option<Self> = None;
-                for (epoch, Step { stamp, changes }) in (from.epoch + 1..).zip(steps) {
+                let mut new = Vec::new();
+                for (epoch, step) in (from.epoch + 1..).zip(steps) {
                     match self.mark_at(epoch) {
-                        Some(known) if known.stamp == stamp => {}
+                        Some(known) if known.stamp == step.stamp => {}
                         Some(_) => return Err(Unrelated),
-                        None => {
-                            let mut draft = Draft::after(newer.as_ref().unwrap_or(self));
-                            changes.into_iter().for_each(|change| draft.push(change));
-                            newer = Some(draft.finish(stamp));
-                        }
+                        None => new.push(step),
                     }
                 }
-                Ok(newer)
+                Ok((!new.is_empty()).then(|| Update::Steps { from: self.mark(), steps: new }))
             }
             // A member that wakes from a pause reads one master's backlog, and then another's.
             Update::Steps { from, .. } if from.era == self.era && self.is_far_after(from) => {
@@ -174,6 +187,7 @@ pub struct Unrelated;
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::view::Draft;
 
     fn after(view: &View, stamps: std::ops::Range<u32>) -> View {
         stamps.fold(view.clone(), |view, stamp| {

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use rustc_hash::FxHashSet;
+
 use crate::{Incarnation, Mode, Tenure};
 
 /// Never empty. Compatible holders all have the same mode, so it is kept once, and no question
@@ -42,6 +44,16 @@ impl Holders {
         match &self.members {
             Members::One(holder, _) => *holder == member,
             Members::Many(all) => all.contains_key(&member),
+        }
+    }
+
+    /// Goes through the smaller of the two sets.
+    pub fn for_each_of(&self, members: &FxHashSet<Incarnation>, act: impl FnMut(Incarnation)) {
+        match &self.members {
+            Members::Many(all) if all.len() > members.len() => {
+                members.iter().copied().filter(|member| all.contains_key(member)).for_each(act);
+            }
+            _ => self.iter().map(|(it, _)| it).filter(|it| members.contains(it)).for_each(act),
         }
     }
 

@@ -149,19 +149,28 @@ impl Master {
 
     pub fn apply_view(&mut self, view: &MasterView, now: Instant) {
         self.begin_event(now);
-        self.dead = view.dead.iter().copied().collect();
-        self.context.live = view.live.iter().copied().filter(|m| !self.dead.contains(m)).collect();
+        let were_dead = std::mem::replace(&mut self.dead, view.dead.iter().copied().collect());
+        let live = view.live.iter().copied().filter(|member| !self.dead.contains(member)).collect();
+        let were_live = std::mem::replace(&mut self.context.live, live);
+        // Only the differences go to the shards, or each view would cost members times shards.
+        let silenced: Vec<_> = were_live.difference(&self.context.live).copied().collect();
+        let gone = silenced.iter().chain(&were_dead).copied();
+        let gone = gone.filter(|it| !self.dead.contains(it) && !self.context.live.contains(it));
+        let gone: BTreeSet<_> = gone.collect();
         // First, so that nothing is granted from a shard that this view takes away.
         self.shards.retain(|&id, shard| view.shards.contains(&(id, shard.epoch())));
+        let has_new_shards = self.shards.len() < view.shards.len();
         for &(id, epoch) in &view.shards {
             let members = self.context.live.union(&self.dead).copied();
             let patience = self.context.settings.patience;
             self.shards.entry(id).or_insert_with(|| Shard::new(id, epoch, members, patience));
         }
         for shard in self.shards.values_mut() {
-            shard.apply_membership(&self.dead, &mut self.context);
+            shard.apply_departures(&silenced, &gone, &mut self.context);
         }
-        for member in self.connected.clone() {
+        let uninvited =
+            self.connected.iter().filter(|it| has_new_shards || !were_live.contains(it));
+        for member in uninvited.copied().collect::<Vec<_>>() {
             self.invite(member);
         }
     }

@@ -66,16 +66,21 @@ impl Shard {
         self.end_sessions(&[member], context);
     }
 
-    pub fn apply_membership(&mut self, dead: &BTreeSet<Incarnation>, context: &mut Context) {
-        let departed: Vec<Incarnation> =
-            self.peers.keys().copied().filter(|member| !context.live.contains(member)).collect();
-        self.end_sessions(&departed, context);
-        for member in departed.into_iter().filter(|member| !dead.contains(member)) {
-            self.replace_holdings(member, &Report::default(), context);
+    /// The `silenced` are no longer live. Those who are `gone` hold nothing any more.
+    pub fn apply_departures(
+        &mut self,
+        silenced: &[Incarnation],
+        gone: &BTreeSet<Incarnation>,
+        context: &mut Context,
+    ) {
+        self.end_sessions(silenced, context);
+        let (glocks, _, mut scope) = self.parts(context);
+        glocks.drop_holdings(gone, &mut scope);
+        for &member in gone {
+            let (_, records, mut scope) = self.parts(context);
+            records.replace_holdings(member, &[], &mut scope);
             self.peers.remove(&member);
-        }
-        if let Some(rebuild) = &mut self.rebuild {
-            rebuild.awaited.retain(|member| context.live.contains(member) || dead.contains(member));
+            self.rebuild.iter_mut().for_each(|rebuild| _ = rebuild.awaited.remove(&member));
         }
         self.finish_rebuild_if_complete(context);
     }

@@ -1,4 +1,4 @@
-//! One lock client: a thread with its own address, connections, incarnation and lease.
+//! One lock client: it has its own address, connections, incarnation and lease.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
@@ -45,12 +45,7 @@ pub async fn run(plan: &'static Plan, number: u16, messages: &Sender<Message>) -
     let mut client = join().await?;
     let mut held = client.take_held().await.context("cannot take the locks for --held")?;
     messages.send(Message::Ready)?;
-    let (start_ns, end_ns) = loop {
-        match plan.period.get() {
-            Some(period) => break *period,
-            None => sleep(Duration::from_millis(10)).await,
-        }
-    };
+    let &(start_ns, end_ns) = plan.period.wait().await;
     let mut alarm = Alarm::new()?;
     alarm.sleep_until(start_ns).await?;
 

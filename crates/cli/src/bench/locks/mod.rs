@@ -10,14 +10,15 @@ mod loopback;
 use std::collections::BTreeSet;
 use std::net::IpAddr;
 use std::path::PathBuf;
-use std::sync::OnceLock;
 use std::sync::atomic::AtomicU64;
 use std::sync::mpsc::{self, Receiver};
 
 use anyhow::{Context, Result, bail, ensure};
+use futures::stream::{FuturesUnordered, StreamExt};
 use glockworks_runtime::block_on;
 use rand_distr::Zipf;
 use serde::Serialize;
+use tokio::sync::SetOnce;
 
 use super::measure::{Waits, nanoseconds, now_ns, positive, rounded};
 use crate::config::{Config, ConfigArgument};
@@ -25,11 +26,15 @@ use crate::local::addresses::MAX_CLIENTS;
 use crate::wiring::Wiring;
 use judge::{Hold, Judge};
 
+/// More clients than this share a thread for each core. A thousand threads would spend their time
+/// switching, and some would wait for a core long enough to be fenced.
+const MOST_THREADS: u16 = 128;
+
 #[derive(Clone, clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
     config: ConfigArgument,
-    /// Lock clients, each a member of the cluster with its own thread, address and lease
+    /// Lock clients, each a member of the cluster with its own address, connections and lease
     #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u16).range(1..=1000))]
     nodes: u16,
     /// How long to run
@@ -74,7 +79,7 @@ struct Plan {
     /// By client.
     held: Vec<Held>,
     /// The start and end of the timed part, once all clients are ready.
-    period: OnceLock<(u64, u64)>,
+    period: SetOnce<(u64, u64)>,
 }
 
 #[derive(Default)]
@@ -150,15 +155,24 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         popularity: Zipf::new(arguments.keys.into(), arguments.skew)?,
         arguments: arguments.clone(),
         config,
-        period: OnceLock::new(),
+        period: SetOnce::new(),
     }));
 
     let (sender, messages) = mpsc::channel();
-    for number in 0..arguments.nodes {
+    let threads = match arguments.nodes {
+        nodes @ ..=MOST_THREADS => nodes.into(),
+        _ => std::thread::available_parallelism()?.get(),
+    };
+    for first in 0..threads {
         let sender = sender.clone();
+        let numbers = (0..arguments.nodes).skip(first).step_by(threads);
         std::thread::spawn(move || {
-            let outcome = block_on(client::run(plan, number, &sender));
-            sender.send(Message::Ended(number, outcome)).ok();
+            let sender = &sender;
+            let run = |number| async move {
+                let outcome = client::run(plan, number, sender).await;
+                sender.send(Message::Ended(number, outcome)).ok();
+            };
+            block_on(numbers.map(run).collect::<FuturesUnordered<_>>().count())
         });
     }
     drop(sender);
@@ -170,7 +184,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
 
     let start_ns = now_ns() + nanoseconds(0.05);
     let end_ns = start_ns + nanoseconds(arguments.seconds);
-    plan.period.get_or_init(|| (start_ns, end_ns));
+    plan.period.set((start_ns, end_ns))?;
     std::thread::sleep(std::time::Duration::from_nanos(start_ns.saturating_sub(now_ns())));
     println!("ready");
     let loopback = std::thread::spawn(move || loopback::round_trips_until(end_ns));

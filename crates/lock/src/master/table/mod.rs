@@ -81,6 +81,23 @@ impl Table {
         }
     }
 
+    /// In one pass over the table, however many have gone.
+    pub fn drop_holdings(&mut self, gone: &BTreeSet<Incarnation>, scope: &mut Scope) {
+        let holders: FxHashSet<_> =
+            gone.iter().copied().filter(|&member| *scope.holdings(member) > 0).collect();
+        if holders.is_empty() {
+            return;
+        }
+        let mut theirs = Vec::new();
+        for (&lock, held) in &self.held {
+            held.for_each_of(&holders, |member| theirs.push((lock, member)));
+        }
+        for (lock, member) in theirs {
+            self.lower(lock, member, Mode::Unlocked, scope);
+        }
+        self.run_all_queues(scope);
+    }
+
     pub fn withdraw_requests(&mut self, members: &BTreeSet<Incarnation>, scope: &mut Scope) {
         for queue in self.queues.values_mut() {
             queue.waiters.retain(|waiter| !members.contains(&waiter.member));
