@@ -150,6 +150,7 @@ impl Member {
             environment: environment.clone(),
             disk,
             view: RefCell::new(Rc::new(view)),
+            is_anyone_dead: Cell::new(false),
             is_elder: Cell::new(false),
             end_reason: RefCell::new(None),
             changed: Notify::new(),

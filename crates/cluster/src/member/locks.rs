@@ -344,7 +344,7 @@ impl Core {
             || self.locks.probe_began.get().is_some_and(is_long)
         {
             Some(Blocked::Disk)
-        } else if self.view.borrow().dead().next().is_some() {
+        } else if self.is_anyone_dead.get() {
             Some(Blocked::Recovery)
         } else if self.locks.long_jobs.borrow().iter().copied().any(is_long) {
             Some(Blocked::Working)

@@ -231,8 +231,9 @@ struct Core {
     environment: Environment,
     disk: Rc<dyn Disk>,
     view: RefCell<Rc<View>>,
-    /// By that view. It is asked often, and takes a look at every member.
+    /// These two follow from the view. They are asked often, and take a look at every member.
     is_elder: Cell<bool>,
+    is_anyone_dead: Cell<bool>,
     end_reason: RefCell<Option<String>>,
     /// Signals the rare events: a new view, a lease regained, a confirmation, the end.
     /// Not a `watch`, which wakes its waiters in a random order that no seed could replay.
@@ -291,6 +292,7 @@ impl Core {
             before
         };
         let view = self.view();
+        self.is_anyone_dead.set(view.dead().next().is_some());
         self.is_elder.set(view.elder() == Some(self.incarnation));
         let leaving = matches!(self.masters.wish.get(), Wish::Leave { .. });
         match view.members.get(&self.incarnation).map(|entry| &entry.state) {

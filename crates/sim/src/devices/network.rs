@@ -30,7 +30,7 @@ pub struct Switch {
     links: Rc<Links>,
     ports: RefCell<BTreeMap<SocketAddr, Port>>,
     ports_given: Cell<u16>,
-    sockets: RefCell<Vec<Weak<Socket>>>,
+    sockets: RefCell<BTreeMap<ProcessId, Vec<Weak<Socket>>>>,
 }
 
 struct Port {
@@ -51,7 +51,8 @@ impl Switch {
 
     /// What the kernel does for a process that has died.
     pub fn close_sockets_of(&self, process: ProcessId) {
-        self.open_sockets().iter().filter(|socket| socket.owner == process).for_each(|s| s.reset());
+        let sockets = self.sockets.borrow_mut().remove(&process).unwrap_or_default();
+        sockets.iter().filter_map(Weak::upgrade).for_each(|socket| socket.reset());
     }
 
     /// Breaks about `percent` in a hundred of the connections of `host`. Each end finds out in its
@@ -65,8 +66,7 @@ impl Switch {
     }
 
     fn open_sockets(&self) -> Vec<Rc<Socket>> {
-        self.sockets.borrow_mut().retain(|socket| socket.strong_count() > 0);
-        self.sockets.borrow().iter().filter_map(Weak::upgrade).collect()
+        self.sockets.borrow().values().flatten().filter_map(Weak::upgrade).collect()
     }
 
     fn free_port(&self) -> u16 {
@@ -77,7 +77,7 @@ impl Switch {
     fn socket(&self, owner: ProcessId, pipes: [&Rc<Pipe>; 2], peer: SocketAddr) -> Connection {
         let [outgoing, incoming] = pipes.map(Rc::clone);
         let socket = Rc::new(Socket { owner, outgoing, incoming });
-        self.sockets.borrow_mut().push(Rc::downgrade(&socket));
+        self.sockets.borrow_mut().entry(owner).or_default().push(Rc::downgrade(&socket));
         let sender = Sender::new(Sink(Rc::clone(&socket)));
         Connection { sender, receiver: Receiver::new(Source(socket)), peer }
     }
