@@ -96,7 +96,7 @@ changes what the `repair` seeds deal.
 | `what_was_deleted_is_freed_and_does_not_come_back` takes its expected usage from the same volume, before the damage | It took it from a second sample volume. Each has a random id, which keys the hash of names, so their directories can differ by a block. It still demands equality. | Wrong, and as strict: equality, now with the same volume. |
 | The format tests' stand-in volume returns damage, instead of panicking, when a node is freed twice or a cached block is allocated | The fuzzer gives it trees that really do point at one node twice, and a node must not panic on those. The tests of sound trees unwrap every result, so they fail as before. | Wrong for hostile trees. As strict for sound ones, whose tests unwrap the error, and it now also catches a block that is allocated twice. |
 | `crates/lock/tests/protocol/blame.rs` expects no blame at 5 s and blame by 7 s, in place of 11 and 13 | The patience was shortened on purpose. Blame must come sooner; an unexplained delay of 5 to 11 s is no longer promised to pass. | The promise changed, as `failures.md` says. Stricter on the deadline, and the window is still 2 s wide. That a slow, healthy node is not fenced now rests on the audit's overloaded runs. |
-| The simulator's new limit of 10 s on a call leaves out the tiny volume | Before its first commit, one seed failed it with a call that also waited for room, which takes up to 3 s with no fault. | Wrong, since the promise is 10 s *more*. Nothing was limited before, so nothing was lost, but the excuse is too wide: the seed justifies 13 s on that volume, not no limit. |
+| The simulator's new limit of 10 s on a call leaves out the tiny volume | Before its first commit, one seed failed it with a call that also waited for room, which takes up to 3 s with no fault. | Wrong, since the promise is 10 s *more*. Nothing was limited before, so nothing was lost, but the excuse is too wide: the seed justifies 13 s on that volume, not no limit. It is now 13 s there. |
 | `an_orphan_that_cannot_be_locked_does_not_keep_a_node_from_its_slot` remounts its node before each round | It assumed that the node would get its own slot back. That is so only if none lower is free, and the hung holder, once fenced, frees one if it happened to join first. New timing dealt that order. | Wrong, and as strict. A node is promised no particular slot. It must still get the orphan's slot within 4 s. |
 | The simulator's kernel asks for attributes after a lookup that gave them no time | Not after a failure. It showed a lookup's attributes as they were, which the real kernel never does once they have run out, and the file system now relies on that. | Right to ask, but **kinder than Linux**. It starts over without end, on `ESTALE` or no links. Linux does so once, and only on `ESTALE`, so a second one would reach a program and not the model. Mended in c72ee40. |
 | `up_starts_only_what_is_not_running` expects `status` to exit with 3 while a master is dead, in place of 0 | The exit status was given a meaning on purpose. The text expected is the same. | The promise changed, as `watching.md` says. As strict: one exact status and the same text. |

@@ -46,7 +46,7 @@ hang of 30 s.
 
 I had expected the first rule to do. But a hung node goes on calling hosts, which wait for its locks, so for 4 s
 its own victims were its excuse. The two seeds of the second rule had also waited 1 to 2 s for a refused truncate. One seed of
-the first had waited for room on a full volume, and the check now leaves such volumes out.
+the first had waited for room on a full volume, so the check allows 3 s more there.
 
 A hung node whose waits never cease is still excused for up to a minute. Closing that needs to know which task waits for what.
 

@@ -5,7 +5,7 @@
 //! only while it is small, and then only when its queue has stopped moving.
 
 use std::collections::VecDeque;
-use std::sync::{Condvar, Mutex, MutexGuard};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::Duration;
 
 use tokio::sync::oneshot;
@@ -24,6 +24,8 @@ struct Pool {
     idle: usize,
     jobs_started: u64,
     is_watched: bool,
+    /// Each unfinished job since the last [`backlog`] has a clone.
+    token: Option<Arc<()>>,
 }
 
 static POOL: Mutex<Pool> = Mutex::new(Pool {
@@ -32,6 +34,7 @@ static POOL: Mutex<Pool> = Mutex::new(Pool {
     idle: 0,
     jobs_started: 0,
     is_watched: false,
+    token: None,
 });
 static WORK_CAME: Condvar = Condvar::new();
 
@@ -43,7 +46,8 @@ where
 {
     let (done, outcome) = oneshot::channel();
     let mut pool = pool();
-    pool.queue.push_back(Box::new(move || drop(done.send(work()))));
+    let token = Arc::clone(pool.token.get_or_insert_default());
+    pool.queue.push_back(Box::new(move || drop((done.send(work()), token))));
     if pool.idle >= pool.queue.len() {
         drop(pool);
         WORK_CAME.notify_one();
@@ -54,6 +58,12 @@ where
         }
     }
     async { outcome.await.expect("a job is only dropped by a panic") }
+}
+
+/// Returns a way to count the jobs that were started before now, and have still not ended.
+pub fn backlog() -> impl Fn() -> usize {
+    let token = pool().token.take().unwrap_or_default();
+    move || Arc::strong_count(&token) - 1
 }
 
 impl Pool {
@@ -111,7 +121,7 @@ fn pool() -> MutexGuard<'static, Pool> {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::{Arc, Barrier};
+    use std::sync::Barrier;
 
     use futures::executor::block_on;
     use futures::future::join_all;

@@ -7,15 +7,16 @@ use futures::FutureExt;
 use glockworks_cluster::{Environment, Member, MemberSettings, RecordLocks};
 use glockworks_fs::interface::Error;
 use glockworks_fs::{Filesystem, StartError};
-use glockworks_runtime::sleep;
+use glockworks_runtime::{now, sleep};
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::{Ended, Membership, Mount, MountError, MountSettings};
+use crate::{Ended, Membership, Mount, MountError, MountSettings, blocking};
 
 /// Of the node's memory: once for data read ahead, and once for the kernel's dirty pages, which it
 /// may hand us all at once.
 const BUFFER_SHARE: u64 = 16;
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
+const COMPLAINT_INTERVAL: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Debug)]
 pub struct NodeSettings {
@@ -54,6 +55,13 @@ pub async fn run(environment: &Environment, mut settings: NodeSettings) -> Resul
                 Ended::Fenced => {
                     let reason = node.member.end_reason();
                     tracing::warn!(reason, "fenced; dropped every cache, and joining again");
+                    if node.member.was_fenced_for_keeping_a_lock() {
+                        tokio::select! {
+                            biased;
+                            () = stop.clone() => return Ok(()),
+                            () = outwait_stuck_recalls() => {}
+                        }
+                    }
                 }
             }
         }
@@ -64,6 +72,21 @@ pub async fn run(environment: &Environment, mut settings: NodeSettings) -> Resul
         Err(_) => mount.fail().await,
     }
     outcome
+}
+
+/// They would hang the next incarnation too, and each time cost the others a fencing.
+async fn outwait_stuck_recalls() {
+    let (stuck, mut complain_at) = (blocking::backlog(), now() + RETRY_PAUSE);
+    while stuck() > 0 {
+        if now() >= complain_at {
+            tracing::error!(
+                calls = stuck(),
+                "staying out until the kernel answers; reboot if it lasts"
+            );
+            complain_at = now() + COMPLAINT_INTERVAL;
+        }
+        sleep(RETRY_PAUSE / 10).await;
+    }
 }
 
 struct Incarnation {

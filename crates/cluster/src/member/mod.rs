@@ -43,7 +43,7 @@ use self::notices::Notices;
 pub use self::records::{RecordCall, RecordLocks};
 use crate::protocol::Wish;
 use crate::view::{Candidate, Update};
-use crate::{MemberState, TraceEvent, View};
+use crate::{Cause, MemberState, TraceEvent, View};
 
 pub trait Demoter {
     /// Called for every loss of rights, after local holders have left and before the master is
@@ -103,6 +103,12 @@ impl Member {
 
     pub fn end_reason(&self) -> Option<String> {
         self.core.end_reason.borrow().clone()
+    }
+
+    pub fn was_fenced_for_keeping_a_lock(&self) -> bool {
+        let view = self.view();
+        let state = view.members.get(&self.incarnation()).map(|entry| &entry.state);
+        matches!(state, Some(MemberState::Dead { cause: Cause::IgnoredCallback(_), .. }))
     }
 
     /// Ends this incarnation at once. It keeps its locks until it has been fenced and replayed.

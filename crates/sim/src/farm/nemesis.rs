@@ -53,10 +53,16 @@ impl Alibis {
             || self.excused_until.borrow().get(&host).is_some_and(|&until| start < until)
     }
 
-    /// Fails the run if a call has taken longer than one failure elsewhere may make it.
-    pub fn check_wait(&self, host: Host, start: Duration, what: impl std::fmt::Debug) {
+    /// Fails the run if one failure elsewhere has added too much to a call's `usual` time.
+    pub fn check_wait(
+        &self,
+        host: Host,
+        start: Duration,
+        usual: Duration,
+        what: impl std::fmt::Debug,
+    ) {
         let waited = world().now() - start;
-        let is_excused = waited <= LONGEST_LONE_STALL || self.may_fail(host, start);
+        let is_excused = waited <= usual + LONGEST_LONE_STALL || self.may_fail(host, start);
         assert!(is_excused, "{what:x?} waited {waited:?} on {host}, for one failure elsewhere");
     }
 

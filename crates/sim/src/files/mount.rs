@@ -15,6 +15,8 @@ use super::kernel::{Kernel, cut_short};
 use crate::farm::{Farm, Life};
 use crate::world::{detail, note, world};
 
+const LONGEST_WAIT_FOR_SPACE: Duration = Duration::from_secs(3);
+
 /// Why a call has no answer.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Failure {
@@ -32,8 +34,8 @@ pub struct Mount {
     kernel: Rc<Kernel>,
     calls_under_way: Cell<usize>,
     is_up: Cell<bool>,
-    /// That takes seconds with no fault, so a long wait says nothing of what a fault added.
-    may_wait_for_space: bool,
+    /// How long a call may wait for room, with no fault.
+    wait_for_space: Duration,
     expects_damage: bool,
 }
 
@@ -51,7 +53,8 @@ impl Mount {
             };
         simulation.root.set(kernel.filesystem().root());
         let (farm, calls_under_way) = (Rc::clone(&simulation.farm), Cell::new(0));
-        let (is_up, may_wait_for_space) = (Cell::new(true), simulation.shape.volume.is_tiny());
+        let (is_up, can_fill) = (Cell::new(true), simulation.shape.volume.is_tiny());
+        let wait_for_space = if can_fill { LONGEST_WAIT_FOR_SPACE } else { Duration::ZERO };
         let expects_damage = simulation.is_damaged.get();
         let mount = Rc::new(Self {
             life,
@@ -59,7 +62,7 @@ impl Mount {
             kernel,
             calls_under_way,
             is_up,
-            may_wait_for_space,
+            wait_for_space,
             expects_damage,
         });
         simulation.mounts.borrow_mut().insert(mount.life.host, Rc::clone(&mount));
@@ -124,9 +127,7 @@ impl Mount {
             let result = mount.kernel.perform(&call).await;
             detail(format_args!("<- {call:x?}: {result:x?}"));
             mount.calls_under_way.update(|calls| calls - 1);
-            if !mount.may_wait_for_space {
-                mount.farm.alibis.check_wait(mount.life.host, start, &call);
-            }
+            mount.farm.alibis.check_wait(mount.life.host, start, mount.wait_for_space, &call);
             result.inspect(watch).map_err(|error| mount.judge(&call, error, start))
         });
         answer.await.unwrap_or(Err(Failure::Interrupted))
