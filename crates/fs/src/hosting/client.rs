@@ -23,6 +23,7 @@ const SILENCE_PATIENCE: Duration = Duration::from_secs(2);
 const REFUSAL_PATIENCE: Duration = Duration::from_millis(100);
 const SHORT_PAUSE: Duration = Duration::from_millis(1);
 const LONG_PAUSE: Duration = Duration::from_millis(20);
+const DEAD_HOST_PAUSE: Duration = Duration::from_millis(500);
 
 enum Host {
     Here(Tenure, Pass),
@@ -69,7 +70,7 @@ impl Node {
         deferred: &Deferred,
         work: &Work,
     ) -> Attempt<Answer> {
-        let mut letdown: Option<Letdown> = None;
+        let (mut letdown, mut dead_host): (Option<Letdown>, _) = (None, None);
         loop {
             let (peer, tenure) = match self.find_host(state.id, deferred).await? {
                 Host::There(peer, tenure) => (peer, tenure),
@@ -86,6 +87,13 @@ impl Node {
             let is_alive = self.member.is_member(peer);
             if is_alive && earlier.is_some_and(|earlier| earlier.take_over_at <= now()) {
                 self.take_over_from(peer, state.id, deferred).await?;
+            } else if !is_alive && dead_host.replace(peer) == Some(peer) {
+                // The master has confirmed it. Every node asking again and again would swamp it.
+                let ask_again_at = now() + DEAD_HOST_PAUSE;
+                while self.member.view().members.contains_key(&peer) && now() < ask_again_at {
+                    sleep(LONG_PAUSE).await;
+                }
+                sleep(SHORT_PAUSE).await;
             } else if !is_alive || earlier.is_some_and(|earlier| earlier.in_doubt) {
                 sleep(LONG_PAUSE).await;
             } else {
