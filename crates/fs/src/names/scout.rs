@@ -2,8 +2,8 @@
 //!
 //! A cold lookup costs two round trips, for the inode's lock and for its sector. A batch of
 //! hundreds costs the same two. So when lookups in a small directory keep missing, or follow a
-//! listing as those of `ls -l` and `find` do, the neighbours are fetched too. Their locks are only
-//! tried, so no other node is ever disturbed for a guess.
+//! listing as those of `ls -l` and `find` do, the neighbours are fetched too. Without a listing their
+//! locks are only tried, so that no other node is disturbed for a mere guess.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -82,6 +82,7 @@ impl Node {
         });
         let listed = listing.await?;
         drop(held);
+        let is_a_walk = scout.is_listed.get();
         match listed.get(batch - 1..).and_then(<[_]>::last) {
             Some(last) => scout.position.set(last.next_position),
             None => {
@@ -91,7 +92,13 @@ impl Node {
             }
         }
         let fetch = async |inode: InodeId| {
-            let _held = self.acquire_inode(inode, attempt).await?;
+            let held = match is_a_walk {
+                true => self.lock(inode, Mode::Shared).await?,
+                false => self.acquire_inode(inode, attempt).await?,
+            };
+            if held.is_deferred() {
+                return Ok(());
+            }
             self.inspect(View::Current, |reading| reading.inode(inode).map(drop)).await
         };
         let unknown = listed.iter().filter(|entry| self.inodes.get(entry.inode).is_none());
