@@ -54,7 +54,9 @@ counts and permissions stay exact.
 **Where that leaves it** (`95643a6`, with the store's own savings): 1,598, 1,903 and 1,927 tasks a second, against
 the baseline's 786, 998 and 976. The peak is nearly carried, but tasks are still missed.
 
-## Next ideas, none measured
+## The next ideas at that time
+
+[carrying-the-peak.md](carrying-the-peak.md) tells what became of them.
 
 1. **Names that outlive the lease.** Some 25 of a task's requests are lookups of names that have not changed. Every
    walk checks the directory's attributes first, so only those need end with the lease. The hard part is recalling

@@ -1,0 +1,94 @@
+# Carrying the peak
+
+**The problem.** At `95643a6`, 96 nodes on one 32-core machine did 1,600 to 1,930 of the peak's 2,000 tasks a second,
+at about 15 ms of processor time each ([where-the-main-jobs-time-goes.md](where-the-main-jobs-time-goes.md)). No one
+thing cost much, so this is a list of small steps. The event loop and the kernel's requests have entries of their own.
+
+## How small gains were measured
+
+One after another, runs of one build differed by 8% even on an idle machine, which hid every step here. So the builds
+ran *at the same time*, each on a cluster of its own, and processor time for a task was compared within one run.
+Waits can only be judged at full size, and were. Those runs were 10 to 12 s long, so the cold start is more than 1% of
+them, and they were not checked; [docs/performance.md](../docs/performance.md) has the checked ones.
+
+Timing each task against when it was due showed two things.
+
+- **The p99 is the first second.** On 24 nodes and 8 cores the p99 was 220 ms over the run, and about 70 ms in any
+  second but the first two. Every read is then a miss, of an inode that the node has never seen.
+- **Overload shows first in the output directory.** A node's creates, renames and unlinks there queue on the kernel's
+  lock for it, and its holder must be scheduled several times before it lets go. In an overloaded run that step took
+  1,500 ms of a task's 1,700, though the host was not the limit.
+
+## Fewer round trips
+
+All daemons' processor time for a task, in ms, over the first 30 tasks of each of 16 nodes. Two runs.
+
+| | | |
+|---|---|---|
+| Before | 19.1 | 18.3 |
+| A hot file's lookup asks no host (`48f76a0`), and a mapping's second window comes with its first (`879abc1`) | 18.3 | 17.0 |
+| And no inodes fetched ahead at all | 17.9 | 16.7 |
+| Or only after 11 misses in their directory, not 2; about as `e5aa1ed` does | 16.8 | 16.3 |
+
+The first needed a rule: nothing that the kernel trusts without asking again may change under a deferred lock. So a
+`chmod` or `chown` of a hot file now ends its deferral for a moment.
+
+The last is less sure than it looks. One full-size run of each, at 1,500 tasks/s on a noisy host, gave a p99 of 1,900 ms
+for 2 misses, 1,414 for 12 and 3,140 for none, but had the first second quickest with 2.
+
+After a listing, the neighbours' locks are now asked for and not only tried, since a walk will want them all. A `find`
+over 10,000 files that another node had just unpacked took 2.1 and 2.0 s, against 5.5 and 6.1.
+
+## The compiler
+
+The nodes' user time for a task, in ms, in two overloaded runs of five clusters at once.
+
+| | | | Kept |
+|---|---|---|---|
+| Link-time optimisation, as before | 14.8 | 10.4 | |
+| And one unit for each crate (`f654a32`) | 13.4 | 9.3 | Yes |
+| Or guided by a profile of the five workloads | 11.3 | 7.9 | No |
+
+The profile would save a further 3 to 7% of the daemons' time. But it is a binary file of 3 MB that every change makes
+staler, it fits one compiler version, and the link had not ended after 13 minutes; with LLVM's SLP vectoriser off it took
+7. Optimising for size was no better than before (3.3 against 2.9, in single runs).
+
+Switching address randomisation off took 15% off the nodes' user time in both of two runs. That suggests that 96 copies
+of one program, at 96 addresses, wear out the branch predictors. It would not matter on a real farm, and is not shipped.
+
+## Sharing the cores
+
+With more nodes than cores, `up` now keeps each node to a few of them and has it wait its turn (`SCHED_BATCH`,
+`6ec12ab`). This changes nothing for a node that has a machine to itself. The peak, 10 s, in one sitting:
+
+| | Processor, ms a task | p50, ms | p99, ms |
+|---|---|---|---|
+| Neither | 13.9, 12.9, 12.7 | 397, 173, 111 | 1,900, 738, 474 |
+| Waiting its turn | 12.1, 12.1, 12.1 | 159, 118, 91 | 618, 517, 460 |
+| Eight cores each | 12.6, 13.0 | 118, 133 | 565, 907 |
+| Both | 12.2 | 93 | 460 |
+| Both, with two cores each | 12.1 | 80 | 488 |
+
+Giving the nodes no more weight than the programs made the p50 worse in three runs of three, by 1.8 to 2.4 times.
+
+## What did not help, and wrong guesses
+
+- **One lock for many pages** was the next idea on the list. Before building it I halved the kernel's read-ahead, which
+  halves a tile's locks and bytes: 14.2 and 13.9 ms against 14.4 and 13.6. So it was not built.
+- I expected to gain most by not fetching inodes ahead. It gained least.
+
+## A machine whose memory has never been touched
+
+The first run on a new virtual machine was far the worst each time: about 1,350 tasks a second, with the nodes' system
+time doubled to 9 ms a task. Each node keeps its own copy of the textures in the page cache, a gigabyte of new pages a
+second in all, and we take the cause to be the host supplying those one fault at a time. A local disk needs one copy.
+Nothing was done about it.
+
+## Next ideas, none measured
+
+1. **No commit before asking the host**, for creates and unlinks. It would take two forced writes out from under the
+   kernel's lock on the directory, which is where overload shows first.
+2. **A host's sends on other threads.** `append` and `hotdir` are bound by the host's one thread. It spends 52 to 55% of
+   its time in the kernel, half of that in waking the nodes that it answers.
+3. **The host's name in the master's grant**, and a hot file's attributes in its directory's answer. A node pays four
+   round trips before it first uses a hot file.
