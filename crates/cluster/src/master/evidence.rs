@@ -9,7 +9,7 @@ use glockworks_runtime::Instant;
 
 use crate::protocol::Pulse;
 use crate::timing::{
-    ABANDONED, CROWD_PATIENCE, DISK_SILENCE, LATE, NODE_SILENCE, NOTICE, PROBATION,
+    ABANDONED, CROWD_PATIENCE, DISK_SILENCE, JUDGEMENT, LATE, NODE_SILENCE, NOTICE, PROBATION,
 };
 use crate::view::Candidate;
 use crate::{Cause, View};
@@ -151,6 +151,15 @@ impl Evidence {
         }
     }
 
+    /// It is not silent, though its pulses may be too far behind to say anything else of it.
+    pub fn flooded_by(&mut self, member: Incarnation) {
+        if let Some(witness) = self.witnesses.get_mut(&member)
+            && witness.pulse.lost_masters.iter().all(|loss| loss.master != self.me)
+        {
+            witness.silence = Duration::ZERO;
+        }
+    }
+
     pub fn condemn(&mut self, member: Incarnation) {
         self.witnesses.entry(member).or_default().is_condemned = true;
     }
@@ -174,7 +183,8 @@ impl Evidence {
     }
 
     pub fn tick(&mut self, view: &View, now: Instant) {
-        let passed = now - std::mem::replace(&mut self.ticked_at, now);
+        // A late tick means that the connections are waiting for their turns too.
+        let passed = (now - std::mem::replace(&mut self.ticked_at, now)).min(2 * JUDGEMENT);
         if view.is_serving(self.me) {
             self.last_served_at = Some(now);
         }

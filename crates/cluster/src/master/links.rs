@@ -5,12 +5,16 @@ use std::rc::Rc;
 
 use glockworks_lock::Incarnation;
 use glockworks_net::{Connection, Sender};
-use glockworks_runtime::{random, timeout};
+use glockworks_runtime::{random, timeout, yield_now};
 
 use super::{Server, State};
 use crate::View;
 use crate::protocol::{Opening, ToMaster, ToMember};
 use crate::timing::ABANDONED;
+
+/// After this many messages with no pulse, the other connections get a turn. The pulse may be
+/// seconds behind in the same stream, so the messages stand in for it, at both ends.
+const FLOOD: u64 = 256;
 
 pub struct Link {
     /// Tells it from a later connection of the same member.
@@ -73,11 +77,21 @@ pub async fn serve(server: Rc<Server>, connection: Connection) {
         server.drive(state, |locks, now| locks.connected(member, now));
     }
 
+    let mut since_pulse = 0;
     loop {
         let message = receiver.receive().await;
+        since_pulse = if matches!(message, Ok(ToMaster::Pulse(_))) { 0 } else { since_pulse + 1 };
+        let is_flood = since_pulse > 0 && since_pulse % FLOOD == 0;
+        if is_flood {
+            yield_now().await;
+        }
         let mut state = server.state.borrow_mut();
         if state.links.get(&member).is_none_or(|link| link.token != token) {
             return;
+        }
+        if is_flood {
+            state.links[&member].send(&ToMember::Echo(state.view.epoch));
+            state.evidence.flooded_by(member);
         }
         match message {
             Ok(ToMaster::View(update)) => {

@@ -220,3 +220,13 @@ fn a_drained_master_serves_only_if_no_other_does() {
     farm.pass(10.0, no_link, nobody);
     assert_eq!((farm.serving(), farm.dead()), (vec![1, 2], vec![]));
 }
+
+#[test]
+fn a_member_whose_pulses_are_stuck_behind_its_own_messages_is_not_silent() {
+    let mut farm = Farm::of(8);
+    for _ in 0..10 {
+        farm.pass(1.0, |member, _| member == 3, nobody);
+        farm.masters.iter_mut().for_each(|(_, evidence)| evidence.flooded_by(Incarnation(3)));
+    }
+    assert_eq!(farm.dead(), []);
+}
