@@ -192,6 +192,10 @@ impl Operations for Filesystem {
         call!(self.lookup(directory, name))
     }
 
+    async fn resolve(&self, directory: InodeId, name: &[u8]) -> Result<Option<InodeId>> {
+        call!(self.resolve(directory, name))
+    }
+
     async fn attributes(&self, inode: InodeId) -> Result<Cacheable<Attributes>> {
         call!(self.attributes(inode))
     }

@@ -210,7 +210,8 @@ pub type Result<T> = std::result::Result<T, Error>;
 /// The caches above the file system. Recalls may overlap, and must finish even while calls for
 /// the same inode are waiting below.
 pub trait UpperCache {
-    /// Ends when no attribute of `inode`, and no name or missing name in it, is cached.
+    /// Ends when no attribute of `inode`, and no name or missing name in it, can be used
+    /// unchecked.
     fn recall_metadata(&self, inode: InodeId) -> LocalBoxFuture<'static, ()>;
 
     /// Drops the attributes of `inode`, which other nodes are about to read. They may be from before
@@ -242,6 +243,9 @@ pub trait Operations: 'static {
         directory: InodeId,
         name: &[u8],
     ) -> Result<Cacheable<Option<Cacheable<Attributes>>>>;
+
+    /// What a name stands for just now. Unlike a lookup, it leaves that inode's lock alone.
+    async fn resolve(&self, directory: InodeId, name: &[u8]) -> Result<Option<InodeId>>;
 
     async fn attributes(&self, inode: InodeId) -> Result<Cacheable<Attributes>>;
 

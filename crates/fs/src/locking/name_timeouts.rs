@@ -1,8 +1,8 @@
 //! How long the kernel may keep a name.
 //!
 //! While a local call waits in a directory, its names can be recalled only by waiting out their
-//! time, and every other node waits too. So in a directory that they may soon want, that time
-//! grows with how long they have left it alone.
+//! time, and other calls may have to wait too. So in a directory that other nodes may soon want,
+//! that time grows with how long they have left it alone.
 
 use std::cell::{Cell, RefCell};
 use std::time::Duration;

@@ -76,6 +76,15 @@ impl Node {
         }
     }
 
+    pub(crate) async fn resolve(
+        self: &Rc<Self>,
+        parent: InodeId,
+        name: &[u8],
+    ) -> Attempt<Option<InodeId>> {
+        let held = self.lock(parent, Mode::Shared).await?;
+        Ok(self.find(&held, name).await?.map(|child| child.inode))
+    }
+
     pub(crate) async fn list(
         self: &Rc<Self>,
         directory: InodeId,

@@ -66,8 +66,9 @@ impl KernelCache {
                 .values()
                 .filter_map(|given| given.child)
                 .for_each(|it| self.attributes_changed(it));
-            let cache = self.shared();
+            let (cache, awaited) = (self.shared(), self.awaited(|it| it.has_name_in(directory)));
             self.hold_walks(directory, async move {
+                cache.see_in(awaited).await;
                 cache.expire_or_outlast(directory, names).await;
             });
         }
@@ -98,7 +99,11 @@ impl KernelCache {
 
     /// Makes the next walk through each ask for its attributes, which is what can be held back.
     fn directories_changed(&self, places: &[Place]) {
-        places.iter().for_each(|&place| self.absence_changed(place));
+        for &place in places {
+            // It is more than a place to search, then.
+            self.let_absences_lapse(place.0);
+            self.forget_name(place);
+        }
         for same in places.chunk_by(|one, other| one.0 == other.0) {
             self.attributes_changed(same[0].0);
         }

@@ -1,7 +1,7 @@
 //! How long a name deserves to be cached.
 //!
-//! A cached name cannot be recalled while a local call waits in its directory, and then every node
-//! waits for its timeout. Most names in a busy directory are asked for once, just before they are
+//! A cached name cannot be recalled while a local call waits in its directory, and then others may
+//! wait for its timeout. Most names in a busy directory are asked for once, just before they are
 //! created. So a name earns its timeout: the longer it has been in use, the longer it may stay.
 
 use std::hash::BuildHasher;

@@ -14,20 +14,24 @@ use super::KernelCache;
 use super::absences::{Absences, LASTING_TIMEOUT};
 use super::callers::{Caller, USUAL_RECEIPT};
 use super::changes::{Place, Unseen};
+use super::lapses::Lapse;
 use super::receipts::Answer;
 use crate::blocking;
 use crate::kernel::abi;
 
 /// The kernel rounds a timeout up to its clock's ticks, and honours it for one tick more.
 const ROUNDING: Duration = Duration::from_millis(21);
+/// More than this are too many to check for each walk, so a recall waits for them.
+const MOST_TO_LAPSE: usize = 256;
 
 pub(super) type Names = FxHashMap<Bytes, Given>;
 
 #[derive(Default)]
 pub struct Metadata {
     attributes: Option<Given>,
-    names: Names,
+    pub(super) names: Names,
     pub(super) absences: Absences,
+    pub(super) lapses: Vec<Lapse>,
     pub(super) unseen: Option<Box<Unseen>>,
     recall: Option<Shared<LocalBoxFuture<'static, ()>>>,
 }
@@ -38,7 +42,7 @@ pub(super) struct Given {
     timeout: Duration,
     /// What a name stands for.
     pub child: Option<InodeId>,
-    /// A rename has brought the name from the directory that it was given in.
+    /// The lock of its directory does not cover it: it has lapsed, or a rename has brought it here.
     is_stray: bool,
     /// It is missing, and may stay so in the kernel past the lease.
     is_lasting: bool,
@@ -78,7 +82,11 @@ impl Metadata {
         self.names.shrink_to(2 * self.names.len());
         self.recall.take_if(|recall| recall.peek().is_some());
         self.unseen.take_if(|unseen| !unseen.names.values().any(|it| it.may_be_cached(now)));
-        let has_names = self.absences.prune(now) || !self.names.is_empty() || self.unseen.is_some();
+        self.absences.lasting.retain(|_, given| given.may_be_cached(now));
+        let has_names = !(self.names.is_empty()
+            && self.absences.lasting.is_empty()
+            && self.lapses.is_empty()
+            && self.unseen.is_none());
         has_names || self.attributes.is_some() || self.recall.is_some()
     }
 }
@@ -95,7 +103,7 @@ impl KernelCache {
         if timeout.is_zero()
             || !caller.can_be_watched()
             || self.guard_of(inode, caller.thread).is_some()
-            || self.existing(inode, |cached| cached.metadata.absences.have_lapsed()) == Some(true)
+            || self.existing(inode, |cached| !cached.metadata.lapses.is_empty()) == Some(true)
         {
             return Duration::ZERO;
         }
@@ -150,7 +158,8 @@ impl KernelCache {
         self.record(directory, now(), |cached| {
             let Metadata { names, absences, .. } = &mut cached.metadata;
             if given.is_lasting {
-                return absences.insert(name, given);
+                absences.lasting.insert(name.clone(), given);
+                return;
             }
             let old = names.get(name).copied();
             let is_new = |old: Given| old.timeout < given.timeout / 2;
@@ -163,21 +172,25 @@ impl KernelCache {
 
     pub(super) fn given_name(&self, (directory, name): Place) -> Option<Given> {
         self.existing(directory, |cached| {
-            let Metadata { names, absences, .. } = &cached.metadata;
-            let both = absences.get(name).into_iter().chain(names.get(name));
-            both.filter(|given| given.may_be_cached(now()))
-                .max_by_key(|it| it.at + it.timeout)
-                .copied()
+            let Metadata { names, absences, lapses, .. } = &cached.metadata;
+            let lapsed = lapses.iter().filter_map(|lapse| lapse.names.get(name));
+            let lapsed = lapsed.map(|&given| Given { is_stray: true, ..given });
+            let covered = absences.lasting.get(name).into_iter().chain(names.get(name));
+            let all = lapsed.chain(covered.copied()).filter(|given| given.may_be_cached(now()));
+            all.reduce(|older, newer| Given {
+                is_stray: older.is_stray || newer.is_stray,
+                ..older.renewed(newer)
+            })
         })?
     }
 
-    /// A rename carries the kernel's entry to its new name, timeout and all. Call before the
-    /// reply, so that an expiry queues behind it.
+    /// As [`Self::names_changed`]. A rename carries the kernel's entry to its new name, timeout and
+    /// all. Call before the reply, so that an expiry queues behind it.
     ///
     /// Another directory has promised nothing, and if it is hot, no recall will come for it. But
     /// whoever changes the name must take the lock of the inode that it stands for, which the
     /// rename has left here. So that inode's recall waits for the entry to go.
-    pub fn rename(&self, from: Place, to: Place, exchange: bool) {
+    pub fn renamed(&self, from: Place, to: Place, exchange: bool, caller: Caller) {
         let moves = [(from, to), (to, from)];
         let moves = &moves[..1 + usize::from(exchange)];
         let is_for = |answer: &Answer, place: Place| {
@@ -189,6 +202,7 @@ impl KernelCache {
             Some((to, Given { is_stray: given.is_stray || from.0 != to.0, ..given }))
         });
         let carried: Vec<_> = carried.collect();
+        self.names_changed(&[from, to], caller);
         let awaited = self.awaited(|answer| {
             let moved = moves.iter().find(|&&(from, _)| is_for(answer, from));
             if let (Some(&(_, to)), Some((directory, name, given))) = (moved, &mut answer.name) {
@@ -219,30 +233,37 @@ impl KernelCache {
     }
 
     pub(super) fn take_back_metadata(&self, inode: InodeId) -> LocalBoxFuture<'static, ()> {
-        let mut awaited =
+        let awaited =
             self.awaited(|answer| answer.has_name_in(inode) || answer.has_attributes_of(inode));
-        self.let_absences_lapse(inode);
         let outstanding = self.existing(inode, |cached| {
             let metadata = &mut cached.metadata;
             metadata.prune(now());
             let names = std::mem::take(&mut metadata.names);
-            (metadata.attributes.take(), names, metadata.recall.is_some())
+            let lasting = std::mem::take(&mut metadata.absences).lasting;
+            (metadata.attributes.take(), names, lasting, metadata.recall.is_some())
         });
-        let (attributes, names, is_recalling) = outstanding.unwrap_or_default();
+        let (attributes, mut names, lasting, is_recalling) = outstanding.unwrap_or_default();
         let node = self.node_of(inode);
         // An inode that the kernel does not know may be on its way in, with these attributes.
         let arriving =
             attributes.is_some() && self.device.invalidate_attributes(node) == Err(Errno::ENOENT);
+        let (with_names, mut awaited): (Vec<_>, _) =
+            awaited.into_iter().partition(|answer| answer.has_name_in(inode));
         if arriving {
             self.existing(inode, |cached| cached.size.doubt());
-        } else if names.is_empty()
-            && !is_recalling
-            && !awaited.iter().any(|it| it.has_name_in(inode))
-        {
+        } else {
+            awaited.clear();
+        }
+        self.lapse(inode, lasting, with_names.clone());
+        if names.len() > MOST_TO_LAPSE {
+            awaited.extend(with_names);
+        } else {
+            self.lapse(inode, std::mem::take(&mut names), with_names);
+        }
+        if !arriving && names.is_empty() && !is_recalling {
             return ready(()).boxed_local();
         }
 
-        awaited.retain(|answer| arriving || answer.has_name_in(inode));
         let cache = self.shared();
         self.start_recall(inode, async move {
             cache.see_in(awaited).await;

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::join_all;
 use glockworks_fs::interface::{
     AttributeChanges, Attributes, Error, InodeId, NewTime, Operations, PAGE_BYTES, Result,
@@ -13,7 +14,7 @@ use nix::errno::Errno;
 use super::Session;
 use super::call::{Call, Outcome};
 use super::truncates::Notice;
-use crate::cache::Lapse;
+use crate::cache::Lapsed;
 use crate::kernel::abi::{AttributesOut, GetAttributesIn, SetAttributesIn, Stat, UsageOut, change};
 
 /// Each write through a direct handle is a request, so programs should make them large.
@@ -64,8 +65,8 @@ impl<F: Operations> Session<F> {
         if let Some(guard) = self.cache.guard_of(call.inode, call.thread()) {
             timeout(GUARD_PATIENCE, guard).await.or(Err(Errno::EIO))?;
         }
-        if let Some(lapse) = self.cache.lapse_in(call.inode) {
-            Box::pin(self.see_past(call.inode, lapse)).await?;
+        if let Some(lapsed) = self.cache.lapsed_in(call.inode) {
+            Box::pin(self.see_past(call.inode, lapsed)).await?;
         }
         let attributes = self.filesystem.attributes(call.inode).await;
         // A cached read comes here first. Its file may have been freed while this node was fenced.
@@ -81,18 +82,17 @@ impl<F: Operations> Session<F> {
         call.reply(&attributes_out(stat, timeout))
     }
 
-    /// Ends when a walk that is under way can find no name in `directory` wrongly missing.
-    async fn see_past(&self, directory: InodeId, Lapse { names, expiry }: Lapse) -> Outcome {
+    /// Ends when a walk that is under way can find no name in `directory` that is out of date.
+    async fn see_past(&self, directory: InodeId, Lapsed { names, expiry }: Lapsed) -> Outcome {
         if timeout(USUAL_EXPIRY, expiry.clone()).await.is_ok() {
             return Ok(());
         }
         let patience_ends = now() + GUARD_PATIENCE;
-        for found in
-            join_all(names.iter().map(|name| self.filesystem.lookup(directory, name))).await
-        {
-            if found?.value.is_some() {
-                return Ok(timeout_at(patience_ends, expiry).await.or(Err(Errno::EIO))?);
-            }
+        let is_right = async |(name, child): &(Bytes, Option<InodeId>)| {
+            self.filesystem.resolve(directory, name).await == Ok(*child)
+        };
+        if join_all(names.iter().map(is_right)).await.contains(&false) {
+            timeout_at(patience_ends, expiry).await.or(Err(Errno::EIO))?;
         }
         Ok(())
     }

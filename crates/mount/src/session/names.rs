@@ -167,8 +167,10 @@ impl<F: Operations> Session<F> {
         let to = (new_directory, &call.request.take_name()?);
         let _under_way = (from.0 != to.0).then(|| self.cache.names_may_change(&[from, to]));
         let renamed = self.filesystem.rename((from.0, from.1), (to.0, to.1), mode).await;
-        self.note_change(call, &[from, to], renamed)?;
-        self.cache.rename(from, to, mode == RenameMode::Exchange);
+        if renamed.is_err() {
+            self.note_change(call, &[from, to], renamed)?;
+        }
+        self.cache.renamed(from, to, mode == RenameMode::Exchange, call.caller());
         call.reply(&())
     }
 

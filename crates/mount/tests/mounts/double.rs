@@ -224,6 +224,11 @@ impl Operations for Node {
         Ok(found)
     }
 
+    async fn resolve(&self, directory: InodeId, name: &[u8]) -> Result<Option<InodeId>> {
+        let _held = self.lock(directory, false).await?;
+        Ok(self.0.volume.with(directory, |it| it.names.get(name).copied()))
+    }
+
     async fn attributes(&self, inode: InodeId) -> Result<Cacheable<Attributes>> {
         self.lock(inode, false).await.map(|_held| self.stat(inode))
     }

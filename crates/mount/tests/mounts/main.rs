@@ -43,6 +43,7 @@ fn main() {
         names::a_renamed_entry_is_recalled_with_its_new_directory,
         names::a_recall_leaves_a_directory_in_use_attached,
         names::a_name_that_is_renamed_into_a_hot_directory_is_not_left_cached,
+        names::a_name_that_outlives_its_directorys_lock_is_not_found,
         names::a_change_that_takes_effect_and_fails_leaves_no_old_name,
         names::a_name_is_gone_here_once_it_shows_in_a_hot_directory_elsewhere,
         names::a_lookup_that_is_starved_past_a_recall_leaves_no_old_name,

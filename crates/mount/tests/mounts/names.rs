@@ -113,6 +113,19 @@ pub fn a_name_that_is_renamed_into_a_hot_directory_is_not_left_cached() {
     });
 }
 
+/// The expiry queues for the directory's kernel lock, behind a slow call.
+pub fn a_name_that_outlives_its_directorys_lock_is_not_found() {
+    let farm = Farm::start(2);
+    File::create(farm.path(0, "file")).unwrap();
+    assert!(make_familiar(&farm.path(1, "file")));
+    scope(|scope| {
+        scope.spawn(|| fs::remove_dir(farm.path(1, "slower")).unwrap_err());
+        sleep(Duration::from_millis(25));
+        fs::rename(farm.path(0, "file"), farm.path(0, "other")).unwrap();
+        assert!(!farm.path(1, "file").exists());
+    });
+}
+
 pub fn a_change_that_takes_effect_and_fails_leaves_no_old_name() {
     let farm = Farm::start(1);
     let (path, other) = (farm.path(0, "doubtful"), farm.path(0, "other"));

@@ -1,0 +1,101 @@
+//! Names that the kernel may still have, though the lock that they were given under has gone.
+//!
+//! Expiring a name needs the directory's kernel lock, and a local call that holds it may be waiting
+//! for the very glock that is being given up. So the glock does not wait. The names *lapse*: every
+//! walk checks the directory's attributes first, and those are withheld until the names have expired.
+//!
+//! A call that holds the kernel lock makes the same check, and we cannot tell it from a walk. So
+//! whoever asks is also let through if all the names are in fact still right. Only if one is wrong
+//! can calls have to wait for its timeout, and then only on this node.
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::join_all;
+use glockworks_fs::interface::InodeId;
+use glockworks_runtime::{now, spawn};
+
+use super::KernelCache;
+use super::changes::Place;
+use super::metadata::Names;
+use super::receipts::{Answer, Guard};
+
+/// The names that one recall has left.
+pub(super) struct Lapse {
+    number: u64,
+    pub names: Names,
+    expiry: Guard,
+}
+
+/// All that has lapsed in a directory.
+pub struct Lapsed {
+    /// With what the kernel may take each to stand for.
+    pub names: Vec<(Bytes, Option<InodeId>)>,
+    pub expiry: Guard,
+}
+
+impl KernelCache {
+    pub fn lapsed_in(&self, directory: InodeId) -> Option<Lapsed> {
+        self.existing(directory, |cached| {
+            let lapses = Some(&cached.metadata.lapses).filter(|lapses| !lapses.is_empty())?;
+            let names = lapses.iter().flat_map(|lapse| &lapse.names);
+            let expiries = join_all(lapses.iter().map(|lapse| lapse.expiry.clone()));
+            Some(Lapsed {
+                names: names.map(|(name, given)| (name.clone(), given.child)).collect(),
+                expiry: expiries.map(drop).boxed_local().shared(),
+            })
+        })?
+    }
+
+    /// After a fencing. All other names have ended with the lease.
+    pub fn let_all_absences_lapse(&self) {
+        let inodes: Vec<_> = self.inodes.borrow().keys().copied().collect();
+        inodes.into_iter().for_each(|inode| self.let_absences_lapse(inode));
+    }
+
+    pub(super) fn let_absences_lapse(&self, directory: InodeId) {
+        let has_some = self.existing(directory, |it| !it.metadata.absences.lasting.is_empty());
+        let awaited = match has_some {
+            Some(true) => self.awaited(|answer| answer.has_name_in(directory)),
+            _ => Vec::new(),
+        };
+        let absences = self.existing(directory, |it| std::mem::take(&mut it.metadata.absences));
+        self.lapse(directory, absences.unwrap_or_default().lasting, awaited);
+    }
+
+    /// The names are expired once the `awaited` answers have been taken in.
+    pub(super) fn lapse(&self, directory: InodeId, names: Names, awaited: Vec<Answer>) {
+        if names.is_empty() {
+            return;
+        }
+        let (cache, number, all) = (self.shared(), self.number(), names.clone());
+        let expiry = async move {
+            cache.see_in(awaited).await;
+            cache.expire_or_outlast(directory, all).await;
+            cache.existing(directory, |it| it.metadata.lapses.retain(|it| it.number != number));
+        };
+        let expiry = expiry.boxed_local().shared();
+        spawn(expiry.clone());
+        self.record(directory, now(), |it| {
+            it.metadata.lapses.push(Lapse { number, names, expiry })
+        });
+        let _not_cached = self.device.invalidate_attributes(self.node_of(directory));
+    }
+
+    /// For a name that this mount has changed. The old record would make it look wrong in a lapse.
+    pub(super) fn forget_name(&self, (directory, name): Place) {
+        let was_given = self.existing(directory, |cached| {
+            let lapsed = cached.metadata.lapses.iter_mut().map(|lapse| &mut lapse.names);
+            let records = lapsed.chain([&mut cached.metadata.names]);
+            records.filter_map(|names| names.remove(name)).count() > 0
+        });
+        if was_given == Some(true) {
+            // An absence is taken in under the kernel lock, which the change has had since.
+            self.awaited(|answer| {
+                answer.name.take_if(|(of, it, given)| {
+                    (*of, &*it) == (directory, name) && given.child.is_none()
+                });
+                false
+            });
+        }
+    }
+}
