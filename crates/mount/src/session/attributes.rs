@@ -120,6 +120,7 @@ impl<F: Operations> Session<F> {
         if has(change::HANDLE) {
             self.handles.borrow().check(wanted.handle)?;
         }
+        self.check_owner(call, &changes).await?;
         let attributes = self.change_attributes(call.inode, changes).await?;
         // The kernel would install these even after a recall, so it may not keep them.
         call.reply(&attributes_out(self.show(&attributes), Duration::ZERO))

@@ -8,6 +8,7 @@ mod handles;
 mod locks;
 mod names;
 mod opening;
+mod ownership;
 mod stale;
 mod truncates;
 

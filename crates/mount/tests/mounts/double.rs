@@ -240,6 +240,7 @@ impl Operations for Node {
     ) -> Result<Cacheable<Attributes>> {
         let _held = self.lock(inode, true).await?;
         self.0.volume.with(inode, |it| changes.size.map(|size| it.data.resize(size as usize, 0)));
+        self.0.volume.with(inode, |it| changes.user.map(|user| it.attributes.user = user));
         if changes.size == Some(SIZE_IN_DOUBT) {
             return Err(no_answer());
         }

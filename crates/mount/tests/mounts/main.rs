@@ -44,6 +44,7 @@ fn main() {
         names::a_recall_leaves_a_directory_in_use_attached,
         names::a_name_that_is_renamed_into_a_hot_directory_is_not_left_cached,
         names::a_name_that_outlives_its_directorys_lock_is_not_found,
+        names::a_user_who_has_lost_a_file_on_another_node_cannot_change_its_permissions,
         names::a_change_that_takes_effect_and_fails_leaves_no_old_name,
         names::a_name_is_gone_here_once_it_shows_in_a_hot_directory_elsewhere,
         names::a_lookup_that_is_starved_past_a_recall_leaves_no_old_name,

@@ -1,9 +1,9 @@
 //! Names and attributes, seen from several mounts at once.
 
-use std::fs::{self, File};
+use std::fs::{self, File, Permissions};
 use std::io::ErrorKind;
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, chown};
 use std::path::Path;
 use std::process::Command;
 use std::sync::Barrier;
@@ -11,6 +11,8 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 use std::thread::{scope, sleep};
 use std::time::Duration;
+
+use nix::unistd::{Uid, setfsuid};
 
 use crate::farm::Farm;
 use crate::tools::{eventually, rounds, together};
@@ -124,6 +126,24 @@ pub fn a_name_that_outlives_its_directorys_lock_is_not_found() {
         fs::rename(farm.path(0, "file"), farm.path(0, "other")).unwrap();
         assert!(!farm.path(1, "file").exists());
     });
+}
+
+pub fn a_user_who_has_lost_a_file_on_another_node_cannot_change_its_permissions() {
+    let farm = Farm::start(2);
+    let give_to = |user| chown(farm.path(0, "file"), Some(user), None).unwrap();
+    let file = File::create(farm.path(1, "file")).unwrap();
+    let open_up = || file.set_permissions(Permissions::from_mode(0o666)).map_err(|it| it.kind());
+    let as_user = |user| {
+        together(1, |_| {
+            setfsuid(Uid::from_raw(user));
+            open_up()
+        })[0]
+    };
+    give_to(100);
+    assert_eq!(file.metadata().unwrap().uid(), 100);
+    assert_eq!(as_user(100), Ok(()));
+    give_to(200);
+    assert_eq!(as_user(100), Err(ErrorKind::PermissionDenied));
 }
 
 pub fn a_change_that_takes_effect_and_fails_leaves_no_old_name() {
