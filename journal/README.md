@@ -46,6 +46,7 @@ One entry for each decision that mattered: the problem, what was tried, and what
 - [The baseline](baseline.md)
 - [Where the main job's time goes](where-the-main-jobs-time-goes.md)
 - [Carrying the peak](carrying-the-peak.md)
+- [Fewer requests for each task](fewer-requests-for-each-task.md)
 - [An event loop of our own](an-event-loop-of-our-own.md)
 - [Streaming one file](streaming-one-file.md)
 - [Bounce against defer](bounce-against-defer.md)

@@ -47,7 +47,7 @@ The README's picture is its next run, with 8 nodes on the same busy machine, whi
 stall of a second at 26 s has no fault behind it. It comes at about the 768th task, when the fourth frame is created. Polling
 `locks` through 70 s at 30 tasks a second, with no faults, caught two more (p99 843 ms, median 35 ms). Each was a `create` that
 wanted `frames` exclusive, behind one shared holder that was emptying its kernel's cache. Probably that holder was waiting out a
-name's timeout ([recalling-names.md](recalling-names.md)), which a folder earns when it changes only every 9 s. That is not mended.
+name's timeout ([recalling-names.md](recalling-names.md)), which a folder earns when it changes only every 9 s. It has been mended since, by letting such names lapse.
 
 ## Not checked
 

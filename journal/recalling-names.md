@@ -2,7 +2,7 @@
 
 **The problem.** Removing a name from the kernel's cache needs the directory's kernel lock, and a local
 create that holds it may be waiting for the glock that we are giving up. Then only the timeout helps, and
-every node waits for it. Attributes are easy: their notification takes no such lock.
+every node waits for it. (So it was at first: see "Names that lapse" below.) Attributes are easy: their notification takes no such lock.
 
 **Remove or expire?** Removing a name detaches what lies beneath it. With removal, a directory that was
 merely open showed as deleted once another node created a file beside it
@@ -53,6 +53,23 @@ rename into a hot directory, which shows there before it is answered. All three 
 name is cached. Waiting for the thread in the demote was rejected by reasoning: it slows every handoff, and a hot
 directory has no demote. The guard costs nothing unless another thread walks through before the name runs out.
 
-**The next idea**, not built. Every path walk checks its directory's attributes. So names could outlast the
-lease, guarded by those attributes, and a recall would be one call that never blocks. We estimate 6 fewer
-requests of 84 for each task. The catch is that the holder of the kernel lock makes the same check.
+**Names that lapse.** At low rates each new frame stalled every node for up to a second: a node that wanted to create it too held
+the kernel lock, and so waited out its names. Now the glock goes at once, and the directory's attributes are withheld until the names
+have expired. The catch is that the holder of the kernel lock asks for those attributes too, and looks just like a walk. Rejected by
+reasoning: `ESTALE` to make it start over (`fstat` does not), a new epoch (it detaches mounts), and reading its stack from `/proc`.
+What was built: if the expiry takes over 2 ms, each lapsed name is checked against the directory, and the caller goes on if all are
+still right. So only a name that really changed makes anyone wait, and only on this node. With more than 256 names the recall waits
+as before. One run each, on a busy machine:
+
+| | Before | After |
+|---|---|---|
+| `bench render`, 8 nodes at 30 tasks a second: p99 and longest | 475 and 731 ms | 126 and 176 ms |
+| Four nodes polling a name that is renamed every 5 s while all create beside it: longest rename, lookup, create | 840, 830, 890 ms | 20, 30, 340 ms |
+
+**Missing names that outlast the lease** rest on the same means, since the directory's attributes still end with it. They get 15 s,
+which is then the worst local wait. To keep that rare, only a directory in which 16 missing names have been asked for again gives it,
+and a local change ends it. [fewer-requests-for-each-task.md](fewer-requests-for-each-task.md) has the gain.
+
+**An old owner.** Reading the kernel for the above showed that `chmod`, `chown` and `utimes` are judged without renewing the attributes.
+On real mounts, a user could indeed `chmod` a file that another node had just taken from them. The mount now checks again. The
+converse, `EPERM` for the new owner, never reaches us, and is in `docs/semantics.md`.

@@ -60,7 +60,8 @@ the baseline's 786, 998 and 976. The peak is nearly carried, but tasks are still
 
 1. **Names that outlive the lease.** Some 25 of a task's requests are lookups of names that have not changed. Every
    walk checks the directory's attributes first, so only those need end with the lease. The hard part is recalling
-   a long-lived name while a local call holds the directory.
+   a long-lived name while a local call holds the directory. Since built and counted:
+   [fewer-requests-for-each-task.md](fewer-requests-for-each-task.md).
 2. **One lock for 16 pages while nobody else wants them**, falling back to one for each page. A task takes and
    returns 60 to 100 page locks.
 3. **No commit before asking the host.** An inode could stay unsure for its short life, and spare inodes be
