@@ -44,5 +44,5 @@ second for 30 s, which is the peak's rate for each node. One run each, on a mach
 | Names in a hot directory, kept under their inode's lock | Reasoned: about 2 fewer. But a local `rm` or `mv` would wait for the name's timeout, since it holds the lock that the expiry needs. |
 | Sending a whole texture at its first read | Reasoned: 1.5 fewer READs for twice the bytes. |
 
-So the last two rows of the first table, 37 requests, are near the floor for this job over FUSE as it is. A longer lease would
+So the 37 requests that open, move and close are near the floor for this job over FUSE as it is. A longer lease would
 save lookups, and would cost as much at every failure.

@@ -19,6 +19,13 @@ page valid behind our back. So we offer a byte at an unreadable address: the siz
 fails. With this switched off, `a_size_that_stat_has_shown_can_be_read` failed 3 runs of 3. It leans on
 the order of two steps in the kernel, and that test is what will tell us if the order changes.
 
+**A last page that has grown.** The audit (`pauses`, seed 765888272) read zeros through a mapping, 16 ms after another node had
+stored there. That node had lengthened the file within its last page. We gave the reader the whole page, but its kernel still had the
+old size, and writeback clears a page beyond the size. A second writeback would have put the zeros on the disk.
+`a_mapped_last_page_keeps_what_another_node_has_added_to_it` showed it every time. Now the size is raised before a writable page that
+reaches past it is handed out. That notification then blocks on the very page, so we wait only until `/proc` shows it blocked. Raising
+the size after the reply was rejected by reasoning: it would race with the store and `msync` that follow most faults.
+
 **Threads: a wrong guess.** The first pool was tokio's, with a thread for every notification that found
 none idle. We had reasoned that at most about one would block for each waiting process. But one that
 waits for a processor looks just like one that is blocked; see `the-supervisor.md` for the result. The

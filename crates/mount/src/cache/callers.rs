@@ -66,7 +66,7 @@ impl Watch {
     /// The processor time of a thread that may still be inside the call, or `None` if it has ended
     /// or waits for something else.
     fn busy_ticks(&self) -> Option<u64> {
-        let status = self.read("stat")?;
+        let status = read(self.caller.thread, "stat")?;
         let after_name = status.rsplit(|&byte| byte == b')').next()?;
         let mut fields = std::str::from_utf8(after_name).ok()?.split_ascii_whitespace();
         let state = fields.next()?;
@@ -78,14 +78,17 @@ impl Watch {
 
     /// A straggler holds up its directory, so it must not be one that only waits for that.
     fn may_wait_for_a_page(&self) -> bool {
-        let is_paging = |place: Vec<u8>| {
-            let place = String::from_utf8_lossy(&place);
-            place.contains("folio") || place.contains("page")
-        };
-        self.caller.may_block && (!self.is_straggler() || self.read("wchan").is_some_and(is_paging))
+        self.caller.may_block && (!self.is_straggler() || waits_for_a_page(self.caller.thread))
     }
+}
 
-    fn read(&self, file: &str) -> Option<Vec<u8>> {
-        std::fs::read(format!("/proc/{0}/task/{0}/{file}", self.caller.thread)).ok()
-    }
+pub fn waits_for_a_page(thread: u32) -> bool {
+    read(thread, "wchan").is_some_and(|place| {
+        let place = String::from_utf8_lossy(&place);
+        place.contains("folio") || place.contains("page")
+    })
+}
+
+fn read(thread: u32, file: &str) -> Option<Vec<u8>> {
+    std::fs::read(format!("/proc/{thread}/task/{thread}/{file}")).ok()
 }

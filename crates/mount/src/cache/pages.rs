@@ -124,7 +124,7 @@ impl Pages {
     }
 }
 
-/// A page-cache read that has not been answered. It must end in the same poll as the reply.
+/// A page-cache read that has not been answered. Once it has ended, the reply must wait for no lock.
 pub struct UnansweredRead {
     cache: Rc<KernelCache>,
     inode: InodeId,

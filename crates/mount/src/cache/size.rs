@@ -3,12 +3,23 @@
 //! The kernel drops the attributes in a reply if anything touched the inode since it asked, but
 //! still shows them to the caller. A program could thus learn from `fstat` that a file has grown,
 //! and then read it short or get `SIGBUS` from its mapping.
+//!
+//! And when it writes a page back, it clears whatever lies beyond its own size. If another node has
+//! put bytes there, they would read as zeros, and be overwritten with them at the next writeback.
+
+use std::sync::mpsc::{TryRecvError, channel};
+use std::time::Duration;
 
 use glockworks_fs::interface::InodeId;
 use glockworks_runtime::now;
 
 use super::KernelCache;
+use super::callers::waits_for_a_page;
 use crate::blocking;
+
+const LOOK_INTERVAL: Duration = Duration::from_micros(50);
+/// For a kernel that does not say what a thread is waiting for.
+const MOST_LOOKS: usize = 2000;
 
 #[derive(Default)]
 pub struct Size {
@@ -49,6 +60,38 @@ impl KernelCache {
     pub fn written_up_to(&self, inode: InodeId, end: u64) {
         self.existing(inode, |cached| {
             cached.size.certain = cached.size.certain.map(|certain| certain.max(end));
+        });
+    }
+
+    /// Ends when the kernel's size is at least `end`, to which a writable fill is about to give it data.
+    pub async fn stretch_size(&self, inode: InodeId, end: u64, file_ends_there: bool) {
+        let known = self.existing(inode, |cached| (cached.size.certain, cached.size.reported));
+        let (certain, reported) = known.unwrap_or_default();
+        if end <= certain.unwrap_or(0) {
+            return;
+        }
+        let size = if file_ends_there { end } else { end.max(reported) };
+        let (device, node) = (self.device.clone(), self.node_of(inode));
+        let (running, runner) = channel();
+        // It raises the size, and may then block on the very page that is waiting for it.
+        drop(blocking::start(move || {
+            let _awaited = running.send(nix::unistd::gettid().as_raw() as u32);
+            device.raise_size(node, size)
+        }));
+        blocking::start(move || {
+            let Ok(thread) = runner.recv() else { return };
+            for _ in 0..MOST_LOOKS {
+                if runner.try_recv() == Err(TryRecvError::Disconnected) || waits_for_a_page(thread)
+                {
+                    return;
+                }
+                std::thread::sleep(LOOK_INTERVAL);
+            }
+        })
+        .await;
+        self.existing(inode, |cached| {
+            let Size { reported, certain } = &mut cached.size;
+            (*reported, *certain) = (size.max(*reported), Some(size.max(certain.unwrap_or(0))));
         });
     }
 

@@ -51,6 +51,11 @@ impl<F: Operations> Session<F> {
             }
         };
         read.hand_out(writable);
+        if writable && !data.is_empty() {
+            // A recall that comes meanwhile blocks on the pages, but only until our reply.
+            let given = data.len().min(length as usize);
+            self.cache.stretch_size(inode, offset + given as u64, given < length as usize).await;
+        }
         // Checked last: either the supervisor has seen these pages listed, or we see it covering.
         if self.cache.link.is_covering() {
             self.cache.link.pass_on(&call.request);

@@ -35,6 +35,7 @@ fn main() {
         pages::data_read_ahead_is_dropped_by_any_change,
         pages::a_truncate_that_fails_part_way_leaves_nothing_old_cached,
         pages::a_truncate_that_fails_part_way_leaves_no_dirty_page_behind,
+        pages::a_mapped_last_page_keeps_what_another_node_has_added_to_it,
         pages::appends_are_whole_and_in_order,
         pages::a_size_that_stat_has_shown_can_be_read,
         names::cached_names_and_their_absence_are_recalled,

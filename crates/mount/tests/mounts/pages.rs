@@ -147,6 +147,26 @@ pub fn a_truncate_that_fails_part_way_leaves_no_dirty_page_behind() {
     }
 }
 
+/// Writing a page back clears whatever lies in it beyond the size that the kernel knows.
+pub fn a_mapped_last_page_keeps_what_another_node_has_added_to_it() {
+    let farm = Farm::start(2);
+    for (name, added) in [("within", PAGE / 4), ("beyond", 2 * PAGE)] {
+        let file = open_both(farm.path(0, name));
+        file.set_len(PAGE as u64).unwrap();
+        let mapping = Mapping::of(&file);
+        file.set_len(PAGE as u64 / 2).unwrap();
+        let other = open_both(farm.path(1, name));
+        other.write_all_at(&vec![0xff; added], PAGE as u64 / 2).unwrap();
+        for round in 1..=2 {
+            mapping.word(0).store(round, SeqCst);
+            mapping.sync().unwrap();
+            file.metadata().unwrap();
+        }
+        assert_eq!(mapping.word(PAGE / 2).load(SeqCst), u64::MAX, "{name}");
+        assert_eq!([0, PAGE / 2].map(|offset| word_at(&other, offset)), [2, u64::MAX], "{name}");
+    }
+}
+
 pub fn appends_are_whole_and_in_order() {
     let farm = Farm::start(4);
     let counts = together(8, |worker| {
