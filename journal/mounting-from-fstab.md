@@ -54,4 +54,8 @@ cleanly, and after the next boot the mounts were back and the copy whole.
 Six such trees on a private bridge then followed [deployment.md](../docs/deployment.md), by a script that ran its
 code blocks. That worked, but killing all six and booting them again did not: each got its address a second
 after systemd had started, the node ended at once with "no route", and systemd tries a mount only once. A node now
-waits for a route as it does for the store.
+waits for a route as it does for the store. One that booted 100 s before all the others then mounted by itself.
+
+Last, the README was followed in another fresh tree with no C compiler, by an ordinary user with `sudo`. `make demo`
+installed what it needed and passed, and so did the steps by hand, `make deb`, and the six machines again. `make test`
+was not run there, only its installing.

@@ -32,7 +32,7 @@ authority as it starts, and names the file that is at fault.
 
 ## Mistakes
 
-`bad_input.rs` is a table of some 120 mistakes, each of which must get one line with advice. None panicked on
+`bad_input.rs` is a table of well over a hundred mistakes, each of which must get one line with advice. None panicked on
 its first run, but three were not refused at all:
 
 - `up --size 16383P` waited 90 s for a store that was busy making two million files.
