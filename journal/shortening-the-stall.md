@@ -43,12 +43,19 @@ hang of 30 s.
 | 6 s, and any excuse gives 6 s more | 3 of 100 | 11.7 s |
 | 6 s; waiting for a lock or a peer gives only 3 s more | 2 of 300 | 10.07 s |
 | 5 s, and 3 s more | 1 of 300 | 11.7 s |
+| The same, and a demote is excused only by hosts and pages of its own inode | 0 of 500 | |
 
 I had expected the first rule to do. But a hung node goes on calling hosts, which wait for its locks, so for 4 s
 its own victims were its excuse. The two seeds of the second rule had also waited 1 to 2 s for a refused truncate. One seed of
 the first had waited for room on a full volume, so the check allows 3 s more there.
 
-A hung node whose waits never cease is still excused for up to a minute. Closing that needs to know which task waits for what.
+The last rule could wrong a node whose recalls queue behind another inode's. So a master also blames nobody for a late demote while
+any member is silent or awaits replay. A hung node whose waits on that same inode never cease is still excused for up to a
+minute. Closing that needs to know which task waits for what.
+
+**The simulator's hang ended with the incarnation, and a real one does not.** When the audit stopped a daemon's notifier threads, the
+node was fenced in 7.2 s, joined again 50 ms later, took the same locks and hung again: 11.1 and 14.6 s. A node that was fenced for
+keeping a lock now stays out until its calls into the kernel have returned.
 
 ## Figures
 
@@ -59,3 +66,7 @@ The longest wait on another node, in the audit with four mounts. The machine's l
 | Machine frozen, daemon frozen | 6.5 to 8.6 s | 5.1, 6.0 s |
 | Cut off one way; from all but the disk | The same | 6.0; 5.0 s |
 | Cut off from the disk | 8.0, 8.4 s | 6.0 s |
+| Hung, with heartbeats | About 14 s, by the constants | 7.6, 7.6, 7.7, 8.1 s |
+
+Later runs of freezes and cuts gave 4.9 s twice and 6.0 s three times. In one of the slow ones the locks were free at 5.0 s. The last
+second is probably a caller that gave a live host 4 s to answer, and then 2 s more before taking over; that was not traced.
