@@ -176,14 +176,21 @@ impl Tree {
             let index = node.floor(key).expect("the first child's key is the least of all");
             path.lower = path.lower.max(node.key(index));
             if index + 1 < node.count() {
-                path.upper = Some(node.key(index + 1));
+                let next = node.key(index + 1);
+                path.upper = Some(path.upper.map_or(next, |upper| upper.min(next)));
             }
             path.above.push((path.leaf, index));
             path.leaf = self.node_place(node.child(index));
             let level = node.level() - 1;
             node = read_at_level(blocks, path.leaf, level)?;
         }
-        Ok(path)
+        // Otherwise a scan could show an item that no search finds, and nothing can remove.
+        let belongs = |key| path.lower <= key && path.upper.is_none_or(|upper| key < upper);
+        if path.above.is_empty() || belongs(node.key(0)) && belongs(node.key(node.count() - 1)) {
+            Ok(path)
+        } else {
+            Err(path.leaf.damage("its keys do not fit its parent's").into())
+        }
     }
 }
 

@@ -40,9 +40,7 @@ pub fn use_everything(volume: &mut Volume, tree: Tree) -> Result<(), Damage> {
     extents::remove(volume, tree, 1..700, 1000)?;
     _ = extended_attributes::set(volume, tree, b"user.note", &[2; 9000])?;
     while let Some(key) = tree.first_key(volume)? {
-        if !tree.remove(volume, key)? {
-            break;
-        }
+        assert!(tree.remove(volume, key)?, "a node that empties this tree would never finish");
     }
     Ok(())
 }

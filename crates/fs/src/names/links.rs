@@ -119,8 +119,13 @@ impl Node {
     /// Settles a doubt that was left by a crash, or by a call that ran out of time.
     pub(crate) async fn settle_unsure_link(self: &Rc<Self>, inode: InodeId) -> Attempt<()> {
         let unsure_link = |reading: &mut Transaction| {
-            reading.inode(inode)?;
-            Ok(unsure_links::list(reading, reading.tree(inode))?.into_iter().next())
+            let (is_unsure, tree) =
+                (reading.inode(inode)?.has_flag(Inode::UNSURE), reading.tree(inode));
+            let link = unsure_links::list(reading, tree)?.into_iter().next();
+            if is_unsure && link.is_none() {
+                return Err(tree.root().damage("is flagged as unsure of no link").into());
+            }
+            Ok(link)
         };
         let mut locks = LockSet::default();
         self.lock_more(&mut locks, [(inode, Deferral::Refuse)]).await?;

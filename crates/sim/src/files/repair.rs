@@ -57,6 +57,9 @@ pub async fn simulate() {
         vandal.change(place, dice.pick(&[rot, scribble, scribble])).await;
     }
     if is_used_damaged {
+        let inodes: Vec<_> =
+            mountable.into_iter().filter(|it| it.kind == BlockKind::Inode).collect();
+        vandal.change(dice.pick(&inodes), doubt).await;
         simulation.is_damaged.set(true);
         simulation.boot().await;
         try_everything(&simulation, simulation.root(), DEPTH_MAX).await;
@@ -147,6 +150,12 @@ fn miscount(sector: &mut [u8]) {
         inode.links += world().dice.within(1..4) as u32;
     }
     inode.blocks += world().dice.below(2);
+    seal(sector);
+}
+
+/// A doubt that nothing can settle, which once kept a lookup trying for ever.
+fn doubt(sector: &mut [u8]) {
+    Inode::view_mut(sector).set_flag(Inode::UNSURE, true);
     seal(sector);
 }
 
