@@ -25,6 +25,8 @@ One entry for each decision that mattered: the problem, what was tried, and what
 - [A journal of byte ranges](byte-range-journal.md)
 - [One tree for each inode](one-tree-for-each-inode.md)
 - [Fixed inode tables](fixed-lazy-inode-tables.md)
+- [Repairing a volume](repairing-a-volume.md), and [growing one without telling anyone](growing-without-telling-anyone.md)
+- [fsck at full size](fsck-at-full-size.md)
 
 **The file system**
 - [Transactions that never wait](transactions-that-never-wait.md)
@@ -57,4 +59,5 @@ One entry for each decision that mattered: the problem, what was tried, and what
 - [The simulator](simulator-runs.md), and [the bugs that it found](bugs-found-by-the-simulator.md)
 - [Judging from outside](judging-from-outside.md), [bugs planted for the audit](planting-bugs-for-the-audit.md),
   [those that it found](bugs-found-by-the-audit.md), and [the soak runs](soak-runs.md)
+- [Fuzzing without coverage](fuzzing-without-coverage.md)
 - [Changes to tests, checked by someone else](changes-to-tests.md)
