@@ -13,6 +13,7 @@
 | A full volume got a healthy node fenced | Each dirty page of a demote searched the whole volume for room | 37fbd23, cf65a22 | `searching-a-full-volume.md` |
 | Under `bounce`, calls on 4 nodes waited 5 to 15 s, and 26 of 96 nodes nearly starved | Several. A recall of names waited a second for threads that were only queued on the directory; a slow demote bought a long idle hold; a directory changed hands after single requests; and a wrong wall clock made a busy directory look quiet | b3e3b35, 536cfbf, 0868266 | `recalling-names.md`, `holding-and-blaming.md` |
 | A cut-off node's mappings were stale for 2 s, once in about 300 lapses of a lease | A wake from another thread could be lost in `when_woken`, and the supervisor slept through its purge | 823160c | |
+| Zeros through a mapping, just after another node had grown the file within its last page (`pauses`, seed 765888272) | Writeback clears a page beyond the size that the kernel knows | e100f31 | `recalling-pages.md` |
 
 The first runs with `cut-node-from-all-but-store`, on a build from before 823160c, also had one supervisor
 log that it was emptying the cache and then do nothing more. A mapping stayed stale, calls hung for 69 s, and
