@@ -11,7 +11,7 @@ use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
 use nix::unistd::Pid;
 
 /// With fewer, a node that hosts a hot inode is short of time whenever its neighbours are busy.
-const CORES_PER_GROUP: usize = 4;
+const CORES_PER_GROUP: usize = 8;
 
 /// Does nothing if there is a core for each node. Only speed depends on it, so it may fail.
 #[allow(unsafe_code)]
@@ -51,10 +51,10 @@ mod tests {
 
     #[test]
     fn a_crowd_of_nodes_uses_every_core_and_a_few_are_left_free() {
-        let cores: Vec<_> = (10..19).collect();
-        assert_eq!(group_of(0, 9, &cores), None);
-        assert_eq!(group_of(2, 96, &cores), Some(&cores[..4]));
-        assert_eq!(group_of(95, 96, &cores), Some(&cores[4..]));
+        let cores: Vec<_> = (10..27).collect();
+        assert_eq!(group_of(0, 17, &cores), None);
+        assert_eq!(group_of(2, 96, &cores), Some(&cores[..8]));
+        assert_eq!(group_of(95, 96, &cores), Some(&cores[8..]));
         assert_eq!(group_of(3, 4, &cores[..2]), Some(&cores[..2]));
     }
 }
