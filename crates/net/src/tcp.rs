@@ -80,6 +80,10 @@ async fn greet(
     let handshake = async {
         let mut stream = securing.await?;
         hello::exchange(&mut stream, cluster_id, service).await?;
+        if service == Service::Calls {
+            // A host answers a whole farm at once. A lost answer is only a broken connection.
+            stream.socket().allow_courier();
+        }
         Ok(framing::frame(stream, peer))
     };
     timeout(HANDSHAKE_TIMEOUT, handshake)

@@ -8,6 +8,7 @@
 //! order. `tokio::select!` is safe only with `biased;`.
 
 mod allocator;
+mod courier;
 mod event_loop;
 mod socket;
 mod tasks;

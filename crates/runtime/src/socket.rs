@@ -3,19 +3,25 @@
 use std::io::{self, IoSlice};
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use rustix::net::{self, RecvFlags, SendFlags, Shutdown};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use crate::Source;
+use crate::courier::Parcel;
+use crate::event_loop::is_crowded_turn;
 
 /// The kernel takes no more in one call.
 const MOST_SLICES: usize = 1024;
+/// Copying more for the courier would cost as much as it saves.
+const PARCEL_BYTES_MAX: usize = 2048;
 
 /// It belongs to the loop that polled it last, so it can move between threads.
 pub struct Socket {
-    source: Source<OwnedFd>,
+    source: Source<Arc<OwnedFd>>,
+    parcel: Option<Arc<Parcel>>,
     /// How many bytes should have come before a reader is woken, and how many the kernel was told.
     low_water: usize,
     kernels_low_water: usize,
@@ -25,7 +31,22 @@ impl Socket {
     pub fn new(socket: impl Into<OwnedFd>) -> io::Result<Self> {
         let socket = socket.into();
         rustix::io::ioctl_fionbio(&socket, true)?;
-        Ok(Self { source: Source::new(socket), low_water: 1, kernels_low_water: 1 })
+        Ok(Self {
+            source: Source::new(Arc::new(socket)),
+            parcel: None,
+            low_water: 1,
+            kernels_low_water: 1,
+        })
+    }
+
+    /// Lets short writes leave from another thread, in order, when many sockets are written at once.
+    /// A flush does not wait for those, so they are lost if the process ends first.
+    pub fn allow_courier(&mut self) {
+        self.parcel.get_or_insert_with(|| Parcel::new(Arc::clone(self.source.get_ref())));
+    }
+
+    fn poll_parcel_gone(&self, context: &mut Context<'_>) -> Poll<()> {
+        self.parcel.as_ref().map_or(Poll::Ready(()), |parcel| parcel.poll_gone(context))
     }
 
     /// From now on, a read that has to wait does so until this many bytes have come, or the end.
@@ -59,7 +80,8 @@ impl AsyncRead for Socket {
     ) -> Poll<io::Result<()>> {
         // SAFETY: `recv` only ever initialises the room.
         let room = unsafe { buffer.unfilled_mut() };
-        let receive = |socket: &OwnedFd| Ok(net::recv(socket, &mut *room, RecvFlags::empty())?.1);
+        let receive =
+            |socket: &Arc<OwnedFd>| Ok(net::recv(socket, &mut *room, RecvFlags::empty())?.1);
         let received = self.source.poll_read(context, receive);
         if received.is_pending() && self.low_water != self.kernels_low_water {
             self.tell_low_water()?;
@@ -81,7 +103,15 @@ impl AsyncWrite for Socket {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        let send = |socket: &OwnedFd| Ok(net::send(socket, bytes, SendFlags::NOSIGNAL)?);
+        ready!(self.poll_parcel_gone(context));
+        if let Some(parcel) = &self.parcel
+            && bytes.len() <= PARCEL_BYTES_MAX
+            && is_crowded_turn()
+            && parcel.post(bytes)
+        {
+            return Poll::Ready(Ok(bytes.len()));
+        }
+        let send = |socket: &Arc<OwnedFd>| Ok(net::send(socket, bytes, SendFlags::NOSIGNAL)?);
         self.source.poll_write(context, send)
     }
 
@@ -94,8 +124,9 @@ impl AsyncWrite for Socket {
         if let [only] = slices {
             return self.poll_write(context, only);
         }
+        ready!(self.poll_parcel_gone(context));
         let slices = &slices[..slices.len().min(MOST_SLICES)];
-        let send = |socket: &OwnedFd| {
+        let send = |socket: &Arc<OwnedFd>| {
             Ok(net::sendmsg(socket, slices, &mut Default::default(), SendFlags::NOSIGNAL)?)
         };
         self.source.poll_write(context, send)
@@ -109,7 +140,8 @@ impl AsyncWrite for Socket {
         Poll::Ready(Ok(()))
     }
 
-    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+    fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        ready!(self.poll_parcel_gone(context));
         Poll::Ready(Ok(net::shutdown(self.source.get_ref(), Shutdown::Write)?))
     }
 }

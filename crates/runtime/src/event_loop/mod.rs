@@ -36,6 +36,8 @@ pub(crate) use self::timers::Timer;
 
 /// Descriptors and deadlines get a look after this many tasks, however many more are ready.
 const TASKS_PER_TURN: usize = 64;
+/// With this many sockets to write, waking the courier costs less than writing them here.
+const CROWD: usize = 3;
 const EVENTS_PER_TURN: usize = 1024;
 /// Any other event carries the number of its descriptor.
 const BELL_EVENT: u64 = u64::MAX;
@@ -44,6 +46,7 @@ const CLOCK_EVENT: u64 = u64::MAX - 1;
 thread_local! {
     static EPOLL: RefCell<Option<Arc<OwnedFd>>> = const { RefCell::new(None) };
     static NEXT_TURN: RefCell<Vec<Waker>> = const { RefCell::new(Vec::new()) };
+    static IS_CROWDED: Cell<bool> = const { Cell::new(false) };
     static BUSY_TIME: Cell<Option<BusyTime>> = const { Cell::new(None) };
 }
 
@@ -67,6 +70,7 @@ pub fn try_block_on<T>(main: impl Future<Output = T>) -> io::Result<T> {
     loop {
         for lane in [Lane::Ready, Lane::Last] {
             let most = if lane == Lane::Ready { TASKS_PER_TURN } else { scheduler::count(lane) };
+            IS_CROWDED.set(lane == Lane::Last && most >= CROWD);
             for task in std::iter::from_fn(|| scheduler::next(lane)).take(most) {
                 if task != MAIN {
                     scheduler::run(task);
@@ -95,6 +99,11 @@ pub async fn next_turn() {
         Poll::Pending
     })
     .await;
+}
+
+/// Whether the running task is one of many that asked to come last, as writers to sockets do.
+pub(crate) fn is_crowded_turn() -> bool {
+    IS_CROWDED.get()
 }
 
 fn wake_next_turn(waker: &Waker) {
