@@ -17,7 +17,7 @@ Timing each task against when it was due showed two things.
   second but the first two. Every read is then a miss, of an inode that the node has never seen.
 - **Overload shows first in the output directory.** A node's creates, renames and unlinks there queue on the kernel's
   lock for it, and its holder must be scheduled several times before it lets go. In an overloaded run that step took
-  1,500 ms of a task's 1,700, though the host was not the limit.
+  1,500 ms of a task's 1,700.
 
 ## Fewer round trips
 
@@ -69,7 +69,31 @@ With more nodes than cores, `up` now keeps each node to a few of them and has it
 | Both | 12.2 | 93 | 460 |
 | Both, with two cores each | 12.1 | 80 | 488 |
 
+Four cores each were shipped at first. In a second sitting, on a noisier host, one and two cores gave p99s of 2.0 to
+5.3 s, four 0.5 and 2.0 s, eight 0.9 and 1.1 s, and all 32 2.3 s. So it is eight.
+
 Giving the nodes no more weight than the programs made the p50 worse in three runs of three, by 1.8 to 2.4 times.
+
+## The host was the limit after all
+
+I had put the output directory's trouble down to the kernel's lock, because its host used only 58% of a core. The
+scheduler's own counts showed that it also waited 31% of the time for one: it was never idle. In `append` and `hotdir`
+it spent 52 to 55% of its time in the kernel, half of that in waking the nodes that it answered.
+
+| Option | Result | Kept |
+|---|---|---|
+| Give the busiest nodes the highest priority, from outside | Where it caught the host, p99 1,900 and 783 ms against 3,049 and 1,414. It still waited 23 to 26% | No: it would help only nodes that share a machine |
+| A *courier* thread makes the system calls when a turn has three or more sockets to write | Below | Yes |
+
+Alternately, without link-time optimisation. The first run without it was on untouched memory.
+
+| | Without | With |
+|---|---|---|
+| `render` at 1,800/s: p99, ms | 5,841, 760, 1,844 | 806, 363, 1,021 |
+| `hotdir`: creates/s | 10,542, 11,669, 11,933 | 17,685, 17,595, 16,782 |
+| `append`: lines/s | 19,373, 20,022, 19,362 | 31,802, 29,815, 30,505 |
+
+In the last run without it, one task waited 10.9 s, with no fault. That was not traced.
 
 ## What did not help, and wrong guesses
 
@@ -88,7 +112,7 @@ Nothing was done about it.
 
 1. **No commit before asking the host**, for creates and unlinks. It would take two forced writes out from under the
    kernel's lock on the directory, which is where overload shows first.
-2. **A host's sends on other threads.** `append` and `hotdir` are bound by the host's one thread. It spends 52 to 55% of
-   its time in the kernel, half of that in waking the nodes that it answers.
+2. **A host's receiving and decrypting on other threads**, as its sending now is. Two of the five messages that a task
+   sends the output directory's host only ask for a missing name, and could be answered there.
 3. **The host's name in the master's grant**, and a hot file's attributes in its directory's answer. A node pays four
    round trips before it first uses a hot file.
