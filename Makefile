@@ -1,6 +1,6 @@
 # Each target first installs whatever it needs and the machine lacks (Debian 12, with Rust).
 
-.PHONY: build lint test soak fuzz demo deb studio clean
+.PHONY: build lint build-tests test soak fuzz demo deb studio clean
 
 build:
 	@scripts/install-missing build run
@@ -11,9 +11,13 @@ lint:
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 
-test: lint build
-	@scripts/install-missing test
+build-tests: lint
 	cargo test --workspace --locked --no-run
+
+# Side by side, because the release build spends most of its minutes on one core.
+test:
+	@scripts/install-missing build run lint test
+	@$(MAKE) --no-print-directory --jobs=2 build build-tests
 	scripts/isolated cargo test --workspace --locked --offline --no-fail-fast
 	scripts/isolated target/release/audit short
 
