@@ -27,6 +27,11 @@ fn write_synced(farm: &Farm, node: usize, name: &str, bytes: &[u8]) -> std::io::
     file.sync_all()
 }
 
+fn open_frame(farm: &Farm, node: usize) -> File {
+    let mut options = File::options();
+    options.read(true).write(true).create(true).open(farm.on(node, "frame")).unwrap()
+}
+
 fn free_bytes(farm: &Farm, node: usize) -> u64 {
     let volume = statvfs(&farm.on(node, "")).unwrap();
     volume.blocks_free() * volume.fragment_size()
@@ -59,11 +64,7 @@ fn a_full_volume_loses_nothing_and_still_lets_files_be_deleted() {
 #[test]
 fn a_store_that_a_hot_file_has_no_room_for_fails_the_sync_of_every_handle() {
     let farm = Farm::start("--nodes 2 --size 1G");
-    let open = |node| {
-        let mut options = File::options();
-        options.read(true).write(true).create(true).open(farm.on(node, "frame")).unwrap()
-    };
-    let (storer, neighbour, other_node) = (open(0), open(0), open(1));
+    let [storer, neighbour, other_node] = [0, 0, 1].map(|node| open_frame(&farm, node));
     storer.set_len(16 * MIB).unwrap();
     storer.write_all_at(&[1; 4096], 0).unwrap();
     let mut filler = File::create_new(farm.on(0, "filler")).unwrap();
@@ -89,10 +90,7 @@ fn a_store_that_a_hot_file_has_no_room_for_fails_the_sync_of_every_handle() {
 #[test]
 fn looking_up_a_hot_file_loses_no_stores_and_shows_nothing_old() {
     let farm = Farm::start("--nodes 2");
-    let files = [0, 1].map(|node| {
-        let mut options = File::options();
-        options.read(true).write(true).create(true).open(farm.on(node, "frame")).unwrap()
-    });
+    let files = [0, 1].map(|node| open_frame(&farm, node));
     let memory = File::options().write(true).open("/proc/self/mem").unwrap();
     for round in 1..=10_u64 {
         for file in files.iter().cycle().take(10) {
@@ -125,10 +123,7 @@ fn looking_up_a_hot_file_loses_no_stores_and_shows_nothing_old() {
 #[test]
 fn two_nodes_can_shorten_a_hot_file_while_both_are_storing_to_it() {
     let farm = Farm::start("--nodes 2");
-    let files = [0, 1].map(|node| {
-        let mut options = File::options();
-        options.read(true).write(true).create(true).open(farm.on(node, "frame")).unwrap()
-    });
+    let files = [0, 1].map(|node| open_frame(&farm, node));
     let memory = File::options().write(true).open("/proc/self/mem").unwrap();
     for round in 1..=10_u64 {
         files[0].set_len(MIB).unwrap();
