@@ -85,7 +85,7 @@ same false alarm. That would fail a good run, not pass a bad one.
 ## Later changes
 
 The verdicts are the auditor's, who wrote none of these, and ran nothing for them. Every other change to an existing
-test from e73631c to af1400b was read too. They rename, move or add, or tighten (118dbb6: a preempted key must fail
+test from e73631c to 1cd0649 was read too. They rename, move or add, or tighten (118dbb6: a preempted key must fail
 to read at once). 61f7214 swaps one damage of the interrupted repair, a wrong count of blocks, for an unsure link, and
 changes what the `repair` seeds deal.
 
@@ -101,4 +101,4 @@ changes what the `repair` seeds deal.
 | The simulator's kernel asks for attributes after a lookup that gave them no time | Not after a failure. It showed a lookup's attributes as they were, which the real kernel never does once they have run out, and the file system now relies on that. | Right to ask, but **kinder than Linux**. It starts over without end, on `ESTALE` or no links. Linux does so once, and only on `ESTALE`, so a second one would reach a program and not the model. Mended in c72ee40. |
 | `up_starts_only_what_is_not_running` expects `status` to exit with 3 while a master is dead, in place of 0 | The exit status was given a meaning on purpose. The text expected is the same. | The promise changed, as `watching.md` says. As strict: one exact status and the same text. |
 | `glockworks demo` offers 30% of what a trial of 3 s carries, in place of 12 tasks a second for each core, and runs 8 nodes in place of 16 | Its first run failed with 102 tasks missed and a wait of 22 s. It took the cores to be idle, offered 216 a second where 148 were done, and was seconds behind before anything was killed. The verdict asks the same. See [looking-into-a-stuck-farm.md](looking-into-a-stuck-farm.md). | Wrong to take the cores for idle: it was behind before any fault. **Not as strict**: the load follows the product's own speed, so a slower product passes. It is a demonstration, outside `make test`, and no evidence for any promise. The audit's `kills` covers the same faults. |
-| `a_truncate_that_fails_part_way_leaves_no_dirty_page_behind` retries a regrowth that fails, but only after an `fallocate` | Before its first commit. As first written it failed there with `EIO`, which is what the fix does by design when the kernel has given no notice, and what `semantics.md` says. The check of the contents is the same, and the plain case allows no error. | Not yet. |
+| `a_truncate_that_fails_part_way_leaves_no_dirty_page_behind` retries a regrowth that fails, but only after an `fallocate` | Before its first commit. As first written it failed there with `EIO`, which is what the fix does by design when the kernel has given no notice, and what `semantics.md` says. The check of the contents is the same, and the plain case allows no error. | Wrong by `semantics.md`, but that exception was written for this fix, so it is a gap in the product. As strict on the contents. The retry takes any error, and has no limit of its own. |
