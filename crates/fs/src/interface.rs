@@ -11,6 +11,8 @@ use futures::future::LocalBoxFuture;
 use serde::{Deserialize, Serialize};
 
 pub const PAGE_BYTES: u64 = 4096;
+/// Under the promised 30 s, and over the wait for one lock, whose failure says more.
+pub const CALL_DEADLINE: Duration = Duration::from_secs(26);
 
 /// Names one inode for its whole life, on every node. Never 0 or 1, and not soon reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

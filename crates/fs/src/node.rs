@@ -9,15 +9,13 @@ use glockworks_format::Geometry;
 use glockworks_runtime::{Instant, Tasks, now, sleep, timeout_at, yield_now};
 
 use crate::Settings;
-use crate::interface::{Error, Result, UpperCache};
+use crate::interface::{CALL_DEADLINE, Error, Result, UpperCache};
 use crate::locking::{InodeTable, LostDirectories};
 use crate::setback::{Attempt, Setback};
 use crate::signal::Signal;
 use crate::space::Space;
 use crate::storage::{Owner, Step, Stop, Storage, Transaction, View, Want};
 
-/// Under the promised 30 s, and over the wait for one lock, whose failure says more.
-const CALL_DEADLINE: Duration = Duration::from_secs(26);
 /// A call that fails after this long has probably had others queueing behind it in the kernel.
 const LONG_WAIT: Duration = Duration::from_secs(5);
 /// For this long afterwards, calls get only [`BACKLOG_DEADLINE`]: most of their time is spent.

@@ -110,14 +110,14 @@ impl KernelCache {
         self.existing(inode, |cached| cached.pages.is_some()) == Some(true)
     }
 
-    /// Drops the records that have run out. A mapping may fault at any time, and then needs the size.
-    pub fn sweep(&self, is_mappable: impl Fn(InodeId) -> bool) {
+    /// Drops the records that have run out. An open file's stays, for what it knows of the size.
+    pub fn sweep(&self, is_open: impl Fn(InodeId) -> bool) {
         self.streams.borrow_mut().drop_idle();
         let now = now();
         let (mut inodes, mut reviews) = (self.inodes.borrow_mut(), self.reviews.borrow_mut());
         while let Some((_, inode)) = reviews.pop_front_if(|(due, _)| *due <= now) {
             let cached = inodes.get_mut(&inode).expect("only a review removes a record");
-            if cached.metadata.prune(now) || now - cached.last_used < LINGER || is_mappable(inode) {
+            if cached.metadata.prune(now) || now - cached.last_used < LINGER || is_open(inode) {
                 reviews.push_back((now + LINGER, inode));
             } else if cached.pages.is_some() {
                 cached.awaits_review = false;
@@ -156,10 +156,12 @@ impl KernelCache {
 
 impl UpperCache for KernelCache {
     fn recall_metadata(&self, inode: InodeId) -> LocalBoxFuture<'static, ()> {
+        self.doubt_assumed_size(inode);
         self.take_back_metadata(inode)
     }
 
     fn refresh_attributes(&self, inode: InodeId) {
+        self.doubt_assumed_size(inode);
         self.attributes_changed(inode);
     }
 

@@ -27,21 +27,52 @@ pub struct Size {
     reported: u64,
     /// The kernel's size is at least this. Its first sight of an inode it always believes.
     certain: Option<u64>,
+    /// But we cannot tell a first sight from a record that ran out, nor when a writer will run and
+    /// extend the file. That matters only if replies are dropped, as a recall makes them be.
+    is_assumed: bool,
 }
 
 impl Size {
     pub fn doubt(&mut self) {
-        self.certain = Some(0);
+        (self.certain, self.is_assumed) = (Some(0), false);
+    }
+
+    fn doubt_if_assumed(&mut self) {
+        if self.is_assumed {
+            self.doubt();
+        }
+    }
+
+    fn report(&mut self, size: u64) {
+        self.is_assumed |= self.certain.is_none();
+        (self.reported, self.certain) = (size, Some(self.certain.unwrap_or(size).min(size)));
+    }
+
+    fn note_write(&mut self, end: u64) {
+        if self.certain.is_some_and(|certain| certain < end) {
+            (self.certain, self.is_assumed) = (Some(end), true);
+        }
+    }
+
+    /// The size that the kernel must be given, if it may not have it.
+    fn missing(&self) -> Option<u64> {
+        (self.certain? < self.reported).then_some(self.reported)
     }
 }
 
 impl KernelCache {
     /// Call for every reply that shows the size of a regular file.
     pub fn report_size(&self, inode: InodeId, size: u64) {
-        self.record(inode, now(), |cached| {
-            let certain = cached.size.certain.unwrap_or(size).min(size);
-            cached.size = Size { reported: size, certain: Some(certain) };
-        });
+        self.record(inode, now(), |cached| cached.size.report(size));
+    }
+
+    /// The kernel has asked about an inode that it knows, so our reply is not its first sight.
+    pub fn note_known(&self, inode: InodeId) {
+        self.record(inode, now(), |cached| _ = cached.size.certain.get_or_insert(0));
+    }
+
+    pub(super) fn doubt_assumed_size(&self, inode: InodeId) {
+        self.existing(inode, |cached| cached.size.doubt_if_assumed());
     }
 
     pub fn reported_size(&self, inode: InodeId) -> u64 {
@@ -51,16 +82,14 @@ impl KernelCache {
     /// A short read makes the kernel shrink the file.
     pub fn report_end_before(&self, inode: InodeId, end: u64) {
         self.existing(inode, |cached| {
-            let Size { reported, certain } = &mut cached.size;
+            let Size { reported, certain, .. } = &mut cached.size;
             (*reported, *certain) = (end.min(*reported), certain.map(|certain| certain.min(end)));
         });
     }
 
     /// The kernel extends a file by itself to the end of each write.
     pub fn written_up_to(&self, inode: InodeId, end: u64) {
-        self.existing(inode, |cached| {
-            cached.size.certain = cached.size.certain.map(|certain| certain.max(end));
-        });
+        self.existing(inode, |cached| cached.size.note_write(end));
     }
 
     /// Ends when the kernel's size is at least `end`, to which a writable fill is about to give it data.
@@ -90,23 +119,39 @@ impl KernelCache {
         })
         .await;
         self.existing(inode, |cached| {
-            let Size { reported, certain } = &mut cached.size;
+            let Size { reported, certain, .. } = &mut cached.size;
             (*reported, *certain) = (size.max(*reported), Some(size.max(certain.unwrap_or(0))));
         });
     }
 
     /// Ends when the kernel's size is at least the last one reported.
     pub async fn enforce_size(&self, inode: InodeId) {
-        let behind = self.existing(inode, |cached| {
-            let Size { reported, certain } = cached.size;
-            (certain? < reported).then_some(reported)
-        });
+        let behind = self.existing(inode, |cached| cached.size.missing());
         let Some(size) = behind.flatten() else { return };
         let (device, node) = (self.device.clone(), self.node_of(inode));
         if blocking::start(move || device.raise_size(node, size)).await.is_ok() {
             self.existing(inode, |cached| {
                 cached.size.certain = Some(size.min(cached.size.reported));
             });
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Size;
+
+    #[test]
+    fn a_size_that_the_kernel_was_only_assumed_to_have_is_given_to_it_after_a_recall() {
+        let (mut first_seen, mut written) = (Size::default(), Size::default());
+        written.doubt();
+        written.note_write(100);
+        for size in [&mut first_seen, &mut written] {
+            size.report(100);
+            assert_eq!(size.missing(), None);
+            size.doubt_if_assumed();
+            size.report(100);
+            assert_eq!(size.missing(), Some(100));
         }
     }
 }

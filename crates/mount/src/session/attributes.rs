@@ -75,6 +75,9 @@ impl<F: Operations> Session<F> {
         }
         let attributes = attributes?;
         let timeout = self.cache.give_attributes(call.inode, attributes.keep_for, call.caller());
+        if has_type(&attributes.value, libc::S_IFREG) {
+            self.cache.note_known(call.inode);
+        }
         let stat = self.show(&attributes.value);
         if self.handles.borrow().is_open(call.inode) {
             self.cache.enforce_size(call.inode).await;

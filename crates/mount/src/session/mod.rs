@@ -159,7 +159,7 @@ impl<F: Operations> Session<F> {
 
     /// Drops what has run out. Call about once a second, and only within the lease.
     pub fn sweep(&self) {
-        self.cache.sweep(|inode| self.handles.borrow().is_mappable(inode));
+        self.cache.sweep(|inode| self.handles.borrow().is_open(inode));
         self.handles.borrow_mut().sweep();
         self.truncates.borrow_mut().sweep();
         let unpinned = self.retries.borrow_mut().sweep();

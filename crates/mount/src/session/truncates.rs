@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, Shared};
-use glockworks_fs::interface::{InodeId, Operations, UpperCache};
+use glockworks_fs::interface::{CALL_DEADLINE, InodeId, Operations, UpperCache};
 use glockworks_runtime::{Instant, now, sleep, timeout};
 use nix::errno::Errno;
 use rustc_hash::FxHashMap;
@@ -26,10 +26,13 @@ use crate::kernel::abi::{SetAttributesIn, change, opcode};
 
 /// A few other calls ask the same question, and their threads may then fall silent.
 const NOTICE_LIFE: Duration = Duration::from_millis(250);
-/// Leaves the truncate itself time to end within 30 seconds.
-const NOTICE_PATIENCE: Duration = Duration::from_secs(5);
+const NOTICE_PATIENCE: Duration = Duration::from_millis(2500);
 /// For a recall that may be stuck behind the very call that waits for it.
 const DOUBT_PATIENCE: Duration = Duration::from_millis(500);
+// One system call can spend all three, and must end within 30 seconds.
+const _: () = assert!(
+    NOTICE_PATIENCE.as_millis() + CALL_DEADLINE.as_millis() + DOUBT_PATIENCE.as_millis() <= 29_000
+);
 
 /// While it lives, the file gets no writable pages.
 pub struct Notice {
