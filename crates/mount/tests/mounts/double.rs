@@ -22,6 +22,8 @@ const ROOT: InodeId = InodeId(2);
 const LEASE: Duration = Duration::from_secs(2);
 /// A truncate to this size takes effect and then fails, like one that runs out of time part way.
 pub const SIZE_IN_DOUBT: u64 = 13;
+/// The attributes of a file of this size are slow to come, like those that wait for a lock.
+pub const SLOW_SIZE: u64 = 17;
 
 pub struct Volume(RefCell<BTreeMap<InodeId, Inode>>);
 
@@ -230,6 +232,9 @@ impl Operations for Node {
     }
 
     async fn attributes(&self, inode: InodeId) -> Result<Cacheable<Attributes>> {
+        if self.0.volume.with(inode, |it| it.data.len() as u64 == SLOW_SIZE) {
+            dawdle(b"slower").await;
+        }
         self.lock(inode, false).await.map(|_held| self.stat(inode))
     }
 

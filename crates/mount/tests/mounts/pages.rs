@@ -5,10 +5,12 @@ use std::io::{Read, Write};
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
+use std::thread::sleep;
+use std::time::Duration;
 
 use nix::fcntl::FallocateFlags;
 
-use crate::double::SIZE_IN_DOUBT;
+use crate::double::{SIZE_IN_DOUBT, SLOW_SIZE};
 use crate::farm::Farm;
 use crate::tools::{Mapping, PAGE, open_both, rounds, together};
 
@@ -186,6 +188,28 @@ pub fn appends_are_whole_and_in_order() {
 }
 
 /// Replies that race make the kernel drop some, and with them the size that the caller was shown.
+/// The mount forgets idle inodes, and took its next reply for the kernel's first sight of the file.
+pub fn a_size_shown_after_a_long_rest_can_be_read() {
+    let farm = Farm::start(2);
+    fs::write(farm.path(0, "log"), [1; 8]).unwrap();
+    let reader = File::open(farm.path(1, "log")).unwrap();
+    let [far, near] =
+        [0, 1].map(|node| File::options().write(true).open(farm.path(node, "log")).unwrap());
+    sleep(Duration::from_secs(10));
+    far.write_all_at(&[1], SLOW_SIZE - 1).unwrap();
+    let size = std::thread::scope(|scope| {
+        // A write that overtakes the reply makes the kernel show its size, and not keep it.
+        scope.spawn(|| {
+            sleep(Duration::from_millis(200));
+            near.write_all_at(&[1], 0).unwrap();
+        });
+        reader.metadata().unwrap().len()
+    });
+    assert_eq!(size, SLOW_SIZE);
+    let (sink, mut last) = (File::create("/dev/null").unwrap(), size as i64 - 1);
+    assert_eq!(nix::sys::sendfile::sendfile(&sink, &reader, Some(&mut last), 1), Ok(1));
+}
+
 pub fn a_size_that_stat_has_shown_can_be_read() {
     let farm = Farm::start(2);
     let mut log = File::options().append(true).create(true).open(farm.path(0, "log")).unwrap();
