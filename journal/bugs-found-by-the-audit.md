@@ -19,3 +19,11 @@ The first runs with `cut-node-from-all-but-store`, on a build from before 823160
 log that it was emptying the cache and then do nothing more. A mapping stayed stale, calls hung for 69 s, and
 the node never rejoined. That fits the lost wake, but was not traced to it. The same seed passed once on a
 build with the fix.
+
+## With 96 nodes on a few cores
+
+| Seeds, at 1cd0649 | What was seen | Cause | Fix |
+|---|---|---|---|
+| 2106511784, 1758627963 and three more (`bounce`) | `fstat` showed a log's size, and a read of its last line then met the end of the file | The mount forgets an inode after 4 idle seconds, and took its next reply for the kernel's first sight of the file, which the kernel always believes. It was not, and the kernel dropped it. The one record that was read had been idle for 5.8 s | 0356c1c, tested by 746d41c |
+| 3452793729 (`defer`) | With all masters away, `ftruncate` took 30.002 s | Taken to be 5 s of waiting for the file's dirty pages, and then a whole deadline for its lock | 0356c1c: 2.5 s, and the sum is checked when compiling |
+| 2794558056 (`calm`, `bounce`, 60 s, on 10 cores that compilers shared) | Ten renames and opens took 30 to 35 s, and succeeded. **Promise 3.** | Not traced. No request failed, so we take each call to have been several requests, each waiting a round of the other nodes and behind its own node's calls in the kernel | **None yet.** A deadline must cover all the requests of one system call, and the time that it was queued in the kernel, which we cannot see |

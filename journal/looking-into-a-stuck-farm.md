@@ -43,11 +43,11 @@ It first offered 12 tasks a second for each core. On a machine that others were 
 the 216 offered. Waits passed 5 s before the first kill and reached 22 s, 102 tasks were never begun, and it rightly said
 FAILED. It now runs flat out for 3 s, and offers 30% of that.
 
-The README's picture is its next run, with 8 nodes on the same busy machine, which then carried only 104 tasks a second. The
-stall of a second at 26 s has no fault behind it. It comes at about the 768th task, when the fourth frame is created. Polling
+Its next run had 8 nodes on the same busy machine, which then carried only 104 tasks a second. A
+stall of a second at 26 s had no fault behind it. It came at about the 768th task, when the fourth frame was created. Polling
 `locks` through 70 s at 30 tasks a second, with no faults, caught two more (p99 843 ms, median 35 ms). Each was a `create` that
 wanted `frames` exclusive, behind one shared holder that was emptying its kernel's cache. Probably that holder was waiting out a
-name's timeout ([recalling-names.md](recalling-names.md)), which a folder earns when it changes only every 9 s. It has been mended since, by letting such names lapse.
+name's timeout ([recalling-names.md](recalling-names.md)), which a folder earns when it changes only every 9 s. It has been mended since, by letting such names lapse, and the README's picture is of a later run.
 
 ## Not checked
 
