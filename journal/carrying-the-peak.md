@@ -101,6 +101,23 @@ In the last run without it, one task waited 10.9 s, with no fault. That was not 
   halves a tile's locks and bytes: 14.2 and 13.9 ms against 14.4 and 13.6. So it was not built.
 - I expected to gain most by not fetching inodes ahead. It gained least.
 
+## Looking for cliffs
+
+At `1cd0649`, with 24 nodes on an idle machine of 8 cores, which is a quarter of the peak on a quarter of the cores. One
+checked run of 10 s each. There is no cliff, and the waits are a tenth of those at full size, where a task costs more and
+one host has four times the work. The mix of readers and writers was not varied.
+
+| Processes | Tasks/s | Otherwise | p50, ms | p99, ms |
+|---|---|---|---|---|
+| 1,000 | 500 | | 14 | 38 |
+| 1,000 | 500 | 16 textures | 8 | 19 |
+| 1,000 | 500 | 16,384 textures | 15 | 35 |
+| 1,000 | 500 | Tiles share no page | 11 | 34 |
+| 96 | 500 | | 11 | 33 |
+| 4,000 | 500 | | 10 | 30 |
+| 24 | 250 | | 11 | 25 |
+| 1,000 | 50 | | 10 | 21 |
+
 ## A machine whose memory has never been touched
 
 The first run on a new virtual machine was far the worst each time: about 1,350 tasks a second, with the nodes' system
