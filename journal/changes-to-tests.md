@@ -85,7 +85,7 @@ same false alarm. That would fail a good run, not pass a bad one.
 ## Later changes
 
 The verdicts are the auditor's, who wrote none of these, and ran nothing for them. Every other change to an existing
-test from e73631c to 1cd0649 was read too. They rename, move or add, or tighten (118dbb6: a preempted key must fail
+test from e73631c to 12a42e0 was read too. They rename, move or add, or tighten (118dbb6: a preempted key must fail
 to read at once). 61f7214 swaps one damage of the interrupted repair, a wrong count of blocks, for an unsure link, and
 changes what the `repair` seeds deal.
 

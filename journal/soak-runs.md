@@ -1,5 +1,43 @@
 # The soak runs
 
+## The second round, up to 0356c1c
+
+Run by someone who wrote none of the file system, on separate machines of 8 cores (Linux 7.3), each with one whole cluster.
+Builds had no link-time optimisation. Seeds were fresh, except where a row says otherwise. From af1400b on, the audit
+has six more faults and seven more probes ([../docs/promises.md](../docs/promises.md)). The last column is the longest
+wait on another node during a single failure, including what that call would have waited anyway.
+
+| Commit | What | Runs | Faults | Million calls | Failed | Wait, s |
+|---|---|---|---|---|---|---|
+| 470b464 | `audit soak --minutes 60` on 5 machines | 90 | 1,772 | 155 | 0 | 6.6 |
+| 470b464 | `lock-races`; `hot-directory` and `memory` under both policies; `any --faults fill-volume --nodes 8 --seconds 120` six times, three with the once-failing seeds below | 11 | 49 | 18 | 0 | 0.5 |
+| af1400b | `soak --minutes 12` on 2 machines; `upkeep`, `short`, `exhaustion`, freezes and cuts; once 96 nodes | 17 | 213 | 24 | **5** | **14.2** |
+| 1cd0649 | `soak --minutes 28` on 3 machines | 26 | 495 | 55 | 0 | 9.0 |
+| 1cd0649 | Every other scenario under both policies, but `hot-directory`; hangs (seed 1) and fills | 28 | 168 | 24 | 0 | 9.1 |
+| 1cd0649 | `--nodes 96`, under both policies: `hot-directory`, `any`, `overlapping`, `upkeep`, `kills`, freezes and hangs. One run was of 42e923b, the same program | 17 | 123 | 46 | **7** | 12.5 |
+| 1cd0649 | `calm --nodes 96`, and seed 3224202396 again, with an audit that printed what a bad read had returned | 6 | 5 | 13 | **1** | 8.7 |
+| 0356c1c | `--nodes 96`: five failed seeds, each on the machine where it had failed; `calm` under `bounce` 7 times; `long-masters-outage` 4 times | 16 | 37 | 48 | 0 | 11.3 |
+| 0356c1c | `short`; `soak --minutes 7` on 2 machines | 9 | 114 | 15 | 0 | 7.5 |
+
+`lock-races` did 25,263 requests a second for 30 minutes at 470b464, and 25,255 at 1cd0649, with no conflict or failure;
+under `bounce` it ran for 5 minutes. No run had a conflicting grant, a fence that no fault excused, or an unclean volume.
+
+The waits over 10 s with 96 nodes had the whole farm on 8 cores. They are under `bounce`, where only the four promises
+apply, except 11.6 s under `defer` in a run whose calls waited up to 6.6 s with no fault.
+
+| Seeds | What was seen | Fix |
+|---|---|---|
+| af1400b: 784475340, 3245809843, 352382564, 1372010412, 76065179 | **Promise 2.** A mapping showed zeros where another node had grown the file within its last page. Ten lines of script then **lost an `msync`ed store** 40 times in 40 | e100f31; then 0 in 40 |
+| af1400b: 784475340. Also `any --faults hang-daemon --seconds 50 --seed 1` at 470b464, on the development machine | A hung node was fenced, rejoined 50 ms later still hung, and had to be fenced again: waits of 11.1 to 14.6 s | a24d59f |
+| 1cd0649, 96 nodes, `bounce`: 2106511784, 1758627963, 3224202396, 1655692896, 880404381, 459788249, 1801849493 | **Promise 2.** `pread` met the end of a log before the size that `fstat` had just shown. It needed no fault, but came in 7 of 9 runs on two machines and in none of 4 on three others | 0356c1c; then in none of 7 on those two |
+| 1cd0649, 96 nodes, `defer`: 3452793729 | **Promise 3.** With all masters away, `ftruncate` took 30.002 s | 0356c1c |
+
+**What this does not show.** The clean hour was on 470b464, with the older audit, which could not see the first two of
+these bugs. The last code, 0356c1c, has had 11 minutes on seven machines, and not every scenario. The call of 35 s in
+[bugs-found-by-the-audit.md](bugs-found-by-the-audit.md) did not come up here, and is not fixed.
+
+## The first round
+
 Run on separate machines of 8 cores, each with one to three whole clusters of its own. Seeds were fresh, and
 no failed seed was run again. Builds after da14009 were made without link-time optimisation, to save time.
 
@@ -12,12 +50,12 @@ no failed seed was run again. Builds after da14009 were made without link-time o
 | 79a56b0 | Every scenario but `lock-races`, under both policies (`lock-faults` only under `defer`); `fill-volume` on 3 nodes | 32 | 297 | 0 |
 | 79a56b0 | `any --faults fill-volume --nodes 8 --seconds 120`, six times under `defer` and once under `bounce` | 7 | 14 | **3** |
 
-So the hour was not clean, and there has been no hour on the mended code. The hour's audit also had the
+So that hour was not clean. The hour's audit also had the
 four blind spots of `planting-bugs-for-the-audit.md`. No run had a conflicting grant or an unclean volume.
 
-## Not fixed: a full volume, with 8 nodes, under `defer`
+### Left open then: a full volume, with 8 nodes, under `defer`
 
-None of these was traced; the causes are guesses.
+The causes were guesses at the time. After 9180344 and f1c1aca, the three seeds of 79a56b0 passed; 3101244359 was not run again.
 
 | Commit, seed | What was seen | Guess |
 |---|---|---|
@@ -27,7 +65,7 @@ None of these was traced; the causes are guesses.
 | 79a56b0, 705644453 | 15 s after the filler was deleted, `msync` still gave `ENOSPC` and the stores were gone; 30 violations, of which only the first was read. That one had not been confirmed | Space comes back too slowly, or a failed search is remembered too long |
 | fb7f12c, 3101244359 (`any`) | Deleting the filler gave `EIO` after 30 ms, so the volume stayed full; a call waited 30.6 s | After one call times out, a node gives all its calls only 20 ms for a while |
 
-## Fixed
+### Fixed
 
 | Seeds, at fb7f12c unless marked | What was seen | Cause | Fix |
 |---|---|---|---|
