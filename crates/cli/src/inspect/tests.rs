@@ -7,13 +7,13 @@ use super::text::table;
 
 #[test]
 fn a_path_is_taken_from_a_mount_or_else_from_the_volumes_root() {
-    let mounts = ["/mnt/farm".into(), "/mnt/farm2".into()];
+    let mounts = ["/mnt/studio".into(), "/mnt/studio2".into()];
     for (path, here, expected) in [
-        ("/mnt/farm/shots/a", "/root", "/shots/a"),
-        ("/mnt/farm2/shots/", "/root", "/shots"),
-        ("/mnt/farm", "/root", "/"),
-        ("../b/./c", "/mnt/farm/shots/a", "/shots/b/c"),
-        ("/shots/a", "/mnt/farm/other", "/shots/a"),
+        ("/mnt/studio/shots/a", "/root", "/shots/a"),
+        ("/mnt/studio2/shots/", "/root", "/shots"),
+        ("/mnt/studio", "/root", "/"),
+        ("../b/./c", "/mnt/studio/shots/a", "/shots/b/c"),
+        ("/shots/a", "/mnt/studio/other", "/shots/a"),
         ("shots/a", "/root", "/shots/a"),
     ] {
         assert_eq!(in_volume(Path::new(path), Path::new(here), &mounts), Path::new(expected));
