@@ -2,8 +2,10 @@
 //! them. This program knows the product only by its documents and its command line.
 //!
 //! A [`run`] starts a [`cluster`], puts a [`load`] on its mounts and injects [`faults`]. All that
-//! happens goes into a [`record`], which the [`judge`]s read afterwards.
+//! happens goes into a [`record`], which the [`judge`]s read afterwards. A cluster on separate
+//! machines is audited with the same load and judges, by [`apart`].
 
+mod apart;
 mod campaign;
 mod cluster;
 mod faults;
@@ -71,6 +73,9 @@ enum Command {
     },
     /// Judge a run's record again, and rewrite its timeline
     Judge { folder: PathBuf },
+    /// Audit a cluster that runs on separate machines
+    #[command(subcommand)]
+    Apart(apart::Command),
     #[command(hide = true)]
     Client { orders: String },
 }
@@ -85,6 +90,7 @@ fn main() -> Result<ExitCode> {
             let succeeded = load::client::run(serde_json::from_str(&orders)?)?;
             return Ok(ExitCode::from(u8::from(!succeeded)));
         }
+        Command::Apart(command) => return command.run().map(|()| ExitCode::SUCCESS),
         Command::List => {
             for Scenario { name, about, faults, .. } in scenario::all() {
                 println!("{name:14} {about}");

@@ -13,7 +13,7 @@ use crate::cluster::{Cluster, FIRST_GIGABYTES, MemoryLimit, Process, process};
 use crate::faults::{self, Kind, Stage};
 use crate::load::{CHANGED_OBJECTS, Crew, Probe, Workload};
 use crate::lock_load::LockClients;
-use crate::record::{Event, Header, Record, Recorder, Request};
+use crate::record::{Event, Header, Record, Recorder};
 use crate::scenario::Scenario;
 use crate::time::{MILLISECOND, SECOND, Span, now, pause};
 
@@ -158,13 +158,7 @@ impl Plan {
 
 /// Reads all that was changed: through the nodes' caches, and again from the disk after `fsck`.
 fn read_everything_back(Stage { cluster, crew, events }: Stage, folder: &Path) -> Result<()> {
-    let changed = Record::load(folder)?.calls.into_iter().filter_map(|call| match call.request {
-        Request::Write(object, _)
-        | Request::Append(object, _)
-        | Request::Increment(object)
-        | Request::Claim(object) => Some(object),
-        _ => None,
-    });
+    let changed = Record::load(folder)?.calls.into_iter().filter_map(|call| call.request.changed());
     fs::write(folder.join(CHANGED_OBJECTS), serde_json::to_vec(&BTreeSet::from_iter(changed))?)?;
     let verify = || {
         events.note("read everything back");

@@ -1,5 +1,5 @@
-//! One clock for the whole record. Every process runs on one machine, so `CLOCK_MONOTONIC` orders
-//! their events, and the wall-clock jumps that the audit injects do not disturb it.
+//! One clock for the whole record. On one machine, `CLOCK_MONOTONIC` orders all the processes'
+//! events, and the wall-clock jumps that the audit injects do not disturb it.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, LazyLock};

@@ -22,7 +22,7 @@ use crate::record::{Event, Reach, Recorder, SETTLING};
 use crate::time::{MILLISECOND, Nanos, SECOND, now, pause, wait_until};
 
 /// Twice what any call may take.
-const RECOVERY_LIMIT: Nanos = 60 * SECOND;
+pub const RECOVERY_LIMIT: Nanos = 60 * SECOND;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Kind {

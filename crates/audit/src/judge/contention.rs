@@ -119,6 +119,10 @@ fn judge_holds(record: &Record, verdict: &mut Verdict) {
         if record.may_have_lost(hold.lock.node, hold.believed) {
             continue;
         }
+        // On separate machines, a hold may be shorter than the doubt about its clock.
+        if hold.believed.to < hold.believed.from {
+            continue;
+        }
         verdict.count("file locks");
         latest.retain(|earlier| earlier.believed.to > hold.believed.from);
         if let Some(other) = latest.iter().find(|other| other.lock.request == hold.lock.request) {

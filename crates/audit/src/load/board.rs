@@ -39,6 +39,11 @@ impl Board {
         self.0.words()[NEXT_TASK].fetch_add(1, SeqCst) as u32 + 1
     }
 
+    /// Says whether this turn was still free.
+    pub fn take_turn(&self, turn: u32) -> bool {
+        self.0.words()[NEXT_TASK].fetch_max(turn.into(), SeqCst) < turn.into()
+    }
+
     pub fn finish_task(&self, node: Node, task: u32) {
         self.of(node, 0).store(task.into(), SeqCst);
     }

@@ -24,6 +24,8 @@ pub struct Orders {
     pub place: u16,
     pub seed: u64,
     pub began: Nanos,
+    /// The other nodes are on other machines, and so have other boards.
+    pub apart: bool,
     pub run: PathBuf,
     pub record: PathBuf,
     /// A directory on the volume. It is missing when the node has no mount.
@@ -159,6 +161,6 @@ impl Client {
 
     /// Microseconds into the run: larger than any value written before, even by a dead client.
     pub fn fresh_value(&self) -> u64 {
-        (now() - self.orders.began) / 1000
+        now().wrapping_sub(self.orders.began) / 1000
     }
 }

@@ -13,6 +13,7 @@ use anyhow::{Context, Result, ensure};
 use super::board::Board;
 use super::client::Orders;
 use super::{Probe, Workload, stamp};
+use crate::record::trace::name_of;
 use crate::record::{self, Node, Reply};
 use crate::time::{Nanos, SECOND, wait_until};
 
@@ -28,7 +29,9 @@ pub struct Crew {
     pub board: Board,
     pub nodes: Node,
     run: PathBuf,
+    /// Holds a mount for each node; or is the mount, if this machine has only one.
     mounts: PathBuf,
+    only: Option<Node>,
     seed: u64,
     began: Nanos,
     started: AtomicU64,
@@ -38,9 +41,17 @@ pub struct Crew {
 impl Crew {
     pub fn new(run: &Path, mounts: PathBuf, nodes: Node, seed: u64, began: Nanos) -> Result<Self> {
         std::fs::create_dir_all(run.join("calls"))?;
-        let (board, run) = (Board::open(run)?, run.into());
-        let (started, members) = Default::default();
-        Ok(Self { board, nodes, run, mounts, seed, began, started, members })
+        // After a power cut, the earlier clients' records are still there.
+        let earlier = record::files_in(&run.join("calls"));
+        let number = |path: &PathBuf| name_of(path).rsplit('-').next()?.parse::<u64>().ok();
+        let started = earlier.iter().filter_map(number).max().map_or(0, |last| last + 1).into();
+        let (board, run, members) = (Board::open(run)?, run.into(), Mutex::default());
+        Ok(Self { board, nodes, run, mounts, only: None, seed, began, started, members })
+    }
+
+    /// The crew of a machine that is just this one node.
+    pub fn alone(self, node: Node) -> Self {
+        Self { only: Some(node), seed: stamp::hash((self.seed, node)), ..self }
     }
 
     fn spawn(&self, probe: Probe, node: Node, place: u16) -> Result<Member> {
@@ -52,9 +63,13 @@ impl Crew {
             place,
             seed: stamp::hash((self.seed, number)),
             began: self.began,
+            apart: self.only.is_some(),
             run: self.run.clone(),
             record: self.run.join(format!("calls/{node}-{}-{number}.jsonl", probe.name())),
-            directory: self.mounts.join(format!("{node}/audit")),
+            directory: match self.only {
+                Some(_) => self.mounts.join("audit"),
+                None => self.mounts.join(format!("{node}/audit")),
+            },
         };
         // This path still works if the program is rebuilt during a long run.
         let child = Command::new("/proc/self/exe")
@@ -73,9 +88,9 @@ impl Crew {
 
     pub fn start(&self, workload: Workload) -> Result<()> {
         let mut members = self.members();
-        for node in 0..self.nodes {
-            for probe in workload.probes(node, self.nodes) {
-                let place = members.len() as u16;
+        let probes = |node| workload.probes(node, self.nodes).into_iter().map(move |it| (node, it));
+        for (place, (node, probe)) in (0..).zip((0..self.nodes).flat_map(probes)) {
+            if self.only.is_none_or(|only| only == node) {
                 members.push(self.spawn(probe, node, place)?);
             }
         }

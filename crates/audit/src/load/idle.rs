@@ -10,7 +10,7 @@ use super::{Access, read, stamp, write};
 use crate::record::{Chore, Node, Object, Request, Via};
 
 /// A plugin is due this often, so each of their folders is left alone for 16 s.
-const PLUGIN_MICROSECONDS: u64 = 2_000_000;
+pub const PLUGIN_MICROSECONDS: u64 = 2_000_000;
 /// Each is looked for from this many turns before it is due until as many after.
 const PLUGINS_AROUND: u32 = 10;
 

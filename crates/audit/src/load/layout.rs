@@ -5,8 +5,9 @@ use std::io;
 use std::os::unix::fs::PermissionsExt;
 
 use super::client::{Client, Step};
-use super::stamp;
-use crate::record::{Chore, Guard, Margin, Node, Object, SHADER_HOME};
+use super::idle::PLUGIN_MICROSECONDS;
+use super::{OWNED, stamp};
+use crate::record::{Chore, Guard, Label, Margin, Node, Object, SHADER_HOME};
 
 /// The one directory in which every node creates, renames and deletes.
 pub const SHARED: &str = "out";
@@ -28,6 +29,9 @@ pub const TEXTURES: u16 = 64;
 pub const SHADERS: u8 = 16;
 pub const LOGS: u8 = 3;
 pub const GUARDS: [Guard; 4] = [Guard::Atomic, Guard::Flock, Guard::Fcntl, Guard::OpenFile];
+
+/// On separate machines, each node may start one task in each turn. No name is claimed oftener.
+pub const TURN_MICROSECONDS: u64 = 100_000;
 
 const TILES_PER_FRAME: u32 = 64;
 pub const FRAME_LENGTH: u64 = TILES_PER_FRAME as u64 * (112 << 10);
@@ -97,6 +101,35 @@ pub fn offset(object: Object) -> u64 {
         }
         _ => 0,
     }
+}
+
+pub fn task(turn: u32, node: Node, nodes: Node) -> u32 {
+    turn * u32::from(nodes) + u32::from(node)
+}
+
+/// All that separate machines can have changed by then. A later list only adds to its end, so nodes
+/// can share it out without agreeing on the time.
+pub fn changeable(nodes: Node, microseconds: u64) -> Vec<Object> {
+    let mut objects: Vec<_> = GUARDS.map(Object::Counter).into();
+    objects.extend((0..=LOGS).map(Object::Log));
+    objects.extend([Label::Owner, Label::Group, Label::Permissions].map(Object::Label));
+    objects.extend([Margin::Inner, Margin::Outer].map(Object::Margin));
+    for node in 0..nodes {
+        objects.extend(OWNED.map(|kind| kind(node)));
+        objects.extend([Object::Pages, Object::Size, Object::Replaced].map(|it| it(QUIET + node)));
+        objects.extend([Object::Pages, Object::Size].map(|kind| kind(PRIVATE + node)));
+        objects.push(Object::Word(CANVAS + node));
+        objects.extend((0..SWATCHES).map(|number| Object::Swatch(node, number)));
+    }
+    let turns_per_plugin = (PLUGIN_MICROSECONDS / TURN_MICROSECONDS) as u32;
+    for turn in 0..=(microseconds / TURN_MICROSECONDS) as u32 {
+        objects.push(Object::Claim(turn));
+        let plugin = Object::Plugin(turn / turns_per_plugin);
+        objects.extend((turn % turns_per_plugin == 0).then_some(plugin));
+        let tasks = (0..nodes).map(|node| task(turn, node, nodes));
+        objects.extend(tasks.clone().map(Object::Tile).chain(tasks.map(Object::Output)));
+    }
+    objects
 }
 
 /// Gives every object its initial value, durably.

@@ -17,6 +17,7 @@ mod render;
 pub mod stamp;
 mod write;
 
+pub use board::Board;
 use client::{Client, Step};
 pub use crew::Crew;
 use layout::QUIET;

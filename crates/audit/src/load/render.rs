@@ -20,7 +20,7 @@ pub fn render(client: &Client) -> Step<()> {
     let shared = write::open_directory(client, layout::SHARED)?;
     let mut outputs = VecDeque::new();
     loop {
-        let task = client.board.next_task();
+        let task = next_task(client)?;
         read_inputs(client)?;
         write_tile(client, Object::Tile(task))?;
 
@@ -46,6 +46,32 @@ pub fn render(client: &Client) -> Step<()> {
         }
         client.think(80)?;
     }
+}
+
+fn turn(client: &Client) -> u32 {
+    (client.fresh_value() / layout::TURN_MICROSECONDS) as u32
+}
+
+/// Separate machines share no counter. They go by the clock, and so still fill the same frames.
+fn next_task(client: &Client) -> Step<u32> {
+    if !client.orders.apart {
+        return Ok(client.board.next_task());
+    }
+    loop {
+        let turn = turn(client);
+        if client.board.take_turn(turn) {
+            return Ok(layout::task(turn, client.node, client.nodes));
+        }
+        client.think(10)?;
+    }
+}
+
+fn recent_task(client: &Client) -> Option<u32> {
+    if !client.orders.apart {
+        return client.board.newest_task(client.any_node());
+    }
+    let turn = turn(client).checked_sub(client.below(8) as u32)?;
+    Some(layout::task(turn, client.any_node(), client.nodes))
 }
 
 fn read_inputs(client: &Client) -> Step<()> {
@@ -97,7 +123,7 @@ pub fn append(client: &Client, log: Object, mut file: &File) -> Step<()> {
 
 fn check_another_node(client: &Client) -> Step<()> {
     read::read_last_line(client, Object::Log(0))?;
-    if let Some(task) = client.board.newest_task(client.any_node()) {
+    if let Some(task) = recent_task(client) {
         read::read(client, Object::Tile(task))?;
         read::read(client, Object::Output(task))?;
     }

@@ -142,6 +142,18 @@ pub enum Request {
     Chore(Chore),
 }
 
+impl Request {
+    pub fn changed(self) -> Option<Object> {
+        match self {
+            Self::Write(object, _)
+            | Self::Append(object, _)
+            | Self::Increment(object)
+            | Self::Claim(object) => Some(object),
+            _ => None,
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reply {
     Done,

@@ -20,7 +20,7 @@ pub struct Header {
 }
 
 /// How far a fault's effects may reach beyond its victims.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 pub enum Reach {
     /// Other nodes see no error, and wait at most 10 s longer.
     #[default]
