@@ -6,8 +6,9 @@ use std::os::unix::fs::FileExt;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use nix::errno::Errno;
 use nix::fcntl::FallocateFlags;
 
 use crate::double::{SIZE_IN_DOUBT, SLOW_SIZE};
@@ -141,8 +142,13 @@ pub fn a_truncate_that_fails_part_way_leaves_no_dirty_page_behind() {
         (0..PAGES).for_each(|page| mapping.word(page * PAGE).store(2, SeqCst));
         file.set_len(SIZE_IN_DOUBT).unwrap_err();
         // Then it is refused for as long as the dirty pages are on their way out.
+        let failed = Instant::now();
         while let Err(error) = file.set_len((PAGES * PAGE) as u64) {
-            assert!(allocates, "{error}");
+            assert!(
+                allocates && error.raw_os_error() == Some(Errno::EIO as i32),
+                "{name}: {error}"
+            );
+            assert!(failed.elapsed() < Duration::from_secs(5), "still refused");
             file.metadata().unwrap();
         }
         assert!((1..PAGES).rev().all(|page| mapping.word(page * PAGE).load(SeqCst) == 0), "{name}");
