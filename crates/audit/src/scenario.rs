@@ -39,7 +39,7 @@ const KILLS: [Kind; 8] = [
     KillMasterAndHolder,
     KillReplayer,
 ];
-const PAUSES: [Kind; 11] = [
+const PAUSES: [Kind; 13] = [
     BlinkDaemon,
     StallDaemon,
     BlinkMaster,
@@ -51,6 +51,8 @@ const PAUSES: [Kind; 11] = [
     FreezeEtcdMember,
     FreezeEverything,
     HangDaemon,
+    BlinkEtcdMember,
+    BlinkEverything,
 ];
 const CUTS: [Kind; 12] = [
     CutNode,
@@ -105,7 +107,11 @@ pub fn all() -> Vec<Scenario> {
             "Wall clocks jump, and processes restart with skewed clocks",
             &[JumpClock, JumpClock, JumpClock, KillDaemon, KillMaster, RestartStore],
         ),
-        farm("exhaustion", "The volume fills; the CPUs are saturated", &[FillVolume, SaturateCpus]),
+        farm(
+            "exhaustion",
+            "The volume fills, and a node dies then; the CPUs are saturated",
+            &[FillVolume, SaturateCpus, KillOnFullVolume],
+        ),
         farm(
             "upkeep",
             "An operator fences a node, drains and restarts masters, and grows the volume",

@@ -19,9 +19,8 @@ use crate::time::{Nanos, seconds, wait_until};
 const THREAD_NAME: &str = "notifier";
 
 impl Injection<'_> {
-    pub fn hang(&mut self, node: Node, length: Nanos) -> Result<()> {
+    pub fn hang(&self, node: Node, length: Nanos) -> Result<()> {
         let daemon = Process::Node(node);
-        self.may_end.push(daemon);
         // Another fault may have killed it.
         let Some(pid) = self.stage.cluster.pid(daemon) else { return Ok(()) };
         self.note(format!("stop {daemon}'s recalls for {:.1} s", seconds(length)));

@@ -84,7 +84,7 @@ impl<'a> Injection<'a> {
             BlinkDaemon => self.freeze(&node, BLINK),
             StallDaemon => self.freeze(&node, SHORT_OF_A_FENCE),
             BlinkMaster => self.freeze(&master, BLINK),
-            BlinkStore => self.reach(NobodyElseFenced).freeze(&store, BLINK),
+            BlinkStore => self.freeze(&store, BLINK),
             FreezeDaemon => self.strike(number).freeze(&node, PAST_THE_LEASE),
             FreezeMachine => self.strike(number).freeze_machine(number),
             FreezeMaster => self.freeze(&master, PAST_THE_LEASE),
@@ -97,16 +97,16 @@ impl<'a> Injection<'a> {
             CutNodeFromMaster => self.cut(&node, &master, PAST_THE_LEASE),
             CutNodeFromStore => self.strike(number).cut(&node, &store, PAST_THE_LEASE),
             CutNodeFromEtcd => self.cut(&node, &etcd, PAST_THE_LEASE),
-            CutNodeFromNodes => self.reach(NobodyElseFenced).cut(&node, &nodes, PAST_THE_LEASE),
+            CutNodeFromNodes => self.cut(&node, &nodes, PAST_THE_LEASE),
             // The one cut after which a node is fenced while its lease is still running.
             CutNodeFromAllButStore => {
                 let others = [etcd, masters, nodes].concat();
                 self.strike(number).cut(&node, &others, PAST_THE_LEASE)
             }
             CutMaster => self.cut(&master, &all, ANY),
-            CutMasterOneWay => self.reach(NobodyElseFenced).cut_one_way(&master, &all),
-            CutMasterFromEtcd => self.reach(NobodyElseFenced).cut(&master, &etcd, PAST_THE_LEASE),
-            CutMasterFromNodes => self.reach(NobodyElseFenced).cut(&master, &nodes, PAST_THE_LEASE),
+            CutMasterOneWay => self.cut_one_way(&master, &all),
+            CutMasterFromEtcd => self.cut(&master, &etcd, PAST_THE_LEASE),
+            CutMasterFromNodes => self.cut(&master, &nodes, PAST_THE_LEASE),
             CutEtcdMember => self.cut(&member, &all, PAST_THE_LEASE),
 
             StoreOutage => self.outage(NobodyElseFenced).restart(&store, ANY),
@@ -137,6 +137,12 @@ impl<'a> Injection<'a> {
             RollMasters => masters.iter().try_for_each(|&master| self.replace_gently(master)),
             GrowVolume => self.grow(),
             GrowFullVolume => self.reach(NobodyElseFenced).fill_volume(number, Self::grow_and_work),
+
+            BlinkEtcdMember => self.freeze(&member, BLINK),
+            BlinkEverything => self.freeze(&all, BLINK),
+            KillOnFullVolume => {
+                self.reach(NobodyElseFenced).fill_volume(number, Self::crash_while_full)
+            }
         }
     }
 
@@ -249,18 +255,15 @@ impl<'a> Injection<'a> {
     fn freeze(&mut self, processes: &[Process], length: Range<u64>) -> Result<()> {
         let length = self.length(length);
         self.note(format!("freeze {} for {:.1} s", names(processes), seconds(length)));
-        // A supervisor may have to kill a frozen daemon to stop the kernel serving its cache.
-        self.may_end.extend(processes.iter().filter(|it| matches!(it, Process::Node(_))));
         self.stop_for(&self.stage.cluster.pids(processes), length)
     }
 
     fn freeze_machine(&mut self, node: Node) -> Result<()> {
         let (length, from) = (self.length(PAST_THE_LEASE), now());
         self.note(format!("freeze all of node-{node}'s machine for {:.1} s", seconds(length)));
-        self.may_end.push(Process::Node(node));
         self.stop_for(&self.machine(node), length)?;
         self.fault.frozen = Some((node, Span::new(from, now())));
-        // Long enough for its supervisor to decide the daemon's fate.
+        // Long enough for its supervisor to notice.
         pause(2 * SECOND)
     }
 
@@ -306,6 +309,14 @@ impl<'a> Injection<'a> {
 
     fn stay_full(&mut self) -> Result<()> {
         pause(self.length(PAST_THE_LEASE))
+    }
+
+    /// The replay, and the node's return, must need no room.
+    fn crash_while_full(&mut self) -> Result<()> {
+        pause(self.length(DOWNTIME))?;
+        let victim = self.random.random_range(0..self.stage.cluster.nodes);
+        self.strike(victim).crash(&[], &[victim])?;
+        pause(self.length(DOWNTIME))
     }
 
     fn fill_volume(&mut self, node: Node, meanwhile: fn(&mut Self) -> Result<()>) -> Result<()> {

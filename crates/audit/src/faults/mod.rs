@@ -78,6 +78,9 @@ pub enum Kind {
     RollMasters,
     GrowVolume,
     GrowFullVolume,
+    BlinkEtcdMember,
+    BlinkEverything,
+    KillOnFullVolume,
 }
 
 impl Kind {
@@ -102,6 +105,7 @@ impl Kind {
                 | RollMasters
                 | GrowVolume
                 | GrowFullVolume
+                | KillOnFullVolume
         )
     }
 }

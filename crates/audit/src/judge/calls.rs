@@ -93,13 +93,19 @@ fn counted(record: &Record, call: &Call, wait: Span) -> Nanos {
     wait.without(excused).iter().map(|part| part.length()).sum()
 }
 
-/// A thread that gets no processor for a quarter of a second within a truncate may be refused.
-fn is_slow_truncate(call: &Call) -> bool {
-    matches!(call.request, Request::Write(Object::Margin(_), 0)) && call.span.length() >= SECOND / 4
+/// A thread that gets no processor for a quarter of a second within a truncate may be refused. A
+/// call that was slow because it waited for the cluster has no such excuse.
+fn is_starved_truncate(record: &Record, call: &Call) -> bool {
+    let mut freezes = record.faults.iter().filter_map(|fault| fault.frozen);
+    matches!(call.request, Request::Write(Object::Margin(_), 0))
+        && (call.starved >= SECOND / 4
+            || freezes.any(|(node, span)| node == call.node && span.overlaps(call.span)))
 }
 
 fn judge_failure(record: &Record, call: &Call, verdict: &mut Verdict) {
-    let reached = record.faults_during(call.span).any(|fault| !spares(fault, call));
+    // A full volume explains `ENOSPC`, and no other error.
+    let mut faults = record.faults_during(call.span).filter(|fault| !fault.fills_volume);
+    let reached = faults.any(|fault| !spares(fault, call));
     // A descriptor that lost data in a fence reports it when it is next used, however late.
     let attached = Span::new(call.attached, call.span.to);
     let struck = record.is_struck(call.node, attached);
@@ -113,7 +119,7 @@ fn judge_failure(record: &Record, call: &Call, verdict: &mut Verdict) {
         Reply::Error(libc::ENOTCONN | libc::ECONNABORTED) | Reply::Signal(libc::SIGKILL) => struck,
         Reply::Error(libc::ENOENT) if call.request == Request::Chore(Chore::Attach) => struck,
         Reply::Error(libc::ESTALE | libc::ENOLCK | libc::ETIMEDOUT) => reached,
-        Reply::Error(libc::EBUSY) if is_slow_truncate(call) => true,
+        Reply::Error(libc::EBUSY) if is_starved_truncate(record, call) => true,
         _ => return verdict.blame(Promise::Freshness, "an error that no fault explains", &[call]),
     };
     if !expected {
@@ -161,12 +167,21 @@ mod tests {
     }
 
     #[test]
-    fn only_a_slow_truncate_may_be_refused() {
+    fn only_a_truncate_that_got_no_processor_may_be_refused() {
         let crop = Request::Write(Object::Margin(Margin::Inner), 0);
         let refused = |request| Story::new().call(0, 1.0, request, Reply::Error(libc::EBUSY));
         refused(crop).breaks(Promise::Freshness);
-        refused(crop).until(1.3).passes();
-        refused(SYNC).until(1.3).breaks(Promise::Freshness);
+        refused(crop).until(1.3).breaks(Promise::Freshness);
+        refused(crop).until(1.3).starved(0.25).passes();
+        refused(crop).until(9.0).freeze(0, 1.1, 8.0).passes();
+        refused(SYNC).until(1.3).starved(0.25).breaks(Promise::Freshness);
+    }
+
+    #[test]
+    fn a_full_volume_explains_only_a_lack_of_space() {
+        let fails = |error| Story::new().fill(1.0, 5.0).call(0, 2.0, SYNC, Reply::Error(error));
+        fails(libc::ENOSPC).passes();
+        fails(libc::EIO).breaks(Promise::Containment);
     }
 
     #[test]

@@ -94,7 +94,8 @@ pub fn crop(client: &Client) -> Step<()> {
     };
     loop {
         for margin in [OUTER, INNER] {
-            change(margin, 0, &|| canvas.set_len(layout::offset(margin)))?;
+            let cut = || canvas.set_len(layout::offset(margin));
+            change(margin, 0, &|| client.noting_starvation(cut))?;
         }
         for &(margin, ref mapping) in &margins {
             let (value, length) = (client.fresh_value(), layout::length(margin));
