@@ -5,6 +5,7 @@ One entry for each decision that mattered: the problem, what was tried, and what
 **Locks**
 - [One exchange for every recovery](one-exchange-for-every-recovery.md)
 - [Holding and blaming](holding-and-blaming.md), and [who is to blame for a late demote](blame-for-a-late-demote.md)
+- [A deadline for a whole call](a-deadline-for-a-whole-call.md)
 - [Record locks only rise at the master](record-locks-only-rise-at-the-master.md)
 - [Measuring the locks](measuring-the-locks.md)
 

@@ -32,3 +32,17 @@ disk, a call over a second old, or any fencing in progress.
 
 Any long wait on a node excuses all of its late demotes, so a guilty node that is also waiting escapes for up to a
 minute. Its victims get errors within their deadlines. We prefer that to fencing a healthy node.
+
+## A hung node that waits for its own victim
+
+That escape broke the limit of 10 s. One node hangs with a page. Another takes the page before it and waits. The hung node
+asks for that one, and now each is the other's excuse, until their calls fail at 25 s.
+
+- *A shorter limit on such excuses* would fence a rename that honestly waits a round of 96 nodes. Not built.
+- *Only the waits of the task that holds the lock* would miss a holder that waits behind another local task. Not built.
+- *The node tells when it has hung*, chosen (`fs::locking::recalls`). Only two things on our side can hold up a recall from the
+  kernel: taking that file's dirty pages, and changing its size. A recall that stands still for 3 s without either has hung, and the
+  node stops pleading waits for locks or hosts. The disk, a recovery and real progress still count.
+
+The simulator's hang had stopped only recalls of names and attributes, so it could not show this. It now stops recalls of pages too.
+What is left: a hung node whose truncate of that same file is itself waiting for a host is excused while it waits.

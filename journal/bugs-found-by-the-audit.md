@@ -26,4 +26,5 @@ build with the fix.
 |---|---|---|---|
 | 2106511784, 1758627963 and three more (`bounce`) | `fstat` showed a log's size, and a read of its last line then met the end of the file | The mount forgets an inode after 4 idle seconds, and took its next reply for the kernel's first sight of the file, which the kernel always believes. It was not, and the kernel dropped it. The one record that was read had been idle for 5.8 s | 0356c1c, tested by 746d41c |
 | 3452793729 (`defer`) | With all masters away, `ftruncate` took 30.002 s | Taken to be 5 s of waiting for the file's dirty pages, and then a whole deadline for its lock | 0356c1c: 2.5 s, and the sum is checked when compiling |
-| 2794558056 (`calm`, `bounce`, 60 s, on 10 cores that compilers shared) | Ten renames and opens took 30 to 35 s, and succeeded. **Promise 3.** | Not traced. No request failed, so we take each call to have been several requests, each waiting a round of the other nodes and behind its own node's calls in the kernel | **None yet.** A deadline must cover all the requests of one system call, and the time that it was queued in the kernel, which we cannot see |
+| 2794558056 (`calm`, `bounce`, 60 s, on 10 cores that compilers shared) | Ten renames and opens took 30 to 35 s, and succeeded. **Promise 3.** | Each call was several requests, and each of those waited a round of the other nodes, of up to 5.6 s | `a-deadline-for-a-whole-call.md` |
+| 1063097095, 3641048469 (`any`, `bounce`, 180 s, at 54da856) | Calls that began up to 11 s before a long outage failed after 30 to 32.4 s. **Promise 3.** | The same: the request that met the outage got a whole deadline | The same |

@@ -17,6 +17,7 @@ mod clock;
 mod fencing;
 #[cfg(test)]
 mod fuzz;
+mod head_start;
 mod ledger;
 mod master;
 mod member;
@@ -29,6 +30,7 @@ pub mod timing;
 mod trace;
 mod view;
 
+pub use self::head_start::HeadStart;
 pub use agent::{AgentOptions, CommandAgent, FenceAgent};
 pub use glockworks_lock::{
     Deferral, Incarnation, Kind, LockError, LockId, MasterId, Mode, Request, Tenure, Wait, records,

@@ -153,6 +153,7 @@ impl Node {
         changes: AttributeChanges,
     ) -> Attempt<Cacheable<Attributes>> {
         let resizes = changes.size.is_some();
+        let _hindrance = resizes.then(|| self.recalls.hinder((inode, self.next_number())));
         let mut access = self.lock_to_change(inode, resizes, true).await?;
         if access.state.is_deferred() {
             let work = |serial| Work::SetAttributes(changes, serial);

@@ -87,6 +87,7 @@ impl Filesystem {
             space: Space::new(&geometry, slot),
             inodes: Default::default(),
             lost_directories: Default::default(),
+            recalls: Default::default(),
             tasks: Tasks::default(),
             lifetime: Default::default(),
         });
@@ -182,6 +183,10 @@ macro_rules! call {
 impl Operations for Filesystem {
     fn root(&self) -> InodeId {
         InodeId(self.node().geometry.root_inode())
+    }
+
+    fn hurry(&self) {
+        self.node().hurry();
     }
 
     async fn lookup(

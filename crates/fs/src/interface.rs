@@ -237,6 +237,9 @@ pub trait UpperCache {
 pub trait Operations: 'static {
     fn root(&self) -> InodeId;
 
+    /// Fails the calls that are waiting, and lets none wait for a while. It spares writeback.
+    fn hurry(&self);
+
     /// A missing name is an answer like any other, and can be cached. If a file's attributes may not
     /// be kept at all, its times and size may be old: no older than this node has seen them, but not
     /// fit to be shown.

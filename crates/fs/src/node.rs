@@ -10,7 +10,7 @@ use glockworks_runtime::{Instant, Tasks, now, sleep, timeout_at, yield_now};
 
 use crate::Settings;
 use crate::interface::{CALL_DEADLINE, Error, Result, UpperCache};
-use crate::locking::{InodeTable, LostDirectories};
+use crate::locking::{InodeTable, LostDirectories, Recalls};
 use crate::setback::{Attempt, Setback};
 use crate::signal::Signal;
 use crate::space::Space;
@@ -33,6 +33,7 @@ pub(crate) struct Node {
     pub(crate) space: Space,
     pub(crate) inodes: InodeTable,
     pub(crate) lost_directories: LostDirectories,
+    pub(crate) recalls: Recalls,
     pub(crate) tasks: Tasks,
     pub(crate) lifetime: Lifetime,
 }
@@ -40,10 +41,13 @@ pub(crate) struct Node {
 #[derive(Default)]
 pub(crate) struct Lifetime {
     ended: Cell<bool>,
+    /// Raised for a hurry, too.
     ending: Signal,
     /// A call ran out of time while the lease had lapsed, and the lease has not been seen since.
     stalled: Cell<bool>,
     backlog_until: Cell<Instant>,
+    /// How often all calls have been told to end.
+    hurries: Cell<u64>,
     numbers: Cell<u64>,
 }
 
@@ -54,6 +58,12 @@ impl Node {
         self.lifetime.ending.raise();
         self.storage.stop();
         self.tasks.stop();
+    }
+
+    pub(crate) fn hurry(&self) {
+        self.lifetime.backlog_until.set(now() + BACKLOG_WINDOW);
+        self.lifetime.hurries.update(|count| count + 1);
+        self.lifetime.ending.raise();
     }
 
     /// Greater than all that came before, in this incarnation.
@@ -73,7 +83,7 @@ impl Node {
         // directory or a page. Full deadlines for each would add up.
         let (started, backlog_until) = (now(), &self.lifetime.backlog_until);
         let limit = if started < backlog_until.get() { BACKLOG_DEADLINE } else { CALL_DEADLINE };
-        let result = self.call_until(started + limit, attempt).await;
+        let result = self.call_until(started + limit, true, attempt).await;
         if matches!(result, Err(Error::Unavailable(_))) && started.elapsed() >= LONG_WAIT {
             backlog_until.set(now() + BACKLOG_WINDOW);
         }
@@ -85,16 +95,19 @@ impl Node {
         self: &Rc<Self>,
         attempt: impl AsyncFn() -> Attempt<T>,
     ) -> Result<T> {
-        self.call_until(now() + CALL_DEADLINE, attempt).await
+        self.call_until(now() + CALL_DEADLINE, false, attempt).await
     }
 
     async fn call_until<T>(
         self: &Rc<Self>,
         deadline: Instant,
+        may_be_hurried: bool,
         attempt: impl AsyncFn() -> Attempt<T>,
     ) -> Result<T> {
         let no_answer = || Error::Unavailable("the disk or another node does not answer".into());
-        let Lifetime { ended, ending, stalled, .. } = &self.lifetime;
+        let Lifetime { ended, ending, stalled, hurries, .. } = &self.lifetime;
+        let earlier_hurries = hurries.get();
+        let must_stop = || ended.get() || may_be_hurried && hurries.get() != earlier_hurries;
         // The kernel queues calls behind a waiting one, so their deadlines would add up.
         if stalled.get() && self.member.lease_left().is_zero() {
             return Err(no_answer());
@@ -125,7 +138,7 @@ impl Node {
         let result = tokio::select! {
             biased;
             result = timeout_at(deadline, attempts) => result.unwrap_or_else(|_| Err(no_answer())),
-            () = ending.until(|| ended.get()) => Err(Error::Fenced),
+            () = ending.until(must_stop) => Err(if ended.get() { Error::Fenced } else { no_answer() }),
         };
         if matches!(result, Err(Error::Unavailable(_))) {
             stalled.set(self.member.lease_left().is_zero());

@@ -129,8 +129,11 @@ pub struct Held {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum FromGlock {
-    /// At most one is in flight for a lock, and it gets exactly one outcome in its session.
-    Request { id: RequestId, ask: Ask },
+    /// At most one is in flight for a lock, and it gets exactly one outcome in its session. It
+    /// queues as if it had come earlier by its head start.
+    Request { id: RequestId, ask: Ask, head_start_ms: u16 },
+    /// A caller with a head start now waits for that request too. Has no answer.
+    Hasten { id: RequestId, head_start_ms: u16 },
     /// Has no answer of its own: the request's outcome is `Cancelled`, unless another beat it.
     Cancel { id: RequestId },
     /// The client now holds only `to`. Has no answer, and never waits for anything.

@@ -99,11 +99,13 @@ pub struct Request {
     /// Admit this holder though a demote is pending (not once it has started), and so ahead of
     /// the waiters that the demote holds up.
     pub ahead_of_demote: bool,
+    /// Queue at the master as if the request had been made this much earlier.
+    pub head_start_ms: u16,
 }
 
 impl Request {
     pub const fn new(mode: Mode, wait: Wait) -> Self {
-        Self { mode, wait, deferral: Deferral::Refuse, ahead_of_demote: false }
+        Self { mode, wait, deferral: Deferral::Refuse, ahead_of_demote: false, head_start_ms: 0 }
     }
 
     #[must_use]
@@ -114,6 +116,13 @@ impl Request {
     #[must_use]
     pub const fn ahead_of_demote(self) -> Self {
         Self { ahead_of_demote: true, ..self }
+    }
+
+    /// Never lessens it.
+    #[must_use]
+    pub fn with_head_start(self, head_start: std::time::Duration) -> Self {
+        let head_start_ms = head_start.as_millis().try_into().unwrap_or(u16::MAX);
+        Self { head_start_ms: self.head_start_ms.max(head_start_ms), ..self }
     }
 }
 

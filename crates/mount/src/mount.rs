@@ -152,6 +152,7 @@ impl Mount {
         let outcome = tokio::select! {
             biased;
             never = when_woken(keep_house(&session, &link, membership)) => match never {},
+            never = when_woken(session.keep_deadlines()) => match never {},
             outcome = self.serve_until(&session, membership, stop) => outcome,
         };
         session.abandon();

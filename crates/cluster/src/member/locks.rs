@@ -17,10 +17,10 @@ use tokio::sync::{Notify, oneshot};
 
 use super::records::RecordCallers;
 use super::{Core, Demoter};
-use crate::TraceEvent;
 use crate::clock::Alarm;
 use crate::observer::Actor;
 use crate::protocol::ToMaster;
+use crate::{HeadStart, TraceEvent};
 
 /// A wait must be this old before it excuses a late demote.
 const LONG_WAIT: Duration = Duration::from_secs(1);
@@ -191,6 +191,7 @@ impl Core {
         lock: LockId,
         request: Request,
     ) -> impl Future<Output = Result<Holder, LockError>> + use<> {
+        let request = request.with_head_start(HeadStart::current());
         let started = self.drive(|client, now| (client.acquire(lock, request, now), now));
         let deadline = match (request.wait, started) {
             (Wait::Until(deadline), _) => deadline,
@@ -351,8 +352,10 @@ impl Core {
         } else {
             slow.get(&None).copied().map(Blocked::Peer)
         };
+        let is_hung = self.locks.demoter.borrow().as_ref().is_some_and(|it| it.is_hung());
         let mut client = self.locks.client.borrow_mut();
         client.set_blocked(blocked);
+        client.set_hung(is_hung);
         client.set_slow_hosts(slow.iter().filter_map(|(&on, &peer)| Some((on?, peer))).collect());
     }
 

@@ -57,6 +57,11 @@ pub trait Demoter {
         from: Mode,
         to: Mode,
     ) -> Option<LocalBoxFuture<'static, Result<(), DemoteFailed>>>;
+
+    /// Whether work that demotes depend on stands still, and is known to wait for no other member.
+    fn is_hung(&self) -> bool {
+        false
+    }
 }
 
 #[derive(Clone, Debug, thiserror::Error)]

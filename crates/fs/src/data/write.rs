@@ -234,6 +234,8 @@ impl Node {
     ) -> Attempt<()> {
         let segment = Segment { offset, data, may_grow: false, drop_privileges: false };
         self.member.note_progress(lock_of(Kind::Inode, inode), offset);
+        self.recalls.page_came_down(inode, offset);
+        let _hindrance = self.recalls.hinder((inode, self.next_number()));
         let state = self.inodes.get(inode);
         match state.as_ref().map(|state| (state, state.mode(), state.deferred())) {
             Some((state, _, Some(deferred))) => {

@@ -41,6 +41,10 @@ impl Demoter for Demotions {
                 .boxed_local(),
         )
     }
+
+    fn is_hung(&self) -> bool {
+        self.0.upgrade().is_some_and(|node| node.recalls.has_one_hung())
+    }
 }
 
 impl Node {
@@ -100,7 +104,8 @@ impl Node {
         }
 
         let pages = self.recall_pages(&state, ALL_PAGES, false);
-        join(pages, self.upper.recall_metadata(inode)).await;
+        let metadata = self.upper.recall_metadata(inode);
+        join(pages, self.recalls.watch((inode, self.next_number()), metadata)).await;
         state.end_recall().await;
         if let Some(deferred) = state.deferred() {
             // In this order, because sending the last pages may make this node the host.

@@ -3,10 +3,12 @@
 mod demote;
 mod name_timeouts;
 mod pages;
+mod recalls;
 mod resize;
 mod state;
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use glockworks_cluster::{Deferral, Holder, Kind, LockError, LockId, Mode, Request, Wait};
 use glockworks_lock::DEFAULT_WAIT;
@@ -16,11 +18,16 @@ use smallvec::SmallVec;
 pub(crate) use self::demote::Demotions;
 pub(crate) use self::name_timeouts::LostDirectories;
 pub(crate) use self::pages::PageLocks;
+pub(crate) use self::recalls::Recalls;
 pub(crate) use self::state::{InodeState, InodeTable};
 use crate::interface::{InodeId, Result};
 use crate::node::Node;
 
 pub(crate) const ALL_PAGES: std::ops::Range<u64> = 0..u64::MAX;
+
+/// A call that waits while it keeps a contended lock stops that lock's whole queue. So it gets a
+/// longer head start than any call has by its age.
+const HOLDERS_HEAD_START: Duration = Duration::from_secs(15);
 
 pub(crate) fn lock_of(kind: Kind, inode: InodeId) -> LockId {
     LockId::new(kind, inode.0, 0)
@@ -92,6 +99,7 @@ impl Node {
         wanted: impl IntoIterator<Item = (InodeId, Deferral)>,
     ) -> Result<()> {
         let mut wanted: SmallVec<[_; 4]> = wanted.into_iter().collect();
+        let mut head_start = Duration::ZERO;
         loop {
             wanted.sort_by_key(|&(inode, deferral)| std::cmp::Reverse((inode, deferral as u8)));
             let Some((inode, deferral)) = wanted.pop() else { return Ok(()) };
@@ -105,6 +113,10 @@ impl Node {
                     continue;
                 }
                 set.0.remove(index);
+            }
+            if set.0.iter().any(|held| self.member.is_called_back(lock_of(Kind::Inode, held.id))) {
+                // It stays for a lock that has to be let go, whose round was waited already.
+                head_start = HOLDERS_HEAD_START;
             }
             let request = patient(Mode::Exclusive).with_deferral(deferral);
             if index < set.0.len() {
@@ -120,7 +132,7 @@ impl Node {
                 }
                 wanted.extend(set.0.drain(index..).map(|held| (held.id, held.deferral)));
             }
-            set.0.push(self.acquire_inode(inode, request).await?);
+            set.0.push(self.acquire_inode(inode, request.with_head_start(head_start)).await?);
         }
     }
 }

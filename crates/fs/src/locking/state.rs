@@ -174,7 +174,8 @@ impl Node {
     ) {
         let recall = PageRecall(state, self.next_number());
         state.page_recalls.borrow_mut().push(recall.1);
-        self.upper.recall_pages(state.id, pages, writable_only).await;
+        let recalled = self.upper.recall_pages(state.id, pages, writable_only);
+        self.recalls.watch((state.id, recall.1), recalled).await;
     }
 
     /// For an answer that was read just now under the inode's lock.

@@ -1,7 +1,8 @@
 //! What a client tells its masters about the callbacks that it has not answered.
 //!
 //! It cannot tell which task waits for what, so any long wait on the node excuses each late answer
-//! that it could explain. That errs towards not fencing, and the master bounds it.
+//! that it could explain. That errs towards not fencing, and the master bounds it. But a node that
+//! knows itself to be hung pleads no waits.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -18,6 +19,7 @@ const PERIOD: Duration = Duration::from_secs(1);
 #[derive(Clone, Default, Hash)]
 pub(super) struct Excuses {
     blocked: Option<Blocked>,
+    is_hung: bool,
     /// By inode.
     slow_hosts: BTreeMap<u64, Incarnation>,
     /// Only of locks that are called back.
@@ -43,6 +45,12 @@ impl Client {
     /// The same for work that was sent to inodes' hosts. It holds up no demote of another inode.
     pub fn set_slow_hosts(&mut self, by_inode: BTreeMap<u64, Incarnation>) {
         self.excuses.slow_hosts = by_inode;
+    }
+
+    /// Says that some of the node's work has stopped for no reason outside it. Whoever it waits for
+    /// may then be waiting for it, so such waits excuse nothing.
+    pub fn set_hung(&mut self, is_hung: bool) {
+        self.excuses.is_hung = is_hung;
     }
 
     /// The work that keeps `lock` here has taken a step. If the lock is called back, and the step
@@ -94,6 +102,9 @@ impl Client {
             || progress.get(&lock).is_some_and(|progress| progress.is_news)
         {
             return Some(Blocked::Working);
+        }
+        if self.excuses.is_hung {
+            return None;
         }
         // A holder may be waiting for anything but that same lock.
         let explains = |other: LockId| match demote_began {

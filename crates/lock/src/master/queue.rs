@@ -1,6 +1,7 @@
 //! What a master keeps, beyond its holders, about a lock that is contended.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use glockworks_runtime::Instant;
 
@@ -27,6 +28,7 @@ pub(super) struct Waiter {
     pub id: RequestId,
     pub ask: Ask,
     pub since: Instant,
+    pub head_start_ms: u16,
     /// The mode that the holders have been told to make room for. Remembering it means that a
     /// thousand holders are gone through once, and not once for each that answers.
     pub announced: Option<Mode>,
@@ -40,7 +42,32 @@ pub(super) struct Callback {
     pub excuse: Option<Blocked>,
 }
 
+impl Waiter {
+    fn age(&self, now: Instant) -> Duration {
+        (now - self.since) + Duration::from_millis(self.head_start_ms.into())
+    }
+}
+
 impl Queue {
+    /// Passes those that are younger, but never the first, for which the way is being cleared. A
+    /// head start is bounded, so in time a waiter is older than all who come.
+    pub fn enter(&mut self, waiter: Waiter, now: Instant) {
+        let age = waiter.age(now);
+        let passed = self.waiters.iter().skip(1).rev().take_while(|other| other.age(now) < age);
+        self.waiters.insert(self.waiters.len() - passed.count(), waiter);
+    }
+
+    pub fn hasten(&mut self, request: (Incarnation, RequestId), head_start_ms: u16, now: Instant) {
+        let place = self.waiters.iter().position(|waiter| (waiter.member, waiter.id) == request);
+        let Some(place @ 1..) = place else { return };
+        let waiter = &mut self.waiters[place];
+        waiter.head_start_ms = waiter.head_start_ms.max(head_start_ms);
+        let age = waiter.age(now);
+        let passed = self.waiters.range(1..place).rev().take_while(|other| other.age(now) < age);
+        let ahead = place - passed.count();
+        self.waiters.make_contiguous()[ahead..=place].rotate_right(1);
+    }
+
     pub fn is_quiet(&self) -> bool {
         self.waiters.is_empty() && self.callbacks.is_empty()
     }

@@ -101,3 +101,28 @@ fn one_tenure_with_nothing_to_write_back_does_not_cost_the_next_its_hold() {
     rig.ask(A, EX);
     assert_eq!(rig.holders(A), [EX]);
 }
+
+/// B, C and D queue in that order, two seconds apart, and D has a head start in its first or its
+/// second request.
+#[test]
+fn a_head_start_passes_younger_requests_but_not_the_first() {
+    for (head_start, expected) in [(1, [B, C, D]), (9, [B, D, C])] {
+        for has_asked_already in [false, true] {
+            let bounce = MasterSettings { policy: HotPolicy::Bounce, ..Default::default() };
+            let mut rig = Rig::with(4, ClientSettings::default(), bounce);
+            rig.hold(A, EX);
+            for node in [B, C] {
+                rig.ask(node, EX);
+                rig.deliver_all();
+                rig.jump(seconds(2));
+            }
+            if has_asked_already {
+                rig.ask(D, EX);
+            }
+            rig.request(D, LOCK, rig.waiting_for(EX).with_head_start(seconds(head_start)));
+            rig.deliver_all();
+            let queue = rig.master().dump(rig.now, 1).remove(0).waiters;
+            assert!(queue.iter().map(|waiter| waiter.member).eq(expected.map(incarnation)));
+        }
+    }
+}

@@ -12,6 +12,9 @@ use glockworks_runtime::Instant;
 /// A thread that takes longer than this is a *straggler*, which no recall waits for.
 pub const USUAL_RECEIPT: Duration = Duration::from_secs(1);
 
+/// Readahead leaves no thread asleep, so the wait for a [`Sleeper`] can be in vain.
+const LONGEST_WAKING: Duration = Duration::from_millis(100);
+
 #[derive(Clone, Copy)]
 pub struct Caller {
     pub thread: u32,
@@ -66,7 +69,7 @@ impl Watch {
     /// The processor time of a thread that may still be inside the call, or `None` if it has ended
     /// or waits for something else.
     fn busy_ticks(&self) -> Option<u64> {
-        let status = read(self.caller.thread, "stat")?;
+        let status = read_about_thread(self.caller.thread, "stat")?;
         let after_name = status.rsplit(|&byte| byte == b')').next()?;
         let mut fields = std::str::from_utf8(after_name).ok()?.split_ascii_whitespace();
         let state = fields.next()?;
@@ -82,13 +85,46 @@ impl Watch {
     }
 }
 
+/// A thread that sleeps until our answer comes, with how often it has been given a processor.
+#[derive(Clone, Copy)]
+pub struct Sleeper {
+    thread: u32,
+    turns: u64,
+    answered: Instant,
+}
+
+impl Sleeper {
+    /// Call just before the answer. This file of `/proc` takes no lock, and so cannot block.
+    pub fn new(thread: u32) -> Option<Self> {
+        let turns = turns_of(thread).filter(|&turns| turns > 0)?;
+        Some(Self { thread, turns, answered: glockworks_runtime::now() })
+    }
+
+    pub fn is_worth_waiting_for(&self) -> bool {
+        self.answered.elapsed() < LONGEST_WAKING
+    }
+
+    /// Blocks until the thread has run, and has had `grace` since.
+    pub fn let_wake(&self, grace: Duration) {
+        while self.is_worth_waiting_for() && turns_of(self.thread) == Some(self.turns) {
+            std::thread::sleep(grace);
+        }
+        std::thread::sleep(grace);
+    }
+}
+
+fn turns_of(thread: u32) -> Option<u64> {
+    let figures = read_about_thread(thread, "schedstat")?;
+    std::str::from_utf8(&figures).ok()?.split_ascii_whitespace().nth(2)?.parse().ok()
+}
+
 pub fn waits_for_a_page(thread: u32) -> bool {
-    read(thread, "wchan").is_some_and(|place| {
+    read_about_thread(thread, "wchan").is_some_and(|place| {
         let place = String::from_utf8_lossy(&place);
         place.contains("folio") || place.contains("page")
     })
 }
 
-fn read(thread: u32, file: &str) -> Option<Vec<u8>> {
+pub fn read_about_thread(thread: u32, file: &str) -> Option<Vec<u8>> {
     std::fs::read(format!("/proc/{thread}/task/{thread}/{file}")).ok()
 }

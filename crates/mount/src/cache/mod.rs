@@ -25,7 +25,7 @@ use nix::errno::Errno;
 use rustc_hash::FxHashMap;
 
 pub use self::barrier::{Barrier, open_node};
-pub use self::callers::Caller;
+pub use self::callers::{Caller, read_about_thread};
 pub use self::changes::Place;
 use self::familiarity::Familiarity;
 pub use self::lapses::Lapsed;

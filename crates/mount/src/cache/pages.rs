@@ -18,12 +18,16 @@ use rangemap::RangeSet;
 use tokio::sync::oneshot;
 
 use super::KernelCache;
+use super::callers::Sleeper;
 use crate::blocking;
 use crate::runs::{overlap, without};
 use crate::supervisor::Listing;
 
 /// Lets the process that faulted on a writable page use it before it goes again.
 const MINIMUM_HOLD: Duration = Duration::from_millis(1);
+/// On a busy machine that can be too short, and a fault then waits all over again, any number of
+/// times. So pages that took this long to come stay until their thread has run.
+const DEAR: Duration = Duration::from_millis(150);
 /// Beyond this many runs, one run that covers them all is remembered instead.
 const MOST_RUNS: usize = 1024;
 
@@ -40,6 +44,8 @@ pub struct Pages {
     writable: RangeSet<u64>,
     /// Writable fills that are still within their minimum hold, and when it ends.
     held: VecDeque<(Range<u64>, Instant)>,
+    /// Who has just been given pages that were [`DEAR`].
+    sleepers: Vec<(Range<u64>, Sleeper)>,
     unanswered_reads: Vec<Range<u64>>,
     pieces: Vec<Piece>,
     waiters: Vec<Waiter>,
@@ -129,14 +135,19 @@ pub struct UnansweredRead {
     cache: Rc<KernelCache>,
     inode: InodeId,
     pages: Range<u64>,
+    arrived: Instant,
     _listing: Listing,
 }
 
 impl UnansweredRead {
     /// The reply will give the kernel all of the pages: it fills those past the end with zeros.
-    pub fn hand_out(self, writable: bool) {
+    pub fn hand_out(self, writable: bool, thread: u32) {
         let cache = &self.cache;
         cache.change_pages(self.inode, |pages| {
+            pages.sleepers.retain(|(_, sleeper)| sleeper.is_worth_waiting_for());
+            if self.arrived.elapsed() >= DEAR {
+                pages.sleepers.extend(Sleeper::new(thread).map(|it| (self.pages.clone(), it)));
+            }
             let runs = if writable { &mut pages.writable } else { &mut pages.read_only };
             runs.insert(self.pages.clone());
             if runs.len() > MOST_RUNS
@@ -179,7 +190,13 @@ impl KernelCache {
             pages.wake_finished();
         });
         let listing = self.link.list_read(inode.0, &read);
-        UnansweredRead { cache: self.shared(), inode, pages: read, _listing: listing }
+        UnansweredRead {
+            cache: self.shared(),
+            inode,
+            pages: read,
+            arrived: now(),
+            _listing: listing,
+        }
     }
 
     /// Whether this incarnation can have handed out such a page to be changed.
@@ -266,17 +283,20 @@ impl KernelCache {
         planned.dedup_by(|next, piece| piece.absorb(next));
         for mut piece in planned {
             piece.notification = Some(self.number());
-            self.notify(inode, piece.clone());
+            let given = pages.sleepers.iter().filter(|(given, _)| overlap(given, &piece.pages));
+            let sleepers = given.map(|&(_, sleeper)| sleeper).filter(Sleeper::is_worth_waiting_for);
+            self.notify(inode, piece.clone(), sleepers.collect());
             pages.pieces.push(piece);
         }
     }
 
-    fn notify(&self, inode: InodeId, piece: Piece) {
+    fn notify(&self, inode: InodeId, piece: Piece, sleepers: Vec<Sleeper>) {
         let Piece { notification, pages, may_be_dirty, not_before, .. } = piece;
         let needs_barrier = may_be_dirty && !self.kernel.get().invalidation_awaits_writeback;
         let barrier = needs_barrier.then(|| self.barrier.clone());
         let (device, node) = (self.device.clone(), self.node_of(inode));
         let notified = blocking::start(move || {
+            sleepers.iter().for_each(|sleeper| sleeper.let_wake(MINIMUM_HOLD));
             std::thread::sleep(not_before - now());
             if device.invalidate_pages(node, pages.clone()).is_ok()
                 && let Some(barrier) = barrier

@@ -8,8 +8,7 @@ use glockworks_fs::interface::{
     AttributeChanges, Attributes, Error, InodeId, NewTime, Operations, PAGE_BYTES, Result,
     Timestamp,
 };
-use glockworks_runtime::{now, timeout, timeout_at};
-use nix::errno::Errno;
+use glockworks_runtime::{now, timeout};
 
 use super::Session;
 use super::call::{Call, Outcome};
@@ -63,7 +62,7 @@ impl<F: Operations> Session<F> {
 
     pub(super) async fn get_attributes(&self, call: &mut Call) -> Outcome {
         if let Some(guard) = self.cache.guard_of(call.inode, call.thread()) {
-            timeout(GUARD_PATIENCE, guard).await.or(Err(Errno::EIO))?;
+            self.deadlines.wait_until(now() + GUARD_PATIENCE, guard).await?;
         }
         if let Some(lapsed) = self.cache.lapsed_in(call.inode) {
             Box::pin(self.see_past(call.inode, lapsed)).await?;
@@ -95,7 +94,7 @@ impl<F: Operations> Session<F> {
             self.filesystem.resolve(directory, name).await == Ok(*child)
         };
         if join_all(names.iter().map(is_right)).await.contains(&false) {
-            timeout_at(patience_ends, expiry).await.or(Err(Errno::EIO))?;
+            self.deadlines.wait_until(patience_ends, expiry).await?;
         }
         Ok(())
     }

@@ -50,7 +50,7 @@ impl<F: Operations> Session<F> {
                 break ([data, Bytes::new()], writable);
             }
         };
-        read.hand_out(writable);
+        read.hand_out(writable, call.thread());
         if writable && !data.is_empty() {
             // A recall that comes meanwhile blocks on the pages, but only until our reply.
             let given = data.len().min(length as usize);

@@ -1,8 +1,10 @@
 //! Serving the kernel's requests from one incarnation of the file system.
 
+mod ages;
 mod attributes;
 mod call;
 mod data;
+mod deadlines;
 mod extended;
 mod handles;
 mod locks;
@@ -17,6 +19,7 @@ use std::rc::Rc;
 use std::task::{Context, Waker};
 use std::time::Duration;
 
+use futures::FutureExt;
 use glockworks_cluster::RecordLocks;
 use glockworks_cluster::observer::{Actor, Errand, Observer};
 use glockworks_fs::interface::{Error, Operations};
@@ -25,7 +28,9 @@ use nix::errno::Errno;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
+use self::ages::Step;
 use self::call::{Call, Failure};
+use self::deadlines::Deadlines;
 pub use self::handles::Handles;
 use self::stale::Retries;
 use self::truncates::Truncates;
@@ -39,6 +44,7 @@ pub struct Session<F> {
     cache: Rc<KernelCache>,
     handles: Rc<RefCell<Handles>>,
     observer: Rc<Observer>,
+    deadlines: Deadlines,
     retries: RefCell<Retries>,
     truncates: RefCell<Truncates>,
     /// By request. Dropping the sender interrupts the wait.
@@ -66,6 +72,7 @@ impl<F: Operations> Session<F> {
             cache,
             handles,
             observer,
+            deadlines: Deadlines::default(),
             retries: RefCell::default(),
             truncates: RefCell::default(),
             lock_waiters: RefCell::default(),
@@ -188,15 +195,21 @@ impl<F: Operations> Session<F> {
     /// Most calls are answered from the node's caches, and never become a task.
     fn start(self: &Rc<Self>, errand: Option<Errand>, work: impl Future<Output = ()> + 'static) {
         let actor = errand.as_ref().map_or(Actor::Node, |errand| Actor::Call(errand.number));
-        let mut work = Box::pin(work);
-        if actor.does(|| work.as_mut().poll(&mut Context::from_waker(Waker::noop()))).is_pending() {
+        let step = errand.as_ref().and_then(Step::of);
+        let head_start = step.map(|step| self.deadlines.asked(step)).unwrap_or_default();
+        let mut work = head_start.given_to(Box::pin(work));
+        if actor.does(|| work.poll_unpin(&mut Context::from_waker(Waker::noop()))).is_pending() {
             let (session, listed) = (Rc::clone(self), errand.map(|it| self.observer.park(it)));
+            let parked = step.and_then(|step| Some((step, self.deadlines.park(step)?)));
             self.parked_count.update(|count| count + 1);
             self.parked.spawn(async move {
                 actor.awaits(work).await;
                 drop(listed);
+                parked.inspect(|&(step, place)| session.deadlines.answered(step, Some(place)));
                 session.parked_count.update(|count| count - 1);
             });
+        } else if let Some(step) = step {
+            self.deadlines.answered(step, None);
         }
     }
 

@@ -63,6 +63,7 @@ impl<F: Operations> Session<F> {
     }
 
     pub(super) fn start_over(&self, thread: u32, stale: Option<InodeId>) -> Errno {
+        self.deadlines.will_start_over(thread);
         let retry = Retry { stale, last_seen: now(), pins_left: MOST_PINS, pinned: Vec::new() };
         let earlier = self.retries.borrow_mut().0.insert(thread, retry);
         for inode in earlier.into_iter().flat_map(|retry| retry.pinned) {

@@ -90,6 +90,28 @@ pub fn calls_on_a_frozen_daemon_end_in_time_even_when_queued_behind_each_other()
     eventually("the mount works again", || File::create(farm.path(0, "folder/later")).is_ok());
 }
 
+pub fn a_call_ends_in_time_though_it_is_several_slow_requests_or_queues_behind_others() {
+    let farm = Farm::start(3);
+    fs::create_dir(farm.path(0, "folder")).unwrap();
+    let names = (0..5).map(|index| format!("contested-{index}"));
+    let winding_path: String = names.clone().map(|name| name + "/../").collect();
+    names.for_each(|name| fs::create_dir(farm.path(0, &name)).unwrap());
+    let started = Instant::now();
+    let outcomes = together(7, |index| {
+        let outcome = match index {
+            // Each holds the directory's kernel lock for one slow lookup.
+            0..5 => fs::create_dir(farm.path(0, &format!("folder/contested-{index}"))),
+            5 => fs::metadata(farm.path(1, &winding_path)).map(drop),
+            // Calls that follow each other do not add up.
+            _ => (0..4).try_for_each(|_| File::open(farm.path(2, "contested-0")).map(drop)),
+        };
+        (outcome.is_ok(), started.elapsed() < Duration::from_secs(30))
+    });
+    let count = |outcome| outcomes[..5].iter().filter(|&&other| other == outcome).count();
+    assert_eq!((count((true, true)), count((false, true))), (3, 2), "{outcomes:?}");
+    assert_eq!(outcomes[5..], [(false, true), (true, false)]);
+}
+
 pub fn a_dead_daemon_leaves_only_errors_and_no_cached_page() {
     let farm = Farm::start(1);
     fs::write(farm.path(0, "file"), [1; PAGE]).unwrap();

@@ -29,6 +29,7 @@ fn run_apart(name: &str) -> Result<(), Failed> {
 
 fn main() {
     let trials = trials![
+        failures::a_call_ends_in_time_though_it_is_several_slow_requests_or_queues_behind_others,
         pages::a_mapped_counter_is_exact,
         pages::mappings_writes_and_cached_reads_agree,
         pages::a_page_filled_for_a_reader_can_be_changed_through_a_later_mapping,

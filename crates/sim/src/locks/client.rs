@@ -116,7 +116,9 @@ impl Client {
             1..10 => Deferral::Accept,
             _ => Deferral::Refuse,
         };
-        Request { mode, wait, deferral, ahead_of_demote: dice.one_in(32) }
+        let ahead_of_demote = dice.one_in(32);
+        let head_start_ms = if ahead_of_demote { 3000 } else { 0 };
+        Request { mode, wait, deferral, ahead_of_demote, head_start_ms }
     }
 
     /// Checks the outcome, whatever it is.

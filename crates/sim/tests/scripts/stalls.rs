@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use glockworks_cluster::timing::LEASE;
+use glockworks_fs::interface::WriteAt;
 use glockworks_sim::devices::Host;
 use glockworks_sim::farm::Fault;
-use glockworks_sim::files::call::Call;
+use glockworks_sim::files::call::{Call, Data};
 use glockworks_sim::world::world;
 
-use crate::stage::{ROOMY, bytes, tell};
+use crate::stage::{ROOMY, bytes, heat, seconds, tell};
 
 const VICTIM: Host = Host::Node(0);
 
@@ -34,6 +35,32 @@ fn costs_under(limit_ms: u64, faults: &'static [Fault]) {
 #[test]
 fn a_node_that_hangs_and_sends_heartbeats_costs_under_ten_seconds() {
     costs_under(8_500, &[Fault::Hang(VICTIM)]);
+}
+
+#[test]
+fn so_does_one_that_hangs_and_then_waits_for_its_own_victim() {
+    tell(ROOMY, async |simulation, [a, b, c]| {
+        let file = a.make_file("file", bytes(1, 8192)).await;
+        heat(file, [&b, &c]).await;
+        a.does(Call::Store(file, 4096, Data(bytes(2, 8)))).await;
+        let hang = simulation.farm.suffer(Fault::Hang(VICTIM), Duration::from_secs(40));
+        // It holds the first page while it waits for the second.
+        let write = async {
+            seconds(1).await;
+            let start = world().now();
+            let outcome = b.mount.call(Call::Write(file, WriteAt::Offset(0), Data(bytes(3, 8192))));
+            let (outcome, waited) = (outcome.await, world().now() - start);
+            assert!(outcome.is_ok(), "it failed after {waited:?}");
+            assert!((2..9).contains(&waited.as_secs()), "it took {waited:?}");
+        };
+        let want_the_first_page = async {
+            world().sleep(Duration::from_millis(1200)).await;
+            _ = a.mount.call(Call::Store(file, 0, Data(bytes(4, 8)))).await;
+        };
+        simulation.farm.alibis.suspect(VICTIM);
+        futures::join!(hang, write, want_the_first_page);
+        simulation.farm.until_whole().await;
+    });
 }
 
 #[test]

@@ -149,6 +149,10 @@ impl Glock {
             context.counters.timeouts += 1;
             return Acquired::Failed(LockError::TimedOut);
         }
+        let head_start_ms = request.head_start_ms;
+        if let (Claim::Asking { id, .. }, 1..) = (self.claim, head_start_ms) {
+            context.tell_master(self.lock, FromGlock::Hasten { id, head_start_ms });
+        }
         self.waiters.push_back(waiter);
         self.wake_by(waiter.deadline(), context);
         self.settle(context);

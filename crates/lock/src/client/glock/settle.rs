@@ -143,7 +143,9 @@ impl Glock {
                     self.forecast = context.handoffs.forecast(self.lock, context.now);
                     let ask = self.looking_ahead(ask);
                     context.counters.requests += 1;
-                    context.tell_master(self.lock, FromGlock::Request { id, ask });
+                    let head_starts = self.waiters.iter().map(|it| it.request.head_start_ms);
+                    let head_start_ms = head_starts.max().unwrap_or(0);
+                    context.tell_master(self.lock, FromGlock::Request { id, ask, head_start_ms });
                 }
             }
             (Mode::Exclusive, wanted) => self.start_demote(wanted, context),

@@ -24,7 +24,7 @@ impl Table {
                 return self.refuse(lock, &waiter, scope);
             }
         }
-        self.queues.entry(lock).or_default().waiters.push_back(waiter);
+        self.queues.entry(lock).or_default().enter(waiter, scope.context.now);
     }
 
     /// Grants all that can be granted, and calls back whoever blocks the rest. It runs after every

@@ -34,10 +34,19 @@ impl Table {
         scope: &mut Scope,
     ) {
         match message {
-            FromGlock::Request { id, ask } => {
+            FromGlock::Request { id, ask, head_start_ms } => {
                 scope.context.counters.requests += 1;
-                let since = scope.context.now;
-                self.submit(lock, Waiter { member, id, ask, since, announced: None }, scope);
+                let (since, announced) = (scope.context.now, None);
+                self.submit(
+                    lock,
+                    Waiter { member, id, ask, since, head_start_ms, announced },
+                    scope,
+                );
+            }
+            FromGlock::Hasten { id, head_start_ms } => {
+                if let Some(queue) = self.queues.get_mut(&lock) {
+                    queue.hasten((member, id), head_start_ms, scope.context.now);
+                }
             }
             FromGlock::Cancel { id } => self.cancel(lock, member, id, scope),
             FromGlock::Demoted { to } => self.lower(lock, member, to, scope),

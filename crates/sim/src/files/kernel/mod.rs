@@ -302,6 +302,7 @@ impl UpperCache for Recalls {
                 let delay = world.sleep(world.dice.delay(LONGEST_RECALL));
                 let recall = async move {
                     delay.await;
+                    kernel.life.unless_hung().await;
                     kernel.drop_pages(id, cached).await;
                 };
                 world.run_in(process, recall).await;

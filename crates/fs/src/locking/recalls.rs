@@ -1,0 +1,90 @@
+//! Telling a recall that has hung in the upper cache from one that is waiting for this node.
+//!
+//! Only two things here can hold up a recall: taking the file's dirty pages, and changing its
+//! size. One that stands still without either has hung. The node's other waits may then be waits
+//! for its own victims, so they must not excuse it to the masters.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use glockworks_runtime::{Instant, now};
+
+use crate::interface::InodeId;
+
+/// Longer than it takes to outlast a name that cannot be expired.
+const HUNG: Duration = Duration::from_secs(3);
+/// Work that is quicker than this holds nothing up.
+const NOTICEABLE: Duration = Duration::from_millis(250);
+
+/// An inode, and a number from [`Node::next_number`](crate::node::Node::next_number).
+type Key = (InodeId, u64);
+
+#[derive(Default)]
+pub(crate) struct Recalls {
+    under_way: RefCell<BTreeMap<Key, Recall>>,
+    /// When each began.
+    hindrances: RefCell<BTreeMap<Key, Instant>>,
+}
+
+struct Recall {
+    moved: Instant,
+    /// Where pages have come down. A program that loops on `msync` must not cover for a hang.
+    offsets: BTreeSet<u64>,
+}
+
+fn all_of(inode: InodeId) -> std::ops::RangeInclusive<Key> {
+    (inode, 0)..=(inode, u64::MAX)
+}
+
+impl Recalls {
+    pub(crate) async fn watch(&self, key: Key, recall: impl Future<Output = ()>) {
+        self.under_way.borrow_mut().insert(key, Recall { moved: now(), offsets: BTreeSet::new() });
+        let _watched = Watched(self, key);
+        recall.await;
+    }
+
+    pub(crate) fn page_came_down(&self, inode: InodeId, offset: u64) {
+        for (_, recall) in self.under_way.borrow_mut().range_mut(all_of(inode)) {
+            if recall.moved.elapsed() >= NOTICEABLE && recall.offsets.insert(offset) {
+                recall.moved = now();
+            }
+        }
+    }
+
+    /// While the result lives, the inode's recalls may be waiting for the caller.
+    pub(crate) fn hinder(&self, key: Key) -> Hindrance<'_> {
+        self.hindrances.borrow_mut().insert(key, now());
+        Hindrance(self, key)
+    }
+
+    pub(crate) fn has_one_hung(&self) -> bool {
+        let hindrances = self.hindrances.borrow();
+        self.under_way.borrow().iter().any(|(&(inode, _), recall)| {
+            let mut began = hindrances.range(all_of(inode)).map(|(_, began)| began);
+            recall.moved.elapsed() >= HUNG && !began.any(|began| began.elapsed() >= NOTICEABLE)
+        })
+    }
+}
+
+struct Watched<'a>(&'a Recalls, Key);
+
+impl Drop for Watched<'_> {
+    fn drop(&mut self) {
+        self.0.under_way.borrow_mut().remove(&self.1);
+    }
+}
+
+pub(crate) struct Hindrance<'a>(&'a Recalls, Key);
+
+impl Drop for Hindrance<'_> {
+    fn drop(&mut self) {
+        let Self(recalls, key) = *self;
+        let began = recalls.hindrances.borrow_mut().remove(&key);
+        for (_, recall) in recalls.under_way.borrow_mut().range_mut(all_of(key.0)) {
+            if began.is_some_and(|began| began.elapsed() >= NOTICEABLE) {
+                recall.moved = now();
+            }
+        }
+    }
+}
