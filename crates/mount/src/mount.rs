@@ -232,10 +232,8 @@ impl Mount {
         let (mount_point, connection) = (self.mount_point.clone(), *connection);
         let was_asked = outcome.is_ok();
         let leave = async {
-            if was_asked {
-                let _already_gone =
-                    blocking::start(move || mount_table::detach(&mount_point, connection)).await;
-            }
+            let detach = move || was_asked.then(|| mount_table::detach(&mount_point, connection));
+            let _anchored_until_left = blocking::start(detach).await;
             tokio::select! {
                 biased;
                 () = membership.fenced() => return Err(MountError::Stop(Error::Fenced)),

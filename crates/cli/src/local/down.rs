@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use nix::sys::signal::Signal;
 
+use super::process::State;
 use super::{Folder, Service, mounts, wait_until_gone};
 use crate::config::FILE_NAME;
 use crate::ownership;
@@ -13,6 +14,8 @@ use crate::wording::some_of;
 
 /// For a node to write back what it has, and leave.
 const UNMOUNT_TIME: Duration = Duration::from_secs(30);
+/// For the kernel to free its cache of a mount, which can hold every name on the volume.
+const FREEING_TIME: Duration = Duration::from_secs(600);
 const EXIT_TIME: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
@@ -46,7 +49,18 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     };
     let serving = alive(|server| matches!(server, Service::Store))
         && alive(|server| matches!(server, Service::Master(_)));
-    let unclean = ask_to_stop(&folder, &nodes, if serving { UNMOUNT_TIME } else { EXIT_TIME });
+    let mut unclean = ask_to_stop(&folder, &nodes, if serving { UNMOUNT_TIME } else { EXIT_TIME });
+    // These have ended, and only the kernel is still at work for them.
+    let mounted = mounts::all()?;
+    let is_exiting = |service: &mut Service| {
+        matches!(*service, Service::Node(node) if !mounted.contains(&folder.mount(node)))
+            && folder.state(*service) == State::Dying
+    };
+    let exiting: Vec<_> = unclean.extract_if(.., |it| serving && is_exiting(it)).collect();
+    if !exiting.is_empty() {
+        eprintln!("Waiting for the kernel to free what it has cached for {}.", some_of(&exiting));
+        wait_until_gone(&mut folder.processes(&exiting), FREEING_TIME);
+    }
     if !unclean.is_empty() {
         eprintln!("Killing {}; the next `up` will replay their journals.", some_of(&unclean));
     }

@@ -1,7 +1,7 @@
 //! Mounting and unmounting, without ever sending a request to the mount itself.
 
 use std::io;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
@@ -80,36 +80,56 @@ fn field_at(path: &Path, position: usize) -> io::Result<Option<String>> {
         .map(|fields| String::from_utf8_lossy(fields[position]).into_owned()))
 }
 
-/// Takes the mount out of the tree, unless another has taken its place. Files that are open keep
-/// it alive, and the last of them may wait for the daemon.
-pub fn detach(path: &Path, connection: u64) -> io::Result<()> {
+/// Keeps a mount in being, in the tree or out of it.
+///
+/// Whoever lets go of a mount last frees all the names and inodes that the kernel has of it. After
+/// a scan of a large volume that takes minutes, so dropping this leaves it to a thread of its own.
+pub struct Anchor(Option<OwnedFd>);
+
+impl Anchor {
+    /// `None` if another mount has taken this one's place.
+    fn at(path: &Path, connection: u64) -> io::Result<Option<Self>> {
+        if connection_at(path)? != Some(connection) {
+            return Ok(None);
+        }
+        let root = nix::fcntl::open(path, OFlag::O_PATH | OFlag::O_CLOEXEC, Mode::empty())?;
+        Ok(Some(Self(Some(root))))
+    }
+}
+
+impl Drop for Anchor {
+    fn drop(&mut self) {
+        let root = self.0.take();
+        let thread = std::thread::Builder::new().name("unmount".into());
+        let _closed_here_otherwise = thread.spawn(move || drop(root));
+    }
+}
+
+/// Takes the mount out of the tree, unless another has taken its place. It is served for as long
+/// as the anchor or an open file keeps it.
+pub fn detach(path: &Path, connection: u64) -> io::Result<Option<Anchor>> {
     unmount(path, connection, MntFlags::MNT_DETACH)
 }
 
 /// As [`detach`], and ends every call on the mount with an error, now and later.
 pub fn abort(path: &Path, connection: u64) -> io::Result<()> {
-    unmount(path, connection, MntFlags::MNT_DETACH | MntFlags::MNT_FORCE)
+    unmount(path, connection, MntFlags::MNT_DETACH | MntFlags::MNT_FORCE).map(drop)
 }
 
 /// Ends every call on the mount with `ENOTCONN`, now and later, but leaves it in place. Without it,
 /// programs would take the bare mount point for an empty volume, and write to the local disk.
 pub fn sever(path: &Path, connection: u64) -> io::Result<()> {
-    if connection_at(path)? != Some(connection) {
-        return Ok(());
-    }
-    // A forced unmount cuts the connection first, and then gives up on a mount that is in use.
-    let _in_use = nix::fcntl::open(path, OFlag::O_PATH | OFlag::O_CLOEXEC, Mode::empty())?;
+    // A forced unmount cuts the connection first, and then gives up on a mount that is anchored.
     match unmount(path, connection, MntFlags::MNT_FORCE) {
         Err(error) if error.kind() == io::ErrorKind::ResourceBusy => Ok(()),
-        outcome => outcome,
+        outcome => outcome.map(drop),
     }
 }
 
-fn unmount(path: &Path, connection: u64, flags: MntFlags) -> io::Result<()> {
-    if connection_at(path)? == Some(connection) {
-        nix::mount::umount2(path, flags)?;
-    }
-    Ok(())
+fn unmount(path: &Path, connection: u64, flags: MntFlags) -> io::Result<Option<Anchor>> {
+    let Some(anchor) = Anchor::at(path, connection)? else { return Ok(None) };
+    nix::mount::umount2(path, flags)?;
+    Ok(Some(anchor))
 }
 
 fn escape(path: &Path) -> Vec<u8> {
