@@ -205,7 +205,7 @@ impl Mount {
         }
         tuning::limit_dirty_bytes(connection, self.dirty_bytes);
         self.cache.kernel.set(kernel);
-        self.cache.link.watch(&self.mount_point, connection);
+        self.cache.link.watch(&self.mount_point, connection).await;
         (self.on_mounted)();
         Ok(Mounted { connection, reader })
     }

@@ -15,10 +15,8 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 #[derive(Serialize, Deserialize)]
 pub enum Order {
-    Watch {
-        mount_point: PathBuf,
-        connection: u64,
-    },
+    /// Look after this mount from now on, and say [`Report::Watching`].
+    Watch { mount_point: PathBuf, connection: u64 },
     /// Treat this request as if you had read it yourself.
     Take(Bytes),
     /// Cover for the daemon, empty the kernel's cache afresh, and say [`Report::Purged`].
@@ -29,6 +27,7 @@ pub enum Order {
 
 #[derive(Serialize, Deserialize)]
 pub enum Report {
+    Watching,
     Covering,
     Purged,
     /// Every call that the daemon had in progress has been failed.

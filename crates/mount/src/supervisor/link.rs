@@ -66,7 +66,9 @@ impl Link {
                     Report::Kept(message) => {
                         state.kept.borrow_mut().extend(Request::parse(message))
                     }
-                    Report::Purged | Report::HandedBack => state.reports_awaited.update(|n| n - 1),
+                    Report::Watching | Report::Purged | Report::HandedBack => {
+                        state.reports_awaited.update(|n| n - 1)
+                    }
                 }
                 state.changed.notify_waiters();
             }
@@ -76,8 +78,13 @@ impl Link {
         Ok(link)
     }
 
-    pub fn watch(&self, mount_point: &Path, connection: u64) {
-        self.order(Order::Watch { mount_point: mount_point.into(), connection });
+    /// Serve nothing until this ends: a daemon that froze before the order had left would have no cover.
+    pub async fn watch(&self, mount_point: &Path, connection: u64) {
+        tokio::select! {
+            biased;
+            () = self.ask(Order::Watch { mount_point: mount_point.into(), connection }) => {}
+            () = self.gone() => {}
+        }
     }
 
     pub fn publish_lease(&self, lease_left: impl FnOnce() -> Duration) {

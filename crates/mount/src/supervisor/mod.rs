@@ -83,6 +83,7 @@ async fn supervise_over(socket: UnixStream, died: impl Future<Output = ()>) -> i
     let Some(Order::Watch { mount_point, connection }) = orders.recv().await else { return Ok(()) };
     let board = Board::open(&board.into())?;
     let mut supervisor = Supervisor { device: device.into(), board, orders, reports };
+    supervisor.report(Report::Watching);
     tokio::select! {
         biased;
         () = died => {}
