@@ -66,6 +66,11 @@ impl Node {
         self.lifetime.ending.raise();
     }
 
+    /// See [`Settings::far_round_trip`]. The disk's distance stands for that of the other machines.
+    pub(crate) fn is_far(&self) -> bool {
+        self.storage.round_trip() >= self.settings.far_round_trip
+    }
+
     /// Greater than all that came before, in this incarnation.
     pub(crate) fn next_number(&self) -> u64 {
         self.lifetime.numbers.update(|number| number + 1);

@@ -1,4 +1,6 @@
-//! How a node's memory is shared out.
+//! How a node's memory is shared out, and when it spends messages to save waits.
+
+use std::time::Duration;
 
 /// An inode's sector, its state, its lock, and the mount's record of it.
 const BYTES_PER_LOCK: usize = 2048;
@@ -6,11 +8,14 @@ const BYTES_PER_LOCK: usize = 2048;
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {
     pub memory_bytes: u64,
+    /// With round trips this long, a guess that may save one is worth a message. Below it are
+    /// processes that share a machine, where the message would cost as much as the wait.
+    pub far_round_trip: Duration,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { memory_bytes: 256 << 20 }
+        Self { memory_bytes: 256 << 20, far_round_trip: Duration::from_micros(250) }
     }
 }
 

@@ -156,6 +156,7 @@ pub enum IfBusy {
     Queue,
     Refuse,
     RefuseAndNudge,
+    RefuseAndAskToShare,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -174,6 +175,10 @@ pub enum ToGlock {
     Nudge,
     /// The lock has changed hands since `Watch`, or nothing holds it up any more.
     Moved,
+    /// Comes just before a deferred grant, and spares its first use a round trip. Only a hint.
+    HostedBy(Incarnation, Tenure),
+    /// Keep the lock only shared, if it has long been idle. May be ignored.
+    Share,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

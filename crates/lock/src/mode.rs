@@ -74,6 +74,8 @@ pub enum Wait {
     Try,
     /// As `Try`, and the holders are asked to drop the lock if they are not using it.
     TryAndNudge,
+    /// As `Try`, and a writer that has long left the lock unused is asked to keep it only shared.
+    TryAndAskToShare,
 }
 
 /// Whether `Deferred` will do in place of the mode asked for.

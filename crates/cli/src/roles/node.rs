@@ -82,7 +82,10 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         }
         let settings = NodeSettings {
             member,
-            filesystem: glockworks_fs::Settings { memory_bytes: config.nodes.memory.0 },
+            filesystem: glockworks_fs::Settings {
+                memory_bytes: config.nodes.memory.0,
+                ..Default::default()
+            },
             mount: MountSettings {
                 mount_point,
                 source: arguments.source.clone(),

@@ -185,6 +185,11 @@ impl Member {
         self.core.locks.client.borrow().tenure(lock).filter(|_| !self.core.is_over())
     }
 
+    /// See [`glockworks_lock::Client::first_host`].
+    pub fn first_host(&self, lock: LockId) -> Option<(Incarnation, Tenure)> {
+        self.core.locks.client.borrow().first_host(lock)
+    }
+
     /// Gives up a cached lock as if it had been called back. It starts when this is called.
     pub fn release(&self, lock: LockId) -> impl Future<Output = ()> + use<> {
         self.core.release(lock)

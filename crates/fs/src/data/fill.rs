@@ -11,10 +11,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join;
 use glockworks_cluster::Mode;
 use glockworks_runtime::{Instant, now};
 
-use super::PAGE;
+use super::{Layout, PAGE};
 use crate::interface::{Error, InodeId, PAGE_BYTES};
 use crate::locking::InodeState;
 use crate::node::Node;
@@ -125,16 +126,33 @@ impl Node {
     ) -> Attempt<Bytes> {
         let mode = if writable { Mode::Exclusive } else { Mode::Shared };
         let held = self.lock(inode, mode).await?;
-        let Some(deferred) = held.deferred() else { return self.read_pages(&held, pages).await };
+        let Some(deferred) = held.deferred() else {
+            return self.read_pages(&held, pages, None).await;
+        };
         deferred.pages.note_fill();
         let (guesses, count) = (&deferred.guesses, pages.end - pages.start);
-        let holders = if count == 1 {
-            let claimed = pages.start..pages.start + guesses.pages_for_fault(pages.start);
-            self.claim_pages(&held, &deferred, claimed, mode).await?
-        } else {
-            let tried = if writable { guesses.pages_for_window(&pages) } else { count };
-            self.try_for_pages(inode, &deferred, pages.start..pages.start + tried, mode).await?
+        let wanted = match count {
+            1 => guesses.pages_for_fault(pages.start),
+            _ if writable => guesses.pages_for_window(&pages),
+            _ => count,
         };
+        let wanted = pages.start..pages.start + wanted;
+        let holders = async {
+            match count {
+                1 => self.claim_pages(&held, &deferred, wanted.clone(), mode).await,
+                _ => self.try_for_pages(inode, &deferred, wanted.clone(), mode).await,
+            }
+        };
+        // The host can say where the pages are while the master is being asked for their locks.
+        let saves_a_trip = self.is_far()
+            && !deferred.is_host()
+            && !deferred.pages.has_all(wanted.clone())
+            && !guesses.ready.borrow().pages().contains(&pages.start);
+        let foreseen = async {
+            if saves_a_trip { self.layout_of(&held, wanted.clone()).await.ok() } else { None }
+        };
+        let (holders, foreseen) = join(holders, foreseen).await;
+        let holders = holders?;
         if (holders.len() as u64) < count {
             return Err(Error::OnePageAtATime.into());
         }
@@ -142,8 +160,8 @@ impl Node {
             return Ok(ready);
         }
         let spoilings = guesses.spoilings.get();
-        let mut rest =
-            self.read_pages(&held, pages.start..pages.start + holders.len() as u64).await?;
+        let locked = pages.start..pages.start + holders.len() as u64;
+        let mut rest = self.read_pages(&held, locked, foreseen).await?;
         let wanted = rest.split_to(rest.len().min(count as usize * PAGE));
         if guesses.spoilings.get() == spoilings && !rest.is_empty() {
             guesses.ready.replace(Ready { first: pages.end, data: rest });
@@ -151,9 +169,17 @@ impl Node {
         Ok(wanted)
     }
 
-    async fn read_pages(self: &Rc<Self>, state: &InodeState, pages: Range<u64>) -> Attempt<Bytes> {
+    async fn read_pages(
+        self: &Rc<Self>,
+        state: &InodeState,
+        pages: Range<u64>,
+        foreseen: Option<Layout>,
+    ) -> Attempt<Bytes> {
         let length = (pages.end - pages.start) * PAGE_BYTES;
-        let data = self.read_locked(state, pages.start * PAGE_BYTES, length).await?;
+        let data = match state.deferred().zip(foreseen) {
+            Some((deferred, layout)) => self.read_foreseen((state, &deferred), pages, layout).await,
+            None => self.read_locked(state, pages.start * PAGE_BYTES, length).await,
+        }?;
         // Pages have no timeout, so they must not be handed out after the lease has lapsed.
         self.confirm_lease().await;
         Ok(data)

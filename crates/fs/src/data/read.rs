@@ -4,13 +4,13 @@ use std::ops::{ControlFlow, Range};
 use std::rc::Rc;
 
 use bytes::{Bytes, BytesMut};
-use futures::future::try_join_all;
+use futures::future::{join, try_join_all};
 use glockworks_cluster::Mode;
 use glockworks_format::{Run, extents, inline};
 use serde::{Deserialize, Serialize};
 
 use super::{pages_of, regular_file};
-use crate::hosting::{Site, Work, answer};
+use crate::hosting::{Deferred, Site, Work, answer};
 use crate::interface::{Error, InodeId, PAGE_BYTES, Result, Seek};
 use crate::locking::{ALL_PAGES, InodeState};
 use crate::node::Node;
@@ -22,12 +22,31 @@ use crate::storage::{Step, Transaction, View};
 const HOSTED_READ_BYTES_MAX: u32 = 64 << 10;
 
 /// Where some pages of a file are. What is in no run reads as zeros.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Layout {
     size: u64,
     inline: Bytes,
     /// The first page, the first block, and how many.
     runs: Vec<(u64, u64, u32)>,
+}
+
+impl Layout {
+    /// The part for `pages`, as if the file ended with them. The first must be the one located.
+    fn cut_to(mut self, pages: &Range<u64>) -> Self {
+        self.size = self.size.min(pages.end.saturating_mul(PAGE_BYTES));
+        self.runs.retain(|&(page, ..)| page < pages.end);
+        if let Some((page, _, length)) = self.runs.last_mut() {
+            *length = (pages.end - *page).min((*length).into()) as u32;
+        }
+        self
+    }
+
+    /// Whether all of `pages` have their blocks, and lie wholly within the file. That stays so for
+    /// as long as the inode is deferred: a host neither moves nor frees data, nor shortens a file.
+    fn is_final(&self, pages: &Range<u64>) -> bool {
+        let written: u64 = self.runs.iter().map(|&(.., length)| u64::from(length)).sum();
+        written == pages.end - pages.start && self.size / PAGE_BYTES >= pages.end
+    }
 }
 
 pub(crate) fn locate(reading: &mut Transaction, inode: InodeId, pages: Range<u64>) -> Step<Layout> {
@@ -78,9 +97,38 @@ impl Node {
         if let Some(deferred) = state.deferred() {
             deferred.outbox.drain().await;
         }
-        let pages = pages_of(offset, length as usize);
-        let layout = answer!(Layout, self.perform(state, Work::Locate(pages)).await?);
+        let layout = self.layout_of(state, pages_of(offset, length as usize)).await?;
         Ok(self.fetch(layout, offset, length).await?)
+    }
+
+    pub(super) async fn layout_of(
+        self: &Rc<Self>,
+        state: &InodeState,
+        pages: Range<u64>,
+    ) -> Attempt<Layout> {
+        Ok(answer!(Layout, self.perform(state, Work::Locate(pages)).await?))
+    }
+
+    /// As [`Self::read_locked`], given where the pages were before their locks came. Their last
+    /// holder may have filled a hole since, so the host is asked again, but beside the disk.
+    pub(super) async fn read_foreseen(
+        self: &Rc<Self>,
+        (state, deferred): (&InodeState, &Deferred),
+        pages: Range<u64>,
+        foreseen: Layout,
+    ) -> Attempt<Bytes> {
+        deferred.outbox.drain().await;
+        let (offset, length) = (pages.start * PAGE_BYTES, (pages.end - pages.start) * PAGE_BYTES);
+        let foreseen = foreseen.cut_to(&pages);
+        if foreseen.is_final(&pages) {
+            return Ok(self.fetch(foreseen, offset, length).await?);
+        }
+        let early = self.fetch(foreseen.clone(), offset, length);
+        let (early, layout) = join(early, self.layout_of(state, pages.clone())).await;
+        match layout?.cut_to(&pages) {
+            layout if layout == foreseen => Ok(early?),
+            layout => Ok(self.fetch(layout, offset, length).await?),
+        }
     }
 
     pub(crate) async fn read(

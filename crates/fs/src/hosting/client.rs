@@ -141,6 +141,9 @@ impl Node {
             return Ok(host);
         }
         let _alone = deferred.finding_host.lock().await;
+        if !deferred.has_looked_for_host.replace(true) && !deferred.is_host() {
+            deferred.host.set(self.member.first_host(lock_of(Kind::Inode, inode)));
+        }
         loop {
             if let Some(host) = known() {
                 return Ok(host);

@@ -43,6 +43,8 @@ pub(crate) struct Deferred {
     /// The other node that was host when last heard of.
     host: Cell<Option<(Incarnation, Tenure)>>,
     finding_host: Mutex<()>,
+    /// The host that came with the grant is worth trying only once.
+    has_looked_for_host: Cell<bool>,
     /// Set while this node is the host and is not resigning.
     tenure: Cell<Option<Tenure>>,
     at_work: Turnstile,
@@ -65,6 +67,7 @@ impl Deferred {
         Self {
             host: Cell::default(),
             finding_host: Mutex::default(),
+            has_looked_for_host: Cell::default(),
             tenure: Cell::default(),
             at_work: Turnstile::default(),
             activity: Activity::new(),

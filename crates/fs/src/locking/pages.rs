@@ -29,6 +29,11 @@ impl PageLocks {
     pub(crate) fn note_fill(&self) {
         self.has_filled.set(true);
     }
+
+    /// In some mode.
+    pub(crate) fn has_all(&self, pages: Range<u64>) -> bool {
+        self.cached.borrow().range(pages.clone()).count() as u64 == pages.end - pages.start
+    }
 }
 
 fn page_lock(inode: InodeId, page: u64) -> LockId {

@@ -6,14 +6,21 @@
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
+use glockworks_cluster::{Deferral, Mode, Request, Wait};
+use glockworks_runtime::timeout;
 use smallvec::SmallVec;
 
 use super::Child;
 use crate::interface::InodeId;
 use crate::locking::{InodeState, LockSet};
 use crate::node::Node;
+use crate::setback::Attempt;
+
+/// A mere guess must not keep a directory's lock for long, nor get as far as replacing its host.
+const GUESS_PATIENCE: Duration = Duration::from_millis(90);
 
 #[derive(Default)]
 pub(crate) struct KnownName {
@@ -82,6 +89,33 @@ impl Node {
         let name = Bytes::copy_from_slice(name);
         deferred.name_hints.borrow_mut().insert(name.clone(), child.inode);
         state.name.known.replace(Some((parent.id, name, child)));
+    }
+
+    /// A name that was found before its inode's lock came cannot be kept. A hot file will be wanted
+    /// again, so this finds it once more now, while no caller is waiting.
+    pub(super) fn find_again_soon(self: &Rc<Self>, parent: InodeId, name: &[u8], child: Child) {
+        let (node, name) = (Rc::clone(self), Bytes::copy_from_slice(name));
+        self.tasks.spawn(async move {
+            let _only_a_guess =
+                timeout(GUESS_PATIENCE, node.find_again(parent, &name, child)).await;
+        });
+    }
+
+    async fn find_again(
+        self: &Rc<Self>,
+        parent: InodeId,
+        name: &[u8],
+        child: Child,
+    ) -> Attempt<()> {
+        let attempt = Request::new(Mode::Shared, Wait::Try).with_deferral(Deferral::Accept);
+        let directory = self.acquire_inode(parent, attempt).await?;
+        let asked_at = self.next_number();
+        if self.find(&directory, name).await? == Some(child)
+            && self.acquire_inode(child.inode, attempt).await?.name.is_steady_since(asked_at)
+        {
+            self.remember_name(&directory, name, child);
+        }
+        Ok(())
     }
 
     pub(crate) fn forget_name(&self, state: &InodeState) {

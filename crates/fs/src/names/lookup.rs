@@ -66,6 +66,8 @@ impl Node {
             let is_steady = held.name.is_steady_since(asked_at);
             if is_steady {
                 self.remember_name(&directory, name, child);
+            } else if held.is_deferred() && directory.is_deferred() && self.is_far() {
+                self.find_again_soon(parent, name, child);
             }
             let mut entry =
                 self.cacheable_name(&directory, Some(self.cacheable_attributes(&held, attributes)));

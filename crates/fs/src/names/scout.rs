@@ -7,20 +7,29 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
+use std::time::Duration;
 
 use futures::future::join_all;
-use glockworks_cluster::{Mode, Request, Wait};
+use glockworks_cluster::{LockError, Mode, Request, Wait};
+use glockworks_runtime::sleep;
 
 use super::entries;
+use crate::attributes::is_directory;
 use crate::interface::InodeId;
-use crate::locking::InodeState;
+use crate::locking::{Held, InodeState};
 use crate::node::Node;
 use crate::setback::Attempt;
 use crate::storage::View;
 
 const BATCH: usize = 256;
+/// So many short names fit in one block.
+const FEW_NAMES: u64 = 64;
 /// So many inodes in a batch cost about as much processor time as one that is fetched alone.
 const BATCHED_PER_MISS: u32 = 6;
+/// About the processor time for one inode in a batch, on all the machines that have a part in it.
+const BATCHED_COST: Duration = Duration::from_micros(25);
+/// A writer needs about three to put its inodes in place and say so, and few are the quickest.
+const ROUND_TRIPS_TO_SHARE: u32 = 8;
 
 #[derive(Default)]
 pub(crate) struct Scout {
@@ -36,9 +45,14 @@ pub(crate) struct Scout {
 impl Scout {
     /// Without a listing to go by, a batch waits until the misses have cost as much as it will.
     /// Sooner, and a farm that starts on a new library spends its first seconds on guesses.
-    fn misses_worth_a_batch(&self) -> u32 {
+    ///
+    /// A miss costs processor time, but far from the disk it is its two round trips that count.
+    fn misses_worth_a_batch(&self, node: &Node) -> u32 {
         let entries = if self.is_listed.get() { 0 } else { self.entries.get().min(BATCH as u64) };
-        (entries as u32 / BATCHED_PER_MISS).max(2)
+        let by_work = (entries as u32 / BATCHED_PER_MISS).max(2);
+        let by_wait =
+            (BATCHED_COST * entries as u32).div_duration_f32(2 * node.storage.round_trip());
+        if node.is_far() { (by_wait as u32).clamp(1, by_work) } else { by_work }
     }
 
     pub(super) fn note_listing(&self, position: u64) {
@@ -57,7 +71,8 @@ impl Node {
             return;
         }
         scout.misses.update(|misses| misses + 1);
-        if scout.misses.get() < scout.misses_worth_a_batch() << scout.passes.get().min(16) {
+        let worth_a_batch = scout.misses_worth_a_batch(self);
+        if scout.misses.get() < worth_a_batch << scout.passes.get().min(16) {
             return;
         }
         scout.misses.set(0);
@@ -94,16 +109,39 @@ impl Node {
         let fetch = async |inode: InodeId| {
             let held = match is_a_walk {
                 true => self.lock(inode, Mode::Shared).await?,
-                false => self.acquire_inode(inode, attempt).await?,
+                false => self.try_neighbour(inode).await?,
             };
             if held.is_deferred() {
                 return Ok(());
             }
-            self.inspect(View::Current, |reading| reading.inode(inode).map(drop)).await
+            self.inspect(View::Current, |reading| {
+                // A small directory's first lookup would wait once more, for its names.
+                let stored = reading.inode(inode)?;
+                if is_directory(&stored) && (1..=FEW_NAMES).contains(&stored.entries.get()) {
+                    entries::list(reading, inode, 2, 1)?;
+                }
+                Ok(())
+            })
+            .await
         };
         let unknown = listed.iter().filter(|entry| self.inodes.get(entry.inode).is_none());
         join_all(unknown.map(|entry| fetch(entry.inode))).await;
         Ok(())
+    }
+
+    /// Whoever wrote a file keeps its lock until it is asked, and then the asker waits for two more
+    /// round trips. Where those are long, the writers that have finished are asked all at once.
+    async fn try_neighbour(&self, inode: InodeId) -> Result<Held, LockError> {
+        if self.is_far() {
+            let plea = Request::new(Mode::Shared, Wait::TryAndAskToShare);
+            match self.acquire_inode(inode, plea).await {
+                Err(LockError::WouldBlock { holder: Some(_) }) => {
+                    sleep(self.storage.round_trip() * ROUND_TRIPS_TO_SHARE).await;
+                }
+                outcome => return outcome,
+            }
+        }
+        self.acquire_inode(inode, Request::new(Mode::Shared, Wait::Try)).await
     }
 
     /// Small enough that a guess cannot push what is really in use out of the cache.

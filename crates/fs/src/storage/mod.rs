@@ -12,6 +12,7 @@ mod transaction;
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use futures::FutureExt;
@@ -20,6 +21,7 @@ use glockworks_disk::{Disk, DiskError};
 use glockworks_format::{
     BLOCK_BYTES, BlockKind, Damage, Geometry, Inode, Place, Run, SUPERBLOCK_BYTES,
 };
+use glockworks_runtime::{Instant, now};
 
 use self::buffer::DataBuffer;
 use self::cache::Cache;
@@ -84,6 +86,7 @@ pub(crate) struct Storage {
     /// Raised when a commit is sealed, and when it is durable.
     progress: Signal,
     stopped: Cell<bool>,
+    quickest_load: Cell<Option<Duration>>,
 }
 
 impl Storage {
@@ -102,11 +105,18 @@ impl Storage {
             demanded: Signal::default(),
             progress: Signal::default(),
             stopped: Cell::new(false),
+            quickest_load: Cell::default(),
         }
     }
 
     pub(crate) fn latest_geometry(&self) -> Geometry {
         self.latest_geometry.get()
+    }
+
+    /// The least that a block has taken to come from the disk. Unlike a mean, this does not rise
+    /// when the disk or this node is busy, so it can safely decide how much to ask of them.
+    pub(crate) fn round_trip(&self) -> Duration {
+        self.quickest_load.get().unwrap_or_default()
     }
 
     pub(crate) async fn notice_growth(&self) -> Result<()> {
@@ -250,9 +260,17 @@ impl Storage {
     /// Brings a metadata block into the cache, or at least gives cause to try again.
     pub(crate) async fn load(&self, place: Place) -> Result<()> {
         let length = self.geometry.length_of(place.kind);
-        let start = || self.start_loading(place.address, length);
+        let mut asked_at = None;
+        let start = || {
+            asked_at = Some(now());
+            self.start_loading(place.address, length)
+        };
         let loading = self.cache.borrow_mut().join_load(place, start);
-        let outcome = match loading.clone().await {
+        let loaded = loading.clone().await;
+        if let Some(took) = asked_at.filter(|_| loaded.is_ok()).map(Instant::elapsed) {
+            self.quickest_load.update(|quickest| Some(quickest.unwrap_or(took).min(took)));
+        }
+        let outcome = match loaded {
             Ok(block) => self.verify(&block, place).await.map(|verdict| (block, verdict)),
             Err(error) => Err(error.into()),
         };

@@ -22,7 +22,8 @@ use self::records::Records;
 use crate::message::{Report, Session};
 use crate::records::RecordResult;
 use crate::{
-    LockError, LockId, MasterId, Mode, Request, ShardId, Tenure, Ticket, ToClient, ToMaster,
+    Incarnation, LockError, LockId, MasterId, Mode, Request, ShardId, Tenure, Ticket, ToClient,
+    ToMaster,
 };
 
 /// How many busy glocks one event may step over while it looks for one to evict.
@@ -37,6 +38,8 @@ pub struct ClientSettings {
     /// A wait that times out after at least this long makes later ones fail at once, until the
     /// lock moves. A shorter one says more about the caller's patience than about the lock.
     pub stuck_after: Duration,
+    /// An exclusive lock that has been idle for this long is shared for the mere asking.
+    pub share_after: Duration,
     /// Whether to emit [`ClientAction::ModeChanged`].
     pub trace_modes: bool,
 }
@@ -47,6 +50,7 @@ impl Default for ClientSettings {
             max_cached_locks: 100_000,
             max_hold: Duration::from_millis(200),
             stuck_after: Duration::from_secs(5),
+            share_after: Duration::from_secs(1),
             trace_modes: false,
         }
     }
@@ -235,6 +239,11 @@ impl Client {
 
     pub fn tenure(&self, lock: LockId) -> Option<Tenure> {
         Some(self.glocks.get(&lock)?.held()?.tenure)
+    }
+
+    /// The inode's host when its lock was granted deferred, if it had one. It may have changed since.
+    pub fn first_host(&self, lock: LockId) -> Option<(Incarnation, Tenure)> {
+        self.glocks.get(&lock)?.first_host()
     }
 
     /// Whether another node is waiting for this one to give up the lock, or some of it.

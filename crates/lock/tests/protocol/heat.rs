@@ -1,7 +1,7 @@
 //! When a lock stops moving and is deferred instead.
 
 use glockworks_lock::Deferral::{Accept, Cool, Refuse};
-use glockworks_lock::{ClientSettings, Deferral, HotPolicy, MasterSettings, Mode};
+use glockworks_lock::{ClientSettings, Deferral, HotPolicy, Kind, LockId, MasterSettings, Mode};
 
 use crate::rig::*;
 
@@ -24,6 +24,19 @@ fn the_second_handoff_between_writers_defers() {
     assert_eq!(take_turns(&mut rig), [EX, EX, DF, DF]);
     rig.pass(seconds(10));
     assert_eq!(touch(&mut rig, C, SH, Accept), DF, "for as long as anyone holds it so");
+    rig.finish();
+}
+
+#[test]
+fn a_deferred_grant_names_the_host() {
+    let mut rig = Rig::new(3);
+    take_turns(&mut rig);
+    let host_lock = LockId { kind: Kind::Host, ..LOCK };
+    rig.cache(B, host_lock, EX);
+    touch(&mut rig, C, SH, Accept);
+    let host = rig.nodes[B].client.tenure(host_lock).map(|tenure| (incarnation(B), tenure));
+    assert_eq!([A, C].map(|node| rig.nodes[node].client.first_host(LOCK)), [None, host]);
+    assert!(host.is_some());
     rig.finish();
 }
 

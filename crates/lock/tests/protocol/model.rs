@@ -241,7 +241,11 @@ impl Search<'_> {
 }
 
 fn first_state(bounds: &Bounds) -> State {
-    let settings = ClientSettings { max_hold: bounds.max_hold, ..ClientSettings::default() };
+    let settings = ClientSettings {
+        max_hold: bounds.max_hold,
+        share_after: Duration::ZERO,
+        ..ClientSettings::default()
+    };
     let mut rig = Rig::with(bounds.start.len(), settings, MasterSettings::default());
     for (node, &mode) in bounds.start.iter().enumerate().filter(|&(_, &mode)| mode != UN) {
         rig.cache(node, LOCK, mode);
@@ -275,6 +279,7 @@ const COOL: Call = Call::Acquire(patiently(EX).with_deferral(Deferral::Cool));
 const AHEAD: Call = Call::Acquire(patiently(SH).ahead_of_demote());
 const TRY: Call = Call::Acquire(Request::new(EX, Wait::Try));
 const NUDGE: Call = Call::Acquire(Request::new(EX, Wait::TryAndNudge));
+const SHARE: Call = Call::Acquire(Request::new(SH, Wait::TryAndAskToShare));
 
 const RECORDS: &[Call] = &[
     Call::Record(wait(Write, bytes(0, 0))),
@@ -328,6 +333,13 @@ fn deferral() {
 fn tries_and_holders_ahead_of_a_demote() {
     let menu = &[WRITE, TRY, NUDGE, AHEAD, Call::Release];
     check(&Bounds { menu, failures: &[Failure::Reset(A), Failure::Expire(A)], ..BASE });
+}
+
+#[test]
+fn sharing_for_the_asking() {
+    let (menu, failures) =
+        (&[WRITE, SHARE, Call::Release], &[Failure::Reset(A), Failure::MasterCrashes]);
+    check(&Bounds { start: &[EX, UN], menu, failures, ..BASE });
 }
 
 #[test]

@@ -268,6 +268,19 @@ fn demoter_evicts() {
 }
 
 #[test]
+fn only_a_writer_that_has_finished_shares_for_the_asking() {
+    let mut rig = Rig::new(2);
+    rig.cache(A, LOCK, EX);
+    for (rest, left_with) in [(0, EX), (2, SH)] {
+        rig.pass(seconds(rest));
+        rig.request(B, LOCK, Request::new(SH, Wait::TryAndAskToShare));
+        rig.run();
+        assert_eq!([A, B].map(|node| rig.mode(node)), [left_with, UN]);
+    }
+    rig.finish();
+}
+
+#[test]
 fn unlinked_but_open() {
     let open = LockId::new(Kind::Open, LOCK.object, 0);
     let try_to_delete = |rig: &mut Rig| {

@@ -113,7 +113,7 @@ impl Simulation {
 
     async fn prepare(shape: Shape) -> Rc<Self> {
         note(format_args!("{shape:?}"));
-        let settings = Settings { memory_bytes: shape.memory_bytes };
+        let settings = Settings { memory_bytes: shape.memory_bytes, ..Settings::default() };
         let plan = Plan {
             nodes: shape.nodes,
             masters: 3,

@@ -43,14 +43,17 @@ impl Mount {
     /// Serves until the incarnation is fenced, or has left.
     pub(super) async fn run(simulation: Rc<Simulation>, member: Rc<Member>, life: Rc<Life>) {
         let odds = Rc::clone(&simulation.odds_of_timeout);
-        let kernel =
-            match Kernel::mount(Rc::clone(&member), Rc::clone(&life), simulation.settings, odds)
-                .await
-            {
-                Ok(kernel) => kernel,
-                Err(StartError::Failed(Error::Damaged(damage))) => panic!("cannot mount: {damage}"),
-                Err(error) => return member.give_up(&format!("cannot mount: {error}")),
-            };
+        // The quickest of many simulated delays is always short, so half the nodes are told.
+        let mut settings = simulation.settings;
+        if member.slot().is_multiple_of(2) {
+            settings.far_round_trip = Duration::ZERO;
+        }
+        let kernel = match Kernel::mount(Rc::clone(&member), Rc::clone(&life), settings, odds).await
+        {
+            Ok(kernel) => kernel,
+            Err(StartError::Failed(Error::Damaged(damage))) => panic!("cannot mount: {damage}"),
+            Err(error) => return member.give_up(&format!("cannot mount: {error}")),
+        };
         simulation.root.set(kernel.filesystem().root());
         let (farm, calls_under_way) = (Rc::clone(&simulation.farm), Cell::new(0));
         let (is_up, can_fill) = (Cell::new(true), simulation.shape.volume.is_tiny());

@@ -107,6 +107,7 @@ impl Client {
             0 => Wait::Try,
             1 => Wait::TryAndNudge,
             2 => Wait::Until(now() + dice.delay(Duration::from_millis(20))),
+            3 => Wait::TryAndAskToShare,
             _ => patiently(),
         };
         let mode = dice.pick(&MODES);

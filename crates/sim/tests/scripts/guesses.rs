@@ -5,7 +5,7 @@ use std::time::Duration;
 use glockworks_fs::interface::PAGE_BYTES;
 use glockworks_sim::devices::Host;
 use glockworks_sim::files::Shape;
-use glockworks_sim::files::call::{Call, Name};
+use glockworks_sim::files::call::{Call, Data, Name};
 use glockworks_sim::world::world;
 
 use crate::stage::{Node, ROOMY, bytes, heat, tell};
@@ -34,6 +34,23 @@ fn claimed_pages_show_later_writes_from_any_node() {
                     b.write(file, offset + 2 * PAGE_BYTES + 8, bytes(1, 1)).await;
                 }
             }
+        }
+    });
+}
+
+#[test]
+fn a_hole_that_is_filled_while_its_lock_is_on_the_way_does_not_read_as_zeros() {
+    tell(ROOMY, async |_, [a, b, c]| {
+        let file = a.make_file("sparse", bytes(0, 1)).await;
+        a.does(Call::Truncate(file, 16 * PAGES * PAGE_BYTES)).await;
+        heat(file, [&a, &b]).await;
+        // Some of the nodes are far from the disk, and any of them may be the host.
+        for (turn, pair) in [[&a, &b], [&b, &c], [&c, &a]].iter().cycle().take(9).enumerate() {
+            let offset = (turn as u64 + 1) * PAGES * PAGE_BYTES;
+            pair[0].does(Call::Open(file)).await;
+            pair[0].does(Call::Store(file, offset, Data(bytes(7, 1)))).await;
+            assert_eq!(pair[1].word(file, offset).await, 7);
+            pair[0].does(Call::Close(file)).await;
         }
     });
 }

@@ -15,7 +15,9 @@ use super::context::Context;
 use super::hold::Forecast;
 use super::{Acquired, ClientAction, GlockDump, LocalWaiterDump};
 use crate::message::{Ask, FromGlock, Held, IfBusy, Outcome, ToGlock};
-use crate::{DEFAULT_WAIT, LockError, LockId, Mode, Request, RequestId, Tenure, Ticket, Wait};
+use crate::{
+    DEFAULT_WAIT, Incarnation, LockError, LockId, Mode, Request, RequestId, Tenure, Ticket, Wait,
+};
 
 #[derive(Clone, Debug, Hash)]
 pub(super) struct Glock {
@@ -24,9 +26,13 @@ pub(super) struct Glock {
     /// the master has on record.
     mode: Mode,
     tenure: Tenure,
+    /// Who had the host lock when this one was granted deferred. Boxed, since few locks ever are.
+    first_host: Option<Box<(Incarnation, Tenure)>>,
     granted_at: Instant,
     /// When the grant's first holder left. It had to fill the caches, so the hold starts only then.
     warm_at: Option<Instant>,
+    /// When the last holder left.
+    used_at: Instant,
     /// There has been an exclusive holder since the lock was last given away.
     wrote: bool,
     holders: u32,
@@ -93,7 +99,7 @@ impl Waiter {
     fn deadline(&self) -> Instant {
         match self.request.wait {
             Wait::Until(deadline) => deadline,
-            Wait::Try | Wait::TryAndNudge => self.since + DEFAULT_WAIT,
+            Wait::Try | Wait::TryAndNudge | Wait::TryAndAskToShare => self.since + DEFAULT_WAIT,
         }
     }
 
@@ -102,6 +108,7 @@ impl Waiter {
             Wait::Until(_) => IfBusy::Queue,
             Wait::Try => IfBusy::Refuse,
             Wait::TryAndNudge => IfBusy::RefuseAndNudge,
+            Wait::TryAndAskToShare => IfBusy::RefuseAndAskToShare,
         };
         Ask { mode: self.request.mode, deferral: self.request.deferral, if_busy }
     }
@@ -113,8 +120,10 @@ impl Glock {
             lock,
             mode: Mode::Unlocked,
             tenure: Tenure::default(),
+            first_host: None,
             granted_at: Instant::ORIGIN,
             warm_at: None,
+            used_at: Instant::ORIGIN,
             wrote: false,
             holders: 0,
             holders_mode: Mode::Unlocked,
@@ -172,6 +181,7 @@ impl Glock {
         self.holders = self.holders.checked_sub(1).expect("a holder left twice");
         self.warm_at.get_or_insert(context.now.min(self.granted_at + self.forecast.warm_up()));
         if self.holders == 0 {
+            self.used_at = context.now;
             self.stuck = false;
             self.settle(context);
         }
@@ -181,6 +191,7 @@ impl Glock {
         let Demote { to, started } = self.demote.take().expect("no demote was asked for");
         context.departing -= usize::from(to == Mode::Unlocked);
         self.set_mode(to, context);
+        self.first_host = None;
         context.tell_master(self.lock, FromGlock::Demoted { to });
         let wrote = (to == Mode::Unlocked).then(|| std::mem::take(&mut self.wrote));
         // The recall may have deepened while the demote ran. If so, it stands.
@@ -220,8 +231,12 @@ impl Glock {
             ToGlock::Outcome { id, outcome } => self.on_outcome(id, outcome, context),
             ToGlock::Callback { to, waiting } => self.on_callback(to, waiting, context),
             ToGlock::Nudge if self.is_idle() => self.evict(context),
-            ToGlock::Nudge => {}
+            ToGlock::Share if self.is_left_alone(context) => {
+                self.recall_to(Mode::Shared, Duration::ZERO);
+            }
+            ToGlock::Nudge | ToGlock::Share => {}
             ToGlock::Moved => self.stuck = false,
+            ToGlock::HostedBy(host, tenure) => self.first_host = Some(Box::new((host, tenure))),
         }
         self.settle(context);
     }
@@ -348,6 +363,10 @@ impl Glock {
         self.mode
     }
 
+    pub fn first_host(&self) -> Option<(Incarnation, Tenure)> {
+        self.first_host.as_deref().copied()
+    }
+
     pub fn held(&self) -> Option<Held> {
         let Self { lock, mode, tenure, .. } = *self;
         (mode != Mode::Unlocked).then_some(Held { lock, mode, tenure })
@@ -360,6 +379,13 @@ impl Glock {
             && self.claim == Claim::None
             && self.recall.is_none()
             && self.demote.is_none()
+    }
+
+    /// Its writer seems to have finished. One that has not would soon have to take the lock back.
+    fn is_left_alone(&self, context: &Context) -> bool {
+        self.mode == Mode::Exclusive
+            && self.is_idle()
+            && context.now - self.used_at >= context.settings.share_after
     }
 
     pub fn demoting_since(&self) -> Option<Instant> {

@@ -4,7 +4,7 @@ use super::Table;
 use crate::master::peers::Scope;
 use crate::master::queue::{Queue, Waiter};
 use crate::message::{Held, IfBusy, Outcome, ToGlock};
-use crate::{Deferral, LockId, Mode};
+use crate::{Deferral, Kind, LockId, Mode};
 
 impl Table {
     /// Answers a new request at once if it can, and otherwise queues it.
@@ -120,6 +120,12 @@ impl Table {
         let Waiter { member, id, .. } = *waiter;
         self.record_holder(member, Held { lock, mode, tenure: id }, scope);
         scope.context.counters.grants += 1;
+        if mode == Mode::Deferred
+            && let Some(hosts) = self.held.get(&LockId { kind: Kind::Host, ..lock })
+            && let Some((host, tenure)) = hosts.iter().find(|&(host, _)| host != member)
+        {
+            scope.tell(member, lock, ToGlock::HostedBy(host, tenure));
+        }
         scope.tell(member, lock, ToGlock::Outcome { id, outcome: Outcome::Granted(mode) });
     }
 
@@ -127,10 +133,14 @@ impl Table {
         let holders = self.held.get(&lock).into_iter().flat_map(|holders| holders.iter());
         let mut others = holders.filter(|&(holder, _)| holder != waiter.member).peekable();
         let outcome = Outcome::Refused { holder: others.peek().copied() };
-        if waiter.ask.if_busy == IfBusy::RefuseAndNudge {
-            for (holder, _) in others {
-                scope.tell(holder, lock, ToGlock::Nudge);
-            }
+        let is_exclusive = self.held.get(&lock).is_some_and(|held| held.mode == Mode::Exclusive);
+        let plea = match waiter.ask.if_busy {
+            IfBusy::RefuseAndNudge => Some(ToGlock::Nudge),
+            IfBusy::RefuseAndAskToShare => is_exclusive.then_some(ToGlock::Share),
+            IfBusy::Queue | IfBusy::Refuse => None,
+        };
+        if let Some(plea) = plea {
+            others.for_each(|(holder, _)| scope.tell(holder, lock, plea));
         }
         scope.context.counters.refusals += 1;
         scope.tell(waiter.member, lock, ToGlock::Outcome { id: waiter.id, outcome });
