@@ -151,7 +151,11 @@ impl Node {
         let foreseen = async {
             if saves_a_trip { self.layout_of(&held, wanted.clone()).await.ok() } else { None }
         };
+        let roster = self.member.view().roster_epoch;
         let (holders, foreseen) = join(holders, foreseen).await;
+        // A live writer keeps its pages until they are on the disk. A dead one's may be only in the
+        // host's memory, and it takes a later question to make the host commit them.
+        let foreseen = foreseen.filter(|_| self.member.view().roster_epoch == roster);
         let holders = holders?;
         if (holders.len() as u64) < count {
             return Err(Error::OnePageAtATime.into());

@@ -17,7 +17,7 @@ use std::ops::Range;
 use glockworks_format::{FileType, Inode};
 
 pub(crate) use self::fill::Guesses;
-pub(crate) use self::read::{Layout, locate};
+pub(crate) use self::read::Layout;
 pub(crate) use self::shape::{drop_last_extents, resize};
 use crate::interface::{Error, InodeId, PAGE_BYTES};
 use crate::storage::{Step, Transaction};

@@ -15,7 +15,7 @@ use crate::interface::{Error, InodeId, PAGE_BYTES, Result, Seek};
 use crate::locking::{ALL_PAGES, InodeState};
 use crate::node::Node;
 use crate::setback::Attempt;
-use crate::storage::{Step, Transaction, View};
+use crate::storage::{Owner, Step, Transaction, View};
 
 /// A host does reads up to this size itself, so that those who watch the end of a hot log do not
 /// take its last page away from the appends. Larger ones would cost it too much bandwidth.
@@ -31,6 +31,10 @@ pub(crate) struct Layout {
 }
 
 impl Layout {
+    fn blocks(&self) -> impl Iterator<Item = Run> {
+        self.runs.iter().map(|&(_, start, length)| Run { start, length })
+    }
+
     /// The part for `pages`, as if the file ended with them. The first must be the one located.
     fn cut_to(mut self, pages: &Range<u64>) -> Self {
         self.size = self.size.min(pages.end.saturating_mul(PAGE_BYTES));
@@ -49,7 +53,7 @@ impl Layout {
     }
 }
 
-pub(crate) fn locate(reading: &mut Transaction, inode: InodeId, pages: Range<u64>) -> Step<Layout> {
+fn locate(reading: &mut Transaction, inode: InodeId, pages: Range<u64>) -> Step<Layout> {
     let (size, tree) = (regular_file(reading, inode)?.size.get(), reading.tree(inode));
     let inline = if pages.start == 0 { inline::read(reading, tree)?.into() } else { Bytes::new() };
     let mapped =
@@ -66,8 +70,7 @@ impl Node {
         if end <= offset {
             return Ok(Bytes::new());
         }
-        let reads = layout.runs.iter().map(|&(_, start, length)| Run { start, length });
-        let read = try_join_all(reads.map(|run| self.storage.read_data(run))).await?;
+        let read = try_join_all(layout.blocks().map(|run| self.storage.read_data(run))).await?;
         let starts = layout.runs.iter().map(|(page, ..)| page * PAGE_BYTES);
         let mut assembled = BytesMut::new();
         for (start, bytes) in [(0, layout.inline)].into_iter().chain(starts.zip(read)) {
@@ -125,7 +128,7 @@ impl Node {
         }
         let early = self.fetch(foreseen.clone(), offset, length);
         let (early, layout) = join(early, self.layout_of(state, pages.clone())).await;
-        match layout?.cut_to(&pages) {
+        match layout? {
             layout if layout == foreseen => Ok(early?),
             layout => Ok(self.fetch(layout, offset, length).await?),
         }
@@ -191,6 +194,24 @@ impl Node {
 }
 
 impl Site<'_> {
+    /// A host's caller will read these pages from the disk, so they must be there. But a hot file
+    /// nearly always has a commit under way, and that is mostly of other pages.
+    pub(crate) async fn locate(&self, pages: &Range<u64>) -> Attempt<Layout> {
+        let (storage, inode) = (&self.node.storage, self.inode());
+        let locate = |at: &mut Transaction| Ok(locate(at, inode, pages.clone())?.cut_to(pages));
+        if self.deferred().is_none() {
+            return self.inspect(View::Current, locate).await;
+        }
+        let durable = self.inspect(View::Durable, locate).await;
+        let current = self.inspect(View::Current, locate).await?;
+        let is_on_the_disk = durable.is_ok_and(|durable| durable == current)
+            && current.blocks().all(|run| storage.is_written(run));
+        if !is_on_the_disk {
+            storage.commit(Owner::Inode(inode)).await?;
+        }
+        Ok(current)
+    }
+
     pub(crate) async fn read(&self, offset: u64, length: u32) -> Attempt<Bytes> {
         let (node, inode) = (self.node, self.inode());
         let size = self.inspect(View::Current, |at| regular_file(at, inode)).await?.size.get();

@@ -13,7 +13,7 @@ use crate::node::Node;
 use crate::setback::{Attempt, Setback};
 use crate::signal::Pass;
 use crate::storage::{Owner, Step, Transaction, View};
-use crate::{attributes, data, names};
+use crate::{attributes, names};
 
 /// Where work is being done, and for whom.
 pub(crate) struct Site<'a> {
@@ -43,7 +43,6 @@ impl<'a> Site<'a> {
     }
 
     pub(super) async fn execute(&self, work: &Work) -> Attempt<Answer> {
-        let inode = self.state.id;
         let view = if self.hosting.is_some() { View::Durable } else { View::Current };
         match work {
             Work::Read { offset, length } => self.read(*offset, *length).await.map(Answer::Bytes),
@@ -51,11 +50,7 @@ impl<'a> Site<'a> {
                 self.append(data, *drop_privileges, *serial).await.map(Answer::Offset)
             }
             Work::Write(segments) => self.write(segments).await.map(Answer::Written),
-            Work::Locate(pages) => {
-                let locate =
-                    |reading: &mut Transaction| data::locate(reading, inode, pages.clone());
-                self.inspect(View::Current, locate).await.map(Answer::Layout)
-            }
+            Work::Locate(pages) => self.locate(pages).await.map(Answer::Layout),
             Work::Find(name) if self.hosting.is_some() => {
                 self.find_settled(name).await.map(Answer::Found)
             }

@@ -97,10 +97,10 @@ impl Work {
         )
     }
 
-    /// Such work is answered from what is durable already, and so waits for no commit. Data has no
-    /// durable view, because it is changed in place.
+    /// Such work sees to it by itself that its answer is durable, and seldom waits for a commit.
+    /// Data has no durable view, because it is changed in place.
     pub(super) fn reads_only_metadata(&self) -> bool {
-        !self.changes_inode() && !matches!(self, Self::Locate(_) | Self::Read { .. })
+        !self.changes_inode() && !matches!(self, Self::Read { .. })
     }
 
     /// Whether it changes a directory, but of its attributes only the times and the size.

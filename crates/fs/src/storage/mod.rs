@@ -300,6 +300,11 @@ impl Storage {
         Ok(outcome.map(drop)?)
     }
 
+    /// Whether the disk has all that was written to these blocks.
+    pub(crate) fn is_written(&self, run: Run) -> bool {
+        self.buffer.borrow().within(run).is_empty()
+    }
+
     /// Reads file data as it stands when called, whether or not it has reached the disk.
     pub(crate) fn read_data(&self, run: Run) -> impl Future<Output = Result<Bytes>> + use<> {
         let newer = self.buffer.borrow().within(run);

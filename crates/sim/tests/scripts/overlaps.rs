@@ -99,6 +99,37 @@ fn a_rename_whose_caller_dies_before_its_commit_takes_the_old_name_away() {
     });
 }
 
+/// The reader learns where the page is before the writer sends it to the host, and has the page's
+/// lock before the host can commit it.
+#[test]
+fn a_page_whose_writer_dies_before_its_commit_is_not_cached_as_it_was() {
+    tell(ROOMY, async |simulation, _| {
+        let farm = &simulation.farm;
+        for (round, parts) in ORDERS.into_iter().enumerate() {
+            let nodes = all_nodes(simulation).await;
+            let [writer, host, reader] = parts.map(|index| &nodes[index]);
+            let file = nodes[0].make_file(round, bytes(0, 64 << 10)).await;
+            heat(file, [writer, host]).await;
+            heat(file, [writer, reader]).await;
+            writer.does(Call::Open(file)).await;
+            writer.does(Call::Store(file, 0, Data(bytes(7, 1)))).await;
+            let route = (host.host.address(), Host::Disk.address());
+            farm.links.cut(route);
+            let faults = async {
+                world().sleep(MOMENT).await;
+                farm.kill(writer.host);
+                world().sleep(PAST_RECOVERY).await;
+                farm.links.mend(route);
+            };
+            join!(reader.word(file, 0), faults);
+            seconds(1).await;
+            let cached = reader.word(file, 0).await;
+            assert_eq!(cached, u64::from(host.read(file).await[0]));
+            farm.start(writer.host);
+        }
+    });
+}
+
 /// The first copy of a write is held up on its link, and the writer cannot take the host's place
 /// while the masters are away. When they are back, they could relay a second copy.
 #[test]
