@@ -38,3 +38,11 @@ eighth of it. With a sixteenth (2206b64, and other changes in between) the same 
 **Not tested.** Before 6.16 a notification does not wait for writeback under way, so we read each page
 back through our own mount. We ran that path only by forcing it on under 6.18, where the page tests pass
 with it. That shows that it does no harm, not that it is enough.
+
+**One load, two pages.** On slow emulated machines, copying 8 KiB out of a mapping took 34 faults and 67 s while another node kept
+rewriting it. A load that crosses a page's edge needs both pages at once, and each was recalled before the other came. A longer
+hold on the page cannot help where one lock covers the inode, since the second fault queues behind the demote. Keeping the second
+page's bytes ready would need its own invalidation. Both were rejected by reasoning. Instead, when faults go back and forth between
+neighbours, the node takes both locks, and keeps them until the second fault is served (`fs::data::straddles`). With a reader at low
+priority on its daemon's core, the most sleeps in one load were 63 before, and 29 with the first version. That one did nothing if the
+node still had the upper page when the lower one faulted, and a read-only page could also go before its thread had run. With both mended it was 3, in two runs.

@@ -70,3 +70,11 @@ The longest wait on another node, in the audit with four mounts. The machine's l
 
 Later runs of freezes and cuts gave 4.9 s twice and 6.0 s three times. In one of the slow ones the locks were free at 5.0 s. The last
 second is probably a caller that gave a live host 4 s to answer, and then 2 s more before taking over; that was not traced.
+
+## A bad link between two nodes
+
+Cutting one node off from the others, but not from the masters, made a call wait 9.67 s. By the constants, each host that a call
+meets costs it 4 s to give up on the route and 2 s more in case the host is dead. Now a peer that leaves a ping unanswered is also pinged through a
+master. If it answers there and not directly, it is alive and the link is bad, so the caller takes over at once. A node that has found two bad
+links tests all its others, so that one call does not meet them in turn. Sending the same call again by the other route would save the takeover, but
+needs a record of answers at the host, and was not built.

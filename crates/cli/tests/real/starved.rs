@@ -1,9 +1,14 @@
 //! A thread that has been answered, but gets no processor to take the answer in.
 
 use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
 use std::process::Command;
 use std::sync::Barrier;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant, UNIX_EPOCH};
+
+use nix::sys::resource::{UsageWho, getrusage};
 
 use crate::farm::{Farm, Job, eventually, seconds};
 
@@ -87,4 +92,45 @@ fn a_name_that_another_node_has_seen_come_or_go_has_done_so_on_the_node_that_cha
         });
     }
     farm.stop_and_check();
+}
+
+/// Counts faults and not time, so a busy machine makes it no stricter.
+#[test]
+fn a_load_across_two_pages_gets_both_though_another_node_keeps_rewriting_them() {
+    for policy in ["defer", "bounce"] {
+        let farm = Farm::start(&format!("--nodes 2 --hot-policy {policy}"));
+        fs::write(farm.on(0, "pair"), [0; 8192]).unwrap();
+        let writer = File::options().write(true).open(farm.on(0, "pair")).unwrap();
+        let reader = File::open(farm.on(1, "pair")).unwrap();
+        let mapping = memmap2::MmapOptions::new().map_raw_read_only(&reader).unwrap();
+        // As the kernel ends up doing by itself, once enough of its guesses have been in vain.
+        mapping.advise(memmap2::Advice::Random).unwrap();
+        let faults = || getrusage(UsageWho::RUSAGE_THREAD).unwrap().major_page_faults();
+        let is_over = AtomicBool::new(false);
+        let most_faults = std::thread::scope(|scope| {
+            scope.spawn(|| {
+                while !is_over.load(SeqCst) {
+                    writer.write_all_at(&[1; 8192], 0).unwrap();
+                }
+            });
+            let (start, mut most) = (Instant::now(), 0);
+            while start.elapsed() < seconds(3) {
+                std::thread::sleep(Duration::from_millis(10));
+                let before = faults();
+                #[expect(
+                    unsafe_code,
+                    reason = "it must be one instruction, on memory that changes"
+                )]
+                // SAFETY: both pages are mapped, and any bytes are a number.
+                let word = unsafe { mapping.as_ptr().add(4092).cast::<u64>().read_unaligned() };
+                std::hint::black_box(word);
+                most = most.max(faults() - before);
+            }
+            is_over.store(true, SeqCst);
+            most
+        });
+        assert!((2..=20).contains(&most_faults), "one load took {most_faults} faults ({policy})");
+        drop((mapping, reader, writer));
+        farm.stop_and_check();
+    }
 }

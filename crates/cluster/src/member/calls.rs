@@ -32,6 +32,9 @@ pub enum CallError {
     /// Trying again at once is fine: another route is tried.
     #[error("the connection to the peer broke")]
     Broken,
+    /// As `Broken`, but the peer is alive, and within reach through a master.
+    #[error("the link to the peer is bad")]
+    Rerouted,
     #[error("the request or its reply does not fit in a frame")]
     TooLarge,
     #[error("this node was fenced, and must join the cluster again")]
@@ -167,7 +170,13 @@ impl Core {
                     path.send(&core, from, CallFrame::Reply { number, roster_epoch, body });
                 });
             }
-            CallFrame::Ping => path.send(self, from, CallFrame::Pong),
+            CallFrame::Ping => {
+                path.send(self, from, CallFrame::Pong);
+                if let Path::Through(_) = path {
+                    // It doubts the link between us, so this side should test it too.
+                    self.calls.peers.borrow_mut().get_mut(&from).map(Peer::suspect);
+                }
+            }
             CallFrame::Reply { .. } | CallFrame::Pong => {
                 let mut peers = self.calls.peers.borrow_mut();
                 let Some(peer) = peers.get_mut(&from) else { return };
@@ -176,7 +185,7 @@ impl Core {
                 {
                     let _ = caller.send(body.ok_or(CallError::TooLarge));
                 }
-                peer.heard();
+                peer.heard(path);
             }
         }
     }

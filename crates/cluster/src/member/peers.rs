@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::future::{AbortHandle, abortable};
 use glockworks_lock::{Incarnation, MasterId};
 use glockworks_net::{Connection, Listener, Receiver, Sender, Service};
-use glockworks_runtime::{Instant, random, sleep, timeout};
+use glockworks_runtime::{Instant, now, random, sleep, timeout};
 
 use super::calls::Unanswered;
 use super::{CallError, Core};
@@ -21,6 +21,10 @@ use crate::timing::{ABANDONED, ATTEMPT, Backoff, MASTER_SILENCE, PULSE};
 const DIAL_PATIENCE: Duration = Duration::from_secs(1);
 /// A route that answers no ping for this long is given up.
 const ROUTE_SILENCE: Duration = MASTER_SILENCE;
+/// Or for this long, if the peer has meanwhile answered through a master.
+const BAD_LINK_SILENCE: Duration = Duration::from_millis(1250);
+/// A node with this many bad links tests all its others, or a call could meet them one by one.
+const MANY_BAD_LINKS: usize = 2;
 
 /// Keeps the connections that nobody asked for linear in the number of nodes.
 const MOST_GREETINGS: usize = 128;
@@ -52,6 +56,10 @@ pub struct Peer {
     direct: Option<Sender>,
     /// On the attentive clock.
     pinged_at: Option<Instant>,
+    /// The master through which it has answered since, though its direct route has not.
+    heard_through: Option<(MasterId, Instant)>,
+    /// The direct route is to be tested even while no call is waiting.
+    is_suspect: bool,
     dialler: AbortHandle,
 }
 
@@ -69,9 +77,21 @@ impl Peer {
         }
     }
 
-    pub fn heard(&mut self) {
-        self.pinged_at = None;
-        self.prefer_direct();
+    pub fn heard(&mut self, path: &Path) {
+        if let (Some(Path::Direct(_)), &Path::Through(master)) = (&self.route, path) {
+            self.heard_through = self.pinged_at.and(self.heard_through.or(Some((master, now()))));
+        } else {
+            self.end_test();
+            self.prefer_direct();
+        }
+    }
+
+    pub fn suspect(&mut self) {
+        self.is_suspect = matches!(self.route, Some(Path::Direct(_)));
+    }
+
+    fn end_test(&mut self) {
+        (self.pinged_at, self.heard_through, self.is_suspect) = (None, None, false);
     }
 
     fn prefer_direct(&mut self) {
@@ -87,12 +107,12 @@ impl Peer {
         self.route = Some(path);
     }
 
-    fn break_route(&mut self) {
+    fn break_route(&mut self, error: CallError) {
         if let Some(Path::Direct(sender)) = self.route.take() {
             sender.close();
         }
-        self.pinged_at = None;
-        self.unanswered.fail(CallError::Broken);
+        self.end_test();
+        self.unanswered.fail(error);
         self.prefer_direct();
     }
 }
@@ -104,7 +124,16 @@ impl Core {
         let (work, dialler) = abortable(Rc::clone(self).keep_connected(to, address, accepted));
         self.tasks.spawn(async move { work.await.unwrap_or(()) });
         let (unanswered, backlog) = (Unanswered::default(), Vec::new());
-        Peer { unanswered, route: None, backlog, direct: None, pinged_at: None, dialler }
+        Peer {
+            unanswered,
+            route: None,
+            backlog,
+            direct: None,
+            pinged_at: None,
+            heard_through: None,
+            is_suspect: false,
+            dialler,
+        }
     }
 
     fn edit_peer(&self, peer: Incarnation, edit: impl FnOnce(&mut Peer)) {
@@ -135,7 +164,7 @@ impl Core {
             self.edit_peer(to, |peer| {
                 peer.direct = None;
                 if matches!(peer.route, Some(Path::Direct(_))) {
-                    peer.break_route();
+                    peer.break_route(CallError::Broken);
                 }
             });
             backoff = Backoff::new();
@@ -223,7 +252,7 @@ impl Core {
             if only.is_none_or(|only| only == id)
                 && matches!(peer.route, Some(Path::Through(relay)) if relay == master)
             {
-                peer.break_route();
+                peer.break_route(CallError::Broken);
             }
         }
     }
@@ -232,18 +261,20 @@ impl Core {
     pub(super) fn watch_peers(&self) {
         let now = self.masters.clock.now();
         let relays = self.masters.in_touch(&self.view());
-        for (&to, peer) in self.calls.peers.borrow_mut().iter_mut() {
+        let any_relay = || relays[random() as usize % relays.len()];
+        let (mut peers, mut found_a_bad_link) = (self.calls.peers.borrow_mut(), false);
+        for (&to, peer) in peers.iter_mut() {
             peer.unanswered.forget_abandoned();
             peer.prefer_direct();
-            let Some(waited) = peer.unanswered.oldest().map(Instant::elapsed) else {
+            let waited = peer.unanswered.oldest().map(Instant::elapsed);
+            let Some(waited) = waited.max(peer.is_suspect.then_some(PULSE)) else {
                 peer.backlog.clear();
-                peer.pinged_at = None;
+                peer.end_test();
                 continue;
             };
             match (&peer.route, peer.pinged_at) {
                 (None, _) if waited >= DIAL_PATIENCE && !relays.is_empty() => {
-                    let relay = relays[random() as usize % relays.len()];
-                    peer.take_route(self, to, Path::Through(relay));
+                    peer.take_route(self, to, Path::Through(any_relay()));
                 }
                 (Some(path), None) if waited >= PULSE => {
                     path.send(self, to, CallFrame::Ping);
@@ -251,10 +282,28 @@ impl Core {
                 }
                 (Some(_), Some(pinged_at)) if now - pinged_at >= ROUTE_SILENCE => {
                     tracing::warn!(peer = %to, "a peer does not answer; trying another route");
-                    peer.break_route();
+                    peer.break_route(CallError::Broken);
                 }
+                (Some(Path::Direct(_)), Some(pinged_at)) => match peer.heard_through {
+                    Some((relay, heard))
+                        if now - pinged_at >= BAD_LINK_SILENCE && heard.elapsed() >= PULSE / 2 =>
+                    {
+                        tracing::warn!(peer = %to, "a peer answers only through a master");
+                        peer.break_route(CallError::Rerouted);
+                        peer.route.get_or_insert(Path::Through(relay));
+                        found_a_bad_link = true;
+                    }
+                    None if !relays.is_empty() => {
+                        Path::Through(any_relay()).send(self, to, CallFrame::Ping);
+                    }
+                    _ => {}
+                },
                 _ => {}
             }
+        }
+        let relayed = peers.values().filter(|peer| matches!(peer.route, Some(Path::Through(_))));
+        if found_a_bad_link && relayed.count() >= MANY_BAD_LINKS {
+            peers.values_mut().for_each(Peer::suspect);
         }
     }
 

@@ -125,6 +125,11 @@ impl Node {
         writable: bool,
     ) -> Attempt<Bytes> {
         let mode = if writable { Mode::Exclusive } else { Mode::Shared };
+        if pages.end - pages.start == 1
+            && let Some(data) = self.fill_straddled(inode, pages.start, mode).await?
+        {
+            return Ok(data);
+        }
         let held = self.lock(inode, mode).await?;
         let Some(deferred) = held.deferred() else {
             return self.read_pages(&held, pages, None).await;
@@ -173,7 +178,7 @@ impl Node {
         Ok(wanted)
     }
 
-    async fn read_pages(
+    pub(super) async fn read_pages(
         self: &Rc<Self>,
         state: &InodeState,
         pages: Range<u64>,

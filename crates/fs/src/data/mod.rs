@@ -10,6 +10,7 @@ mod fill;
 mod open;
 mod read;
 mod shape;
+mod straddles;
 mod write;
 
 use std::ops::Range;
@@ -19,6 +20,7 @@ use glockworks_format::{FileType, Inode};
 pub(crate) use self::fill::Guesses;
 pub(crate) use self::read::Layout;
 pub(crate) use self::shape::{drop_last_extents, resize};
+pub(crate) use self::straddles::Straddles;
 use crate::interface::{Error, InodeId, PAGE_BYTES};
 use crate::storage::{Step, Transaction};
 

@@ -3,8 +3,8 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use glockworks_cluster::{Incarnation, Kind, LockError, Mode, Request, Tenure, Wait};
-use glockworks_runtime::{Instant, now, sleep, timeout};
+use glockworks_cluster::{CallError, Incarnation, Kind, LockError, Mode, Request, Tenure, Wait};
+use glockworks_runtime::{Instant, now, random, sleep, timeout};
 
 use super::work::{Call, Reply};
 use super::{Answer, Deferred, Serial, Site, Work};
@@ -97,13 +97,16 @@ impl Node {
             } else if !is_alive || earlier.is_some_and(|earlier| earlier.in_doubt) {
                 sleep(LONG_PAUSE).await;
             } else {
-                let in_doubt =
-                    match self.send(peer, deferred, Call { inode: state.id, tenure, work }).await {
-                        Some(Err(Setback::NotHost)) => false,
-                        Some(outcome) => return outcome,
-                        None => true,
-                    };
-                let patience = if in_doubt { SILENCE_PATIENCE } else { REFUSAL_PATIENCE };
+                let (in_doubt, patience) = match self
+                    .send(peer, deferred, Call { inode: state.id, tenure, work })
+                    .await
+                {
+                    Ok(Err(Setback::NotHost)) => (false, REFUSAL_PATIENCE),
+                    Ok(outcome) => return outcome,
+                    // Spread out, so that most of its callers find that another has taken over.
+                    Err(Some(CallError::Rerouted)) => (true, LONG_PAUSE * (random() % 16) as u32),
+                    Err(_) => (true, SILENCE_PATIENCE),
+                };
                 let take_over_at = earlier.map_or(now() + patience, |earlier| earlier.take_over_at);
                 letdown = Some(Letdown { host: (peer, tenure), take_over_at, in_doubt });
                 if earlier.is_some() {
@@ -114,21 +117,22 @@ impl Node {
         }
     }
 
-    /// `None` if there was no answer.
+    /// Fails if there was no answer, with the reason if one is known.
     async fn send(
         &self,
         peer: Incarnation,
         deferred: &Deferred,
         call: Call<&Work>,
-    ) -> Option<Attempt<Answer>> {
+    ) -> std::result::Result<Attempt<Answer>, Option<CallError>> {
         let request = postcard::to_stdvec(&call).expect("work can always be encoded");
         let asked_at = now();
         let reply =
             timeout(ANSWER_PATIENCE, self.member.call_about(call.inode.0, peer, request.into()))
                 .await;
-        let Reply { outcome, glimpse } = postcard::from_bytes(&reply.ok()?.ok()?).ok()?;
+        let Reply { outcome, glimpse } =
+            postcard::from_bytes(&reply.or(Err(None))??).or(Err(None))?;
         deferred.glimpses.keep(glimpse, asked_at);
-        Some(outcome)
+        Ok(outcome)
     }
 
     /// Becomes the host if there is none.

@@ -9,6 +9,7 @@ use glockworks_cluster::{Holder, Mode};
 use glockworks_runtime::{Instant, now};
 use rustc_hash::FxHashMap;
 
+use crate::data::Straddles;
 use crate::hosting::Deferred;
 use crate::interface::{Attributes, Cacheable, Error, InodeId};
 use crate::names::{KnownName, Scout};
@@ -71,6 +72,7 @@ pub(crate) struct InodeState {
     pub(crate) write_error: RefCell<Option<Error>>,
     pub(crate) name: KnownName,
     pub(crate) scout: Scout,
+    pub(crate) straddles: Straddles,
     deferred: RefCell<Option<Rc<Deferred>>>,
 }
 
@@ -94,6 +96,7 @@ impl InodeState {
             write_error: RefCell::default(),
             name: KnownName::default(),
             scout: Scout::default(),
+            straddles: Straddles::default(),
             deferred: RefCell::default(),
         }
     }

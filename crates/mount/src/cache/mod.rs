@@ -67,6 +67,8 @@ struct Cached {
     metadata: Metadata,
     size: Size,
     pages: Option<Box<Pages>>,
+    /// The thread and first page of the latest fill, and when it was.
+    last_fill: (u32, u64, Instant),
     last_used: Instant,
     awaits_review: bool,
 }

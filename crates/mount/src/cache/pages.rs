@@ -17,8 +17,8 @@ use glockworks_runtime::{Instant, now, spawn};
 use rangemap::RangeSet;
 use tokio::sync::oneshot;
 
-use super::KernelCache;
 use super::callers::Sleeper;
+use super::{Cached, KernelCache};
 use crate::blocking;
 use crate::runs::{overlap, without};
 use crate::supervisor::Listing;
@@ -26,7 +26,8 @@ use crate::supervisor::Listing;
 /// Lets the process that faulted on a writable page use it before it goes again.
 const MINIMUM_HOLD: Duration = Duration::from_millis(1);
 /// On a busy machine that can be too short, and a fault then waits all over again, any number of
-/// times. So pages that took this long to come stay until their thread has run.
+/// times. So pages that took this long to come stay until their thread has run. So do read-only ones,
+/// which have no hold, if the same thread has just had them.
 const DEAR: Duration = Duration::from_millis(150);
 /// Beyond this many runs, one run that covers them all is remembered instead.
 const MOST_RUNS: usize = 1024;
@@ -142,10 +143,14 @@ pub struct UnansweredRead {
 impl UnansweredRead {
     /// The reply will give the kernel all of the pages: it fills those past the end with zeros.
     pub fn hand_out(self, writable: bool, thread: u32) {
-        let cache = &self.cache;
+        let (cache, first, time) = (&self.cache, self.pages.start, now());
+        let replace =
+            |cached: &mut Cached| std::mem::replace(&mut cached.last_fill, (thread, first, time));
+        let (last_thread, last_first, then) = cache.record(self.inode, time, replace);
+        let is_back_for_more = (last_thread, last_first) == (thread, first) && time - then < DEAR;
         cache.change_pages(self.inode, |pages| {
             pages.sleepers.retain(|(_, sleeper)| sleeper.is_worth_waiting_for());
-            if self.arrived.elapsed() >= DEAR {
+            if time - self.arrived >= DEAR || is_back_for_more && !writable {
                 pages.sleepers.extend(Sleeper::new(thread).map(|it| (self.pages.clone(), it)));
             }
             let runs = if writable { &mut pages.writable } else { &mut pages.read_only };

@@ -9,7 +9,7 @@ use glockworks_sim::farm::Fault;
 use glockworks_sim::files::call::{Call, Data};
 use glockworks_sim::world::world;
 
-use crate::stage::{ROOMY, bytes, heat, seconds, tell};
+use crate::stage::{Node, ROOMY, bytes, heat, seconds, tell};
 
 const VICTIM: Host = Host::Node(0);
 
@@ -96,5 +96,28 @@ fn a_notice_that_was_answered_does_not_shorten_a_later_lease() {
         assert!(world().now() - killed_at >= LEASE);
         farm.start(VICTIM);
         farm.until_whole().await;
+    });
+}
+
+#[test]
+fn a_bad_link_to_a_live_host_costs_about_three_seconds() {
+    tell(ROOMY, async |simulation, [a, b, c]| {
+        let file = a.make_file("file", bytes(1, 100)).await;
+        heat(file, [&a, &b]).await;
+        let cuts = [(&a, &b), (&a, &c), (&b, &c)].map(|(one, other)| {
+            simulation.farm.suffer(Fault::CutLink(one.host, other.host), Duration::from_secs(12))
+        });
+        let append_for_a_while = async |node: &Node| {
+            let end = world().now() + Duration::from_secs(10);
+            while world().now() < end {
+                let start = world().now();
+                node.append(file, bytes(2, 10)).await.unwrap();
+                let waited = world().now() - start;
+                assert!(waited < Duration::from_millis(3_700), "it took {waited:?}");
+                world().sleep(Duration::from_millis(100)).await;
+            }
+        };
+        let appends = [&a, &b].map(append_for_a_while);
+        futures::join!(futures::future::join_all(cuts), futures::future::join_all(appends));
     });
 }
