@@ -66,6 +66,16 @@ the masters and the store, though not the clients, so this is weaker than it sou
 
 The lease has since been hidden in the silence: [shortening-the-stall.md](shortening-the-stall.md).
 
+## A link that is slow, and not cut
+
+On real machines, a second of delay on one node's link stopped the farm for as long as it lasted. The node was never silent, and each
+renewal was answered, though too late to give it a lease. Healthy nodes got 438 errors. The same delay on a master made waits of 20 s.
+
+Timing the renewals or the pulses was rejected by reasoning: a busy disk, a starved node and an overloaded master all look the same that way, and
+moving an overloaded master's shards overloads the next. The kernel's own measure of a connection's round trip has none of those in it. So a node reports
+the masters that are 0.4 s away or more. If it says so of most masters for 3 s, and at most a third of the nodes do, it is fenced and kept out. If most nodes
+say so of one master, that master stands by. Lost packets do not show in this measure, and are still not acted on.
+
 ## Known limits
 
 A node that is starved for 5 s while all others run well looks exactly like a frozen one, and is fenced. Daemons

@@ -6,9 +6,9 @@ use bytes::Bytes;
 use glockworks_lock::{Incarnation, MasterId};
 use serde::{Deserialize, Serialize};
 
-use crate::Order;
 use crate::observer::Question;
 use crate::view::{Candidate, Mark, Update};
+use crate::{Order, View};
 
 /// The first message to a master.
 #[derive(Debug, Serialize, Deserialize)]
@@ -78,6 +78,8 @@ pub struct Pulse {
     pub renewals: u64,
     pub disk_serial: u64,
     pub lost_masters: Vec<Loss>,
+    /// The masters whose links are lagging, and for how long they have been.
+    pub lags: Vec<(MasterId, Duration)>,
     /// Dead members that it has fenced and replayed.
     pub recovered: Vec<Incarnation>,
     pub swept: bool,
@@ -88,6 +90,16 @@ pub struct Pulse {
 }
 
 impl Pulse {
+    pub fn lag_behind(&self, master: MasterId) -> Option<Duration> {
+        self.lags.iter().find(|&&(other, _)| other == master).map(|&(_, lasted)| lasted)
+    }
+
+    /// Whether its links to most serving masters have lagged for this long.
+    pub fn lags_behind_most(&self, view: &View, lasting: Duration) -> bool {
+        let lagging = view.serving().filter(|&master| self.lag_behind(master) >= Some(lasting));
+        !self.lags.is_empty() && lagging.count() * 2 > view.serving().count()
+    }
+
     /// Whether a master should think again at once. What merely grows with time can wait for its
     /// next regular look; otherwise every pulse from every member would cost it a whole judgement.
     pub fn is_news_after(&self, before: &Self) -> bool {

@@ -40,8 +40,13 @@ pub const NOTICE: Duration = milliseconds(2_000);
 pub const NODE_SILENCE: Duration = milliseconds(5_000);
 /// A member is fenced when it has renewed no lease for this long, while most others did.
 pub const DISK_SILENCE: Duration = milliseconds(6_000);
-/// When many members are in the same trouble, the cause is probably not theirs, and both limits
-/// above are multiplied by this.
+/// A link whose round trips take this long is lagging.
+pub const LAG: Duration = milliseconds(400);
+/// After this long, a member that lags behind most masters is fenced, and a master that lags behind
+/// most members loses its shards.
+pub const LASTING_LAG: Duration = milliseconds(3_000);
+/// When many members are in the same trouble, the cause is probably not theirs, and the limits
+/// on silence are multiplied by this.
 pub const CROWD_PATIENCE: u32 = 3;
 
 /// How often the oldest member advances the ledger, which dates the disk and shows a live farm.

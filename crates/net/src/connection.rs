@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::rc::Rc;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use futures::future::{LocalBoxFuture, poll_fn};
 use serde::Serialize;
@@ -61,6 +62,8 @@ pub trait FrameSink {
     fn send(&self, encode: &mut dyn FnMut(&mut Vec<u8>));
     /// Bytes that were queued and have not yet left this process.
     fn queued_bytes(&self) -> usize;
+    /// What the network itself has lately taken, there and back, however busy the two processes are.
+    fn round_trip(&self) -> Option<Duration>;
     /// Ends both directions at once; what is queued may be lost. The local source fails next.
     fn close(&self);
 }
@@ -95,6 +98,11 @@ impl Sender {
 
     pub fn queued_bytes(&self) -> usize {
         self.0.queued_bytes()
+    }
+
+    /// See [`FrameSink::round_trip`].
+    pub fn round_trip(&self) -> Option<Duration> {
+        self.0.round_trip()
     }
 
     /// Ends both directions at once. What is queued may be lost.

@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use std::pin::Pin;
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker, ready};
+use std::time::Duration;
 
 use glockworks_runtime::Tasks;
 use tokio::io::{AsyncBufRead, AsyncWrite};
@@ -126,6 +127,10 @@ impl FrameSink for Sink {
 
     fn queued_bytes(&self) -> usize {
         self.0.outbox.queued_bytes()
+    }
+
+    fn round_trip(&self) -> Option<Duration> {
+        self.0.stream.borrow_mut().as_mut()?.socket().round_trip()
     }
 
     fn close(&self) {

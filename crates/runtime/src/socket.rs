@@ -5,6 +5,7 @@ use std::os::fd::{AsRawFd, OwnedFd};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use rustix::net::{self, RecvFlags, SendFlags, Shutdown};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -52,6 +53,20 @@ impl Socket {
     /// From now on, a read that has to wait does so until this many bytes have come, or the end.
     pub fn wake_reader_at(&mut self, bytes: usize) {
         self.low_water = bytes;
+    }
+
+    /// The kernel's smoothed measure, if this is TCP. A busy process at either end adds nothing to it.
+    #[expect(unsafe_code, reason = "there is no safe wrapper for this option")]
+    pub fn round_trip(&self) -> Option<Duration> {
+        let socket = self.source.get_ref().as_raw_fd();
+        let mut size = size_of::<libc::tcp_info>() as libc::socklen_t;
+        // SAFETY: the structure is all integers, and the call writes no more than `size` bytes of it.
+        let (result, state) = unsafe {
+            let mut state: libc::tcp_info = std::mem::zeroed();
+            let value = (&raw mut state).cast();
+            (libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, value, &mut size), state)
+        };
+        (result == 0).then(|| Duration::from_micros(state.tcpi_rtt.into()))
     }
 
     /// If enough has come already, the kernel reports that at once.

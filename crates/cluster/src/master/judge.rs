@@ -6,13 +6,14 @@
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use glockworks_lock::{Incarnation, MasterId};
 use glockworks_runtime::Instant;
 
 use super::evidence::{Evidence, Witness};
 use crate::protocol::{Loss, Wish};
-use crate::timing::{BAD_LINK, FORGET_MASTER, MASTER_SILENCE};
+use crate::timing::{BAD_LINK, FORGET_MASTER, LASTING_LAG, MASTER_SILENCE};
 use crate::view::{Change, Draft};
 use crate::{Cause, MemberState, View};
 
@@ -83,6 +84,23 @@ impl Hearing<'_> {
         self.draft.view()
     }
 
+    /// How many live members have a slow link to this master.
+    fn lagging_members(&self) -> usize {
+        let lagging =
+            self.evidence.heard(self.now).filter(|(_, it)| it.pulse.lag_behind(self.me).is_some());
+        lagging.filter(|&(id, _)| self.view().is_live(id)).count()
+    }
+
+    /// Whether the fault must be in this member's own link, since few others have it.
+    fn has_a_slow_link(&self, witness: &Witness, lasting: Duration) -> bool {
+        let heard = || self.evidence.heard(self.now).filter(|&(id, _)| self.view().is_live(id));
+        witness.pulse.lags_behind_most(self.view(), lasting)
+            && witness.pulse.lag_behind(self.me).is_some()
+            && witness.is_heard(self.now)
+            && self.lagging_members() * 3 <= heard().count()
+            && heard().count() >= 2
+    }
+
     fn judge_masters(&mut self, view: &View) {
         let voters = self.evidence.voters(view, self.now);
         let serving = view.serving().count();
@@ -100,6 +118,12 @@ impl Hearing<'_> {
                 let lost = voter.pulse.lost_masters.iter().filter(|it| view.is_serving(it.master));
                 loss.silence >= BAD_LINK && lost.count() * 2 <= serving
             });
+            let lagging = voters.iter().filter(|voter| {
+                voter.is_heard(self.now)
+                    && voter.pulse.lag_behind(master) >= Some(LASTING_LAG)
+                    && !voter.pulse.lags_behind_most(view, Duration::ZERO)
+            });
+            let bad_link = bad_link || lagging.count() * 2 > voters.len();
             if !entry.serving {
                 if most_say(|loss| loss.silence >= FORGET_MASTER) {
                     self.draft.push(Change::RemoveMaster(master));
@@ -160,7 +184,9 @@ impl Hearing<'_> {
             return;
         }
         let in_touch = self.evidence.heard(now).filter(|&(id, _)| view.is_live(id)).count();
-        let ready = in_touch == view.members.len() && !self.evidence.is_on_probation(now);
+        let is_quick = self.lagging_members() * 2 <= in_touch;
+        let ready =
+            in_touch == view.members.len() && is_quick && !self.evidence.is_on_probation(now);
         if (ready && self.intent == Intent::Serve) || view.serving().next().is_none() {
             self.draft.push(Change::Promote(self.me));
         }
@@ -177,7 +203,8 @@ impl Hearing<'_> {
             };
             let accused = entry.accusers.contains(&by);
             let others = entry.accusers.len() - usize::from(accused);
-            let change = match (witness.conviction(self.now), witness.suspicion()) {
+            let slow_link = self.has_a_slow_link(witness, LASTING_LAG).then_some(Cause::SlowLink);
+            let change = match (witness.conviction(self.now).or(slow_link), witness.suspicion()) {
                 (Some(cause), _) => Change::MarkDead { member, cause },
                 (None, Some(cause)) if (others + 1) * 2 > serving => {
                     Change::MarkDead { member, cause }
@@ -196,6 +223,7 @@ impl Hearing<'_> {
                 && !self.view().members.contains_key(&member)
                 // Or else this may be an old wish, from one who has been in and out since.
                 && !self.view().has_removals_after(witness.pulse.epoch)
+                && !self.has_a_slow_link(witness, Duration::ZERO)
                 && let Some(candidate) = witness.candidate.clone()
             {
                 self.draft.push(Change::Admit { member, candidate });

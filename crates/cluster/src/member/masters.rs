@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::rc::Rc;
+use std::time::Duration;
 
 use futures::future::{AbortHandle, abortable};
 use glockworks_lock::{MasterId, ToClient};
@@ -13,7 +14,7 @@ use glockworks_runtime::{Instant, random, sleep, timeout};
 use super::Core;
 use crate::clock::AttentiveClock;
 use crate::protocol::{Loss, Opening, Pulse, ToMaster, ToMember, Wish, is_refusal};
-use crate::timing::{ATTEMPT, Backoff, LATE, MASTER_SILENCE, PULSE};
+use crate::timing::{ATTEMPT, Backoff, LAG, LATE, MASTER_SILENCE, PULSE};
 use crate::view::{Kinship, Update};
 use crate::{View, read_view};
 
@@ -35,6 +36,8 @@ struct Link {
     /// Only an echo counts, since only that shows both directions to work.
     heard_at: Instant,
     refused: bool,
+    /// Since when it has been lagging, and its longest round trip since then.
+    lag: Option<(Instant, Duration)>,
     task: AbortHandle,
 }
 
@@ -47,6 +50,18 @@ impl Drop for Link {
 impl Link {
     fn is_in_touch(&self, now: Instant) -> bool {
         self.epoch.is_some() && now - self.heard_at < LATE
+    }
+
+    /// Returns for how long it has been lagging.
+    fn measure_lag(&mut self, now: Instant) -> Option<Duration> {
+        let round_trip = self.sender.as_ref().and_then(Sender::round_trip);
+        let round_trip = round_trip.filter(|&it| it >= LAG && self.is_in_touch(now));
+        // The measure is smoothed, so after a pause it stays high for a while. But then it falls.
+        self.lag = round_trip.map(|round_trip| match self.lag {
+            Some((since, peak)) if round_trip >= peak * 3 / 4 => (since, peak.max(round_trip)),
+            _ => (now, round_trip),
+        });
+        self.lag.map(|(since, _)| now - since)
     }
 }
 
@@ -87,6 +102,11 @@ impl Masters {
         self.links.borrow_mut().get_mut(&master).map(edit);
     }
 
+    fn lags(&self) -> Vec<(MasterId, Duration)> {
+        let (mut links, now) = (self.links.borrow_mut(), self.clock.now());
+        links.iter_mut().filter_map(|(&id, link)| Some((id, link.measure_lag(now)?))).collect()
+    }
+
     fn losses(&self) -> Vec<Loss> {
         let now = self.clock.now();
         let loss = |(&master, link): (_, &Link)| Loss {
@@ -107,7 +127,7 @@ impl Core {
                 let (work, task) = abortable(Rc::clone(self).keep_link(master, entry.address));
                 self.tasks.spawn(async move { work.await.unwrap_or(()) });
                 let heard_at = self.masters.clock.now();
-                Link { sender: None, epoch: None, heard_at, refused: false, task }
+                Link { sender: None, epoch: None, heard_at, refused: false, lag: None, task }
             });
         }
         drop(links);
@@ -274,6 +294,7 @@ impl Core {
             renewals: self.lease.renewals(),
             disk_serial: self.anchor.serial.get(),
             lost_masters: self.masters.losses(),
+            lags: self.masters.lags(),
             recovered: self.duties.recovered(),
             anchoring: self.owes_anchor(view.shard_epoch()),
             swept: self.duties.swept.get(),

@@ -105,6 +105,7 @@ pub enum Cause {
     NoReport(ShardId),
     ConflictingReport(LockId),
     Ordered,
+    SlowLink,
 }
 
 impl fmt::Display for Cause {
@@ -113,6 +114,9 @@ impl fmt::Display for Cause {
             Self::ProcessGone => formatter.write_str("its process is gone"),
             Self::Silent => formatter.write_str("most masters cannot hear it"),
             Self::LostDisk => formatter.write_str("it cannot reach the disk, though others can"),
+            Self::SlowLink => {
+                formatter.write_str("its network link is too slow, though others' are not")
+            }
             Self::GaveUp => formatter.write_str("it gave up; its own log says why"),
             Self::LeftDuringRebuild => formatter.write_str("it left while shards were moving"),
             Self::Ordered => formatter.write_str("an operator asked for it"),

@@ -71,6 +71,8 @@ pub struct Links {
     /// While this is above zero, a packet may take up to `CONGESTED_DELAY`.
     congestions: Cell<u32>,
     cuts: RefCell<BTreeMap<Route, Cut>>,
+    /// A machine, and how long all that it sends is held up.
+    lag: Cell<Option<(IpAddr, Duration)>>,
 }
 
 const CONGESTED_DELAY: Duration = Duration::from_millis(100);
@@ -83,6 +85,7 @@ impl Links {
             odds_of_straggling,
             congestions: Cell::new(0),
             cuts: RefCell::default(),
+            lag: Cell::default(),
         })
     }
 
@@ -95,12 +98,15 @@ impl Links {
             _ => CONGESTED_DELAY,
         };
         let links = Rc::clone(self);
-        world.after(self.usual_delay / 2 + world.dice.delay(extra), move || {
-            if let Some(cut) = links.cuts.borrow_mut().get_mut(&route) {
-                return cut.held_up.push(Box::new(arrive));
-            }
-            arrive();
-        });
+        world.after(
+            self.lag_of(route) + self.usual_delay / 2 + world.dice.delay(extra),
+            move || {
+                if let Some(cut) = links.cuts.borrow_mut().get_mut(&route) {
+                    return cut.held_up.push(Box::new(arrive));
+                }
+                arrive();
+            },
+        );
     }
 
     /// [`Links::carry`] for a task to wait on.
@@ -130,6 +136,14 @@ impl Links {
                 world.after(wait, move || links.carry(route, arrive));
             }
         }
+    }
+
+    pub fn set_lag(&self, lag: Option<(IpAddr, Duration)>) {
+        self.lag.set(lag);
+    }
+
+    pub fn lag_of(&self, (from, _): Route) -> Duration {
+        self.lag.get().filter(|&(slow, _)| slow == from).map_or(Duration::ZERO, |(_, lag)| lag)
     }
 
     pub fn congest(&self) {

@@ -258,6 +258,11 @@ impl FrameSink for Sink {
         waiting.map(|(_, frame)| frame.as_ref().map_or(0, Bytes::len)).sum()
     }
 
+    fn round_trip(&self) -> Option<Duration> {
+        let Socket { outgoing, incoming, .. } = &*self.0;
+        Some([outgoing, incoming].map(|pipe| pipe.links.lag_of(pipe.route)).into_iter().sum())
+    }
+
     fn close(&self) {
         self.0.reset();
     }

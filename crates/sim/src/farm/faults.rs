@@ -25,6 +25,8 @@ pub enum Fault {
     Pause(Host),
     /// The node's demotes make no progress, though it goes on sending heartbeats.
     Hang(Host),
+    /// All that the host sends takes a second longer. Only scripts use it.
+    Lag(Host),
     Isolate(Host),
     /// The host hears everyone, and nobody hears it.
     Mute(Host),
@@ -120,6 +122,11 @@ impl Fault {
                     farm.switch.reset_connections(host, world.dice.pick(&[30, 100]));
                     world.sleep(world.dice.delay(duration / 5)).await;
                 }
+            }
+            Self::Lag(host) => {
+                farm.links.set_lag(Some((host.address(), Duration::from_secs(1))));
+                wait.await;
+                farm.links.set_lag(None);
             }
             Self::Congestion => {
                 farm.links.congest();

@@ -9,7 +9,7 @@ use glockworks_sim::farm::Fault;
 use glockworks_sim::files::call::{Call, Data};
 use glockworks_sim::world::world;
 
-use crate::stage::{Node, ROOMY, bytes, heat, seconds, tell};
+use crate::stage::{Node, ROOMY, bytes, heat, seconds, tell, tell_once};
 
 const VICTIM: Host = Host::Node(0);
 
@@ -120,4 +120,32 @@ fn a_bad_link_to_a_live_host_costs_about_three_seconds() {
         let appends = [&a, &b].map(append_for_a_while);
         futures::join!(futures::future::join_all(cuts), futures::future::join_all(appends));
     });
+}
+
+#[test]
+fn a_slow_link_holds_up_the_others_only_until_its_node_is_fenced_or_its_master_benched() {
+    for slow in [VICTIM, Host::Master(0), Host::Master(1), Host::Master(2)] {
+        tell_once(ROOMY, async move |simulation, [a, b, c]| {
+            let mut files = Vec::new();
+            for name in 0..8 {
+                files.push(a.make_file(name, bytes(1, 100)).await);
+                heat(files[name], [&a, &b]).await;
+            }
+            let work = async {
+                let start = world().now();
+                for name in (8..).take_while(|_| world().now() - start < Duration::from_secs(28)) {
+                    let began = world().now();
+                    b.append(files[name % 8], bytes(2, 10)).await.unwrap();
+                    let new = b.make_file(name, bytes(3, 10)).await;
+                    c.read(new).await;
+                    let took = world().now() - began;
+                    let is_over = began - start > Duration::from_secs(10);
+                    assert!(!is_over || took < Duration::from_secs(1), "{slow}: it took {took:?}");
+                    world().sleep(Duration::from_millis(300)).await;
+                }
+            };
+            futures::join!(simulation.farm.suffer(Fault::Lag(slow), Duration::from_secs(30)), work);
+            simulation.farm.until_whole().await;
+        });
+    }
 }
