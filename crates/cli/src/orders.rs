@@ -13,6 +13,7 @@ use crate::wiring::Wiring;
 
 const ANSWER_PATIENCE: Duration = Duration::from_secs(2);
 const OUTCOME_PATIENCE: Duration = Duration::from_secs(30);
+const VIEW_ATTEMPTS: u32 = 4;
 const POLL: Duration = Duration::from_millis(50);
 
 #[derive(clap::Args)]
@@ -98,7 +99,14 @@ pub fn drain(arguments: &DrainArguments) -> Result<()> {
 }
 
 async fn current_view(wiring: &Wiring) -> Result<View> {
-    let view = read_view(&wiring.view_store()?).await;
+    let store = wiring.view_store()?;
+    let mut view = read_view(&store).await;
+    // On a slow machine, setting up the connection can use up a whole attempt.
+    for _ in 1..VIEW_ATTEMPTS {
+        if view.is_err() {
+            view = read_view(&store).await;
+        }
+    }
     let view = view.context("etcd is not running or has no quorum; see `glockworks status`")?;
     view.context("etcd knows of no cluster; start the masters")
 }
