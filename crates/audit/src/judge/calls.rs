@@ -12,6 +12,7 @@ pub fn judge(record: &Record, verdict: &mut Verdict) {
     let holds = holds(record);
     let mut calm = 0;
     let mut disturbed = Vec::new();
+    let mut long = Vec::new();
     for call in &record.calls {
         verdict.count("calls");
         if call.reply.is_failure() {
@@ -26,6 +27,7 @@ pub fn judge(record: &Record, verdict: &mut Verdict) {
             verdict.blame(Promise::Timeliness, text, &[call]);
         }
         for wait in waits {
+            long.extend((wait.length() > SECOND).then_some((call, wait)));
             let mut faults = record.faults_during(wait).peekable();
             if faults.peek().is_none() {
                 calm = calm.max(wait.length());
@@ -50,6 +52,26 @@ pub fn judge(record: &Record, verdict: &mut Verdict) {
             verdict.remarks.push(text);
         }
     }
+    for fault in record.faults.iter().filter(|fault| fault.reach != Reach::Unnoticed) {
+        verdict.remarks.push(describe_cost(record, fault, &long));
+    }
+}
+
+/// Such a fault is held only to the four promises, but a person wants to know how near it came.
+fn describe_cost(record: &Record, fault: &Fault, long: &[(&Call, Span)]) -> String {
+    let during = long.iter().filter(|(_, wait)| wait.overlaps(fault.active));
+    let longest = during.map(|&(call, wait)| counted(record, call, wait)).max();
+    let failed = record.calls.iter().filter(|call| {
+        call.reply.is_failure()
+            && call.span.overlaps(fault.active)
+            && !fault.victims.contains(&call.node)
+    });
+    format!(
+        "{}: no wait was over {:.2} s; {} calls failed, apart from its victims'",
+        fault.kind,
+        seconds(longest.unwrap_or(SECOND)),
+        failed.count()
+    )
 }
 
 /// Lock clients report only their longest wait, so it is held to the run's loosest limit.
