@@ -10,7 +10,7 @@ use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::os::unix::net::UnixDatagram;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -161,7 +161,21 @@ fn mount(arguments: &MountArguments) -> Result<()> {
             bail!("the cluster does not answer; run `glockworks status`. The node said: {words}");
         }
     }
-    Ok(fs::remove_file(files.socket())?)
+    fs::remove_file(files.socket())?;
+    let will_be_listed = arguments.options.iter().any(|option| option == "_netdev");
+    if !will_be_listed && !tell_libmount(&arguments.source, &mount_point) {
+        eprintln!("glockworks: to wait for the node at the end, unmount with `umount.glockworks`");
+    }
+    Ok(())
+}
+
+/// umount(8) takes a mount that is not in libmount's own table for plain FUSE, and so would not run
+/// our helper. That table lists only mounts with options that the kernel does not keep.
+fn tell_libmount(source: &str, mount_point: &Path) -> bool {
+    let mut command = Command::new("/bin/mount");
+    command.args(["--fake", "--internal-only", "--no-canonicalize", "--options-source=disable"]);
+    command.args(["--types=fuse.glockworks", "--options=_netdev", "--source", source, "--target"]);
+    command.arg(mount_point).status().is_ok_and(|status| status.success())
 }
 
 fn remount(mount_point: &Path, restrictions: Restrictions) -> Result<()> {
@@ -183,6 +197,10 @@ fn unmount(arguments: &UnmountArguments) -> Result<()> {
     let files = Files::of(&mount_point)?;
     let tender = files.tender();
 
+    // The next file system to be mounted, by anybody, may get the same number but not the same entry.
+    let entry = || fs::metadata(format!("/sys/class/bdi/0:{connection}")).ok().map(|it| it.ino());
+    let entry_before = entry();
+
     let mut flags = MntFlags::UMOUNT_NOFOLLOW;
     flags.set(MntFlags::MNT_DETACH, arguments.lazy);
     flags.set(MntFlags::MNT_FORCE, arguments.force);
@@ -196,7 +214,7 @@ fn unmount(arguments: &UnmountArguments) -> Result<()> {
         outcome => outcome.with_context(|| format!("cannot unmount {name}"))?,
     }
     // A bind, or a copy in another mount namespace, keeps the file system and so the node.
-    let lives_on = Path::new(&format!("/sys/class/bdi/0:{connection}")).exists();
+    let lives_on = entry_before.is_some() && entry() == entry_before;
     if lives_on || arguments.lazy || arguments.force {
         return Ok(());
     }
@@ -208,9 +226,9 @@ fn unmount(arguments: &UnmountArguments) -> Result<()> {
         "{name} is unmounted, but its node is stuck; kill {}",
         tender.pid
     );
-    // The tender removes its record only after a clean end.
+    // The tender removes its record only after a clean end. A new mount may have put its own there.
     ensure!(
-        !files.record().exists(),
+        Process::load(&files.record()).is_none_or(|recorded| recorded.pid != tender.pid),
         "{name} is unmounted, but its node could not leave the cluster; the last seconds' changes \
          may be lost unless they were synced. See its log, and `glockworks status`"
     );

@@ -79,3 +79,19 @@ fn a_line_in_fstab_mounts_remounts_outlives_a_crash_and_unmounts() {
     run(&farm, script);
     farm.stop_and_check();
 }
+
+#[test]
+fn umount_waits_for_a_node_that_was_mounted_with_no_options() {
+    let farm = Farm::start("--nodes 1 --size 4G");
+    let script = r#"
+        mount -t glockworks -o name=render-07 "$PWD" "$point"
+        head -c 20M /dev/urandom | tee copy >"$point/unsynced"
+        node=$(node_pid)
+        umount "$point"
+        test ! -e /proc/$node
+        cmp copy mnt/0/unsynced
+        test ! -s /run/mount/utab
+    "#;
+    run(&farm, script);
+    farm.stop_and_check();
+}
