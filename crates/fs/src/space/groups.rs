@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use glockworks_cluster::{Holder, Kind, LockError, LockId, Mode, Request, Wait};
@@ -17,6 +18,8 @@ use crate::setback::Attempt;
 use crate::storage::View;
 
 const GROUPS_KEPT: usize = 12;
+/// For this long, a search starts again whenever the reaper has freed something or is about to.
+const PERSISTENCE: Duration = Duration::from_secs(2);
 
 fn group_lock(group: u32) -> LockId {
     LockId::new(Kind::Group, group.into(), 0)
@@ -72,6 +75,7 @@ impl Node {
         };
         let (started, too_little, mut reaped) = (now(), at_hand().await?, false);
         loop {
+            let freed_before = reaper.freed();
             {
                 let asked = self.next_number();
                 let _searching = searching.lock().await;
@@ -84,10 +88,16 @@ impl Node {
                     return Ok(Some(holder));
                 }
             }
-            if room == Room::Reserve
-                || std::mem::replace(&mut reaped, true)
-                || !reaper.hurry().await
-            {
+            // Other callers may take what the reaper frees, and a large file takes it some rounds.
+            let persists = search == Search::Always && started.elapsed() < PERSISTENCE;
+            let may_wait =
+                room != Room::Reserve && (!std::mem::replace(&mut reaped, true) || persists);
+            if may_wait {
+                reaper.hurry().await;
+            }
+            let has_hope =
+                reaper.freed() > freed_before || persists && reaper.has_orphans_in_hand();
+            if !(may_wait && has_hope) {
                 if room == Room::Blocks {
                     shortage.note_failure(search, started);
                 }

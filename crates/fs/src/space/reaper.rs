@@ -69,14 +69,20 @@ impl Reaper {
         self.rounds_started.get() + u64::from(self.littered.get())
     }
 
-    /// Ends after a round, or as soon as that has made room for a transaction. False if it has
-    /// freed nothing.
-    pub(super) async fn hurry(&self) -> bool {
+    pub(super) fn freed(&self) -> u64 {
+        self.freed.get()
+    }
+
+    pub(super) fn has_orphans_in_hand(&self) -> bool {
+        !self.under_way.borrow().is_empty()
+    }
+
+    /// Ends after a round, or as soon as that has made room for a transaction.
+    pub(super) async fn hurry(&self) {
         let (round, before) = (self.start_round(), self.freed.get());
         let ample = before + u64::from(Room::Blocks.ample());
         let is_enough = || self.rounds_ended.get() >= round || self.freed.get() >= ample;
         _ = timeout(ROUND_PATIENCE, self.changed.until(is_enough)).await;
-        self.freed.get() > before
     }
 }
 

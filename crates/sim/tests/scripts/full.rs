@@ -193,3 +193,27 @@ fn a_deletion_waits_for_the_reserve_that_others_have_used_up() {
         }
     });
 }
+
+/// Each takes the room that the other has just waited for the reaper to free.
+#[test]
+fn two_programs_that_fill_and_delete_files_which_both_fit_never_run_out_of_room() {
+    const PIECE: u64 = 256 << 10;
+    tell(TINY, async |_, [a, _, _]| {
+        let pieces = a.does(Call::Usage).await.usage().free_bytes / 3 / PIECE;
+        let fill_and_delete = async |name: &str, writes: bool| {
+            for _ in 0..12 {
+                let file = a.make_file(name, bytes(1, 1)).await;
+                if writes {
+                    for piece in 0..pieces {
+                        a.write(file, piece * PIECE, bytes(2, PIECE as usize)).await;
+                    }
+                } else {
+                    let allocate = SpaceChange::Allocate { keep_size: false };
+                    a.does(Call::ChangeSpace(file, 0..pieces * PIECE, allocate)).await;
+                }
+                a.unlink(name).await;
+            }
+        };
+        futures::join!(fill_and_delete("written", true), fill_and_delete("allocated", false));
+    });
+}
