@@ -33,6 +33,7 @@ const SIGHTING: Duration = Duration::from_secs(1);
 const SETTLE: Duration = Duration::from_millis(1_030);
 /// Or longer, for a device that cannot abort the victim's commands to finish them.
 const DRAIN: Duration = Duration::from_secs(2);
+const CLAIM_PATIENCE: Duration = Duration::from_secs(2);
 
 pub struct Guard {
     attachment: Box<dyn Attachment>,
@@ -101,11 +102,24 @@ impl Guard {
             return Ok(());
         }
         if claim.is_none() {
-            *claim = Some(self.attachment.claim()?.ok_or(Fault::Conflict)?);
+            *claim = Some(self.claim_soon()?);
         }
         match self.reservations()? {
             Some(reservations) => self.enrol(reservations, PARKED),
             None => Ok(()),
+        }
+    }
+
+    /// A claim outlives its handle for as long as a child that was just forked has not yet started
+    /// its program.
+    fn claim_soon(&self) -> Result<Claim, Fault> {
+        let began = Instant::now();
+        loop {
+            match self.attachment.claim()? {
+                Some(claim) => return Ok(claim),
+                None if began.elapsed() > CLAIM_PATIENCE => return Err(Fault::Conflict),
+                None => sleep(CLAIM_PATIENCE / 100),
+            }
         }
     }
 

@@ -14,7 +14,7 @@ use glockworks_disk::{
     DeviceClient, Disk, DiskError, Fencing, Key, MemoryMedium, Store, StoreClient, StoreSettings,
 };
 use glockworks_net::Transport;
-use glockworks_runtime::timeout;
+use glockworks_runtime::{sleep, timeout};
 use tempfile::{NamedTempFile, TempDir};
 
 use crate::array::Array;
@@ -113,5 +113,18 @@ fn the_kernel_lets_one_handle_on_a_machine_write() {
         assert!(timeout(Duration::from_millis(400), &mut registered).await.is_err());
         drop(first);
         registered.await.unwrap();
+    });
+}
+
+/// A child has its parent's descriptors until it starts its program, and so the parent's claim.
+#[test]
+fn a_claim_that_is_about_to_end_does_not_fail_a_write() {
+    run(async {
+        let device = LoopDevice::new(512);
+        let (first, second) = (device.join(0, 1).await, device.open(0).await);
+        let written = second.write(0, filled(1, 512));
+        sleep(Duration::from_millis(50)).await;
+        drop(first);
+        written.await.unwrap();
     });
 }
