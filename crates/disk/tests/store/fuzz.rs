@@ -1,12 +1,16 @@
 //! Whatever an NBD client sends, the store ends that connection, serves the next, and can restart.
+//! Whatever a store answers, each of its client's requests ends.
 
+use std::io;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use bytes::BufMut;
+use glockworks_disk::{Key, StoreClient};
 use glockworks_fuzz::{Fuzzer, run};
-use glockworks_runtime::block_on;
+use glockworks_runtime::{block_on, timeout};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::net::{TcpListener, TcpStream};
 
 use crate::rig::{MIB, Rig, filled};
 
@@ -129,4 +133,84 @@ fn the_nbd_server() {
             }
         });
     }
+}
+
+/// Passes a conversation on, but spoils one of the store's answers, and hangs up soon after.
+async fn garble(mut client: TcpStream, store: SocketAddr, fuzzer: &mut Fuzzer) -> io::Result<()> {
+    let mut store = TcpStream::connect(store).await?;
+    let ((mut from_client, mut to_client), (mut from_store, mut to_store)) =
+        (client.split(), store.split());
+    let answers = async {
+        for left in (0..=fuzzer.below(10)).rev() {
+            let mut bytes = Vec::with_capacity(1 << 16);
+            from_store.read_buf(&mut bytes).await?;
+            if left == 0 {
+                // The data of a read may be anything, so aim at what comes before it.
+                let data = bytes.split_off(bytes.len().min(100));
+                fuzzer.reshape(&mut bytes);
+                bytes.extend(data);
+            }
+            to_client.write_all(&bytes).await?;
+        }
+        let rest = tokio::io::copy(&mut from_store, &mut to_client);
+        timeout(Duration::from_millis(5), rest).await.unwrap_or(Ok(0))
+    };
+    tokio::select! {
+        outcome = answers => outcome.map(drop),
+        outcome = tokio::io::copy(&mut from_client, &mut to_store) => outcome.map(drop),
+    }
+}
+
+/// Says whether every request succeeded.
+async fn use_in_every_way(client: StoreClient) -> bool {
+    let Ok(disk) = client.open().await else { return false };
+    let key = Key(glockworks_runtime::random() | 1);
+    let first = [disk.register(key).await, disk.write(0, filled(1, 8192)).await];
+    let (read, keys, forced, discarded, flushed) = futures::join!(
+        disk.read(0, 8192),
+        disk.keys(),
+        disk.write_forced(MIB, filled(2, 512)),
+        disk.discard(4096, 4096),
+        disk.flush(),
+    );
+    let read = read.map(|data| assert_eq!(data.len(), 8192));
+    let last = [read, keys.map(drop), forced, discarded, flushed, disk.preempt(key).await];
+    first.iter().chain(&last).all(Result::is_ok)
+}
+
+#[test]
+fn the_stores_client() {
+    let start = || Rig::with(SIZE_BYTES, |settings| settings.transport.tls = None);
+    let (mut rig, mut outcomes) = (start(), [0, 0]);
+    run(CASES_FOR_EACH_STORE, 128 << 20, |fuzzer| {
+        let store = rig.settings.address;
+        fuzzer.known = (0..10).chain([512, 8192, 32 * MIB]).collect();
+        let succeeded = block_on(async {
+            let listener = TcpListener::bind((store.ip(), 0)).await.unwrap();
+            let transport = rig.settings.transport.clone();
+            let client = StoreClient::new(transport, listener.local_addr().unwrap());
+            let accept = async || listener.accept().await.unwrap().0;
+            let stand_between = async {
+                for _ in 0..=fuzzer.below(3) {
+                    _ = garble(accept().await, store, fuzzer).await;
+                }
+                loop {
+                    let (mut client, store) = (accept().await, TcpStream::connect(store).await);
+                    _ = tokio::io::copy_bidirectional(&mut client, &mut store.unwrap()).await;
+                }
+            };
+            tokio::select! {
+                succeeded = use_in_every_way(client) => succeeded,
+                never = stand_between => never,
+            }
+        });
+        outcomes[usize::from(succeeded)] += 1;
+        if outcomes[0] + outcomes[1] == CASES_FOR_EACH_STORE {
+            assert!(!outcomes.contains(&0), "failed and succeeded: {outcomes:?}");
+        }
+        // A store that is told of a later position than its own takes itself for an old copy.
+        if !succeeded {
+            rig = start();
+        }
+    });
 }
