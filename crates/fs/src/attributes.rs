@@ -161,8 +161,10 @@ impl Node {
                 // A host needs room for a receipt, which the holder of the exclusive lock does not.
                 Err(Setback::Changed | Setback::Failed(Error::NoSpace)) => {}
                 outcome => {
-                    let attributes = answer!(Description, outcome?).attributes;
-                    access.state.deferred().inspect(|deferred| deferred.last_seen.note(attributes));
+                    let mut attributes = answer!(Description, outcome?).attributes;
+                    if let Some(deferred) = access.state.deferred() {
+                        attributes = deferred.last_seen.note(attributes);
+                    }
                     return Ok(self.cacheable(&access.state, attributes));
                 }
             }

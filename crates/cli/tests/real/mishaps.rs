@@ -10,6 +10,7 @@ use std::time::Instant;
 
 use glockworks_cli::Wiring;
 use glockworks_runtime::block_on;
+use nix::fcntl::{FallocateFlags, fallocate};
 use nix::sys::signal::Signal;
 use nix::sys::statvfs::statvfs;
 
@@ -155,6 +156,27 @@ fn two_nodes_can_shorten_a_hot_file_while_both_are_storing_to_it() {
         let contents = fs::read(farm.on(round as usize % 2, "frame")).unwrap();
         assert_eq!(contents.len() as u64, MIB / 2);
         assert!(contents.chunks(MIB as usize / 4).all(|it| it.starts_with(&pattern(round, 8192))));
+    }
+    drop(files);
+    farm.stop_and_check();
+}
+
+/// The kernel used to give no notice of a truncate that followed an `fallocate`.
+#[test]
+fn a_hot_file_can_be_shortened_after_an_allocation_and_a_store() {
+    let farm = Farm::start("--nodes 2");
+    let files = [0, 1].map(|node| open_frame(&farm, node));
+    let memory = File::options().write(true).open("/proc/self/mem").unwrap();
+    for round in 1..=3_u64 {
+        files[0].set_len(MIB).unwrap();
+        let mapping = memmap2::MmapRaw::map_raw(&files[0]).unwrap();
+        fallocate(&files[0], FallocateFlags::empty(), 0, MIB as i64).unwrap();
+        for file in files.iter().cycle().take(20) {
+            file.write_all_at(&[2], MIB - 1).unwrap();
+        }
+        memory.write_all_at(&pattern(round, 8192), mapping.as_ptr().addr() as u64).unwrap();
+        files[0].set_len(MIB / 2).unwrap();
+        assert!(fs::read(farm.on(1, "frame")).unwrap().starts_with(&pattern(round, 8192)));
     }
     drop(files);
     farm.stop_and_check();

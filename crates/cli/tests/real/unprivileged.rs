@@ -38,6 +38,7 @@ fn a_user_gets_what_permissions_allow_and_nothing_else() {
     // The build's folder may be out of the user's reach.
     fs::copy(env!("CARGO_BIN_EXE_glockworks"), farm.path("glockworks")).unwrap();
     permissions_hold_across_nodes(&farm);
+    set_id_bits_are_kept_only_with_the_capability(&farm);
     the_clusters_files_and_processes_are_shut(&farm);
     the_commands_and_services_refuse(&farm);
     assert!(farm.is_healthy());
@@ -95,6 +96,27 @@ fn permissions_hold_across_nodes(farm: &Farm) {
         let mode = assert_allowed(farm, &format!("{change}mnt/1/tool; stat -c %a mnt/0/tool"));
         assert_eq!(mode.trim(), "777", "{change} kept the set-user-id bit");
     }
+}
+
+/// It is the capability that counts, and not who has it.
+fn set_id_bits_are_kept_only_with_the_capability(farm: &Farm) {
+    let user = format!("setpriv --reuid {USER} --regid {USER} --clear-groups");
+    let capable_user = format!("{user} --inh-caps +fsetid --ambient-caps +fsetid");
+    for (caller, expected) in
+        [("", 6777), ("setpriv --bounding-set -fsetid", 777), (&capable_user, 6777)]
+    {
+        for change in ["echo x >>", "echo x >", "truncate -s 1 ", "fallocate -l 9999 "] {
+            as_root(
+                farm,
+                &format!(
+                    "echo program >mnt/0/tool; chmod 6777 mnt/0/tool
+                     {caller} sh -c '{change}mnt/1/tool'
+                     set -x; test $(stat -c %a mnt/0/tool) = {expected}"
+                ),
+            );
+        }
+    }
+    as_root(farm, "chown 1 mnt/1/tool; set -x; test $(stat -c %a mnt/0/tool) = 777");
 }
 
 fn the_clusters_files_and_processes_are_shut(farm: &Farm) {

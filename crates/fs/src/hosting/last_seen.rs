@@ -25,10 +25,11 @@ impl LastSeen {
         self.get().filter(|seen| seen.mode & bits == libc::S_IFREG)
     }
 
-    /// Answers can come in any order.
-    pub(crate) fn note(&self, attributes: Attributes) {
-        let size = self.get().map_or(0, |seen| seen.size).max(attributes.size);
-        self.0.set(Some(Attributes { size, ..attributes }));
+    /// Answers can come in any order. Returns this one, with the greatest size so far.
+    pub(crate) fn note(&self, mut attributes: Attributes) -> Attributes {
+        attributes.size = self.get().map_or(0, |seen| seen.size).max(attributes.size);
+        self.0.set(Some(attributes));
+        attributes
     }
 
     pub(crate) fn note_written_up_to(&self, end: u64) {

@@ -5,6 +5,7 @@ mod barrier;
 mod callers;
 mod changes;
 mod familiarity;
+mod imposed;
 mod lapses;
 mod metadata;
 mod pages;
@@ -25,9 +26,10 @@ use nix::errno::Errno;
 use rustc_hash::FxHashMap;
 
 pub use self::barrier::{Barrier, open_node};
-pub use self::callers::{Caller, read_about_thread};
+pub use self::callers::{Caller, Watch, read_about_thread};
 pub use self::changes::Place;
 use self::familiarity::Familiarity;
+use self::imposed::Imposed;
 pub use self::lapses::Lapsed;
 use self::metadata::Metadata;
 use self::pages::Pages;
@@ -66,6 +68,7 @@ pub struct KernelCache {
 struct Cached {
     metadata: Metadata,
     size: Size,
+    imposed: Option<Imposed>,
     pages: Option<Box<Pages>>,
     /// The thread and first page of the latest fill, and when it was.
     last_fill: (u32, u64, Instant),
@@ -119,7 +122,10 @@ impl KernelCache {
         let (mut inodes, mut reviews) = (self.inodes.borrow_mut(), self.reviews.borrow_mut());
         while let Some((_, inode)) = reviews.pop_front_if(|(due, _)| *due <= now) {
             let cached = inodes.get_mut(&inode).expect("only a review removes a record");
-            if cached.metadata.prune(now) || now - cached.last_used < LINGER || is_open(inode) {
+            let is_in_use = now - cached.last_used < LINGER
+                || is_open(inode)
+                || cached.imposed.is_some_and(|imposed| self.is_unseen(inode, imposed));
+            if cached.metadata.prune(now) || is_in_use {
                 reviews.push_back((now + LINGER, inode));
             } else if cached.pages.is_some() {
                 cached.awaits_review = false;

@@ -100,6 +100,7 @@ impl KernelCache {
             return;
         }
         let size = if file_ends_there { end } else { end.max(reported) };
+        let will_last = !self.may_fall_below(inode, size);
         let (device, node) = (self.device.clone(), self.node_of(inode));
         let (running, runner) = channel();
         // It raises the size, and may then block on the very page that is waiting for it.
@@ -120,7 +121,10 @@ impl KernelCache {
         .await;
         self.existing(inode, |cached| {
             let Size { reported, certain, .. } = &mut cached.size;
-            (*reported, *certain) = (size.max(*reported), Some(size.max(certain.unwrap_or(0))));
+            *reported = size.max(*reported);
+            if will_last {
+                *certain = Some(size.max(certain.unwrap_or(0)));
+            }
         });
     }
 
@@ -128,8 +132,10 @@ impl KernelCache {
     pub async fn enforce_size(&self, inode: InodeId) {
         let behind = self.existing(inode, |cached| cached.size.missing());
         let Some(size) = behind.flatten() else { return };
+        // Whoever was shown such a size waits, and then comes here too.
+        let size = self.unseen_size(inode).map_or(size, |imposed| imposed.min(size));
         let (device, node) = (self.device.clone(), self.node_of(inode));
-        if blocking::start(move || device.raise_size(node, size)).await.is_ok() {
+        if size > 0 && blocking::start(move || device.raise_size(node, size)).await.is_ok() {
             self.existing(inode, |cached| {
                 cached.size.certain = Some(size.min(cached.size.reported));
             });

@@ -84,9 +84,10 @@ pub mod capability {
     pub const FLOCK_LOCKS: u64 = 1 << 10;
     pub const AUTO_INVALIDATE_DATA: u64 = 1 << 12;
     pub const PARALLEL_DIRECTORY_OPERATIONS: u64 = 1 << 18;
+    /// The first of the two versions: see `session::privileges`.
+    pub const DROP_PRIVILEGES: u64 = 1 << 19;
     pub const MAX_PAGES: u64 = 1 << 22;
     pub const CACHE_SYMLINKS: u64 = 1 << 23;
-    pub const DROP_PRIVILEGES: u64 = 1 << 28;
     pub const EXTENDED_INIT: u64 = 1 << 30;
     pub const EXPIRE_ONLY: u64 = 1 << 35;
     pub const MAP_DIRECT_HANDLES: u64 = 1 << 36;
@@ -111,10 +112,8 @@ pub mod change {
     pub const HANDLE: u32 = 1 << 6;
     pub const ACCESSED_NOW: u32 = 1 << 7;
     pub const MODIFIED_NOW: u32 = 1 << 8;
-    pub const DROP_PRIVILEGES: u32 = 1 << 11;
 }
 
-pub const OPEN_DROPS_PRIVILEGES: u32 = 1 << 0;
 pub const READ_HAS_OWNER: u32 = 1 << 1;
 pub const WRITE_FROM_CACHE: u32 = 1 << 0;
 pub const WRITE_DROPS_PRIVILEGES: u32 = 1 << 2;

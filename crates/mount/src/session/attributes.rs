@@ -12,6 +12,7 @@ use glockworks_runtime::{now, timeout};
 
 use super::Session;
 use super::call::{Call, Outcome};
+use super::privileges::clears_set_id_bits;
 use super::truncates::Notice;
 use crate::cache::Lapsed;
 use crate::kernel::abi::{AttributesOut, GetAttributesIn, SetAttributesIn, Stat, UsageOut, change};
@@ -60,6 +61,13 @@ impl<F: Operations> Session<F> {
         }
     }
 
+    /// Call before a reply whose attributes the kernel takes unconditionally.
+    pub(super) fn impose(&self, attributes: &Attributes, call: &Call) {
+        if has_type(attributes, libc::S_IFREG) {
+            self.cache.impose_size(attributes.inode, attributes.size, call.caller());
+        }
+    }
+
     pub(super) async fn get_attributes(&self, call: &mut Call) -> Outcome {
         if let Some(guard) = self.cache.guard_of(call.inode, call.thread()) {
             self.deadlines.wait_until(now() + GUARD_PATIENCE, guard).await?;
@@ -73,11 +81,17 @@ impl<F: Operations> Session<F> {
             self.handles.borrow().check(call.request.peek::<GetAttributesIn>()?.handle)?;
         }
         let attributes = attributes?;
-        let timeout = self.cache.give_attributes(call.inode, attributes.keep_for, call.caller());
+        let waits = self.cache.may_fall_below(call.inode, attributes.value.size);
+        let keep_for = if waits { Duration::ZERO } else { attributes.keep_for };
+        let timeout = self.cache.give_attributes(call.inode, keep_for, call.caller());
         if has_type(&attributes.value, libc::S_IFREG) {
             self.cache.note_known(call.inode);
         }
         let stat = self.show(&attributes.value);
+        if waits {
+            let seen = Box::pin(self.cache.see_imposed_size_in(call.inode, stat.size));
+            self.deadlines.wait_until(now() + GUARD_PATIENCE, seen).await?;
+        }
         if self.handles.borrow().is_open(call.inode) {
             self.cache.enforce_size(call.inode).await;
         }
@@ -117,13 +131,15 @@ impl<F: Operations> Session<F> {
             // The kernel leaves it to us to stamp a truncate.
             modified: time(change::MODIFIED, change::MODIFIED_NOW, modified, modified_nanoseconds)
                 .or(has(change::SIZE).then_some(NewTime::Now)),
-            drop_privileges: has(change::DROP_PRIVILEGES),
+            drop_privileges: has(change::USER | change::GROUP)
+                || has(change::SIZE) && clears_set_id_bits(call).await,
         };
         if has(change::HANDLE) {
             self.handles.borrow().check(wanted.handle)?;
         }
         self.check_owner(call, &changes).await?;
         let attributes = self.change_attributes(call.inode, changes).await?;
+        self.impose(&attributes, call);
         // The kernel would install these even after a recall, so it may not keep them.
         call.reply(&attributes_out(self.show(&attributes), Duration::ZERO))
     }

@@ -13,6 +13,7 @@ use nix::errno::Errno;
 
 use super::Session;
 use super::call::{Call, Outcome};
+use super::privileges::clears_set_id_bits;
 use crate::cache::Found;
 use crate::kernel::Request;
 use crate::kernel::abi::{self, AllocateIn, LengthOut, SeekIn, TransferIn};
@@ -187,8 +188,7 @@ impl<F: Operations> Session<F> {
             libc::FALLOC_FL_ZERO_RANGE => SpaceChange::Zero { keep_size },
             _ => return Err(Errno::EOPNOTSUPP.into()),
         };
-        // Unlike a write, this request does not say whether the caller may keep the set-id bits.
-        if call.request.header.user != 0 {
+        if clears_set_id_bits(call).await {
             self.drop_privileges(call.inode).await?;
         }
         self.filesystem.change_space(call.inode, offset..offset + length, change).await?;

@@ -36,6 +36,7 @@ impl<F: Operations> Session<F> {
         let GetExtendedAttributeIn { room, .. } = call.request.take()?;
         if room == 0 && call.request.body.strip_suffix(&[0]) == Some(CAPABILITIES) {
             self.expect_truncate(call.inode, call.thread()).await;
+            self.cache.impose_again(call.inode, call.caller());
         }
         let name = take_supported_name(call, Errno::ENODATA)?;
         let value = self.filesystem.extended_attribute(call.inode, &name).await?;

@@ -11,6 +11,7 @@ mod locks;
 mod names;
 mod opening;
 mod ownership;
+mod privileges;
 mod stale;
 mod truncates;
 

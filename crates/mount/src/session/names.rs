@@ -92,6 +92,7 @@ impl<F: Operations> Session<F> {
                 }
             };
             let inode = attributes.value.inode;
+            let is_too_early = self.hide_if_too_early(&attributes.value);
             if self.retries.borrow().expects(thread) && !has_type(&attributes.value, libc::S_IFDIR)
             {
                 if !self.pin(thread, inode).await? {
@@ -99,15 +100,27 @@ impl<F: Operations> Session<F> {
                 }
                 // We have yielded, so the size may be old by now, and an old size costs pages.
                 let attributes = self.filesystem.attributes(inode).await?;
+                self.hide_if_too_early(&attributes.value);
                 return call.reply(&self.entry(&attributes.value, Duration::ZERO));
             }
             let caller = Caller { may_block: self.cache.has_pages(inode), ..call.caller() };
             let name_timeout =
                 self.cache.give_name((call.inode, &name), Some(inode), found.keep_for, caller);
-            let timeout = self.cache.give_attributes(inode, attributes.keep_for, caller);
+            let keep_for = if is_too_early { Duration::ZERO } else { attributes.keep_for };
+            let timeout = self.cache.give_attributes(inode, keep_for, caller);
             let entry = self.entry(&attributes.value, name_timeout);
             return call.reply(&keeping_attributes(entry, timeout));
         }
+    }
+
+    /// Makes the kernel disregard the attributes in a lookup's reply, if an older size may yet undo
+    /// theirs. A `stat` waits instead, but a lookup would hold up its directory.
+    fn hide_if_too_early(&self, attributes: &Attributes) -> bool {
+        let is_too_early = self.cache.may_fall_below(attributes.inode, attributes.size);
+        if is_too_early {
+            let _is_cached = self.cache.device.invalidate_attributes(attributes.inode.0);
+        }
+        is_too_early
     }
 
     pub(super) async fn make_node(&self, call: &mut Call) -> Outcome {
@@ -133,6 +146,7 @@ impl<F: Operations> Session<F> {
         let linked = self.filesystem.link(inode, call.inode, &name).await;
         self.cache.attributes_changed(inode);
         let entry = self.note_change(call, &[(call.inode, &name)], linked)?;
+        self.impose(&entry.value.value, call);
         let entry = self.new_link(call, &name, &entry);
         call.reply(&entry)
     }

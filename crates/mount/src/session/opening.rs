@@ -16,6 +16,7 @@ use super::attributes::has_type;
 use super::call::{Call, Outcome};
 use super::handles::{Access, Locker};
 use super::names::new_inode;
+use super::privileges::clears_set_id_bits;
 use crate::kernel::abi::{
     self, AttributesOut, CreateIn, EntryOut, FlushIn, InHeader, OpenIn, OpenOut, Stat, opcode,
     opened,
@@ -42,9 +43,14 @@ fn is_plainly_permitted(caller: &InHeader, file: &Attributes, flags: u32) -> boo
 
 impl<F: Operations> Session<F> {
     pub(super) async fn open(&self, call: &mut Call) -> Outcome {
-        let how: OpenIn = call.request.take()?;
-        let opened = self.open_existing(call.inode, how).await?;
-        let handle = self.make_handle(call.inode, how.flags, opened).await;
+        let OpenIn { flags, .. } = call.request.take()?;
+        let opened = self.filesystem.open(call.inode).await?;
+        let handle = self.make_handle(call.inode, flags, opened).await;
+        // Last, so that no greater size can be shown between this and the reply.
+        if has_flag(flags, libc::O_TRUNC) {
+            self.empty(call, call.inode).await.inspect_err(|_| self.drop_handle(handle.handle))?;
+            self.cache.impose_size(call.inode, 0, call.caller());
+        }
         if !call.deliver(handle.as_bytes(), &[]) {
             self.drop_handle(handle.handle);
         }
@@ -52,7 +58,7 @@ impl<F: Operations> Session<F> {
     }
 
     pub(super) async fn create(&self, call: &mut Call) -> Outcome {
-        let CreateIn { flags, mode, open_flags, .. } = call.request.take()?;
+        let CreateIn { flags, mode, .. } = call.request.take()?;
         let name = call.request.take_name()?;
         let (entry, opened) = loop {
             let made = self.filesystem.create(call.inode, &name, new_inode(call, mode), true).await;
@@ -63,7 +69,7 @@ impl<F: Operations> Session<F> {
                 Err(Error::Exists) if !has_flag(flags, libc::O_EXCL) => {}
                 Err(error) => return Err(error.into()),
             }
-            if let Some(found) = self.open_rival(call, &name, OpenIn { flags, open_flags }).await? {
+            if let Some(found) = self.open_rival(call, &name, flags).await? {
                 break found;
             }
         };
@@ -79,7 +85,7 @@ impl<F: Operations> Session<F> {
         &self,
         call: &Call,
         name: &Bytes,
-        how: OpenIn,
+        flags: u32,
     ) -> Outcome<Option<(EntryOut, Opened)>> {
         let Some(found) = self.filesystem.lookup(call.inode, name).await?.value else {
             return Ok(None);
@@ -88,16 +94,25 @@ impl<F: Operations> Session<F> {
         // The kernel checks nothing about a file that it believes to be new, and takes its size on
         // trust, dropping dirty pages beyond it. So it must take any harder case from the top.
         if !has_type(&file, libc::S_IFREG)
-            || !is_plainly_permitted(&call.request.header, &file, how.flags)
+            || !is_plainly_permitted(&call.request.header, &file, flags)
             || self.handles.borrow().is_open(file.inode)
         {
             return Err(self.start_over(call.thread(), None).into());
         }
-        let opened = match self.open_existing(file.inode, how).await {
+        let open = async {
+            let opened = self.filesystem.open(file.inode).await?;
+            if has_flag(flags, libc::O_TRUNC) {
+                self.empty(call, file.inode)
+                    .await
+                    .inspect_err(|_| self.filesystem.close(file.inode))?;
+            }
+            Ok(opened)
+        };
+        let opened = match open.await {
             Err(Error::Stale) => return Ok(None),
             opened => opened?,
         };
-        if has_flag(how.flags, libc::O_TRUNC) {
+        if has_flag(flags, libc::O_TRUNC) {
             file.size = 0;
         } else if found.keep_for.is_zero() {
             let fresh = self.filesystem.attributes(file.inode).await;
@@ -106,21 +121,17 @@ impl<F: Operations> Session<F> {
         Ok(Some((self.entry(&file, Duration::ZERO), opened)))
     }
 
-    async fn open_existing(&self, inode: InodeId, how: OpenIn) -> Result<Opened, Error> {
-        let opened = self.filesystem.open(inode).await?;
-        if has_flag(how.flags, libc::O_TRUNC) {
-            let changes = AttributeChanges {
-                size: Some(0),
-                modified: Some(NewTime::Now),
-                drop_privileges: how.open_flags & abi::OPEN_DROPS_PRIVILEGES != 0,
-                ..AttributeChanges::default()
-            };
-            let truncated = self.change_attributes(inode, changes).await;
-            truncated.inspect_err(|_| self.filesystem.close(inode))?;
-            self.cache.report_size(inode, 0);
-            self.cache.attributes_changed(inode);
-        }
-        Ok(opened)
+    async fn empty(&self, call: &Call, inode: InodeId) -> Result<(), Error> {
+        let changes = AttributeChanges {
+            size: Some(0),
+            modified: Some(NewTime::Now),
+            drop_privileges: clears_set_id_bits(call).await,
+            ..AttributeChanges::default()
+        };
+        self.change_attributes(inode, changes).await?;
+        self.cache.report_size(inode, 0);
+        self.cache.attributes_changed(inode);
+        Ok(())
     }
 
     /// Writes bypass the page cache: there, a write holds its page locked while it waits, and an

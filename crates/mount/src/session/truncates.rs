@@ -5,8 +5,6 @@
 //! kernel asks whether the file has capabilities to lose. We take that as *notice*: we recall the
 //! writable pages then, and hand out no more until the truncate is over. This costs little, since a
 //! change of size makes the kernel write back and drop all of the file's pages anyway.
-//!
-//! No notice comes if the file has had no attributes from us since an `fallocate`.
 
 use std::rc::Rc;
 use std::sync::{Arc, Weak};
@@ -22,11 +20,15 @@ use tokio::sync::{OwnedRwLockReadGuard, OwnedRwLockWriteGuard, RwLock};
 
 use super::Session;
 use super::call::Call;
+use crate::blocking;
+use crate::cache::{Caller, Watch};
 use crate::kernel::abi::{SetAttributesIn, change, opcode};
 
 /// A few other calls ask the same question, and their threads may then fall silent.
 const NOTICE_LIFE: Duration = Duration::from_millis(250);
+/// For another truncate's notice to end, and for a thread with notice to get a processor.
 const NOTICE_PATIENCE: Duration = Duration::from_millis(2500);
+const LOOK_INTERVAL: Duration = Duration::from_millis(10);
 /// For a recall that may be stuck behind the very call that waits for it.
 const DOUBT_PATIENCE: Duration = Duration::from_millis(500);
 // One system call can spend all three, and must end within 30 seconds.
@@ -87,10 +89,25 @@ impl<F: Operations> Session<F> {
         let (session, given) = (Rc::clone(self), now());
         self.truncates.borrow_mut().notices.insert(thread, Notice { given, _turn: turn });
         self.parked.spawn(async move {
+            let stands = || {
+                let notices = &session.truncates.borrow().notices;
+                notices.get(&thread).is_some_and(|notice| notice.given == given)
+            };
             sleep(NOTICE_LIFE).await;
-            let notices = &mut session.truncates.borrow_mut().notices;
-            if notices.get(&thread).is_some_and(|notice| notice.given == given) {
-                notices.remove(&thread);
+            // A thread that sleeps may be waiting for a page that the notice keeps back. One that
+            // only waits for a processor is not, and will go on to truncate.
+            let mut watch = Watch::new(Caller { thread, inode, may_block: false }, given);
+            while stands() && given.elapsed() < NOTICE_PATIENCE {
+                let has_run;
+                (has_run, watch) = blocking::start(move || (watch.has_run(), watch)).await;
+                // Its request may be on its way to us.
+                sleep(LOOK_INTERVAL).await;
+                if has_run {
+                    break;
+                }
+            }
+            if stands() {
+                session.truncates.borrow_mut().notices.remove(&thread);
             }
         });
     }

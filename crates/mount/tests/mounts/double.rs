@@ -27,6 +27,13 @@ pub const SIZE_IN_DOUBT: u64 = 13;
 /// The attributes of a file of this size are slow to come, like those that wait for a lock.
 pub const SLOW_SIZE: u64 = 17;
 
+/// A file of this size takes a moment to link, or to change the attributes of.
+pub const SLOW_TO_CHANGE: u64 = 18;
+/// An allocation at this offset takes a second.
+pub const SLOW_OFFSET: u64 = 19;
+/// So does writing back a page that starts with this.
+pub const SLOW_WORD: u64 = u64::from_ne_bytes(*b"slowpage");
+
 pub struct Volume(RefCell<BTreeMap<InodeId, Inode>>);
 
 struct Inode {
@@ -160,6 +167,12 @@ impl Node {
         }
     }
 
+    async fn dawdle_over(&self, inode: InodeId) {
+        if self.0.volume.with(inode, |it| it.data.len() as u64 == SLOW_TO_CHANGE) {
+            sleep(Duration::from_millis(300)).await;
+        }
+    }
+
     fn stat(&self, inode: InodeId) -> Cacheable<Attributes> {
         let size = self.0.volume.with(inode, |it| it.data.len() as u64);
         self.keep(Attributes { size, ..self.0.volume.with(inode, |it| it.attributes) })
@@ -262,6 +275,7 @@ impl Operations for Node {
         inode: InodeId,
         changes: AttributeChanges,
     ) -> Result<Cacheable<Attributes>> {
+        self.dawdle_over(inode).await;
         let _held = self.lock(inode, true).await?;
         self.0.volume.with(inode, |it| changes.size.map(|size| it.data.resize(size as usize, 0)));
         self.0.volume.with(inode, |it| changes.user.map(|user| it.attributes.user = user));
@@ -355,6 +369,9 @@ impl Operations for Node {
     }
 
     async fn write_back(&self, inode: InodeId, offset: u64, data: Bytes) -> Result<()> {
+        if data.starts_with(&SLOW_WORD.to_ne_bytes()) {
+            sleep(Duration::from_secs(1)).await;
+        }
         self.0.volume.with(inode, |it| {
             it.data.iter_mut().skip(offset as usize).zip(data).for_each(|(to, from)| *to = from);
         });
@@ -365,9 +382,15 @@ impl Operations for Node {
         Ok(())
     }
 
-    async fn link(&self, _: InodeId, _: InodeId, _: &[u8]) -> Result<Entry> {
-        Err(Error::NotPermitted)
+    async fn link(&self, inode: InodeId, directory: InodeId, name: &[u8]) -> Result<Entry> {
+        self.dawdle_over(inode).await;
+        let _held = (self.lock(directory, true).await?, self.lock(inode, true).await?);
+        let volume = &self.0.volume;
+        volume.with(directory, |it| it.names.insert(Bytes::copy_from_slice(name), inode));
+        volume.with(inode, |it| it.attributes.links += 1);
+        Ok(self.keep(self.stat(inode)))
     }
+
     async fn remove_directory(&self, _: InodeId, _: &[u8]) -> Result<()> {
         Err(Error::NotPermitted)
     }
@@ -377,7 +400,10 @@ impl Operations for Node {
     async fn read_link(&self, _: InodeId) -> Result<Bytes> {
         Err(Error::NotPermitted)
     }
-    async fn change_space(&self, _: InodeId, _: Range<u64>, change: SpaceChange) -> Result<()> {
+    async fn change_space(&self, _: InodeId, bytes: Range<u64>, change: SpaceChange) -> Result<()> {
+        if bytes.start == SLOW_OFFSET {
+            sleep(Duration::from_secs(1)).await;
+        }
         matches!(change, SpaceChange::Allocate { .. }).then_some(()).ok_or(Error::NotPermitted)
     }
     async fn seek(&self, _: InodeId, _: u64, _: Seek) -> Result<u64> {

@@ -5,7 +5,6 @@ use std::io::ErrorKind;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, chown};
 use std::path::Path;
-use std::process::Command;
 use std::sync::Barrier;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
@@ -15,7 +14,7 @@ use std::time::Duration;
 use nix::unistd::{Uid, setfsuid};
 
 use crate::farm::Farm;
-use crate::tools::{eventually, rounds, together};
+use crate::tools::{eventually, rounds, run_in_real_time, together, turn_to_starve};
 
 /// Asks for a name until it has earned a long timeout.
 fn make_familiar(path: &Path) -> bool {
@@ -186,6 +185,7 @@ pub fn a_name_is_gone_here_once_it_shows_in_a_hot_directory_elsewhere() {
 
 /// A thread of higher priority takes the looker's only processor while its lookup is out.
 pub fn a_lookup_that_is_starved_past_a_recall_leaves_no_old_name() {
+    let _turn = turn_to_starve();
     let farm = Farm::start(2);
     File::create(farm.path(0, "slower")).unwrap();
     assert!(make_familiar(&farm.path(1, "slower")));
@@ -213,19 +213,4 @@ pub fn a_lookup_that_is_starved_past_a_recall_leaves_no_old_name() {
             }
         }
     });
-}
-
-/// Also ties the calling thread to the first processor that it may use.
-fn run_in_real_time(priority: usize) {
-    let thread = nix::unistd::gettid().to_string();
-    let status = fs::read_to_string("/proc/self/status").unwrap();
-    let allowed = status.split("Cpus_allowed_list:").nth(1).unwrap().trim_start();
-    let processor = allowed.split(|letter: char| !letter.is_ascii_digit()).next().unwrap();
-    for (program, flags, value) in
-        [("taskset", "-pc", processor), ("chrt", "-fp", &priority.to_string())]
-    {
-        assert!(
-            Command::new(program).args([flags, value, &thread]).output().unwrap().status.success()
-        );
-    }
 }

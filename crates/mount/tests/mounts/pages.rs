@@ -1,19 +1,19 @@
 //! File data, seen from several mounts at once.
 
-use std::fs::{self, File};
+use std::fs::{self, File, Permissions};
 use std::io::{Read, Write};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::path::Path;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use nix::errno::Errno;
-use nix::fcntl::FallocateFlags;
+use nix::fcntl::{FallocateFlags, fallocate};
 
-use crate::double::{SIZE_IN_DOUBT, SLOW_SIZE};
+use crate::double::{SIZE_IN_DOUBT, SLOW_OFFSET, SLOW_SIZE, SLOW_TO_CHANGE, SLOW_WORD};
 use crate::farm::Farm;
-use crate::tools::{Mapping, PAGE, open_both, rounds, together};
+use crate::tools::{Mapping, PAGE, open_both, rounds, starve_within, together, turn_to_starve};
 
 fn word_at(file: &File, offset: usize) -> u64 {
     let mut bytes = [0; 8];
@@ -131,27 +131,102 @@ pub fn a_truncate_that_fails_part_way_leaves_nothing_old_cached() {
 pub fn a_truncate_that_fails_part_way_leaves_no_dirty_page_behind() {
     const PAGES: usize = 512;
     let farm = Farm::start(1);
-    // Before the second, the kernel gives no notice of the truncate.
     for (name, allocates) in [("plain", false), ("allocated", true)] {
         fs::write(farm.path(0, name), vec![1; PAGES * PAGE]).unwrap();
         let file = open_both(farm.path(0, name));
         let mapping = Mapping::of(&file);
         if allocates {
-            nix::fcntl::fallocate(&file, FallocateFlags::empty(), 0, 1).unwrap();
+            fallocate(&file, FallocateFlags::empty(), 0, 1).unwrap();
         }
         (0..PAGES).for_each(|page| mapping.word(page * PAGE).store(2, SeqCst));
         file.set_len(SIZE_IN_DOUBT).unwrap_err();
-        // Then it is refused for as long as the dirty pages are on their way out.
-        let failed = Instant::now();
-        while let Err(error) = file.set_len((PAGES * PAGE) as u64) {
-            assert!(
-                allocates && error.raw_os_error() == Some(Errno::EIO as i32),
-                "{name}: {error}"
-            );
-            assert!(failed.elapsed() < Duration::from_secs(5), "still refused");
-            file.metadata().unwrap();
-        }
+        file.set_len((PAGES * PAGE) as u64).unwrap();
         assert!((1..PAGES).rev().all(|page| mapping.word(page * PAGE).load(SeqCst) == 0), "{name}");
+    }
+}
+
+/// The truncate queues in the kernel behind an allocation, until its notice has run out.
+pub fn a_truncate_that_outlives_its_notice_and_fails_leaves_no_dirty_page_behind() {
+    const PAGES: usize = 512;
+    let farm = Farm::start(1);
+    fs::write(farm.path(0, "file"), vec![1; PAGES * PAGE]).unwrap();
+    let file = open_both(farm.path(0, "file"));
+    let mapping = Mapping::of(&file);
+    let memory = File::options().write(true).open("/proc/self/mem").unwrap();
+    together(3, |part| {
+        sleep(Duration::from_millis(100) * part as u32);
+        match part {
+            0 => fallocate(&file, FallocateFlags::empty(), SLOW_OFFSET as i64, 1).unwrap(),
+            1 => drop(file.set_len(SIZE_IN_DOUBT).unwrap_err()),
+            // A store that comes after the truncate fails, and this way raises no signal.
+            _ => drop(memory.write_all_at(&[2; PAGES * PAGE], mapping.address())),
+        }
+    });
+    // It is refused for as long as the dirty pages are on their way out.
+    let failed = Instant::now();
+    while let Err(error) = file.set_len((PAGES * PAGE) as u64) {
+        assert_eq!(error.raw_os_error(), Some(libc::EIO));
+        assert!(failed.elapsed() < Duration::from_secs(5), "still refused");
+        file.metadata().unwrap();
+    }
+    assert!((1..PAGES).rev().all(|page| mapping.word(page * PAGE).load(SeqCst) == 0));
+}
+
+pub fn no_page_is_dirtied_while_a_truncate_waits_for_a_processor() {
+    const PAGES: usize = 512;
+    let _turn = turn_to_starve();
+    let farm = Farm::start(1);
+    fs::write(farm.path(0, "file"), vec![1; PAGES * PAGE]).unwrap();
+    let file = open_both(farm.path(0, "file"));
+    let mapping = Mapping::of(&file);
+    let truncate = || {
+        mapping.word(0).store(SLOW_WORD, SeqCst);
+        file.set_len((2 * PAGES * PAGE) as u64).unwrap();
+    };
+    starve_within(libc::SYS_ftruncate, truncate, |is_over| {
+        mapping.word((PAGES - 1) * PAGE).store(2, SeqCst);
+        assert!(is_over.load(SeqCst), "the store came between the notice and the truncate");
+    });
+}
+
+/// Each of these calls makes the kernel go back to the size in its reply.
+pub fn a_store_survives_a_reply_that_is_taken_in_after_the_file_has_grown() {
+    let _turn = turn_to_starve();
+    let farm = Farm::start(2);
+    let memory = File::options().write(true).open("/proc/self/mem").unwrap();
+    type Call = fn(&Path);
+    let calls: [(i64, Call); 3] = [
+        (libc::SYS_fchmod, |path| {
+            open_both(path).set_permissions(Permissions::from_mode(0o600)).unwrap()
+        }),
+        (libc::SYS_linkat, |path| fs::hard_link(path, path.with_extension("link")).unwrap()),
+        (libc::SYS_openat, |path| drop(File::create(path).unwrap())),
+    ];
+    for (number, call) in calls {
+        let [path, far_path] = [0, 1].map(|node| farm.path(node, &number.to_string()));
+        let (file, far) = (open_both(&path), open_both(&far_path));
+        file.set_len(2 * PAGE as u64).unwrap();
+        let mapping = Mapping::of(&file);
+        file.set_len(SLOW_TO_CHANGE).unwrap();
+        starve_within(
+            number,
+            || call(&path),
+            |_| {
+                sleep(Duration::from_secs(1));
+                far.set_len(2 * PAGE as u64).unwrap();
+                file.metadata().unwrap();
+                // Fails only on a machine so slow that the call came after the growth.
+                if memory
+                    .write_all_at(&7_u64.to_ne_bytes(), mapping.address() + PAGE as u64)
+                    .is_err()
+                {
+                    assert_eq!(far.metadata().unwrap().len(), 0);
+                }
+            },
+        );
+        if far.metadata().unwrap().len() > 0 {
+            assert_eq!(word_at(&far, PAGE), 7, "system call {number}");
+        }
     }
 }
 

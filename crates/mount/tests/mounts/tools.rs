@@ -2,7 +2,10 @@
 
 use std::fs::File;
 use std::path::Path;
-use std::sync::atomic::AtomicU64;
+use std::process::Command;
+use std::sync::Barrier;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64};
 use std::time::{Duration, Instant};
 
 use memmap2::MmapRaw;
@@ -26,6 +29,10 @@ impl Mapping {
         assert!(offset.is_multiple_of(8) && offset < self.0.len());
         // SAFETY: the word is aligned, lies within the mapping, and is only used atomically.
         unsafe { AtomicU64::from_ptr(self.0.as_mut_ptr().add(offset).cast()) }
+    }
+
+    pub fn address(&self) -> u64 {
+        self.0.as_ptr().addr() as u64
     }
 
     pub fn sync(&self) -> std::io::Result<()> {
@@ -59,4 +66,56 @@ pub fn eventually(what: &str, condition: impl Fn() -> bool) {
 pub fn is_mounted(path: &Path) -> bool {
     let table = std::fs::read_to_string("/proc/self/mounts").unwrap();
     table.contains(&format!(" {} fuse.glockworks ", path.display()))
+}
+
+/// Tests that starve a thread share one processor for it, so they take turns.
+pub fn turn_to_starve() -> File {
+    let turn = File::open(std::env::current_exe().unwrap()).unwrap();
+    turn.lock().unwrap();
+    turn
+}
+
+/// Also ties the calling thread to the first processor that it may use.
+pub fn run_in_real_time(priority: usize) {
+    let thread = nix::unistd::gettid().to_string();
+    let status = std::fs::read_to_string("/proc/self/status").unwrap();
+    let allowed = status.split("Cpus_allowed_list:").nth(1).unwrap().trim_start();
+    let processor = allowed.split(|letter: char| !letter.is_ascii_digit()).next().unwrap();
+    for (program, flags, value) in
+        [("taskset", "-pc", processor), ("chrt", "-fp", &priority.to_string())]
+    {
+        assert!(
+            Command::new(program).args([flags, value, &thread]).output().unwrap().status.success()
+        );
+    }
+}
+
+/// Makes `call` on one thread. Once that is inside the system call `number`, another takes its only
+/// processor for two seconds, and `meanwhile` runs. That is told whether the two seconds are over.
+pub fn starve_within(number: i64, call: impl Fn() + Sync, meanwhile: impl Fn(&AtomicBool) + Sync) {
+    let (start, caller) = (Barrier::new(3), AtomicI32::new(0));
+    let (has_returned, is_over) = (AtomicBool::new(false), AtomicBool::new(false));
+    let has_begun = || {
+        let inside = std::fs::read_to_string(format!("/proc/{}/syscall", caller.load(SeqCst)));
+        inside.is_ok_and(|it| it.starts_with(&format!("{number} "))) || has_returned.load(SeqCst)
+    };
+    together(3, |priority| {
+        if priority > 0 {
+            run_in_real_time(priority);
+        }
+        start.wait();
+        if priority == 1 {
+            caller.store(nix::unistd::gettid().as_raw(), SeqCst);
+            call();
+            return has_returned.store(true, SeqCst);
+        }
+        eventually("the call has begun", has_begun);
+        if priority == 0 {
+            return meanwhile(&is_over);
+        }
+        // Its first requests are answered at once, and it is the slow one that matters.
+        std::thread::sleep(Duration::from_millis(100));
+        rounds(2).for_each(drop);
+        is_over.store(true, SeqCst);
+    });
 }
