@@ -2,7 +2,7 @@
 
 mod many_clients;
 
-use glockworks_lock::{Incarnation, Mode};
+use glockworks_lock::{Epoch, Incarnation, MasterView, Mode, ShardId};
 
 use many_clients::{Farm, lock};
 
@@ -34,6 +34,21 @@ fn idle_locks_need_no_timers_and_survive_a_rebuild() {
     assert!(farm.clients.iter().all(|client| client.next_timeout().is_none()));
     farm.master.handle_timeout(farm.master.next_timeout().unwrap());
     assert_eq!(farm.master.next_timeout(), None);
+}
+
+#[test]
+fn a_master_makes_room_for_new_shards_before_the_reports_come() {
+    let mut farm = Farm::new(4);
+    for object in 0..150_000 {
+        farm.touch(object as usize % 4, lock(object), Mode::Exclusive);
+    }
+    let shards = ShardId::all().map(|shard| (shard, Epoch(1 + u64::from(shard.0 % 2)))).collect();
+    let view = MasterView { live: (0..4).map(Incarnation).collect(), dead: Vec::new(), shards };
+    farm.master.apply_view(&view, farm.now);
+    farm.master.handle_timeout(farm.master.next_timeout().unwrap());
+    let grown = allocation_counter::measure(|| farm.run(0)).bytes_current;
+    assert_eq!(farm.master.counters().locks, 150_000);
+    assert!(grown < 150_000, "the tables grew by {grown} bytes");
 }
 
 #[test]

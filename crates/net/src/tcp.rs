@@ -46,7 +46,7 @@ impl Network for TcpNetwork {
         Box::pin(async move {
             let socket = transport.dial(address).await?;
             let securing = transport.secure_outgoing(socket, READ_BUFFER_BYTES);
-            greet(securing, transport.cluster_id, service, address).await
+            greet(securing, transport.cluster_id, service, address, service == Service::Calls).await
         })
     }
 }
@@ -63,7 +63,7 @@ async fn admit(
         let (transport, admitted) = (transport.clone(), admitted.clone());
         handshakes.spawn(async move {
             let securing = transport.secure_incoming(socket, READ_BUFFER_BYTES);
-            match greet(securing, transport.cluster_id, service, peer).await {
+            match greet(securing, transport.cluster_id, service, peer, true).await {
                 Ok(connection) => drop(admitted.send(connection)),
                 Err(error) => tracing::warn!(%peer, %error, "refused a connection"),
             }
@@ -71,17 +71,19 @@ async fn admit(
     }
 }
 
+/// Hosts and masters answer a whole farm at once, so they have the courier: a lost answer is only a
+/// broken connection. A member's last words to a master must leave before its process ends.
 async fn greet(
     securing: impl Future<Output = Result<Stream, NetError>>,
     cluster_id: u128,
     service: Service,
     peer: SocketAddr,
+    has_courier: bool,
 ) -> Result<Connection, NetError> {
     let handshake = async {
         let mut stream = securing.await?;
         hello::exchange(&mut stream, cluster_id, service).await?;
-        if service == Service::Calls {
-            // A host answers a whole farm at once. A lost answer is only a broken connection.
+        if has_courier {
             stream.socket().allow_courier();
         }
         Ok(framing::frame(stream, peer))

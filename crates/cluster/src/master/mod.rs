@@ -13,7 +13,6 @@ mod links;
 mod tests;
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::future::pending;
 use std::net::SocketAddr;
@@ -23,6 +22,7 @@ use std::rc::Rc;
 use glockworks_lock::{self as lock, Fault, Incarnation, MasterAction, MasterId};
 use glockworks_net::{NetError, Network, Service};
 use glockworks_runtime::{Instant, Tasks, now, random, sleep};
+use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 
 use self::evidence::Evidence;
@@ -75,7 +75,7 @@ pub async fn run_master_until<T>(
     let state = State {
         evidence: Evidence::new(judge.id, &view, clock.now()),
         locks: lock::Master::new(settings.locks),
-        links: BTreeMap::new(),
+        links: FxHashMap::default(),
         view: Rc::new(view),
         adopted_at: Instant::ORIGIN,
         rebuilding_since: None,
@@ -127,7 +127,7 @@ struct State {
     /// Since when some shard of this master has been waiting for reports.
     rebuilding_since: Option<Instant>,
     locks: lock::Master,
-    links: BTreeMap<Incarnation, Link>,
+    links: FxHashMap<Incarnation, Link>,
     evidence: Evidence,
 }
 

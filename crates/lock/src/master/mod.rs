@@ -160,10 +160,14 @@ impl Master {
         // First, so that nothing is granted from a shard that this view takes away.
         self.shards.retain(|&id, shard| view.shards.contains(&(id, shard.epoch())));
         let has_new_shards = self.shards.len() < view.shards.len();
+        // Shards are much alike, and a table that grows as reports come costs twice as much.
+        let locks: usize = self.shards.values().map(|shard| shard.glocks.len()).sum();
+        let expected_locks = (locks + locks / 8) / self.shards.len().max(1);
         for &(id, epoch) in &view.shards {
             let members = self.context.live.union(&self.dead).copied();
             let patience = self.context.settings.patience;
-            self.shards.entry(id).or_insert_with(|| Shard::new(id, epoch, members, patience));
+            let new = || Shard::new(id, epoch, members, patience, expected_locks);
+            self.shards.entry(id).or_insert_with(new);
         }
         for shard in self.shards.values_mut() {
             shard.apply_departures(&silenced, &gone, &mut self.context);

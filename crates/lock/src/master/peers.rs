@@ -1,6 +1,9 @@
 //! A shard's sessions with the members.
 
 use std::collections::BTreeMap;
+use std::hash::{Hash, Hasher};
+
+use rustc_hash::FxHashMap;
 
 use super::Context;
 use crate::message::{Report, Session, ToGlock};
@@ -23,7 +26,15 @@ pub(super) enum Standing {
     InSession(Session),
 }
 
-pub(super) type Peers = BTreeMap<Incarnation, Peer>;
+/// Not a tree: with a thousand members in each shard, every level of one is a miss in the cache.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Peers(pub FxHashMap<Incarnation, Peer>);
+
+impl Hash for Peers {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.0.iter().collect::<BTreeMap<_, _>>().hash(state);
+    }
+}
 
 /// What a shard's tables need in order to act.
 pub(super) struct Scope<'a> {
@@ -36,7 +47,8 @@ pub(super) struct Scope<'a> {
 impl Scope<'_> {
     /// Without a session the message is dropped: what still matters is said again in the next.
     pub fn send(&mut self, member: Incarnation, message: impl FnOnce(Session) -> ToClient) {
-        if let Some(&Peer { standing: Standing::InSession(session), .. }) = self.peers.get(&member)
+        if let Some(&Peer { standing: Standing::InSession(session), .. }) =
+            self.peers.0.get(&member)
         {
             self.context.send(member, message(session));
         }
@@ -47,6 +59,6 @@ impl Scope<'_> {
     }
 
     pub fn holdings(&mut self, member: Incarnation) -> &mut usize {
-        &mut self.peers.entry(member).or_default().holdings
+        &mut self.peers.0.entry(member).or_default().holdings
     }
 }

@@ -83,13 +83,13 @@ impl Queue {
         (asker, wanted): (Incarnation, Mode),
         scope: &mut Scope,
     ) {
-        let to = holders.mode.yielding_to(wanted);
+        let to = holders.mode().yielding_to(wanted);
         for (holder, _) in holders.iter() {
-            if holder == asker && wanted.covers(holders.mode) {
+            if holder == asker && wanted.covers(holders.mode()) {
                 continue;
             }
             let callback = self.callbacks.entry(holder).or_insert(Callback {
-                to: holders.mode,
+                to: holders.mode(),
                 since: scope.context.now,
                 patience: Patience::new(scope.context.settings.patience),
                 excuse: None,

@@ -36,14 +36,15 @@ impl Shard {
         epoch: Epoch,
         members: impl Iterator<Item = Incarnation>,
         patience: Duration,
+        expected_locks: usize,
     ) -> Self {
         let rebuild = Rebuild { awaited: members.collect(), patience: Patience::new(patience) };
         Self {
             id,
             epoch,
             rebuild: Some(rebuild),
-            peers: Peers::new(),
-            glocks: Table::default(),
+            peers: Peers::default(),
+            glocks: Table::with_room_for(expected_locks),
             records: RecordTable::default(),
         }
     }
@@ -54,7 +55,7 @@ impl Shard {
 
     /// Returns the new session, unless there is one already.
     pub fn invite(&mut self, member: Incarnation, number: u64) -> Option<Session> {
-        let peer = self.peers.entry(member).or_default();
+        let peer = self.peers.0.entry(member).or_default();
         let session = Session { epoch: self.epoch, number };
         matches!(peer.standing, Standing::Absent).then(|| {
             peer.standing = Standing::Reporting(session, Box::default());
@@ -79,7 +80,7 @@ impl Shard {
         for &member in gone {
             let (_, records, mut scope) = self.parts(context);
             records.replace_holdings(member, &[], &mut scope);
-            self.peers.remove(&member);
+            self.peers.0.remove(&member);
             self.rebuild.iter_mut().for_each(|rebuild| _ = rebuild.awaited.remove(&member));
         }
         self.finish_rebuild_if_complete(context);
@@ -87,7 +88,7 @@ impl Shard {
 
     /// Returns false if the message is not part of the sender's current session.
     pub fn handle(&mut self, from: Incarnation, message: ToMaster, context: &mut Context) -> bool {
-        let Some(peer) = self.peers.get_mut(&from) else { return false };
+        let Some(peer) = self.peers.0.get_mut(&from) else { return false };
         match (&mut peer.standing, message) {
             (Standing::InSession(current), ToMaster::Glock { session, lock, message })
                 if *current == session =>
@@ -126,6 +127,9 @@ impl Shard {
             }
         }
         self.glocks.tick(faults, context);
+        if self.rebuild.is_none() {
+            self.glocks.give_back_room();
+        }
     }
 
     pub fn needs_ticks(&self) -> bool {
@@ -133,11 +137,11 @@ impl Shard {
     }
 
     pub fn holdings(&self) -> usize {
-        self.peers.values().map(|peer| peer.holdings).sum()
+        self.peers.0.values().map(|peer| peer.holdings).sum()
     }
 
     pub fn holdings_of(&self, member: Incarnation) -> usize {
-        self.peers.get(&member).map_or(0, |peer| peer.holdings)
+        self.peers.0.get(&member).map_or(0, |peer| peer.holdings)
     }
 
     pub fn dump(&self) -> ShardDump {
@@ -172,7 +176,7 @@ impl Shard {
     fn end_sessions(&mut self, members: &[Incarnation], context: &mut Context) {
         let mut ended = BTreeSet::new();
         for &member in members {
-            if let Some(Peer { standing, .. }) = self.peers.get_mut(&member)
+            if let Some(Peer { standing, .. }) = self.peers.0.get_mut(&member)
                 && matches!(std::mem::take(standing), Standing::InSession(_))
             {
                 ended.insert(member);

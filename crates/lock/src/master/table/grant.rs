@@ -70,7 +70,7 @@ impl Table {
                 Deferral::Accept if !holders.is_only(first.member) => {
                     self.heat.note_handoff(lock, first.ask.mode, scope.context);
                 }
-                Deferral::Refuse if holders.mode == Mode::Deferred => {
+                Deferral::Refuse if holders.mode() == Mode::Deferred => {
                     self.heat.keep_hot(lock, scope.context);
                 }
                 Deferral::Cool => self.heat.forget(lock),
@@ -101,7 +101,7 @@ impl Table {
         if waiter.ask.deferral != Deferral::Accept {
             return waiter.ask.mode;
         }
-        let held = self.held.get(&lock).map(|holders| holders.mode);
+        let held = self.held.get(&lock).map(|holders| holders.mode());
         // A try cannot clear the way for deferral, so heat must not make it fail.
         let may_switch = held.is_none() || waiter.ask.if_busy == IfBusy::Queue;
         let deferred = held == Some(Mode::Deferred)
@@ -133,7 +133,7 @@ impl Table {
         let holders = self.held.get(&lock).into_iter().flat_map(|holders| holders.iter());
         let mut others = holders.filter(|&(holder, _)| holder != waiter.member).peekable();
         let outcome = Outcome::Refused { holder: others.peek().copied() };
-        let is_exclusive = self.held.get(&lock).is_some_and(|held| held.mode == Mode::Exclusive);
+        let is_exclusive = self.held.get(&lock).is_some_and(|held| held.mode() == Mode::Exclusive);
         let plea = match waiter.ask.if_busy {
             IfBusy::RefuseAndNudge => Some(ToGlock::Nudge),
             IfBusy::RefuseAndAskToShare => is_exclusive.then_some(ToGlock::Share),

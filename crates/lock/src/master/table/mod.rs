@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{Hash, Hasher};
 
 use glockworks_runtime::Instant;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
 use super::heat::HeatMap;
 use super::holders::{Holders, Removal};
@@ -26,6 +26,10 @@ pub(super) struct Table {
 }
 
 impl Table {
+    pub fn with_room_for(locks: usize) -> Self {
+        Self { held: FxHashMap::with_capacity_and_hasher(locks, FxBuildHasher), ..Self::default() }
+    }
+
     pub fn handle(
         &mut self,
         member: Incarnation,
@@ -68,7 +72,20 @@ impl Table {
     /// not seen when it reported belongs to a session that it no longer listens to.
     pub fn replace_holdings(&mut self, member: Incarnation, report: &[Held], scope: &mut Scope) {
         let had_any = *scope.holdings(member) > 0;
-        let adopted = report.iter().filter(|&&held| self.adopt(member, held, scope)).count();
+        // Most of a rebuild is this loop. While it is short, the misses in the cache overlap.
+        let mut known = Vec::new();
+        for &held in report {
+            match self.held.entry(held.lock) {
+                Entry::Vacant(entry) => {
+                    _ = entry.insert(Holders::new(held.mode, member, held.tenure))
+                }
+                Entry::Occupied(_) => known.push(held),
+            }
+        }
+        let new = report.len() - known.len();
+        *scope.holdings(member) += new;
+        let adopted =
+            new + known.into_iter().filter(|&held| self.adopt(member, held, scope)).count();
         if *scope.holdings(member) > adopted {
             let reported: FxHashSet<LockId> = report.iter().map(|held| held.lock).collect();
             let unreported: Vec<LockId> = (self.held.iter())
@@ -135,6 +152,9 @@ impl Table {
             }
         }
         self.heat.expire(context.now);
+    }
+
+    pub fn give_back_room(&mut self) {
         if self.held.capacity() > 4 * self.held.len() + 64 {
             self.held.shrink_to(2 * self.held.len());
         }
@@ -165,8 +185,8 @@ impl Table {
                 Removal::WasLast => drop(entry.remove()),
             }
             *scope.holdings(member) -= 1;
-        } else if holders.is_only(member) && holders.mode.covers(to) {
-            holders.mode = to;
+        } else if holders.is_only(member) && holders.mode().covers(to) {
+            holders.set_mode(to);
         } else {
             return;
         }
@@ -179,8 +199,8 @@ impl Table {
     fn adopt(&mut self, member: Incarnation, held: Held, scope: &mut Scope) -> bool {
         let Held { lock, mode, tenure } = held;
         let (plausible, known) = match self.held.get(&lock) {
-            Some(holders) if holders.contains(member) => (holders.mode.covers(mode), true),
-            Some(holders) => (holders.mode.is_compatible_with(mode), false),
+            Some(holders) if holders.contains(member) => (holders.mode().covers(mode), true),
+            Some(holders) => (holders.mode().is_compatible_with(mode), false),
             None => (true, false),
         };
         if !plausible {
@@ -201,7 +221,7 @@ impl Table {
                 true
             }
             Entry::Occupied(mut entry) => {
-                entry.get_mut().mode = held.mode;
+                entry.get_mut().set_mode(held.mode);
                 entry.get_mut().insert(member, held.tenure)
             }
         };
@@ -218,7 +238,7 @@ impl Table {
 
     pub fn holdings(&self) -> impl Iterator<Item = (Incarnation, Held)> {
         self.held.iter().flat_map(|(&lock, holders)| {
-            let mode = holders.mode;
+            let mode = holders.mode();
             holders.iter().map(move |(member, tenure)| (member, Held { lock, mode, tenure }))
         })
     }
@@ -239,7 +259,7 @@ impl Table {
         });
         LockDump {
             lock,
-            mode: holders.map_or(Mode::Unlocked, |holders| holders.mode),
+            mode: holders.map_or(Mode::Unlocked, |holders| holders.mode()),
             holders: holders.into_iter().flat_map(Holders::iter).collect(),
             waiters: waiters.collect(),
             callbacks: callbacks.collect(),
