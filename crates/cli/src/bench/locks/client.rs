@@ -58,18 +58,18 @@ pub async fn run(plan: &'static Plan, number: u16, messages: &Sender<Message>) -
         };
         plan.held[usize::from(number)].until_ns.store(0, Ordering::SeqCst);
         client.ledger.end(if fenced { TraceEvent::Over } else { TraceEvent::Leave });
-        held.clear();
         let mut tally = client.tally();
         tally.fenced = fenced;
         tally.failed += client.state.borrow().in_flight.len() as u64;
         messages.send(Message::Tally(number, tally))?;
-        if !fenced {
+        if !fenced || now_ns() >= end_ns {
+            plan.finish.wait().await;
+            drop(held);
             // The run is over and judged. If etcd is away, the cluster fences us later instead.
             timeout(DEFAULT_WAIT, client.member.leave()).await.ok();
-        }
-        if !fenced || now_ns() >= end_ns {
             return Ok(());
         }
+        held.clear();
         client = join().await?;
     }
 }

@@ -18,7 +18,7 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use glockworks_runtime::block_on;
 use rand_distr::Zipf;
 use serde::Serialize;
-use tokio::sync::SetOnce;
+use tokio::sync::{Barrier, SetOnce};
 
 use super::measure::{Waits, nanoseconds, now_ns, positive, rounded};
 use crate::config::{Config, ConfigArgument};
@@ -80,6 +80,9 @@ struct Plan {
     held: Vec<Held>,
     /// The start and end of the timed part, once all clients are ready.
     period: SetOnce<(u64, u64)>,
+    /// Nobody leaves before all have their last answer. Giving back the `--held` locks keeps a
+    /// thread busy for seconds, which its other clients would count as a wait for a master.
+    finish: Barrier,
 }
 
 #[derive(Default)]
@@ -156,6 +159,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         arguments: arguments.clone(),
         config,
         period: SetOnce::new(),
+        finish: Barrier::new(arguments.nodes.into()),
     }));
 
     let (sender, messages) = mpsc::channel();
