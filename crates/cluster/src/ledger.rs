@@ -4,9 +4,11 @@
 //! has no compare-and-swap, so each record has one writer at a time: the slot's member, or whoever
 //! has preempted that member's key.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
+use futures::future::try_join_all;
 use glockworks_disk::{Disk, DiskError, DiskFuture};
 use glockworks_lock::Incarnation;
 use serde::{Deserialize, Serialize};
@@ -74,16 +76,21 @@ pub enum Use {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Record {
-    /// One more than the highest that its writer saw. It never goes back, even in a new era.
+    /// One more than the highest in the ledger, when that was read whole. It never goes back, even
+    /// in a new era.
     pub serial: u64,
+    /// The view that the reader had before that.
     pub view: Mark,
     pub usage: Use,
 }
 
+fn record_offset(disk: &dyn Disk, slot: u32) -> u64 {
+    RECORDS_OFFSET + u64::from(slot) * disk.sector_bytes() as u64
+}
+
 impl Record {
     pub fn write(&self, disk: &dyn Disk, slot: u32) -> DiskFuture<()> {
-        let offset = RECORDS_OFFSET + u64::from(slot) * disk.sector_bytes() as u64;
-        disk.write_forced(offset, self.encode(disk.sector_bytes()))
+        disk.write_forced(record_offset(disk, slot), self.encode(disk.sector_bytes()))
     }
 
     fn encode(&self, sector_bytes: usize) -> Bytes {
@@ -114,22 +121,32 @@ impl Sector {
             _ => Self::Damaged,
         }
     }
+
+    fn record(&self) -> Option<&Record> {
+        match self {
+            Self::Sound(record) => Some(record),
+            Self::Blank | Self::Damaged => None,
+        }
+    }
 }
 
-/// All the records, as read at one time.
-pub struct Ledger(Vec<Sector>);
+/// All the records or some of them, by slot, as read at one time.
+pub struct Ledger(BTreeMap<u32, Sector>);
 
 impl Ledger {
     pub async fn read(disk: &dyn Disk, slots: u32) -> Result<Self, DiskError> {
         let bytes = disk.read(RECORDS_OFFSET, slots as usize * disk.sector_bytes()).await?;
-        Ok(Self(bytes.chunks(disk.sector_bytes()).map(Sector::decode).collect()))
+        Ok(Self((0..).zip(bytes.chunks(disk.sector_bytes()).map(Sector::decode)).collect()))
+    }
+
+    pub async fn read_only(disk: &dyn Disk, slots: &[u32]) -> Result<Self, DiskError> {
+        let read = |&slot: &u32| disk.read(record_offset(disk, slot), disk.sector_bytes());
+        let sectors = try_join_all(slots.iter().map(read)).await?;
+        Ok(Self(slots.iter().copied().zip(sectors.iter().map(|it| Sector::decode(it))).collect()))
     }
 
     fn records(&self) -> impl Iterator<Item = &Record> {
-        self.0.iter().filter_map(|sector| match sector {
-            Sector::Sound(record) => Some(record),
-            Sector::Blank | Sector::Damaged => None,
-        })
+        self.0.values().filter_map(Sector::record)
     }
 
     pub fn serial(&self) -> u64 {
@@ -137,7 +154,7 @@ impl Ledger {
     }
 
     pub fn usage(&self, slot: u32) -> Use {
-        match self.0.get(slot as usize) {
+        match self.0.get(&slot) {
             Some(Sector::Sound(record)) => record.usage,
             Some(Sector::Blank) => Use::Free,
             // Replaying a clean journal does no harm; skipping a dirty one does.
@@ -147,16 +164,58 @@ impl Ledger {
 
     /// The slots that have ever been written.
     pub fn used_slots(&self) -> impl Iterator<Item = u32> {
-        (0..).zip(&self.0).filter(|(_, sector)| **sector != Sector::Blank).map(|(slot, _)| slot)
+        self.0.iter().filter(|(_, sector)| **sector != Sector::Blank).map(|(&slot, _)| slot)
     }
 
-    /// Whether `view` knows of all that has been done on this disk. Each writer checked the same
-    /// before it wrote, so only the newest mark needs to be an ancestor.
+    /// Whether `view` knows of all that has been done on this disk. The same was checked for each
+    /// mark before it was written, so only the newest mark needs to be an ancestor.
     pub fn is_explained_by(&self, view: &View) -> bool {
         let marks = || self.records().map(|record| record.view);
         let own = || marks().filter(|mark| mark.era == view.era);
         let newest = own().map(|mark| mark.epoch).max();
         own().filter(|mark| Some(mark.epoch) == newest).all(|mark| view.follows(mark))
             && (!view.swept || marks().all(|mark| mark.era == view.era))
+    }
+
+    /// The mark in `slot`, if it shows that the whole ledger was found in order by someone in
+    /// `view`'s line, in `epoch` or later, and had reached `serial`.
+    pub fn vouched_by(&self, slot: u32, epoch: u64, serial: u64, view: &View) -> Option<Mark> {
+        let record = self.0.get(&slot)?.record()?;
+        let is_recent = record.view.epoch >= epoch && record.serial >= serial;
+        (is_recent && view.follows(record.view) && self.is_explained_by(view))
+            .then_some(record.view)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Era;
+    use crate::view::{Change, Draft};
+
+    fn after(view: &View, change: Change, stamp: u32) -> View {
+        let mut draft = Draft::after(view);
+        draft.push(change);
+        draft.finish(stamp)
+    }
+
+    #[test]
+    fn a_record_vouches_only_for_what_its_own_line_had_decided_by_then() {
+        let backup = after(&View::dawn(Era(1), 0), Change::Swept, 1);
+        let [lost, ours] =
+            [2, 3].map(|stamp| after(&backup, Change::Remove(Incarnation(9)), stamp));
+        let view = after(&ours, Change::DiskSerial(7), 4);
+        let vouches = |records: &[(&View, u64)]| {
+            let sector = |&(view, serial): &(&View, u64)| {
+                Sector::Sound(Record { serial, view: view.mark(), usage: Use::Free })
+            };
+            let ledger = Ledger((0..).zip(records.iter().map(sector)).collect());
+            ledger.vouched_by(0, view.quiet_since(), view.disk_serial, &view).is_some()
+        };
+        assert!(vouches(&[(&ours, 7), (&backup, 1)]));
+        assert!(!vouches(&[(&backup, 7)]), "the other line may have written since");
+        assert!(!vouches(&[(&ours, 6)]), "the disk may be an old one");
+        assert!(!vouches(&[(&lost, 7), (&view, 7)]), "it is of the other line");
+        assert!(!vouches(&[(&ours, 7), (&lost, 7)]), "a strange mark would be written over");
     }
 }

@@ -51,7 +51,9 @@ pub const CROWD_PATIENCE: u32 = 3;
 
 /// How often the oldest member advances the ledger, which dates the disk and shows a live farm.
 pub const LEDGER_REFRESH: Duration = milliseconds(5_000);
-/// With no such sign of life for this long, silent members no longer count as voters.
+/// How long a member of a large farm waits for the elder to check the ledger, before doing so itself.
+pub const ELDERS_CHECK: Duration = milliseconds(500);
+/// With no advance of the ledger for this long, silent members no longer count as voters.
 pub const ABANDONED: Duration = milliseconds(15_000);
 
 /// Joins and leaves are gathered for this long after the last change. Every change is sent to every

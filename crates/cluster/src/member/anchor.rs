@@ -9,6 +9,11 @@
 //!
 //! If the store goes back before 3, the thing never takes effect. If it goes back after, the mark
 //! is there, and the other line of views trips over it at its own step 1. Then a new era begins.
+//!
+//! Step 1 reads a sector for every slot, so in a large farm the elder takes it for everyone, after
+//! each change of the view. The others read its record, and copy the mark. That is as good as their
+//! own reading: a mark is of a view from before the reading, so the ledger was read after the thing
+//! was decided. Whoever finds no such mark in time reads the whole ledger after all.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -21,8 +26,11 @@ use super::Core;
 use crate::JoinError;
 use crate::ledger::{Ledger, Record, Use};
 use crate::protocol::ToMaster;
-use crate::timing::{Backoff, LEDGER_REFRESH, PULSE};
+use crate::timing::{Backoff, ELDERS_CHECK, LEDGER_REFRESH, PULSE};
 use crate::view::Mark;
+
+/// Up to this many members each read the whole ledger, which is quicker than waiting for the elder.
+const FEW_MEMBERS: usize = 32;
 
 #[derive(Default)]
 pub struct Anchor {
@@ -41,6 +49,13 @@ impl Anchor {
     pub fn epoch(&self) -> Option<u64> {
         self.epoch.get()
     }
+}
+
+/// What step 1 has found, and what step 2 may therefore write.
+pub struct Checked {
+    pub ledger: Ledger,
+    mark: Mark,
+    serial: u64,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -64,13 +79,8 @@ impl Core {
         loop {
             let needed =
                 self.anchor.epoch().is_none() || self.owes_anchor(self.view().shard_epoch());
-            match self.write_own_record(slot, taken).await {
-                Ok(mark) if needed => {
-                    self.confirm_view().await;
-                    self.anchor.epoch.set(Some(mark.epoch));
-                    self.announce();
-                }
-                Ok(_) => {}
+            let record = match self.write_own_record(slot, taken).await {
+                Ok(record) => record,
                 Err(AnchorError::Disk(error)) => {
                     tracing::warn!(node = self.candidate.name, %error, "cannot write the ledger");
                     self.note_disk_error(&error);
@@ -78,10 +88,17 @@ impl Core {
                     continue;
                 }
                 Err(AnchorError::Fork | AnchorError::Ending) => return,
+            };
+            if needed {
+                self.confirm_view().await;
+                self.anchor.epoch.set(Some(record.view.epoch));
+                self.announce();
             }
             let refresh = now() + LEDGER_REFRESH;
             self.until(|| self.is_elder.get()).await;
-            let owed = self.until(|| self.owes_anchor(self.view.borrow().shard_epoch()));
+            let owed = self.until(|| {
+                self.owes_anchor(self.view.borrow().shard_epoch()) || self.owes_check_after(record)
+            });
             let _ = timeout_at(refresh, owed).await;
         }
     }
@@ -91,26 +108,73 @@ impl Core {
         self.anchor.epoch() < Some(epoch) && self.is_elder.get()
     }
 
+    /// Whether others may be waiting for a later record from the elder than its last.
+    fn owes_check_after(&self, last: Record) -> bool {
+        let view = self.view.borrow();
+        view.members.len() > FEW_MEMBERS
+            && (last.view.epoch < view.quiet_since() || last.serial < view.disk_serial)
+    }
+
     pub(super) async fn write_own_record(
         &self,
         slot: u32,
         usage: Use,
-    ) -> Result<Mark, AnchorError> {
+    ) -> Result<Record, AnchorError> {
         let mut written = self.anchor.own_record.lock().await;
         if *written == Some(Use::Free) {
             return Err(AnchorError::Ending);
         }
-        let ledger = self.check_ledger().await?;
-        if written.is_none() && ledger.usage(slot) != Use::Free {
+        let decided = match usage {
+            Use::Taken { .. } => self.view.borrow().quiet_since(),
+            // A leave may be forgotten, and anchors only the last move of shards. That is as well:
+            // when all leave at once, so does the elder.
+            Use::Free => self.view.borrow().shard_epoch(),
+        };
+        let checked = self.check_ledger(slot, decided).await?;
+        if written.is_none() && checked.ledger.usage(slot) != Use::Free {
             return Err(self.report_fork());
         }
         *written = Some(usage);
-        self.write_record(&ledger, slot, usage).await
+        self.write_record(&checked, slot, usage).await
+    }
+
+    /// Step 1, for something that was `decided` by that epoch, and needs no record but `slot`'s.
+    pub(super) async fn check_ledger(
+        &self,
+        slot: u32,
+        decided: u64,
+    ) -> Result<Checked, AnchorError> {
+        match self.await_elders_check(slot, decided).await? {
+            Some(checked) => Ok(checked),
+            None => self.check_whole_ledger().await,
+        }
+    }
+
+    async fn await_elders_check(
+        &self,
+        slot: u32,
+        decided: u64,
+    ) -> Result<Option<Checked>, DiskError> {
+        let expected = self.view.borrow().disk_serial;
+        let (deadline, mut backoff) = (now() + ELDERS_CHECK, Backoff::new());
+        let elders_slot = || {
+            let view = self.view.borrow();
+            view.elders_slot().filter(|_| view.members.len() > FEW_MEMBERS && !self.is_elder.get())
+        };
+        while let Some(elders_slot) = elders_slot().filter(|_| now() < deadline) {
+            let ledger = Ledger::read_only(&*self.disk, &[elders_slot, slot]).await?;
+            if let Some(mark) = ledger.vouched_by(elders_slot, decided, expected, &self.view()) {
+                // The serial is not raised, or the elder's would be too low for the next to come.
+                return Ok(Some(Checked { serial: ledger.serial(), mark, ledger }));
+            }
+            let _ = timeout_at(deadline, backoff.wait()).await;
+        }
+        Ok(None)
     }
 
     /// Step 1.
-    pub(super) async fn check_ledger(&self) -> Result<Ledger, AnchorError> {
-        let expected = self.view.borrow().disk_serial;
+    pub(super) async fn check_whole_ledger(&self) -> Result<Checked, AnchorError> {
+        let (mark, expected) = (self.view.borrow().mark(), self.view.borrow().disk_serial);
         let ledger = Ledger::read(&*self.disk, self.candidate.volume_slots).await?;
         if ledger.serial() < expected {
             self.give_up(&JoinError::StaleDisk { found: ledger.serial(), expected }.to_string());
@@ -123,7 +187,7 @@ impl Core {
                 return Err(self.report_fork());
             }
         }
-        Ok(ledger)
+        Ok(Checked { serial: ledger.serial().max(self.anchor.serial.get()) + 1, mark, ledger })
     }
 
     fn report_fork(&self) -> AnchorError {
@@ -136,16 +200,15 @@ impl Core {
     /// Step 2.
     pub(super) async fn write_record(
         &self,
-        checked: &Ledger,
+        &Checked { mark, serial, .. }: &Checked,
         slot: u32,
         usage: Use,
-    ) -> Result<Mark, AnchorError> {
-        let serial = checked.serial().max(self.anchor.serial.get()) + 1;
-        let record = Record { serial, view: self.view.borrow().mark(), usage };
+    ) -> Result<Record, AnchorError> {
+        let record = Record { serial, view: mark, usage };
         record.write(&*self.disk, slot).await?;
         self.anchor.serial.set(self.anchor.serial.get().max(serial));
         self.news.notify_one();
-        Ok(record.view)
+        Ok(record)
     }
 
     /// Step 3. Afterwards this member's view is in line with, and no older than, what the store

@@ -131,6 +131,7 @@ impl Core {
         entry: &MemberEntry,
         displaced: &[Incarnation],
     ) -> Result<Finding, Failure> {
+        let decided = self.view.borrow().quiet_since();
         match step {
             Step::Preempt => {
                 let keys = displaced.iter().chain([&victim]);
@@ -143,15 +144,17 @@ impl Core {
             }
             Step::RunAgent { .. } => self.run_extra_agent(victim, entry).await,
             Step::Anchor { slot } => {
-                let ledger = self.check_ledger().await?;
-                self.write_record(&ledger, slot, ledger.usage(slot)).await?;
+                let checked = self.check_ledger(slot, decided).await?;
+                let usage = checked.ledger.usage(slot);
+                self.write_record(&checked, slot, usage).await?;
                 self.confirm_view().await;
-                return Ok(Finding::Slot(ledger.usage(slot)));
+                return Ok(Finding::Slot(usage));
             }
             Step::WaitOutLease { until, .. } => sleep_until(until).await,
             Step::Replay { slot } => self.replay(slot).await?,
             Step::Free { slot } => {
-                self.write_record(&self.check_ledger().await?, slot, Use::Free).await?;
+                self.write_record(&self.check_ledger(slot, decided).await?, slot, Use::Free)
+                    .await?;
             }
             Step::Done => {}
         }
@@ -201,9 +204,10 @@ impl Core {
         try_join_all(strangers.map(|key| self.disk.preempt(key))).await?;
         let preempted_at = now();
 
-        let ledger = &self.check_ledger().await?;
+        let checked = &self.check_whole_ledger().await?;
+        let ledger = &checked.ledger;
         let slots = || [0].into_iter().chain(ledger.used_slots().filter(|&slot| slot != 0));
-        try_join_all(slots().map(|slot| self.write_record(ledger, slot, ledger.usage(slot))))
+        try_join_all(slots().map(|slot| self.write_record(checked, slot, ledger.usage(slot))))
             .await?;
         self.confirm_view().await;
 
@@ -211,7 +215,7 @@ impl Core {
             if let Use::Taken { lease } = ledger.usage(slot) {
                 sleep_until(lease_end(preempted_at, lease)).await;
                 self.replay(slot).await?;
-                self.write_record(ledger, slot, Use::Free).await?;
+                self.write_record(checked, slot, Use::Free).await?;
             }
             Ok::<_, Failure>(())
         };

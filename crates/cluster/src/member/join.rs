@@ -26,8 +26,6 @@ const SLOT_PATIENCE: Duration = Duration::from_secs(25);
 /// For giving back every lock and the slot.
 const LEAVE_PATIENCE: Duration = Duration::from_secs(20);
 
-const LIKELY_SLOTS: u32 = 32;
-
 /// Opens a handle that has no key yet.
 pub type OpenDisk = Rc<dyn Fn() -> DiskFuture<Rc<dyn Disk>>>;
 
@@ -126,8 +124,9 @@ impl Member {
         }
         let incarnation = view.era.incarnation(random());
         disk.register(Key(incarnation.0)).await?;
-        // The elder, who keeps the serial up to date, is seldom far from the first slot.
-        let mut found = Ledger::read(&*disk, settings.slots.min(LIKELY_SLOTS)).await?.serial();
+        // The elder keeps the serial up to date, so its record is usually proof enough.
+        let mut found =
+            Ledger::read_only(&*disk, &[view.elders_slot().unwrap_or(0)]).await?.serial();
         if found < view.disk_serial {
             found = Ledger::read(&*disk, settings.slots).await?.serial();
         }
@@ -244,11 +243,11 @@ impl Core {
         self.release_all().await;
         self.lease.revoke();
         self.disk.flush().await.map_err(|error| error.to_string())?;
-        let mark = self.write_own_record(slot, Use::Free).await.map_err(|it| it.to_string())?;
+        let record = self.write_own_record(slot, Use::Free).await.map_err(|it| it.to_string())?;
         self.trace(TraceEvent::Leave);
         // This also stops any replay that it had in hand, which then goes to another.
         self.duties.abandon();
         self.disk.preempt(Key(self.incarnation.0)).await.map_err(|error| error.to_string())?;
-        Ok(mark.epoch)
+        Ok(record.view.epoch)
     }
 }

@@ -95,6 +95,13 @@ impl View {
         self.history.last_removal > epoch
     }
 
+    /// Nothing but the disk's serial has changed since this epoch.
+    pub(crate) fn quiet_since(&self) -> u64 {
+        let is_quiet =
+            |step: &&Step| step.changes.iter().all(|it| matches!(it, Change::DiskSerial(_)));
+        self.epoch.saturating_sub(self.history.steps.iter().take_while(is_quiet).count() as u64)
+    }
+
     pub(crate) fn kinship(&self, other: &Self) -> Kinship {
         let (older, newer) = if other.epoch > self.epoch { (self, other) } else { (other, self) };
         let ancestor = newer.mark_at(older.epoch);

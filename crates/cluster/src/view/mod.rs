@@ -199,6 +199,10 @@ impl View {
             .map(|(id, _)| id)
     }
 
+    pub(crate) fn elders_slot(&self) -> Option<u32> {
+        self.members[&self.elder()?].slot
+    }
+
     pub(crate) fn for_master(&self, master: MasterId) -> MasterView {
         MasterView {
             live: self.live().map(|(id, _)| id).collect(),

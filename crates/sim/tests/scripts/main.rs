@@ -4,6 +4,7 @@
 
 mod contention;
 mod crashes;
+mod crowds;
 mod full;
 mod growing;
 mod guesses;
