@@ -65,6 +65,8 @@ pub enum ToMember {
     },
     /// Frames to or from this peer may have been lost.
     RelayBroken(Incarnation),
+    /// Answers a wish to leave. The master has read all that came before it, and will remember it.
+    Farewell,
 }
 
 /// All that a member wants and has seen. It is repeated in full, so a lost one, or a new master,

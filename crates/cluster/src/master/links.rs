@@ -9,7 +9,7 @@ use glockworks_runtime::{random, timeout, yield_now};
 
 use super::{Server, State};
 use crate::View;
-use crate::protocol::{Opening, ToMaster, ToMember};
+use crate::protocol::{Opening, ToMaster, ToMember, Wish};
 use crate::timing::ABANDONED;
 
 /// After this many messages with no pulse, the other connections get a turn. The pulse may be
@@ -121,6 +121,9 @@ fn handle(server: &Server, state: &mut State, member: Incarnation, message: ToMa
         }
         ToMaster::Pulse(pulse) => {
             state.links[&member].send(&ToMember::Echo(state.view.epoch));
+            if matches!(pulse.wish, Wish::Leave { .. }) {
+                state.links[&member].send(&ToMember::Farewell);
+            }
             if state.evidence.pulse(member, pulse, server.clock.now()) {
                 server.news.notify_one();
             }

@@ -17,7 +17,7 @@ use super::{
 use crate::ledger::{self, Ledger, Use};
 use crate::observer::Observer;
 use crate::protocol::Wish;
-use crate::timing::{ATTEMPT, Backoff, LEASE, NODE_SILENCE};
+use crate::timing::{ATTEMPT, Backoff, LEASE, NODE_SILENCE, PULSE};
 use crate::view::Candidate;
 use crate::{FenceAgent, ModeTrace, TraceEvent, View, ViewStore, read_view};
 
@@ -229,13 +229,25 @@ impl Core {
             Err(reason) => return self.give_up(&reason),
         }
         self.send_pulse();
-        // The masters remember the wish, so it need not outwait a store that has no quorum.
-        let gone = self.until(|| self.is_over() || !self.view.borrow().is_live(self.incarnation));
-        let seen = timeout(NODE_SILENCE / 2, gone).await.is_ok();
+        let seen = self.await_removal().await;
         if !self.is_over() {
             tracing::info!(node = self.candidate.name, member = self.incarnation.0, seen, "left");
             self.stop("it left");
         }
+    }
+
+    /// Masters remember the wish, so it need not outwait a store that has no quorum. But they must
+    /// have read it: it comes after every release, and what a process leaves unsent is lost.
+    async fn await_removal(&self) -> bool {
+        let is_gone = || self.is_over() || !self.view.borrow().is_live(self.incarnation);
+        let (deadline, mut patience) = (now() + LEAVE_PATIENCE, NODE_SILENCE / 2);
+        while timeout(patience, self.until(is_gone)).await.is_err() {
+            if !self.masters.awaits_farewell() || now() >= deadline {
+                return false;
+            }
+            patience = PULSE;
+        }
+        true
     }
 
     /// Returns the epoch that it wrote in the ledger.

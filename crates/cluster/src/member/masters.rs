@@ -38,6 +38,7 @@ struct Link {
     refused: bool,
     /// Since when it has been lagging, and its longest round trip since then.
     lag: Option<(Instant, Duration)>,
+    said_farewell: bool,
     task: AbortHandle,
 }
 
@@ -98,6 +99,12 @@ impl Masters {
         self.in_touch(view).len() * 2 < view.serving().count()
     }
 
+    /// Whether some master that it hears has yet to reach its wish to leave.
+    pub fn awaits_farewell(&self) -> bool {
+        let now = self.clock.now();
+        self.links.borrow().values().any(|link| link.is_in_touch(now) && !link.said_farewell)
+    }
+
     fn edit(&self, master: MasterId, edit: impl FnOnce(&mut Link)) {
         self.links.borrow_mut().get_mut(&master).map(edit);
     }
@@ -127,7 +134,15 @@ impl Core {
                 let (work, task) = abortable(Rc::clone(self).keep_link(master, entry.address));
                 self.tasks.spawn(async move { work.await.unwrap_or(()) });
                 let heard_at = self.masters.clock.now();
-                Link { sender: None, epoch: None, heard_at, refused: false, lag: None, task }
+                Link {
+                    sender: None,
+                    epoch: None,
+                    heard_at,
+                    refused: false,
+                    lag: None,
+                    said_farewell: false,
+                    task,
+                }
             });
         }
         drop(links);
@@ -246,6 +261,7 @@ impl Core {
                     self.learn(update);
                 }
                 ToMember::Confirmed { number, stored } => self.confirmed(number, stored),
+                ToMember::Farewell => self.masters.edit(master, |link| link.said_farewell = true),
                 ToMember::Suspect(suspect) => self.serve_notice(suspect),
                 ToMember::Stranger => return self.note_refusal(master),
                 ToMember::Relayed { from, frame } => self.take_relayed(master, from, frame),

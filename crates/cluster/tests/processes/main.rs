@@ -3,6 +3,7 @@
 
 mod calls;
 mod etcd;
+mod leaving;
 mod membership;
 mod power;
 mod records;
