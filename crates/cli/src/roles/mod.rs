@@ -3,6 +3,7 @@
 pub mod etcd;
 pub mod master;
 pub mod node;
+mod precedence;
 pub mod store;
 
 use std::net::{SocketAddr, UdpSocket};

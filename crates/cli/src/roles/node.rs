@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use glockworks_cluster::TraceFile;
 use glockworks_mount::{MountSettings, NodeSettings, Restrictions};
-use glockworks_runtime::block_on;
+use glockworks_runtime::{block_on, spawn};
 use nix::errno::Errno;
 
 use crate::config::{Config, ConfigArgument};
@@ -80,6 +80,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
             let fill = async move |page: &mut _| metrics::node(page, &observer, &wiring).await;
             metrics::serve((address, config.metrics.node_port).into(), "node", &name, fill);
         }
+        spawn(super::precedence::take_while_hosting(Rc::clone(&environment.observer)));
         let settings = NodeSettings {
             member,
             filesystem: glockworks_fs::Settings {

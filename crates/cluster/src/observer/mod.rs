@@ -85,6 +85,10 @@ impl Observer {
         Totals { calls_in_progress, ..self.totals.borrow().clone() }
     }
 
+    pub fn calls_hosted(&self) -> u64 {
+        self.totals.borrow().calls_hosted
+    }
+
     /// `None` between incarnations.
     pub fn summary(&self) -> Option<Summary> {
         self.summarizer.borrow().as_ref()?()
