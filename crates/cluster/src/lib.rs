@@ -33,7 +33,8 @@ mod view;
 pub use self::head_start::HeadStart;
 pub use agent::{AgentOptions, CommandAgent, FenceAgent};
 pub use glockworks_lock::{
-    Deferral, Incarnation, Kind, LockError, LockId, MasterId, Mode, Request, Tenure, Wait, records,
+    Deferral, Incarnation, Kind, LockError, LockId, MasterId, Mode, Request, Tenure, Told, Wait,
+    records,
 };
 pub use ledger::slots_taken;
 pub use master::{MasterSettings, run_master, run_master_until};

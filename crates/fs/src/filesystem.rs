@@ -104,6 +104,8 @@ impl Filesystem {
         node.tasks.spawn(end_when_fenced(Rc::clone(&node)));
         let housekeeping = Tasks::default();
         housekeeping.spawn(Rc::clone(&node).keep_spare_group());
+        housekeeping.spawn(Rc::clone(&node).keep_spares());
+        housekeeping.spawn(Rc::clone(&node).settle_what_the_reaper_finds());
         housekeeping.spawn(Rc::clone(&node).reap_own_slot());
         housekeeping.spawn(Rc::clone(&node).reap_vacant_slots());
         Ok(Self(Rc::new(Running { node, slot_holder, housekeeping })))
@@ -117,7 +119,11 @@ impl Filesystem {
             state.opens.set(0);
             drop(state.open_holder.take());
         }
-        _ = timeout(LAST_REAPING, node.reap_everything()).await;
+        let last_reaping = async {
+            node.fasten_all().await;
+            node.reap_everything().await;
+        };
+        _ = timeout(LAST_REAPING, last_reaping).await;
         housekeeping.stop();
         let release = |state: &Rc<crate::locking::InodeState>| {
             node.member.release(lock_of(Kind::Inode, state.id))

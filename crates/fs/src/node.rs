@@ -187,7 +187,7 @@ impl Node {
                 Err(Stop::Wants(want)) => want,
             };
             match want {
-                Want::Block(place) => self.storage.load(place).await?,
+                Want::Block(place) => self.load(place).await?,
                 Want::Edge { inode, block } => self.storage.load_edge(inode, block).await?,
                 Want::Commit(inode) => self.storage.commit(Owner::Inode(inode)).await?,
                 Want::Group(number) => {

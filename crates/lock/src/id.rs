@@ -20,6 +20,11 @@ pub enum Kind {
 }
 
 impl Kind {
+    /// See [`crate::message::Value`]. An inode's is its sector.
+    pub fn has_value(self) -> bool {
+        self == Self::Inode
+    }
+
     /// No demote waits for these, since they come first in the order of locks. A node whose demotes
     /// have hung must not be excused by its callers' waits for them, which may be waits for itself.
     pub fn may_hold_up_a_demote(self) -> bool {

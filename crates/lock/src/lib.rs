@@ -28,6 +28,7 @@ pub mod records;
 
 pub use client::{
     Acquired, Client, ClientAction, ClientCounters, ClientSettings, GlockDump, LocalWaiterDump,
+    Told,
 };
 pub use id::{
     Epoch, Incarnation, Kind, LockId, MasterId, RequestId, SHARD_COUNT, ShardId, Tenure, Ticket,

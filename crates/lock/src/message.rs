@@ -6,6 +6,7 @@
 //! no separate recovery protocol and nothing is ever retransmitted. Every other message names its
 //! session and is ignored outside it. The sender's identity comes from the connection.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::records::{Answer, FromOwner, HeldRecord, Target};
@@ -18,6 +19,10 @@ pub struct Session {
     /// Counts the master's invitations.
     pub number: u64,
 }
+
+/// A copy of a little of what a lock covers, which spares its next readers a trip to the disk.
+pub type Value = Bytes;
+pub const VALUE_BYTES_MAX: usize = 4096;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ToMaster {
@@ -38,13 +43,19 @@ pub enum ToMaster {
         target: Target,
         message: FromOwner,
     },
+    /// From a holder that will not change the original unless it is granted the lock again.
+    Value {
+        session: Session,
+        lock: LockId,
+        value: Value,
+    },
 }
 
 impl ToMaster {
     pub fn shard(&self) -> ShardId {
         match self {
             Self::Report { shard, .. } => *shard,
-            Self::Glock { lock, .. } => lock.shard(),
+            Self::Glock { lock, .. } | Self::Value { lock, .. } => lock.shard(),
             Self::Record { target, .. } => target.shard(),
         }
     }
@@ -66,6 +77,9 @@ impl ToMaster {
                 ask.mode != Mode::Unlocked
             }
             Self::Glock { .. } => true,
+            Self::Value { lock, value, .. } => {
+                lock.kind.has_value() && value.len() <= VALUE_BYTES_MAX
+            }
             Self::Record { message, .. } => message.is_well_formed(),
         }
     }
@@ -90,6 +104,12 @@ pub enum ToClient {
     /// The master is over its budget: give back this many of its locks, if they are idle.
     Shed {
         count: u64,
+    },
+    /// Follows a shared grant at once. With no value, it asks for one.
+    Value {
+        session: Session,
+        lock: LockId,
+        value: Option<Value>,
     },
 }
 

@@ -25,7 +25,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::LocalBoxFuture;
 use glockworks_disk::{Disk, DiskError};
-use glockworks_lock::{ClientCounters, Incarnation, LockError, LockId, Mode, Request, Tenure};
+use glockworks_lock::{
+    ClientCounters, Incarnation, LockError, LockId, Mode, Request, Tenure, Told,
+};
 use glockworks_runtime::Tasks;
 use tokio::sync::Notify;
 
@@ -188,6 +190,16 @@ impl Member {
     /// See [`glockworks_lock::Client::first_host`].
     pub fn first_host(&self, lock: LockId) -> Option<(Incarnation, Tenure)> {
         self.core.locks.client.borrow().first_host(lock)
+    }
+
+    /// See [`glockworks_lock::Client::take_value`].
+    pub fn take_value(&self, lock: LockId) -> Option<Told> {
+        self.core.locks.client.borrow_mut().take_value(lock)
+    }
+
+    /// See [`glockworks_lock::Client::offer_value`].
+    pub fn offer_value(&self, lock: LockId, value: Bytes) {
+        self.core.drive(|client, _| client.offer_value(lock, value));
     }
 
     /// Gives up a cached lock as if it had been called back. It starts when this is called.

@@ -70,7 +70,10 @@ impl Tally<'_, '_> {
         let is_slot = self.checker.geometry.group_of_inode(self.inode.id()).is_none();
         let Some(file_type) = self.inode.file_type() else { return false };
         match kind {
-            ItemKind::Orphan | ItemKind::PendingFree | ItemKind::PendingInode => is_slot,
+            ItemKind::Orphan
+            | ItemKind::PendingFree
+            | ItemKind::PendingInode
+            | ItemKind::LooseInode => is_slot,
             ItemKind::UnsureLink | ItemKind::Receipt | ItemKind::ExtendedAttribute => !is_slot,
             ItemKind::Entry => file_type == FileType::Directory,
             ItemKind::Extent => !is_slot && file_type == FileType::Regular,
@@ -95,7 +98,11 @@ impl Tally<'_, '_> {
             ItemKind::ExtendedAttribute if !dying => self.add_attribute_chunk(key.number, value),
             ItemKind::UnsureLink => self.unsure_links.push(unsure_links::decode(key.number, value)),
             ItemKind::Inline | ItemKind::ExtendedAttribute | ItemKind::Receipt => {}
-            ItemKind::Entry | ItemKind::Orphan | ItemKind::PendingFree | ItemKind::PendingInode => {
+            ItemKind::Entry
+            | ItemKind::Orphan
+            | ItemKind::PendingFree
+            | ItemKind::PendingInode
+            | ItemKind::LooseInode => {
                 visit(kind, key.number, value);
             }
         }
@@ -146,5 +153,7 @@ impl Tally<'_, '_> {
             self.inode.has_flag(Inode::UNSURE) != self.unsure_links.is_empty(),
             "its flags disagree with its unsure links",
         );
+        let is_file = self.inode.file_type() == Some(FileType::Regular);
+        self.require(is_file || !self.inode.has_flag(Inode::LOOSE), "is loose, but is no file");
     }
 }

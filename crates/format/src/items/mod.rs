@@ -31,10 +31,11 @@ pub enum ItemKind {
     Orphan,
     PendingFree,
     PendingInode,
+    LooseInode,
 }
 
 impl ItemKind {
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::UnsureLink,
         Self::Receipt,
         Self::ExtendedAttribute,
@@ -44,6 +45,7 @@ impl ItemKind {
         Self::Orphan,
         Self::PendingFree,
         Self::PendingInode,
+        Self::LooseInode,
     ];
 
     pub fn key(self, number: u64) -> Key {
@@ -73,7 +75,7 @@ pub(crate) fn check(key: Key, value: &[u8], geometry: &Geometry) -> Check {
         ItemKind::Inline => inline::check(key.number, value),
         ItemKind::Entry => directory::check(key.number, value, geometry),
         ItemKind::Extent => extents::check(key.number, value, geometry),
-        ItemKind::Orphan | ItemKind::PendingInode => {
+        ItemKind::Orphan | ItemKind::PendingInode | ItemKind::LooseInode => {
             inode_lists::check(key.number, value, geometry)
         }
         ItemKind::PendingFree => pending_frees::check(key.number, value, geometry),

@@ -36,6 +36,7 @@ pub(crate) use self::work::{Answer, Description, Segment, Serial, Work, answer};
 use crate::data::Guesses;
 use crate::interface::InodeId;
 use crate::locking::PageLocks;
+use crate::names::Stock;
 use crate::signal::{Pass, Turnstile};
 
 /// What a node keeps about an inode while it holds the inode's lock deferred.
@@ -58,6 +59,7 @@ pub(crate) struct Deferred {
     pub(crate) pages: PageLocks,
     pub(crate) guesses: Guesses,
     pub(crate) last_seen: LastSeen,
+    pub(crate) stock: Stock,
     /// Which inodes may know their names in this directory. See [`crate::names::KnownName`].
     pub(crate) name_hints: RefCell<FxHashMap<Bytes, InodeId>>,
 }
@@ -78,6 +80,7 @@ impl Deferred {
             pages: PageLocks::default(),
             guesses: Guesses::default(),
             last_seen: LastSeen::default(),
+            stock: Stock::default(),
             name_hints: RefCell::default(),
         }
     }

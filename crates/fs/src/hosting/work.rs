@@ -1,5 +1,6 @@
 //! What one node can ask of an inode's host, and what it gets back.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -55,6 +56,11 @@ pub(crate) enum Work {
         position: u64,
         limit: usize,
     },
+    /// Which of these have names, in a stretch of the directory. See [`crate::names::loose`].
+    Search {
+        inodes: BTreeSet<InodeId>,
+        position: u64,
+    },
     Insert {
         name: Bytes,
         child: Child,
@@ -98,9 +104,10 @@ impl Work {
     }
 
     /// Such work sees to it by itself that its answer is durable, and seldom waits for a commit.
-    /// Data has no durable view, because it is changed in place.
+    /// Data has no durable view, because it is changed in place. A search must see the last
+    /// changes of a node that has died, which may not be durable yet.
     pub(super) fn reads_only_metadata(&self) -> bool {
-        !self.changes_inode() && !matches!(self, Self::Read { .. })
+        !self.changes_inode() && !matches!(self, Self::Read { .. } | Self::Search { .. })
     }
 
     /// Whether it changes a directory, but of its attributes only the times and the size.
@@ -132,6 +139,8 @@ pub(crate) enum Answer {
     Names(Vec<Bytes>),
     Found(Option<Child>),
     Listed(Vec<Listed>),
+    /// Those that have names, and where the next stretch starts.
+    Searched((Vec<InodeId>, Option<u64>)),
     /// A rename was not done, because its new name stands for this instead.
     Occupied(Option<Child>),
     Layout(Layout),

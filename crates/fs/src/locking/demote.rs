@@ -98,9 +98,12 @@ impl Node {
         if (state.mode(), to) == (Mode::Exclusive, Mode::Shared) {
             self.recall_pages(&state, ALL_PAGES, true).await;
             state.end_recall().await;
+            self.fasten_for_others(inode).await?;
             self.upper.refresh_attributes(inode);
             state.lower_mode(Mode::Shared);
-            return self.storage.settle(owner, Settling::ForReaders).await;
+            self.storage.settle(owner, Settling::ForReaders).await?;
+            self.offer_value(inode);
+            return Ok(());
         }
 
         let pages = self.recall_pages(&state, ALL_PAGES, false);
@@ -113,6 +116,7 @@ impl Node {
             self.release_pages(inode, &deferred);
             self.member.release(lock_of(Kind::Host, inode)).await;
         }
+        self.fasten_for_others(inode).await?;
         self.forget_name(&state);
         let (settled, protected) = join(self.hand_over(owner), self.protect_if_open(&state)).await;
         self.note_if_directory_is_lost(&state);

@@ -6,6 +6,7 @@ mod pages;
 mod recalls;
 mod resize;
 mod state;
+mod values;
 
 use std::rc::Rc;
 use std::time::Duration;

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use glockworks_cluster::{Deferral, Mode};
 use glockworks_format::{FileType, Inode, inline};
 
-use super::{Child, check_name, entries, links, require_sure};
+use super::{Child, check_name, entries, links, loose, require_sure};
 use crate::attributes::{attributes_of, is_directory, now, touch};
 use crate::hosting::Work;
 use crate::interface::{Attributes, Entry, Error, InodeId, NewInode};
@@ -17,22 +17,29 @@ use crate::space;
 use crate::storage::{Step, Transaction};
 
 /// Makes an inode whose count does not yet include its name.
-fn make_inode(
+pub(super) fn make_inode(
     change: &mut Transaction,
     inode: InodeId,
     new: &NewInode,
-    parent: InodeId,
-    (parent_mode, parent_group): (u32, u32),
+    parent: &Attributes,
 ) -> Step<()> {
     if !space::claim_inode(change, inode)? {
         return Err(Setback::Changed.into());
     }
     let geometry = change.geometry;
     let sector = change.create_block(geometry.inode_place(inode.0));
-    let stored = Inode::initialize(sector, geometry, inode.0, new.mode);
-    let inherits = parent_mode & libc::S_ISGID;
+    set_attributes(Inode::initialize(sector, geometry, inode.0, new.mode), new, parent);
+    if !new.link_target.is_empty() {
+        inline::write(change, change.tree(inode), &new.link_target)?;
+    }
+    Ok(())
+}
+
+fn set_attributes(stored: &mut Inode, new: &NewInode, parent: &Attributes) {
+    let inherits = parent.mode & libc::S_ISGID;
+    stored.mode.set(new.mode);
     stored.user.set(new.user);
-    stored.group.set(if inherits != 0 { parent_group } else { new.group });
+    stored.group.set(if inherits != 0 { parent.group } else { new.group });
     stored.device.set(new.device);
     stored.size.set(new.link_target.len() as u64);
     touch(stored);
@@ -40,11 +47,21 @@ fn make_inode(
     if is_directory(stored) {
         stored.mode |= inherits;
         stored.links.set(1);
-        stored.parent.set(parent.0);
+        stored.parent.set(parent.inode.0);
     }
-    if !new.link_target.is_empty() {
-        inline::write(change, change.tree(inode), &new.link_target)?;
+}
+
+/// As [`make_inode`], from one of [`super::spares`], unless that has been given up meanwhile.
+fn use_spare(
+    change: &mut Transaction,
+    inode: InodeId,
+    new: &NewInode,
+    parent: &Attributes,
+) -> Step<()> {
+    if !change.space.spares.is_loose_here(inode) || !change.inode(inode)?.has_flag(Inode::LOOSE) {
+        return Err(Setback::Changed.into());
     }
+    set_attributes(change.inode_mut(inode)?, new, parent);
     Ok(())
 }
 
@@ -79,22 +96,33 @@ impl Node {
         if new.link_target.len() >= inline::BYTES_MAX {
             return Err(Error::NameTooLong.into());
         }
-        let inode = self.next_inode().await?;
+        let spare = self.take_spare(parent, new);
+        let inode = match spare {
+            Some(spare) => spare,
+            None => self.next_inode().await?,
+        };
+        let make = if spare.is_some() { use_spare } else { make_inode };
         // Nobody else knows of this lock, so it is outside the order.
         let held = self.lock_exactly(inode, Mode::Exclusive).await?;
         let directory = self.lock(parent, Mode::Exclusive).await?;
-        held.only_here.set(true);
+        if spare.is_none() {
+            held.only_here.set(true);
+        }
         let attributes = if directory.is_deferred() {
-            Box::pin(self.create_through_host(&directory, name, inode, new)).await?
+            let make = |change: &mut Transaction, above: &_| make(change, inode, new, above);
+            let created = self.create_through_host(&directory, name, inode, make);
+            let attributes = Box::pin(created).await?;
+            self.note_hosted_create(&directory.state, new);
+            attributes
         } else {
             let created = self.transact(|change| {
                 require_vacant(change, parent, name)?;
-                let above = change.inode(parent)?;
-                make_inode(change, inode, new, parent, (above.mode.get(), above.group.get()))?;
+                let above = attributes_of(&change.inode(parent)?);
+                make(change, inode, new, &above)?;
                 add_name(change, (parent, name), inode)
             });
             created.await.inspect_err(|setback| {
-                if matches!(setback, Setback::Failed(_)) {
+                if spare.is_none() && matches!(setback, Setback::Failed(_)) {
                     self.return_unused_inode(inode);
                 }
             })?
@@ -109,21 +137,21 @@ impl Node {
         parent: &InodeState,
         name: &[u8],
         inode: InodeId,
-        new: &NewInode,
+        make: impl Fn(&mut Transaction, &Attributes) -> Step<()>,
     ) -> Attempt<Attributes> {
         let above = match parent.deferred().and_then(|deferred| deferred.last_seen.get()) {
             Some(seen) => seen,
             None => self.describe(parent).await?.attributes,
         };
         let made = self.transact(|change| {
-            make_inode(change, inode, new, parent.id, (above.mode, above.group))?;
+            make(change, &above)?;
             // Read first, since a long unsure link takes a block for the moment.
             let made = change.inode(inode)?;
             links::add_unsure(change, inode, (parent.id, name))?;
             Ok(made)
         });
         let attributes = attributes_of(&made.await?);
-        let child = Child { inode, file_type: new.mode & libc::S_IFMT };
+        let child = Child { inode, file_type: attributes.mode & libc::S_IFMT };
         let work = Work::Insert { name: Bytes::copy_from_slice(name), child };
         self.change_name_at_host(parent, inode, work, true).await?;
         self.remember_name(parent, name, child);
@@ -146,6 +174,7 @@ impl Node {
                 stored if stored.links == 0 => return Err(Error::NotFound.into()),
                 _ => change.inode_mut(inode)?.changed = now(),
             }
+            loose::fasten(change.inode_mut(inode)?);
             add_name(change, (parent, name), inode)
         });
         let attributes = linked.await?;

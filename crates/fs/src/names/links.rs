@@ -10,7 +10,7 @@ use std::rc::Rc;
 use glockworks_cluster::{Deferral, Kind};
 use glockworks_format::{Inode, ORPHANS, unsure_links};
 
-use super::{Child, entries};
+use super::{Child, entries, loose};
 use crate::attributes::{is_directory, now};
 use crate::hosting::{Answer, Work};
 use crate::interface::{Error, InodeId};
@@ -22,7 +22,11 @@ use crate::storage::{Owner, Step, Transaction, View};
 /// The inode, unless its link count is in doubt.
 pub(crate) fn require_sure(reading: &mut Transaction, inode: InodeId) -> Step<Inode> {
     let stored = reading.inode(inode)?;
-    if stored.has_flag(Inode::UNSURE) { Err(Setback::Unsure(inode).into()) } else { Ok(stored) }
+    if stored.has_flag(Inode::UNSURE) || loose::is_abandoned(reading, &stored) {
+        Err(Setback::Unsure(inode).into())
+    } else {
+        Ok(stored)
+    }
 }
 
 /// Has the reaper look at the inode, here or after a crash.
@@ -31,11 +35,12 @@ fn list_as_orphan(change: &mut Transaction, inode: InodeId) -> Step<()> {
     ORPHANS.add(change, change.slot_tree(), inode.0)
 }
 
-fn orphan_if_nameless(change: &mut Transaction, inode: InodeId) -> Step<()> {
+pub(super) fn orphan_if_nameless(change: &mut Transaction, inode: InodeId) -> Step<()> {
     let stored = change.inode_mut(inode)?;
     // A directory's link to itself does not keep it alive.
     if stored.links.get() <= u32::from(is_directory(stored)) {
         stored.links.set(0);
+        loose::fasten(stored);
         list_as_orphan(change, inode)?;
     }
     Ok(())
@@ -103,7 +108,9 @@ impl Node {
         work: Work,
         names_child: bool,
     ) -> Attempt<Answer> {
-        self.storage.commit(Owner::Inode(child)).await?;
+        if !self.is_durably_loose(child, parent.id) {
+            self.storage.commit(Owner::Inode(child)).await?;
+        }
         let outcome = self.perform(parent, work).await;
         let done = match &outcome {
             Ok(answer) => matches!(answer, Answer::Done),
@@ -127,6 +134,9 @@ impl Node {
             }
             Ok(link)
         };
+        if let Some(parent) = self.parent_if_abandoned(inode).await? {
+            return self.settle_abandoned(parent, &[inode].into()).await;
+        }
         let mut locks = LockSet::default();
         self.lock_more(&mut locks, [(inode, Deferral::Refuse)]).await?;
         let Some(link) = self.inspect(View::Current, unsure_link).await? else { return Ok(()) };

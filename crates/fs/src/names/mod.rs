@@ -3,16 +3,18 @@
 //! A change to a name has two halves: the directory's ([`entries`]) and the named inode's
 //! ([`links`]). It needs both inodes' locks. If both are here, one transaction does both halves.
 //! If the directory is hot, its host does the one half and this node the other, and [`links`]
-//! keeps them consistent through a crash of either.
+//! keeps them consistent through a crash of either. [`loose`] is a shortcut for young files.
 
 mod create;
 pub(crate) mod entries;
 mod known;
 mod links;
 mod lookup;
+pub(crate) mod loose;
 mod remove;
 mod rename;
 mod scout;
+mod spares;
 
 use std::rc::Rc;
 
@@ -22,6 +24,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::known::KnownName;
 pub(crate) use self::links::require_sure;
 pub(crate) use self::scout::Scout;
+pub(crate) use self::spares::{Spares, Stock};
 use crate::interface::{Error, InodeId, Result};
 use crate::locking::LockSet;
 use crate::node::Node;

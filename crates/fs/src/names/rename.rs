@@ -9,7 +9,7 @@ use bytes::Bytes;
 use glockworks_cluster::{Deferral, Holder, Kind, LockId, Mode};
 
 use super::remove::check_type;
-use super::{Child, check_name, entries, links, require_sure};
+use super::{Child, check_name, entries, links, loose, require_sure};
 use crate::attributes::now;
 use crate::hosting::{Answer, Work};
 use crate::interface::{Error, InodeId, RenameMode};
@@ -97,6 +97,8 @@ fn note_moved(change: &mut Transaction, child: Child, parent: InodeId) -> Step<(
     stored.changed = now();
     if child.is_directory() {
         stored.parent.set(parent.0);
+    } else if stored.parent != parent.0 {
+        loose::fasten(stored);
     }
     Ok(())
 }

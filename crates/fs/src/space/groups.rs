@@ -232,7 +232,7 @@ impl Node {
                 break free;
             }
             self.initialize_if_new(group).await?;
-            self.storage.load(self.geometry.group_place(group)).await?;
+            self.load(self.geometry.group_place(group)).await?;
         };
         let mut groups = self.space.groups.borrow_mut();
         if !groups.contains(&group) {

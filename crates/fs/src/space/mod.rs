@@ -25,6 +25,8 @@ use self::survey::Bearings;
 use self::usage::OthersUsage;
 pub use self::usage::read_usage;
 use crate::interface::InodeId;
+use crate::names::Spares;
+use crate::names::loose::Abandoned;
 use crate::signal::Signal;
 use crate::storage::{Step, Stop, Transaction, Want};
 
@@ -69,6 +71,8 @@ pub(crate) struct Space {
     running_low: Cell<bool>,
     ran_low: Signal,
     pool: InodePool,
+    pub(crate) spares: Spares,
+    pub(crate) abandoned: Abandoned,
     reaper: Reaper,
     others_usage: OthersUsage,
 }
@@ -88,6 +92,8 @@ impl Space {
             running_low: Cell::new(true),
             ran_low: Signal::default(),
             pool: InodePool::new(),
+            spares: Spares::default(),
+            abandoned: Abandoned::default(),
             reaper: Reaper::default(),
             others_usage: OthersUsage::default(),
         }

@@ -257,13 +257,17 @@ impl Storage {
         self.disk.read(address, length).shared()
     }
 
-    /// Brings a metadata block into the cache, or at least gives cause to try again.
-    pub(crate) async fn load(&self, place: Place) -> Result<()> {
+    /// Brings a metadata block into the cache, or at least gives cause to try again. With a
+    /// `copy` of what the disk has, the disk is not read.
+    pub(crate) async fn load(&self, place: Place, copy: Option<Bytes>) -> Result<()> {
         let length = self.geometry.length_of(place.kind);
         let mut asked_at = None;
-        let start = || {
-            asked_at = Some(now());
-            self.start_loading(place.address, length)
+        let start = || match copy.filter(|copy| copy.len() == length) {
+            Some(copy) => async { Ok(copy) }.boxed_local().shared(),
+            None => {
+                asked_at = Some(now());
+                self.start_loading(place.address, length)
+            }
         };
         let loading = self.cache.borrow_mut().join_load(place, start);
         let loaded = loading.clone().await;
@@ -289,6 +293,11 @@ impl Storage {
         // A copy, because the original may be a slice of a much larger buffer.
         self.cache.borrow_mut().insert_clean(place, Bytes::copy_from_slice(&block));
         Ok(())
+    }
+
+    /// The inode's sector as of the last durable commit, if it is cached.
+    pub(crate) fn durable_inode(&self, inode: InodeId) -> Option<Bytes> {
+        self.cache.borrow().get(self.geometry.inode_place(inode.0), View::Durable).ok()?.cloned()
     }
 
     /// As [`Self::load`], for a data block that a write covers only part of.

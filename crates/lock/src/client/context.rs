@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use glockworks_runtime::Instant;
+use rustc_hash::FxHashMap;
 
 use super::hold::RecentHandoffs;
 use super::links::Links;
-use super::{ClientAction, ClientCounters, ClientSettings};
+use super::{ClientAction, ClientCounters, ClientSettings, Told};
 use crate::message::{FromGlock, Session};
 use crate::{LockId, ShardId, ToMaster};
 
@@ -23,6 +24,8 @@ pub(super) struct Context {
     pub called_back: BTreeMap<LockId, Instant>,
     /// Glocks in a demote to `Unlocked`, which need no evicting.
     pub departing: usize,
+    /// Each lasts until it is taken, or its glock's mode changes.
+    pub values: FxHashMap<LockId, Told>,
     pub handoffs: RecentHandoffs,
     pub counters: ClientCounters,
     pub last_number: u64,
@@ -38,6 +41,7 @@ impl Context {
             alarms: BTreeSet::new(),
             called_back: BTreeMap::new(),
             departing: 0,
+            values: FxHashMap::default(),
             handoffs: RecentHandoffs::default(),
             counters: ClientCounters::default(),
             last_number: 0,

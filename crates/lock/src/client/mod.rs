@@ -19,7 +19,7 @@ use self::excuses::Excuses;
 use self::glock::Glock;
 pub use self::inspect::{ClientCounters, GlockDump, LocalWaiterDump};
 use self::records::Records;
-use crate::message::{Report, Session};
+use crate::message::{Report, Session, Value};
 use crate::records::RecordResult;
 use crate::{
     Incarnation, LockError, LockId, MasterId, Mode, Request, ShardId, Tenure, Ticket, ToClient,
@@ -64,6 +64,14 @@ pub enum Acquired {
     /// Exactly one `Granted` or `Failed` follows, unless [`Client::cancel`] returns true.
     Waiting(Ticket),
     Failed(LockError),
+}
+
+/// What came with a shared grant.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Told {
+    Value(Value),
+    /// Others share the lock, and its master has no value for them.
+    Wanted,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -208,6 +216,13 @@ impl Client {
                     self.context.counters.stale_messages += 1;
                 }
             }
+            ToClient::Value { session, lock, value } => {
+                if self.context.links.is_current(lock.shard(), session)
+                    && self.cached_mode(lock) == Mode::Shared
+                {
+                    self.context.values.insert(lock, value.map_or(Told::Wanted, Told::Value));
+                }
+            }
             ToClient::Shed { count } => {
                 // The master asks again and again while our demotes run. Those count already.
                 let count = usize::try_from(count).unwrap_or(usize::MAX);
@@ -235,6 +250,16 @@ impl Client {
     /// During a demote, still the mode from before it.
     pub fn cached_mode(&self, lock: LockId) -> Mode {
         self.glocks.get(&lock).map_or(Mode::Unlocked, Glock::mode)
+    }
+
+    /// What the master said of the lock's value, if it has been held shared ever since. Only once.
+    pub fn take_value(&mut self, lock: LockId) -> Option<Told> {
+        self.context.values.remove(&lock)
+    }
+
+    /// The caller holds the lock shared, or has just written back all for a demote to that mode.
+    pub fn offer_value(&mut self, lock: LockId, value: Value) {
+        self.context.send(lock.shard(), |session| ToMaster::Value { session, lock, value });
     }
 
     pub fn tenure(&self, lock: LockId) -> Option<Tenure> {

@@ -9,6 +9,7 @@ mod queue;
 mod records;
 mod shard;
 mod table;
+mod values;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;

@@ -102,6 +102,11 @@ impl Shard {
                 let (_, records, mut scope) = self.parts(context);
                 records.handle(from, target, message, &mut scope);
             }
+            (Standing::InSession(current), ToMaster::Value { session, lock, value })
+                if *current == session =>
+            {
+                self.glocks.take_value(from, lock, value);
+            }
             (
                 Standing::Reporting(current, report),
                 ToMaster::Report { session, batch, last, .. },

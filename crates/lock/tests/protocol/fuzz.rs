@@ -27,7 +27,7 @@ fn invent(fuzzer: &mut Fuzzer, own: Session) -> ToMaster {
             batch.glocks.iter_mut().for_each(|held| crowd(&mut held.lock));
             batch.records.iter_mut().for_each(|held| held.target.file = OBJECT);
         }
-        ToMaster::Glock { session, lock, .. } => {
+        ToMaster::Glock { session, lock, .. } | ToMaster::Value { session, lock, .. } => {
             *session = own;
             crowd(lock);
         }

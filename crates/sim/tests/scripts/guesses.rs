@@ -80,3 +80,24 @@ fn a_crowded_directory_has_the_right_link_count_on_every_node() {
         }
     });
 }
+
+#[test]
+fn an_inode_that_others_are_reading_comes_with_its_lock_and_is_never_an_old_one() {
+    tell(ROOMY, async |simulation, [a, b, c]| {
+        let mut files = Vec::new();
+        for index in 0..50 {
+            files.push(a.make_file(index, bytes(1, 10)).await);
+        }
+        let size = async |node: &Node, file| node.does(Call::Stat(file)).await.status().size;
+        let reads_before = simulation.farm.disk.reads();
+        for &file in &files {
+            assert_eq!((size(&b, file).await, size(&c, file).await), (10, 10));
+        }
+        assert!(simulation.farm.disk.reads() - reads_before < 50);
+
+        for &file in &files {
+            a.does(Call::Truncate(file, 5)).await;
+            assert_eq!((size(&b, file).await, size(&c, file).await), (5, 5));
+        }
+    });
+}

@@ -8,6 +8,7 @@ mod crowds;
 mod full;
 mod growing;
 mod guesses;
+mod loose_inodes;
 mod overlaps;
 mod races;
 mod reaping;

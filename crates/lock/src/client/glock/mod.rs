@@ -334,6 +334,9 @@ impl Glock {
     fn set_mode(&mut self, to: Mode, context: &mut Context) {
         let from = std::mem::replace(&mut self.mode, to);
         self.stuck = false;
+        if from == Mode::Shared {
+            context.values.remove(&self.lock);
+        }
         if context.settings.trace_modes {
             let (lock, tenure) = (self.lock, self.tenure);
             context.emit(ClientAction::ModeChanged { lock, from, to, tenure });

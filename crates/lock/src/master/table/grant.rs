@@ -4,7 +4,7 @@ use super::Table;
 use crate::master::peers::Scope;
 use crate::master::queue::{Queue, Waiter};
 use crate::message::{Held, IfBusy, Outcome, ToGlock};
-use crate::{Deferral, Kind, LockId, Mode};
+use crate::{Deferral, Kind, LockId, Mode, ToClient};
 
 impl Table {
     /// Answers a new request at once if it can, and otherwise queues it.
@@ -127,6 +127,11 @@ impl Table {
             scope.tell(member, lock, ToGlock::HostedBy(host, tenure));
         }
         scope.tell(member, lock, ToGlock::Outcome { id, outcome: Outcome::Granted(mode) });
+        // A lone reader, such as a backup, is not asked for values that nobody else may ever want.
+        if mode == Mode::Shared && lock.kind.has_value() && !self.held[&lock].is_only(member) {
+            let value = self.values.get(lock);
+            scope.send(member, |session| ToClient::Value { session, lock, value });
+        }
     }
 
     fn refuse(&self, lock: LockId, waiter: &Waiter, scope: &mut Scope) {

@@ -13,8 +13,9 @@ use super::heat::HeatMap;
 use super::holders::{Holders, Removal};
 use super::peers::Scope;
 use super::queue::{Queue, Waiter};
+use super::values::Values;
 use super::{CallbackDump, Context, Fault, LockDump, WaiterDump};
-use crate::message::{FromGlock, Held, Outcome, ToGlock};
+use crate::message::{FromGlock, Held, Outcome, ToGlock, Value};
 use crate::{Incarnation, LockId, Mode, RequestId};
 
 #[derive(Clone, Debug, Default)]
@@ -23,6 +24,7 @@ pub(super) struct Table {
     /// Only contended locks are here, and only these are looked at when time passes.
     queues: BTreeMap<LockId, Queue>,
     heat: HeatMap,
+    values: Values,
 }
 
 impl Table {
@@ -64,6 +66,13 @@ impl Table {
             FromGlock::Watch => drop(self.queues.entry(lock).or_default().watchers.insert(member)),
         }
         self.run_queue(lock, scope);
+    }
+
+    pub fn take_value(&mut self, member: Incarnation, lock: LockId, value: Value) {
+        let holders = self.held.get(&lock).filter(|holders| holders.mode != Mode::Deferred);
+        if holders.is_some_and(|holders| holders.contains(member)) {
+            self.values.keep(lock, value);
+        }
     }
 
     /// Makes the record of what `member` holds match `report`.
@@ -182,7 +191,11 @@ impl Table {
             match holders.remove(member) {
                 Removal::NotAHolder => return,
                 Removal::OthersRemain => {}
-                Removal::WasLast => drop(entry.remove()),
+                Removal::WasLast => {
+                    entry.remove();
+                    // With every node gone, a repair may change the disk without any lock.
+                    self.forget_value(lock);
+                }
             }
             *scope.holdings(member) -= 1;
         } else if holders.is_only(member) && holders.mode().covers(to) {
@@ -215,6 +228,9 @@ impl Table {
     }
 
     fn record_holder(&mut self, member: Incarnation, held: Held, scope: &mut Scope) {
+        if held.mode != Mode::Shared {
+            self.forget_value(held.lock);
+        }
         let is_new = match self.held.entry(held.lock) {
             Entry::Vacant(entry) => {
                 entry.insert(Holders::new(held.mode, member, held.tenure));
@@ -226,6 +242,12 @@ impl Table {
             }
         };
         *scope.holdings(member) += usize::from(is_new);
+    }
+
+    fn forget_value(&mut self, lock: LockId) {
+        if lock.kind.has_value() {
+            self.values.forget(lock);
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -270,7 +292,8 @@ impl Table {
 
 impl Hash for Table {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        let Self { held, queues, heat } = self;
+        // Values decide nothing about who gets a lock.
+        let Self { held, queues, heat, values: _ } = self;
         (held.iter().collect::<BTreeMap<_, _>>(), queues, heat).hash(state);
     }
 }

@@ -1,0 +1,128 @@
+//! Young files in a hot directory, whose maker asks the host without committing first.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use glockworks_fs::interface::{InodeId, RenameMode};
+use glockworks_sim::devices::Host;
+use glockworks_sim::files::call::{Answer, Call, Name};
+use glockworks_sim::world::world;
+
+use crate::stage::{Node, ROOMY, bytes, seconds, tell, tell_once};
+
+async fn create(node: &Node, directory: InodeId, name: impl ToString) -> InodeId {
+    let at = Name::new(directory, name.to_string());
+    node.does(Call::create(at, libc::S_IFREG)).await.status().inode
+}
+
+/// Leaves `maker` with durable spares for a directory that `host` hosts, and with its file `young`.
+async fn start_a_run(maker: &Node, host: &Node, name: &str) -> (InodeId, InodeId) {
+    let directory = host.make_directory(name).await;
+    for (index, node) in [maker, host, maker, host].into_iter().enumerate() {
+        create(node, directory, format!("heat-{index}")).await;
+    }
+    // Only a host makes a second link.
+    let file = create(host, directory, "first").await;
+    host.does(Call::Link(file, Name::new(directory, "second"))).await;
+    for index in 0..20 {
+        create(maker, directory, index).await;
+    }
+    let young = create(maker, directory, "young").await;
+    world().sleep(Duration::from_millis(200)).await;
+    maker.write(young, 0, bytes(1, 5000)).await;
+    maker.does(Call::Sync(young)).await;
+    (directory, young)
+}
+
+/// The number of links of what the name stands for.
+async fn links(node: &Node, directory: InodeId, name: impl ToString) -> Option<u32> {
+    match node.does(Call::Lookup(Name::new(directory, name.to_string()))).await {
+        Answer::Missing => None,
+        found => Some(found.status().links),
+    }
+}
+
+#[test]
+fn names_change_without_the_makers_disk_and_stay_changed_when_it_dies() {
+    tell_once(ROOMY, async |simulation, [a, b, c]| {
+        let (directory, _) = start_a_run(&a, &b, "hot").await;
+        let route = (a.host.address(), Host::Disk.address());
+        simulation.farm.alibis.suspect(a.host);
+        simulation.farm.links.cut(route);
+        let started = world().now();
+        create(&a, directory, "new").await;
+        a.does(Call::Unlink(Name::new(directory, "young"))).await;
+        assert!(world().now() - started < Duration::from_millis(500));
+        simulation.farm.kill(a.host);
+        simulation.farm.links.mend(route);
+
+        assert_eq!(links(&c, directory, "new").await, Some(1));
+        assert_eq!(links(&c, directory, "young").await, None);
+        simulation.farm.start(a.host);
+    });
+}
+
+#[test]
+fn a_crash_at_any_write_leaves_every_count_right() {
+    tell(ROOMY, async |simulation, [a, b, c]| {
+        for round in 0..20 {
+            let (a, b) = (Node::on(simulation, a.host).await, Node::on(simulation, b.host).await);
+            let (directory, young) = start_a_run(&a, &b, &format!("hot-{round}")).await;
+            let elsewhere = c.make_directory(format!("elsewhere-{round}")).await;
+            let name = |name| Name::new(directory, name);
+            let change = match round % 5 {
+                0 => Call::Unlink(name("young")),
+                1 => Call::Rename(name("young"), name("moved"), RenameMode::Replace),
+                2 => Call::Rename(name("young"), name("19"), RenameMode::Replace),
+                3 => Call::Link(young, name("moved")),
+                _ => {
+                    Call::Rename(name("young"), Name::new(elsewhere, "moved"), RenameMode::Replace)
+                }
+            };
+            // In the last rounds the host dies too.
+            let victims = if round < 15 { vec![a.host] } else { vec![a.host, b.host] };
+            victims.iter().for_each(|&host| simulation.farm.alibis.suspect(host));
+            let (farm, dying) = (Rc::clone(&simulation.farm), victims.clone());
+            let crash = move |_| dying.iter().for_each(|&host| farm.kill(host));
+            simulation.farm.disk.after_writes(round / 5 % 3, crash);
+            _ = a.mount.call(change).await;
+            _ = a.mount.call(Call::create(name("new"), libc::S_IFREG)).await;
+            simulation.farm.disk.disarm();
+            for &host in &victims {
+                simulation.farm.kill(host);
+                simulation.farm.start(host);
+            }
+            // Either a lookup or the reaper finds the abandoned inodes first.
+            seconds(round % 2 * 15).await;
+
+            let mut names = Vec::new();
+            for at in [name("young"), name("moved"), name("19"), Name::new(elsewhere, "moved")] {
+                if let Answer::Status(status) = c.does(Call::Lookup(at)).await
+                    && status.inode == young
+                {
+                    names.push(status.links as usize);
+                }
+            }
+            assert!(names.iter().all(|&links| links == names.len()), "round {round}: {names:?}");
+            assert!(round % 5 == 0 || !names.is_empty(), "round {round} lost the file");
+            assert!(names.is_empty() || c.read(young).await == bytes(1, 5000));
+            assert!(matches!(links(&c, directory, "new").await, None | Some(1)));
+        }
+    });
+}
+
+#[test]
+fn a_file_that_others_have_seen_or_that_has_grown_old_is_deleted_safely() {
+    tell(ROOMY, async |simulation, [a, b, c]| {
+        let (directory, young) = start_a_run(&a, &b, "hot").await;
+        c.does(Call::Link(young, c.name("kept"))).await;
+        seconds(40).await;
+        a.does(Call::Unlink(Name::new(directory, "young"))).await;
+        a.does(Call::Unlink(Name::new(directory, "19"))).await;
+        a.does(Call::Sync(young)).await;
+        simulation.farm.alibis.suspect(a.host);
+        simulation.farm.kill(a.host);
+        simulation.farm.start(a.host);
+        assert_eq!(links(&c, c.root, "kept").await, Some(1));
+    });
+}
