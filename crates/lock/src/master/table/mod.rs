@@ -69,7 +69,7 @@ impl Table {
     }
 
     pub fn take_value(&mut self, member: Incarnation, lock: LockId, value: Value) {
-        let holders = self.held.get(&lock).filter(|holders| holders.mode != Mode::Deferred);
+        let holders = self.held.get(&lock).filter(|holders| holders.mode() != Mode::Deferred);
         if holders.is_some_and(|holders| holders.contains(member)) {
             self.values.keep(lock, value);
         }
