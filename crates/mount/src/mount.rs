@@ -16,7 +16,7 @@ use glockworks_fs::interface::{Error, Operations, UpperCache};
 use glockworks_runtime::{now, sleep, timeout, when_woken};
 use nix::errno::Errno;
 
-use crate::cache::{Barrier, KernelCache};
+use crate::cache::KernelCache;
 use crate::kernel::{Device, Reader, handshake, mount_table, tuning};
 use crate::session::{Handles, Session};
 use crate::supervisor::{self, LEASE_MARGIN, Link};
@@ -103,7 +103,7 @@ impl Mount {
         let (supervisor, socket) =
             supervisor::start(&supervisor_arguments).map_err(MountError::Supervisor)?;
         let link = Link::new(&device, socket).map_err(MountError::Supervisor)?;
-        let cache = KernelCache::new(device, link, Barrier::new(mount_point.clone()), buffer_bytes);
+        let cache = KernelCache::new(device, link, &mount_point, buffer_bytes);
         Ok(Self {
             mount_point,
             source,

@@ -3,7 +3,7 @@
 //! It drops the size in the reply to a `stat` or a lookup if it has heard anything newer. But it
 //! takes that of a change of attributes, a link or an `O_TRUNC` whenever the caller next runs, and
 //! throws away all pages beyond it, dirty or not. By then another node may have grown the file. So
-//! until the caller has run, the kernel is shown no greater size, and nobody can touch those pages.
+//! until the caller has run, the kernel is shown no other size, and nobody can touch those pages.
 
 use std::time::Duration;
 
@@ -27,6 +27,7 @@ impl KernelCache {
     /// Call in the same poll as such a reply about a regular file, before anything else is given.
     pub fn impose_size(&self, inode: InodeId, size: u64, caller: Caller) {
         self.report_size(inode, size);
+        self.existing(inode, |cached| cached.size.note_lowered(size));
         if caller.can_be_watched() {
             let imposed = Imposed { thread: caller.thread, size };
             self.record(inode, now(), |cached| cached.imposed = Some(imposed));
@@ -47,15 +48,20 @@ impl KernelCache {
 
     /// Whether the kernel may yet go back to a size under `size`.
     pub fn may_fall_below(&self, inode: InodeId, size: u64) -> bool {
-        self.unseen_below(inode, size).is_some()
+        self.unseen_size(inode).is_some_and(|imposed| imposed < size)
     }
 
-    /// Ends when a size of `size`, which is current, will not be undone by an older one.
-    pub async fn see_imposed_size_in(&self, inode: InodeId, size: u64) {
-        let Some(imposed) = self.unseen_below(inode, size) else { return };
+    /// Whether it may yet go back to any size but `size`.
+    pub fn may_revert_from(&self, inode: InodeId, size: u64) -> bool {
+        self.unseen_size(inode).is_some_and(|imposed| imposed != size)
+    }
+
+    /// Ends when the size that was last imposed can undo no other.
+    pub async fn see_imposed_size_in(&self, inode: InodeId) {
+        let Some(imposed) = self.unseen(inode) else { return };
         let (thread, began) = (imposed.thread, now());
         let mut watch = Watch::new(Caller { thread, inode, may_block: false }, began);
-        while self.unseen_below(inode, size) == Some(imposed) {
+        while self.unseen(inode) == Some(imposed) {
             // Throwing pages away can make it wait for them.
             let look =
                 move || (watch.has_run() && !waits_for_a_page(thread) && watch.has_run(), watch);
@@ -71,12 +77,12 @@ impl KernelCache {
     }
 
     pub(super) fn unseen_size(&self, inode: InodeId) -> Option<u64> {
-        self.unseen_below(inode, u64::MAX).map(|imposed| imposed.size)
+        self.unseen(inode).map(|imposed| imposed.size)
     }
 
-    fn unseen_below(&self, inode: InodeId, size: u64) -> Option<Imposed> {
+    fn unseen(&self, inode: InodeId) -> Option<Imposed> {
         let imposed = self.existing(inode, |cached| cached.imposed)??;
-        (imposed.size < size && self.is_unseen(inode, imposed)).then_some(imposed)
+        self.is_unseen(inode, imposed).then_some(imposed)
     }
 
     pub(super) fn is_unseen(&self, inode: InodeId, imposed: Imposed) -> bool {

@@ -4,6 +4,7 @@ mod absences;
 mod barrier;
 mod callers;
 mod changes;
+mod excess;
 mod familiarity;
 mod imposed;
 mod lapses;
@@ -16,6 +17,7 @@ mod streams;
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::path::Path;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
@@ -25,9 +27,11 @@ use glockworks_runtime::{Instant, now};
 use nix::errno::Errno;
 use rustc_hash::FxHashMap;
 
-pub use self::barrier::{Barrier, open_node};
+use self::barrier::Barrier;
+pub use self::barrier::open_node;
 pub use self::callers::{Caller, Watch, read_about_thread};
 pub use self::changes::Place;
+use self::excess::Lowerer;
 use self::familiarity::Familiarity;
 use self::imposed::Imposed;
 pub use self::lapses::Lapsed;
@@ -55,6 +59,7 @@ pub struct KernelCache {
     pub kernel: Cell<Kernel>,
     pub root: Cell<InodeId>,
     pub barrier: Barrier,
+    pub lowerer: Lowerer,
     pub streams: RefCell<Streams>,
     inodes: RefCell<FxHashMap<InodeId, Cached>>,
     /// Every key of `inodes` that has no pages, with the time to see whether it can go.
@@ -77,14 +82,15 @@ struct Cached {
 }
 
 impl KernelCache {
-    pub fn new(device: Device, link: Link, barrier: Barrier, stream_bytes: u64) -> Rc<Self> {
+    pub fn new(device: Device, link: Link, mount_point: &Path, stream_bytes: u64) -> Rc<Self> {
         Rc::new_cyclic(|this| Self {
             this: Weak::clone(this),
             device,
             link,
             kernel: Cell::default(),
             root: Cell::new(InodeId(abi::ROOT_NODE)),
-            barrier,
+            barrier: Barrier::new(mount_point.into()),
+            lowerer: Lowerer::new(mount_point),
             receipts: Receipts::default(),
             streams: Streams::new(stream_bytes).into(),
             inodes: RefCell::default(),

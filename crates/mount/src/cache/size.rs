@@ -30,6 +30,8 @@ pub struct Size {
     /// But we cannot tell a first sight from a record that ran out, nor when a writer will run and
     /// extend the file. That matters only if replies are dropped, as a recall makes them be.
     is_assumed: bool,
+    /// The kernel's size is at most this, unless it had more before this record was made.
+    ceiling: u64,
 }
 
 impl Size {
@@ -44,11 +46,27 @@ impl Size {
     }
 
     fn report(&mut self, size: u64) {
+        self.allow(size);
         self.is_assumed |= self.certain.is_none();
         (self.reported, self.certain) = (size, Some(self.certain.unwrap_or(size).min(size)));
     }
 
+    /// The kernel may have taken this size.
+    fn allow(&mut self, size: u64) {
+        self.ceiling = self.ceiling.max(size);
+    }
+
+    pub fn may_exceed(&self, size: u64) -> bool {
+        self.ceiling > size
+    }
+
+    /// The kernel has had this size just now, and may have taken a greater one since.
+    pub fn note_lowered(&mut self, size: u64) {
+        self.ceiling = size.max(self.reported).max(self.certain.unwrap_or(0));
+    }
+
     fn note_write(&mut self, end: u64) {
+        self.allow(end);
         if self.certain.is_some_and(|certain| certain < end) {
             (self.certain, self.is_assumed) = (Some(end), true);
         }
@@ -92,6 +110,11 @@ impl KernelCache {
         self.existing(inode, |cached| cached.size.note_write(end));
     }
 
+    /// And to the end of an allocation, unless that keeps the size.
+    pub fn allocated_up_to(&self, inode: InodeId, end: u64) {
+        self.existing(inode, |cached| cached.size.allow(end));
+    }
+
     /// Ends when the kernel's size is at least `end`, to which a writable fill is about to give it data.
     pub async fn stretch_size(&self, inode: InodeId, end: u64, file_ends_there: bool) {
         let known = self.existing(inode, |cached| (cached.size.certain, cached.size.reported));
@@ -120,6 +143,7 @@ impl KernelCache {
         })
         .await;
         self.existing(inode, |cached| {
+            cached.size.allow(size);
             let Size { reported, certain, .. } = &mut cached.size;
             *reported = size.max(*reported);
             if will_last {
@@ -137,6 +161,7 @@ impl KernelCache {
         let (device, node) = (self.device.clone(), self.node_of(inode));
         if size > 0 && blocking::start(move || device.raise_size(node, size)).await.is_ok() {
             self.existing(inode, |cached| {
+                cached.size.allow(size);
                 cached.size.certain = Some(size.min(cached.size.reported));
             });
         }

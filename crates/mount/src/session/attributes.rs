@@ -81,18 +81,31 @@ impl<F: Operations> Session<F> {
             self.handles.borrow().check(call.request.peek::<GetAttributesIn>()?.handle)?;
         }
         let attributes = attributes?;
-        let waits = self.cache.may_fall_below(call.inode, attributes.value.size);
-        let keep_for = if waits { Duration::ZERO } else { attributes.keep_for };
+        let (inode, size) = (call.inode, attributes.value.size);
+        let is_open = self.handles.borrow().is_open(inode);
+        let is_ours = is_open && self.cache.lowerer.is_caller(call.thread());
+        let may_revert = self.cache.may_revert_from(inode, size);
+        let may_exceed = is_open && !is_ours && self.cache.may_exceed(inode, size);
+        // A timeout would start late, or bring a recall that gets the reply dropped.
+        let is_plain = !(may_revert || may_exceed || is_ours);
+        let keep_for = if is_plain { attributes.keep_for } else { Duration::ZERO };
         let timeout = self.cache.give_attributes(call.inode, keep_for, call.caller());
         if has_type(&attributes.value, libc::S_IFREG) {
             self.cache.note_known(call.inode);
         }
         let stat = self.show(&attributes.value);
-        if waits {
-            let seen = Box::pin(self.cache.see_imposed_size_in(call.inode, stat.size));
-            self.deadlines.wait_until(now() + GUARD_PATIENCE, seen).await?;
+        if may_revert || may_exceed {
+            let settled = Box::pin(async {
+                if may_revert {
+                    self.cache.see_imposed_size_in(inode).await;
+                }
+                if may_exceed {
+                    self.cache.lower_size(inode).await;
+                }
+            });
+            self.deadlines.wait_until(now() + GUARD_PATIENCE, settled).await?;
         }
-        if self.handles.borrow().is_open(call.inode) {
+        if !is_ours && self.handles.borrow().is_open(inode) {
             self.cache.enforce_size(call.inode).await;
         }
         call.reply(&attributes_out(stat, timeout))

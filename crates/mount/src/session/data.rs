@@ -192,6 +192,9 @@ impl<F: Operations> Session<F> {
             self.drop_privileges(call.inode).await?;
         }
         self.filesystem.change_space(call.inode, offset..offset + length, change).await?;
+        if !keep_size {
+            self.cache.allocated_up_to(call.inode, offset + length);
+        }
         self.handles.borrow_mut().changed(call.inode);
         call.reply(&())
     }

@@ -42,6 +42,7 @@ fn main() {
         pages::a_mapped_last_page_keeps_what_another_node_has_added_to_it,
         pages::appends_are_whole_and_in_order,
         pages::a_size_that_stat_has_shown_can_be_read,
+        pages::a_size_that_stat_has_shown_is_kept_though_it_is_smaller,
         pages::a_size_shown_after_a_long_rest_can_be_read,
         names::cached_names_and_their_absence_are_recalled,
         names::a_file_that_is_being_replaced_is_never_missing_or_old,

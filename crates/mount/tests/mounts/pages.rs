@@ -10,6 +10,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use nix::fcntl::{FallocateFlags, fallocate};
+use rustix::fs::{AtFlags, StatxFlags, statx};
 
 use crate::double::{SIZE_IN_DOUBT, SLOW_OFFSET, SLOW_SIZE, SLOW_TO_CHANGE, SLOW_WORD};
 use crate::farm::Farm;
@@ -289,6 +290,24 @@ pub fn a_size_shown_after_a_long_rest_can_be_read() {
     assert_eq!(size, SLOW_SIZE);
     let (sink, mut last) = (File::create("/dev/null").unwrap(), size as i64 - 1);
     assert_eq!(nix::sys::sendfile::sendfile(&sink, &reader, Some(&mut last), 1), Ok(1));
+}
+
+/// `SEEK_END` and cached reads go by the size that the kernel has kept, not by the one that it got.
+pub fn a_size_that_stat_has_shown_is_kept_though_it_is_smaller() {
+    let farm = Farm::start(2);
+    fs::write(farm.path(0, "file"), [1; PAGE]).unwrap();
+    let [far, near] = [0, 1].map(|node| open_both(farm.path(node, "file")));
+    assert_eq!(near.metadata().unwrap().len(), PAGE as u64);
+    far.set_len(SLOW_SIZE).unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            sleep(Duration::from_millis(200));
+            near.write_all_at(&[1], 0).unwrap();
+        });
+        assert_eq!(near.metadata().unwrap().len(), SLOW_SIZE);
+    });
+    let kept = statx(&near, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE);
+    assert_eq!(kept.unwrap().stx_size, SLOW_SIZE);
 }
 
 pub fn a_size_that_stat_has_shown_can_be_read() {
