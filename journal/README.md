@@ -52,6 +52,7 @@ One entry for each decision that mattered: the problem, what was tried, and what
 - [Carrying the peak](carrying-the-peak.md)
 - [A busy host goes first](a-busy-host-goes-first.md)
 - [An inode's sector comes with its lock](a-value-with-the-lock.md)
+- [Moves between directories: one host for both](moves-between-hot-directories.md)
 - [Young files in a hot directory: no commit before asking the host](young-files-in-a-hot-directory.md)
 - [Fewer requests for each task](fewer-requests-for-each-task.md)
 - [An event loop of our own](an-event-loop-of-our-own.md)

@@ -29,4 +29,4 @@ without looking them up at the host.
 **What hosts do not do.** Hard links, exchanges and renames between two directories make the caller the
 host of what it needs, for one local transaction. That costs a handoff, but it keeps one code path for
 the cases that are hard to get right, and it is the same path that a node takes when it cannot reach
-the host.
+the host. Hosts have [since taken on](moves-between-hot-directories.md) links and moves of files.

@@ -52,6 +52,12 @@ impl Activity {
         Self { only_reads: streak.clone(), only_one_node: streak, last_caller: Cell::default() }
     }
 
+    /// For a change that needs the inode hosted, however few nodes use it.
+    pub(super) fn note_shared_use(&self) {
+        self.last_caller.set(None);
+        self.only_reads.set(Streak::new());
+    }
+
     /// Notes one call. True if caching would now serve better than hosting.
     pub(super) fn has_cooled(&self, caller: Incarnation, changes_inode: bool) -> bool {
         let same_caller = self.last_caller.replace(Some(caller)) == Some(caller);

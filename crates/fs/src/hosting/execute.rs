@@ -51,6 +51,8 @@ impl<'a> Site<'a> {
             }
             Work::Write(segments) => self.write(segments).await.map(Answer::Written),
             Work::Locate(pages) => self.locate(pages).await.map(Answer::Layout),
+            Work::Move(work) => Box::pin(self.move_name(work)).await,
+            Work::Attract(directory) => Box::pin(self.attract(*directory)).await,
             Work::Search { .. } => self.inspect(View::Current, |at| self.step(at, work)).await,
             Work::Find(name) if self.hosting.is_some() => {
                 self.find_settled(name).await.map(Answer::Found)
@@ -103,10 +105,15 @@ impl<'a> Site<'a> {
             Work::Insert { name, child } => names::entries::insert_once(at, inode, name, *child)?,
             Work::Remove { name, child } => names::entries::remove_once(at, inode, name, *child)?,
             Work::Rename { from, to, child, replaced } => {
-                names::entries::rename_once(at, inode, (from, to), *child, *replaced)?
+                names::entries::rename_once(at, (inode, from), (inode, to), *child, *replaced)?
             }
-            Work::Locate(_) | Work::Read { .. } | Work::Append { .. } | Work::Write(_) => {
-                unreachable!("data is not one transaction")
+            Work::Locate(_)
+            | Work::Read { .. }
+            | Work::Append { .. }
+            | Work::Write(_)
+            | Work::Move(_)
+            | Work::Attract(_) => {
+                unreachable!("this is not one transaction")
             }
         })
     }
@@ -160,6 +167,10 @@ impl<'a> Site<'a> {
         let result = body(change)?;
         receipts::put(change, tree, slot, Receipt { incarnation, sequence, result })?;
         Ok(result)
+    }
+
+    pub(super) fn caller(&self) -> Incarnation {
+        self.caller
     }
 
     pub(crate) fn inode(&self) -> InodeId {

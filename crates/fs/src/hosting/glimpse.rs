@@ -80,6 +80,10 @@ impl Glimpses {
         self.kept.set(glimpse.map(|glimpse| (glimpse.description, asked_at + glimpse.good_for)));
     }
 
+    pub(crate) fn forget(&self) {
+        self.kept.take();
+    }
+
     pub(crate) fn current(&self) -> Option<Description> {
         self.kept.get().filter(|_| !self.time_left().is_zero()).map(|(description, _)| description)
     }

@@ -16,6 +16,7 @@ mod cooling;
 mod execute;
 mod glimpse;
 mod last_seen;
+mod moves;
 mod outbox;
 mod server;
 mod work;
@@ -24,6 +25,7 @@ use std::cell::{Cell, RefCell};
 
 use bytes::Bytes;
 use glockworks_cluster::{Incarnation, Tenure};
+use glockworks_runtime::{Instant, now};
 use rustc_hash::FxHashMap;
 use tokio::sync::Mutex;
 
@@ -32,7 +34,7 @@ pub(crate) use self::execute::Site;
 use self::glimpse::Glimpses;
 use self::last_seen::LastSeen;
 use self::outbox::Outbox;
-pub(crate) use self::work::{Answer, Description, Segment, Serial, Work, answer};
+pub(crate) use self::work::{Answer, Description, Move, Segment, Serial, Work, answer};
 use crate::data::Guesses;
 use crate::interface::InodeId;
 use crate::locking::PageLocks;
@@ -60,6 +62,9 @@ pub(crate) struct Deferred {
     pub(crate) guesses: Guesses,
     pub(crate) last_seen: LastSeen,
     pub(crate) stock: Stock,
+    pub(crate) since: Instant,
+    /// When this node last moved a file between this directory and one that was not hot.
+    pub(crate) last_cold_move: Cell<Option<Instant>>,
     /// Which inodes may know their names in this directory. See [`crate::names::KnownName`].
     pub(crate) name_hints: RefCell<FxHashMap<Bytes, InodeId>>,
 }
@@ -81,6 +86,8 @@ impl Deferred {
             guesses: Guesses::default(),
             last_seen: LastSeen::default(),
             stock: Stock::default(),
+            since: now(),
+            last_cold_move: Cell::default(),
             name_hints: RefCell::default(),
         }
     }

@@ -43,6 +43,15 @@ pub(crate) struct Segment {
     pub(crate) drop_privileges: bool,
 }
 
+/// A rename of anything but a directory, between two that are both hot.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Move {
+    pub(crate) from: (InodeId, Bytes),
+    pub(crate) to: (InodeId, Bytes),
+    pub(crate) child: Child,
+    pub(crate) replaced: Option<Child>,
+}
+
 /// For each name that a piece of work changes, the sender holds the named inode's lock.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Work {
@@ -75,6 +84,10 @@ pub(crate) enum Work {
         child: Child,
         replaced: Option<Child>,
     },
+    /// For the host of either directory.
+    Move(Box<Move>),
+    /// The sender keeps moving files to or from this directory, which is not hot.
+    Attract(InodeId),
     /// Where on the disk these pages are. The sender holds their locks.
     Locate(Range<u64>),
     /// The host takes the pages' locks for this and for `Append`.
@@ -98,6 +111,7 @@ impl Work {
                 | Self::Insert { .. }
                 | Self::Remove { .. }
                 | Self::Rename { .. }
+                | Self::Move(_)
                 | Self::Append { .. }
                 | Self::Write(_)
         )
@@ -116,6 +130,7 @@ impl Work {
             Self::Insert { child, .. }
             | Self::Remove { child, .. }
             | Self::Rename { child, .. } => !child.is_directory(),
+            Self::Move(_) => true,
             _ => false,
         }
     }
@@ -143,6 +158,8 @@ pub(crate) enum Answer {
     Searched((Vec<InodeId>, Option<u64>)),
     /// A rename was not done, because its new name stands for this instead.
     Occupied(Option<Child>),
+    /// A move was not done, because the host could not get the other directory.
+    Declined,
     Layout(Layout),
     Offset(u64),
     /// One outcome for each segment.

@@ -14,7 +14,7 @@ use crate::locking::{InodeState, LockSet};
 use crate::node::Node;
 use crate::setback::{Attempt, Setback};
 use crate::space;
-use crate::storage::{Step, Transaction};
+use crate::storage::{Step, Transaction, View};
 
 /// Makes an inode whose count does not yet include its name.
 pub(super) fn make_inode(
@@ -77,6 +77,20 @@ fn add_name(
     let child = Child { inode, file_type: attributes.mode & libc::S_IFMT };
     entries::set(change, parent, name, Some(child))?;
     Ok(attributes)
+}
+
+fn prepare_to_link(change: &mut Transaction, inode: InodeId) -> Step<()> {
+    match require_sure(change, inode)? {
+        stored if is_directory(&stored) => Err(Error::NotPermitted.into()),
+        stored if stored.links == 0 => Err(Error::NotFound.into()),
+        stored if stored.links == u32::MAX => Err(Error::TooManyLinks.into()),
+        _ => {
+            let stored = change.inode_mut(inode)?;
+            stored.changed = now();
+            loose::fasten(stored);
+            Ok(())
+        }
+    }
 }
 
 fn require_vacant(reading: &mut Transaction, parent: InodeId, name: &[u8]) -> Step<()> {
@@ -167,17 +181,42 @@ impl Node {
         check_name(name)?;
         let mut locks = LockSet::default();
         self.lock_more(&mut locks, [(parent, Deferral::Accept), (inode, Deferral::Refuse)]).await?;
-        let linked = self.transact_on(&locks, |change| {
-            require_vacant(change, parent, name)?;
-            match require_sure(change, inode)? {
-                stored if is_directory(&stored) => return Err(Error::NotPermitted.into()),
-                stored if stored.links == 0 => return Err(Error::NotFound.into()),
-                _ => change.inode_mut(inode)?.changed = now(),
-            }
-            loose::fasten(change.inode_mut(inode)?);
-            add_name(change, (parent, name), inode)
-        });
-        let attributes = linked.await?;
+        let directory = locks.get(parent);
+        let mut linked = Err(Error::NoSpace.into());
+        if directory.deferred().is_some() {
+            linked = Box::pin(self.link_through_host(directory, name, inode)).await;
+        }
+        // As the host, this node has no doubt to find room for.
+        if let Err(Setback::Failed(Error::NoSpace)) = linked {
+            let link = |change: &mut Transaction| {
+                require_vacant(change, parent, name)?;
+                prepare_to_link(change, inode)?;
+                add_name(change, (parent, name), inode)
+            };
+            linked = self.transact_on(&locks, link).await;
+        }
+        let attributes = linked?;
         Ok(self.cacheable_name(locks.get(parent), self.cacheable(locks.get(inode), attributes)))
+    }
+
+    async fn link_through_host(
+        self: &Rc<Self>,
+        parent: &InodeState,
+        name: &[u8],
+        inode: InodeId,
+    ) -> Attempt<Attributes> {
+        // The host would take a name that the inode has already for this very work, done before.
+        if self.find(parent, name).await?.is_some() {
+            return Err(Error::Exists.into());
+        }
+        let doubt = self.transact(|change| {
+            prepare_to_link(change, inode)?;
+            links::add_unsure(change, inode, (parent.id, name))?;
+            Ok(change.inode(inode)?.mode.get() & libc::S_IFMT)
+        });
+        let child = Child { inode, file_type: doubt.await? };
+        let work = Work::Insert { name: Bytes::copy_from_slice(name), child };
+        self.change_name_at_host(parent, inode, work, true).await?;
+        self.inspect(View::Current, |reading| Ok(attributes_of(&reading.inode(inode)?))).await
     }
 }

@@ -112,18 +112,18 @@ pub(crate) fn remove_once(
 
 pub(crate) fn rename_once(
     change: &mut Transaction,
-    parent: InodeId,
-    (from, to): (&[u8], &[u8]),
+    from: (InodeId, &[u8]),
+    to: (InodeId, &[u8]),
     child: Child,
     replaced: Option<Child>,
 ) -> Step<Answer> {
-    if find(change, parent, from)? == Some(child) {
-        let found = find(change, parent, to)?;
+    if find(change, from.0, from.1)? == Some(child) {
+        let found = find(change, to.0, to.1)?;
         if found != replaced {
             return Ok(Answer::Occupied(found));
         }
-        set(change, parent, from, None)?;
-        set(change, parent, to, Some(child))?;
+        set(change, from.0, from.1, None)?;
+        set(change, to.0, to.1, Some(child))?;
     }
     Ok(Answer::Done)
 }

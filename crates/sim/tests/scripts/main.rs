@@ -9,6 +9,7 @@ mod full;
 mod growing;
 mod guesses;
 mod loose_inodes;
+mod moves;
 mod overlaps;
 mod races;
 mod reaping;
