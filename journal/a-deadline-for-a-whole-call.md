@@ -49,3 +49,12 @@ Longer holds were reasoned about and not tried. They lengthen every round, for a
 
 A caller in a process namespace that the daemon cannot see into has no thread number, so only its requests have deadlines. A large `read`
 or `write` gets a deadline for each piece or few pieces. A path that goes through one directory more than four times looks like a loop.
+
+## Two more waits, found by the same run
+
+`audit run any --seed 2369480204 --nodes 8 --seconds 180`, at cc8efb1.
+
+- A wait for a record lock loses its deadline once the master has queued it. When every master then died, three waited 36.7 s for a lock that had been
+  given up. Now such a wait fails when its master has been silent for 25 s.
+- A truncate got `EBUSY` on a healthy node, 7.9 s into another node's failure. By reading: it waited only 2.5 s for the faults in its way, so that its requests'
+  deadlines would add up to under 30 s, and then went on without notice. With a deadline for the whole call it can wait 15.

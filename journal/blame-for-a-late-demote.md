@@ -46,3 +46,9 @@ asks for that one, and now each is the other's excuse, until their calls fail at
 
 The simulator's hang had stopped only recalls of names and attributes, so it could not show this. It now stops recalls of pages too.
 What is left: a hung node whose truncate of that same file is itself waiting for a host is excused while it waits.
+
+## A disk that is slow, and never silent
+
+On real machines, 700 ms on the store's link, or a disk of 20 operations a second, got healthy nodes fenced for keeping a lock. The disk was an
+excuse only while one request took a second, and a demote is many in a row. Now a request of 100 ms within the last second is one too, unless a recall
+has stood still for half a second: otherwise a busy disk would cover for a hung node.

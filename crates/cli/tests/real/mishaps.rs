@@ -161,6 +161,35 @@ fn two_nodes_can_shorten_a_hot_file_while_both_are_storing_to_it() {
     farm.stop_and_check();
 }
 
+#[test]
+fn a_hot_file_can_be_shortened_while_a_fault_on_it_waits_for_a_frozen_node() {
+    let farm = Farm::start("--nodes 3");
+    let files = [0, 1, 2].map(|node| open_frame(&farm, node));
+    files[0].set_len(MIB).unwrap();
+    for file in files[1..].iter().cycle().take(20) {
+        file.write_all_at(&[2], MIB - 1).unwrap();
+    }
+    let memory = File::options().write(true).open("/proc/self/mem").unwrap();
+    let mapping = memmap2::MmapRaw::map_raw(&files[1]).unwrap();
+    let start = mapping.as_ptr().addr() as u64;
+    memory.write_all_at(&[3], start).unwrap();
+    files[0].write_all_at(&[4], MIB / 4).unwrap();
+    farm.signal("node-0", Signal::SIGSTOP);
+    std::thread::scope(|scope| {
+        scope.spawn(|| memory.write_all_at(&[5], start + MIB / 4).unwrap());
+        std::thread::sleep(seconds(1) / 4);
+        memory.write_all_at(&[6], start).unwrap();
+        let outcome = files[1].set_len(MIB / 2);
+        farm.signal("node-0", Signal::SIGCONT);
+        outcome.unwrap();
+    });
+    drop((mapping, files));
+    let contents = fs::read(farm.on(2, "frame")).unwrap();
+    assert_eq!((contents.len() as u64, contents[0], contents[MIB as usize / 4]), (MIB / 2, 6, 5));
+    eventually("node 0 is back", seconds(30), || farm.is_healthy());
+    farm.stop_and_check();
+}
+
 /// The kernel used to give no notice of a truncate that followed an `fallocate`.
 #[test]
 fn a_hot_file_can_be_shortened_after_an_allocation_and_a_store() {

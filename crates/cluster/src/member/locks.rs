@@ -24,6 +24,11 @@ use crate::{HeadStart, TraceEvent};
 
 /// A wait must be this old before it excuses a late demote.
 const LONG_WAIT: Duration = Duration::from_secs(1);
+/// A demote is many requests to the disk, one after another. If they take this long, it can be late
+/// though none of them is a long wait.
+const SLOW_REQUEST: Duration = Duration::from_millis(100);
+/// Longer than it takes to outlast a name that the kernel cannot expire.
+const HUNG: Duration = Duration::from_secs(3);
 
 pub struct Locks {
     pub client: RefCell<Client>,
@@ -38,6 +43,7 @@ pub struct Locks {
     leaving: Cell<bool>,
     /// When the flush began that tests whether the disk is the reason for a late demote.
     probe_began: Cell<Option<Instant>>,
+    slow_request_seen: Cell<Option<Instant>>,
     /// When each began.
     long_jobs: RefCell<Vec<Instant>>,
 }
@@ -60,6 +66,7 @@ impl Locks {
             alarm: Alarm::default(),
             leaving: Cell::new(false),
             probe_began: Cell::default(),
+            slow_request_seen: Cell::default(),
             long_jobs: RefCell::default(),
         }
     }
@@ -340,6 +347,12 @@ impl Core {
             self.probe_disk();
         }
         let slow = self.calls.slow(LONG_WAIT);
+        let stall =
+            self.locks.demoter.borrow().as_ref().map(|it| it.stalled_for()).unwrap_or_default();
+        if self.disk.silent_for() >= SLOW_REQUEST {
+            self.locks.slow_request_seen.set(Some(now()));
+        }
+        let is_disk_slow = self.locks.slow_request_seen.get().is_some_and(|seen| !is_long(seen));
         let blocked = if self.lease.left().is_zero()
             || self.disk.silent_for() >= LONG_WAIT
             || self.locks.probe_began.get().is_some_and(is_long)
@@ -347,15 +360,16 @@ impl Core {
             Some(Blocked::Disk)
         } else if self.is_anyone_dead.get() {
             Some(Blocked::Recovery)
-        } else if self.locks.long_jobs.borrow().iter().copied().any(is_long) {
+        } else if self.locks.long_jobs.borrow().iter().copied().any(is_long)
+            || is_disk_slow && stall < LONG_WAIT / 2
+        {
             Some(Blocked::Working)
         } else {
             slow.get(&None).copied().map(Blocked::Peer)
         };
-        let is_hung = self.locks.demoter.borrow().as_ref().is_some_and(|it| it.is_hung());
         let mut client = self.locks.client.borrow_mut();
         client.set_blocked(blocked);
-        client.set_hung(is_hung);
+        client.set_hung(stall >= HUNG);
         client.set_slow_hosts(slow.iter().filter_map(|(&on, &peer)| Some((on?, peer))).collect());
     }
 

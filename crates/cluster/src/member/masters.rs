@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::{AbortHandle, abortable};
-use glockworks_lock::{MasterId, ToClient};
+use glockworks_lock::{DEFAULT_WAIT, MasterId, ToClient};
 use glockworks_net::{Connection, NetError, Sender, Service};
 use glockworks_runtime::{Instant, random, sleep, timeout};
 
@@ -294,6 +294,9 @@ impl Core {
             self.send_pulse();
             self.explain_delays();
             self.watch_peers();
+            for loss in self.masters.losses().iter().filter(|loss| loss.silence >= DEFAULT_WAIT) {
+                self.drive(|client, _| client.give_up_records_at(loss.master));
+            }
             let _ = timeout(PULSE, self.news.notified()).await;
         }
     }

@@ -60,9 +60,10 @@ pub trait Demoter {
         to: Mode,
     ) -> Option<LocalBoxFuture<'static, Result<(), DemoteFailed>>>;
 
-    /// Whether work that demotes depend on stands still, and is known to wait for no other member.
-    fn is_hung(&self) -> bool {
-        false
+    /// For how long work that demotes depend on has stood still, while waiting neither for another
+    /// member nor for the disk.
+    fn stalled_for(&self) -> Duration {
+        Duration::ZERO
     }
 }
 

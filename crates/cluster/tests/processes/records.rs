@@ -56,3 +56,17 @@ fn record_locks_outlive_a_master_but_not_their_member() {
         assert_eq!(rig.replayed(), [holder.slot()]);
     });
 }
+
+#[test]
+fn a_waiter_that_is_queued_already_fails_in_time_when_every_master_has_gone() {
+    run(async |mut rig| {
+        let (holder, other) = (rig.join().await, rig.join().await);
+        assert_eq!(lock(&holder, 1, false).await, Ok(None));
+        let waiting = lock(&other, 1, true);
+        // The answer to this follows the news that the waiter is queued.
+        assert_eq!(lock(&other, 1, false).await, Err(RecordError::WouldBlock));
+        rig.masters.clear();
+        let outcome = timeout(Duration::from_secs(30), waiting).await;
+        assert_eq!(outcome.ok(), Some(Err(RecordError::TimedOut)));
+    });
+}

@@ -42,8 +42,8 @@ impl Demoter for Demotions {
         )
     }
 
-    fn is_hung(&self) -> bool {
-        self.0.upgrade().is_some_and(|node| node.recalls.has_one_hung())
+    fn stalled_for(&self) -> Duration {
+        self.0.upgrade().map(|node| node.recalls.longest_stall()).unwrap_or_default()
     }
 }
 

@@ -12,8 +12,6 @@ use glockworks_runtime::{Instant, now};
 
 use crate::interface::InodeId;
 
-/// Longer than it takes to outlast a name that cannot be expired.
-const HUNG: Duration = Duration::from_secs(3);
 /// Work that is quicker than this holds nothing up.
 const NOTICEABLE: Duration = Duration::from_millis(250);
 
@@ -58,12 +56,14 @@ impl Recalls {
         Hindrance(self, key)
     }
 
-    pub(crate) fn has_one_hung(&self) -> bool {
+    pub(crate) fn longest_stall(&self) -> Duration {
         let hindrances = self.hindrances.borrow();
-        self.under_way.borrow().iter().any(|(&(inode, _), recall)| {
+        let under_way = self.under_way.borrow();
+        let unhindered = under_way.iter().filter(|&(&(inode, _), _)| {
             let mut began = hindrances.range(all_of(inode)).map(|(_, began)| began);
-            recall.moved.elapsed() >= HUNG && !began.any(|began| began.elapsed() >= NOTICEABLE)
-        })
+            !began.any(|began| began.elapsed() >= NOTICEABLE)
+        });
+        unhindered.map(|(_, recall)| recall.moved.elapsed()).max().unwrap_or_default()
     }
 }
 

@@ -10,7 +10,7 @@ use crate::records::{
     Answer, Family, FromOwner, HeldRecord, Holding, MAX_RANGES, Operation, Owner, Range,
     RecordError, RecordMode, RecordResult, Target,
 };
-use crate::{DEFAULT_WAIT, RequestId, ShardId, Ticket, ToMaster};
+use crate::{DEFAULT_WAIT, MasterId, RequestId, ShardId, Ticket, ToMaster};
 
 #[derive(Clone, Debug, Default, Hash)]
 pub(super) struct Records {
@@ -67,6 +67,20 @@ impl Client {
     pub fn interrupt_record(&mut self, ticket: Ticket) {
         if self.records.withdraw(RequestId(ticket.0), &mut self.context) {
             self.records.finish(ticket, Err(RecordError::Interrupted), &mut self.context);
+        }
+    }
+
+    /// `master` has been out of reach for a whole wait. Those who queue there have no deadline, but
+    /// the lock may have been free all along.
+    pub fn give_up_records_at(&mut self, master: MasterId) {
+        let (records, context) = (&mut self.records, &mut self.context);
+        let queued = records.questions.iter().filter(|&(id, question)| {
+            context.links.master(question.target.shard()) == Some(master)
+                && !records.deadlines.contains(&(records.callers[&Ticket(id.0)], Ticket(id.0)))
+        });
+        for id in queued.map(|(&id, _)| id).collect::<Vec<_>>() {
+            records.withdraw(id, context);
+            records.finish(Ticket(id.0), Err(RecordError::TimedOut), context);
         }
     }
 

@@ -82,10 +82,14 @@ impl Deadlines {
     }
 
     /// Waits for something that has no deadline in the file system.
-    pub async fn wait_until(&self, end: Instant, work: impl Future) -> Result<(), Errno> {
+    pub async fn wait_until<T>(
+        &self,
+        end: Instant,
+        work: impl Future<Output = T>,
+    ) -> Result<T, Errno> {
         tokio::select! {
             biased;
-            done = timeout_at(end, work) => done.map(drop).or(Err(Errno::EIO)),
+            done = timeout_at(end, work) => done.or(Err(Errno::EIO)),
             () = self.overdue.notified() => Err(Errno::EIO),
         }
     }

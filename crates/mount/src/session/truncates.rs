@@ -26,8 +26,11 @@ use crate::kernel::abi::{SetAttributesIn, change, opcode};
 
 /// A few other calls ask the same question, and their threads may then fall silent.
 const NOTICE_LIFE: Duration = Duration::from_millis(250);
-/// For another truncate's notice to end, and for a thread with notice to get a processor.
+/// For a thread with notice to get a processor.
 const NOTICE_PATIENCE: Duration = Duration::from_millis(2500);
+/// The fills that are in the way may be waiting for a failed node to be fenced. This wait counts
+/// towards the whole call's deadline, so a caller that cannot be followed gets only the one above.
+const CLEARING_PATIENCE: Duration = Duration::from_secs(15);
 const LOOK_INTERVAL: Duration = Duration::from_millis(10);
 /// For a recall that may be stuck behind the very call that waits for it.
 const DOUBT_PATIENCE: Duration = Duration::from_millis(500);
@@ -85,7 +88,8 @@ impl<F: Operations> Session<F> {
             self.cache.recall_pages(inode, 0..u64::MAX, true).await;
             turn
         };
-        let Ok(turn) = timeout(NOTICE_PATIENCE, clear_the_way).await else { return };
+        let end = now() + if thread == 0 { NOTICE_PATIENCE } else { CLEARING_PATIENCE };
+        let Ok(turn) = self.deadlines.wait_until(end, clear_the_way).await else { return };
         let (session, given) = (Rc::clone(self), now());
         self.truncates.borrow_mut().notices.insert(thread, Notice { given, _turn: turn });
         self.parked.spawn(async move {

@@ -25,8 +25,8 @@ pub enum Fault {
     Pause(Host),
     /// The node's demotes make no progress, though it goes on sending heartbeats.
     Hang(Host),
-    /// All that the host sends takes a second longer. Only scripts use it.
-    Lag(Host),
+    /// All that the host sends takes this many milliseconds longer. Only scripts use it.
+    Lag(Host, u64),
     Isolate(Host),
     /// The host hears everyone, and nobody hears it.
     Mute(Host),
@@ -123,8 +123,8 @@ impl Fault {
                     world.sleep(world.dice.delay(duration / 5)).await;
                 }
             }
-            Self::Lag(host) => {
-                farm.links.set_lag(Some((host.address(), Duration::from_secs(1))));
+            Self::Lag(host, milliseconds) => {
+                farm.links.set_lag(Some((host.address(), Duration::from_millis(milliseconds))));
                 wait.await;
                 farm.links.set_lag(None);
             }

@@ -91,7 +91,7 @@ impl Farm {
     pub async fn suffer(self: &Rc<Self>, fault: Fault, duration: Duration) {
         let (suspects, excuses_errors) = match fault {
             Fault::Kill(host) | Fault::PowerOff(host) | Fault::Pause(host) => (vec![host], false),
-            Fault::Isolate(host) | Fault::Hang(host) | Fault::Lag(host) => (vec![host], false),
+            Fault::Isolate(host) | Fault::Hang(host) | Fault::Lag(host, _) => (vec![host], false),
             Fault::Mute(host) | Fault::Deafen(host) => (vec![host], true),
             Fault::CutLink(one, other) | Fault::CutOneWay(one, other) => (vec![one, other], true),
             Fault::ResetConnections(_) | Fault::Congestion | Fault::JumpWallClock(_) => {

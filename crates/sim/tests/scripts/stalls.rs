@@ -6,7 +6,7 @@ use glockworks_cluster::timing::LEASE;
 use glockworks_fs::interface::WriteAt;
 use glockworks_sim::devices::Host;
 use glockworks_sim::farm::Fault;
-use glockworks_sim::files::call::{Call, Data};
+use glockworks_sim::files::call::{Call, Data, Name};
 use glockworks_sim::world::world;
 
 use crate::stage::{Node, ROOMY, bytes, heat, seconds, tell, tell_once};
@@ -144,8 +144,30 @@ fn a_slow_link_holds_up_the_others_only_until_its_node_is_fenced_or_its_master_b
                     world().sleep(Duration::from_millis(300)).await;
                 }
             };
-            futures::join!(simulation.farm.suffer(Fault::Lag(slow), Duration::from_secs(30)), work);
+            futures::join!(
+                simulation.farm.suffer(Fault::Lag(slow, 1000), Duration::from_secs(30)),
+                work
+            );
             simulation.farm.until_whole().await;
         });
     }
+}
+
+#[test]
+fn a_disk_that_answers_everybody_slowly_gets_nobody_fenced() {
+    tell(ROOMY, async |simulation, [a, b, _]| {
+        let file = a.make_file("file", bytes(1, 100)).await;
+        let slowness = simulation.farm.suffer(Fault::Lag(Host::Disk, 700), Duration::from_secs(40));
+        let work = async {
+            seconds(1).await;
+            // The directory is wanted while a rename has it, and has much to read and to write back.
+            let folder = a.make_directory("folder").await;
+            let rename = a.rename(a.name("file"), Name::new(folder, "file"));
+            let (renamed, _) = futures::join!(rename, b.make_file("other", bytes(2, 9000)));
+            renamed.unwrap();
+            futures::join!(a.unlink("other"), b.make_directory("last"), b.read(file));
+            assert!(a.mount.is_up() && b.mount.is_up());
+        };
+        futures::join!(slowness, work);
+    });
 }
