@@ -78,3 +78,10 @@ meets costs it 4 s to give up on the route and 2 s more in case the host is dead
 master. If it answers there and not directly, it is alive and the link is bad, so the caller takes over at once. A node that has found two bad
 links tests all its others, so that one call does not meet them in turn. Sending the same call again by the other route would save the takeover, but
 needs a record of answers at the host, and was not built.
+
+## Where the time goes at 96 nodes
+
+Single failures there had seemed to add 9 to 12.5 s. In one run at a load of 400 on 24 cores, the longest waits were 13.6 s for a frozen master, 12.1 s for a killed node and
+11.4 s for a hung one. But the frozen master's shards were granting again after 3.0 s, and the killed node's locks were free after 2.2 s, just as on an idle
+machine. The longest wait with no fault was 10.4 s, among the calls that replace a file by renaming it from one hot directory to another. So the rest is the queue that was there anyway, and
+no interval was changed.
