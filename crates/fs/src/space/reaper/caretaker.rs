@@ -1,0 +1,54 @@
+//! Reaping for the slots that no node has. One node at a time does that.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use glockworks_cluster::{Kind, LockId, Mode, Request, Wait};
+use glockworks_format::Inode;
+use glockworks_runtime::{Tasks, sleep};
+
+use super::CARETAKER_TURN;
+use crate::interface::InodeId;
+use crate::node::Node;
+
+const CARETAKER_PAUSE: Duration = Duration::from_secs(2);
+/// Whoever has this lock looks after the slots that no node has.
+const CARETAKER: LockId = LockId::new(Kind::Slot, u64::MAX, 0);
+
+impl Node {
+    /// Takes over the lists of nodes that have left or died, if no other node does.
+    pub(crate) async fn reap_vacant_slots(self: Rc<Self>) {
+        let attempt = Request::new(Mode::Exclusive, Wait::Try);
+        let (mut all_clear_with, mut rounds) = (None, 0_u32);
+        loop {
+            sleep(CARETAKER_PAUSE).await;
+            if self.member.acquire(CARETAKER, attempt).await.is_err() {
+                continue;
+            }
+            // A node may have come and gone between two looks, so now and then look anyway.
+            rounds = rounds.wrapping_add(1);
+            let in_use = self.member.slots_in_use();
+            if all_clear_with.as_ref() == Some(&in_use) && !rounds.is_multiple_of(8) {
+                continue;
+            }
+            let mut littered = Vec::new();
+            let survey = self.survey_slots(|slot, sector| {
+                if !in_use.contains(&slot) && !Inode::has_empty_tree(sector) {
+                    littered.push(slot);
+                }
+            });
+            let all_clear = survey.await.is_ok() && littered.is_empty();
+            all_clear_with = all_clear.then_some(in_use);
+            for slot in littered {
+                let lock = LockId::new(Kind::Slot, slot.into(), 0);
+                if let Ok(holder) = self.member.acquire(lock, attempt).await {
+                    let (slot, orphans) = (self.geometry.slot_inode(slot), Tasks::default());
+                    self.reap(InodeId(slot), &orphans, Some(CARETAKER_TURN)).await;
+                    orphans.stop();
+                    drop(holder);
+                    self.member.release(lock).await;
+                }
+            }
+        }
+    }
+}
