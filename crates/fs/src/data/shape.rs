@@ -7,7 +7,7 @@ use glockworks_cluster::Mode;
 use glockworks_format::extents::{self, LOGICAL_END};
 use glockworks_format::inline;
 
-use super::write::{clear_tail, fill_hole, page_contents, store_pages};
+use super::contents::{clear_tail, fill_hole, page_contents, store_pages};
 use super::{SIZE_MAX, regular_file};
 use crate::attributes::{now, touch};
 use crate::interface::{Error, InodeId, PAGE_BYTES, SpaceChange};
