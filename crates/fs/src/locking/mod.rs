@@ -1,5 +1,6 @@
 //! Taking the locks of inodes and their pages, and giving them up when another node asks.
 
+mod cacheable;
 mod demote;
 mod name_timeouts;
 mod pages;

@@ -3,7 +3,6 @@
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::rc::Rc;
-use std::time::Duration;
 
 use glockworks_cluster::{Holder, Mode};
 use glockworks_runtime::{Instant, now};
@@ -11,13 +10,10 @@ use rustc_hash::FxHashMap;
 
 use crate::data::Straddles;
 use crate::hosting::Deferred;
-use crate::interface::{Attributes, Cacheable, Error, InodeId};
+use crate::interface::{Error, InodeId};
 use crate::names::{KnownName, Scout};
 use crate::node::Node;
 use crate::signal::{Pass, Signal, Turnstile};
-
-/// The kernel's timers start late and overshoot.
-const LEASE_MARGIN: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub(crate) struct InodeTable(RefCell<FxHashMap<InodeId, Rc<InodeState>>>);
@@ -114,6 +110,10 @@ impl InodeState {
         self.deferred.borrow().clone()
     }
 
+    pub(super) fn is_demoting(&self) -> bool {
+        self.demoting.get()
+    }
+
     pub(crate) fn demotes(&self) -> u32 {
         self.demotes.get()
     }
@@ -179,30 +179,5 @@ impl Node {
         state.page_recalls.borrow_mut().push(recall.1);
         let recalled = self.upper.recall_pages(state.id, pages, writable_only);
         self.recalls.watch((state.id, recall.1), recalled).await;
-    }
-
-    /// For an answer that was read just now under the inode's lock.
-    pub(crate) fn cacheable<T>(&self, state: &InodeState, value: T) -> Cacheable<T> {
-        let caching = matches!(state.mode(), Mode::Shared | Mode::Exclusive);
-        let keep_for = if caching && !state.demoting.get() {
-            self.member.lease_left().saturating_sub(LEASE_MARGIN)
-        } else {
-            Duration::ZERO
-        };
-        Cacheable { value, keep_for }
-    }
-
-    /// As [`Self::cacheable`], but the attributes of a deferred directory last as its glimpse does.
-    pub(crate) fn cacheable_attributes(
-        &self,
-        state: &InodeState,
-        attributes: Attributes,
-    ) -> Cacheable<Attributes> {
-        let glimpse = state.deferred().filter(|_| !state.demoting.get()).and_then(|deferred| {
-            Some((deferred.glimpses.current()?.attributes, deferred.glimpses.time_left()))
-        });
-        let Some((value, time_left)) = glimpse else { return self.cacheable(state, attributes) };
-        let keep_for = time_left.min(self.member.lease_left()).saturating_sub(LEASE_MARGIN);
-        Cacheable { value, keep_for }
     }
 }
