@@ -126,7 +126,7 @@ impl Node {
                     Err(Setback::Failed(error)) => return Err(error),
                     Err(Setback::Changed | Setback::NotHost) => yield_now().await,
                     Err(Setback::Unsure(inode)) => {
-                        match Box::pin(self.settle_unsure_link(inode)).await {
+                        match Box::pin(self.settle_link_count(inode)).await {
                             // Another node may have settled it first, and freed the inode. Only a
                             // fresh attempt can tell whether that matters to this call.
                             Ok(()) | Err(Setback::Failed(Error::Stale)) => {}

@@ -51,7 +51,7 @@ fn set_attributes(stored: &mut Inode, new: &NewInode, parent: &Attributes) {
     }
 }
 
-/// As [`make_inode`], from one of [`super::spares`], unless that has been given up meanwhile.
+/// As [`make_inode`], from a [`loose`] spare, unless that has been given up meanwhile.
 fn use_spare(
     change: &mut Transaction,
     inode: InodeId,

@@ -124,7 +124,14 @@ impl Node {
     }
 
     /// Settles a doubt that was left by a crash, or by a call that ran out of time.
-    pub(crate) async fn settle_unsure_link(self: &Rc<Self>, inode: InodeId) -> Attempt<()> {
+    pub(crate) async fn settle_link_count(self: &Rc<Self>, inode: InodeId) -> Attempt<()> {
+        match self.parent_if_abandoned(inode).await? {
+            Some(parent) => self.settle_abandoned(parent, &[inode].into()).await,
+            None => self.settle_unsure_link(inode).await,
+        }
+    }
+
+    async fn settle_unsure_link(self: &Rc<Self>, inode: InodeId) -> Attempt<()> {
         let unsure_link = |reading: &mut Transaction| {
             let (is_unsure, tree) =
                 (reading.inode(inode)?.has_flag(Inode::UNSURE), reading.tree(inode));
@@ -134,9 +141,6 @@ impl Node {
             }
             Ok(link)
         };
-        if let Some(parent) = self.parent_if_abandoned(inode).await? {
-            return self.settle_abandoned(parent, &[inode].into()).await;
-        }
         let mut locks = LockSet::default();
         self.lock_more(&mut locks, [(inode, Deferral::Refuse)]).await?;
         let Some(link) = self.inspect(View::Current, unsure_link).await? else { return Ok(()) };

@@ -14,7 +14,6 @@ pub(crate) mod loose;
 mod remove;
 mod rename;
 mod scout;
-mod spares;
 
 use std::rc::Rc;
 
@@ -23,8 +22,8 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::known::KnownName;
 pub(crate) use self::links::require_sure;
+pub(crate) use self::loose::{Spares, Stock};
 pub(crate) use self::scout::Scout;
-pub(crate) use self::spares::{Spares, Stock};
 use crate::interface::{Error, InodeId, Result};
 use crate::locking::LockSet;
 use crate::node::Node;

@@ -1,4 +1,4 @@
-//! Making [loose](super::loose) inodes ahead of need, and fastening them when they have grown old.
+//! Making [loose](super) inodes ahead of need, and fastening them when they have grown old.
 //!
 //! A node that keeps creating files in a hot directory makes a few *spares* for it, with the last
 //! one's owner and mode. They become durable with whatever the node commits next.
@@ -12,9 +12,9 @@ use glockworks_cluster::{Mode, Request, Wait};
 use glockworks_format::{FileType, Inode, LOOSE_INODES};
 use glockworks_runtime::{Instant, now, timeout, yield_now};
 
-use super::{create, links, loose};
 use crate::interface::{Attributes, Error, InodeId, NewInode};
 use crate::locking::InodeState;
+use crate::names::{create, links, loose};
 use crate::node::Node;
 use crate::setback::{Attempt, Setback};
 use crate::signal::Signal;
@@ -68,7 +68,7 @@ impl Spares {
     }
 
     /// Whether its lock has been here ever since it was made.
-    pub(super) fn is_loose_here(&self, inode: InodeId) -> bool {
+    pub(in crate::names) fn is_loose_here(&self, inode: InodeId) -> bool {
         self.young.borrow().get(&inode).is_some_and(|young| young.is_loose)
     }
 
@@ -76,8 +76,8 @@ impl Spares {
         self.young.borrow_mut().entry(inode).and_modify(|young| young.is_loose = false);
     }
 
-    /// Leaves it to the reaper, as a crash would.
-    pub(super) fn abandon(&self, inode: InodeId) {
+    /// If it is still on the list, that leaves it to the reaper.
+    pub(super) fn forget(&self, inode: InodeId) {
         self.young.borrow_mut().remove(&inode);
     }
 
@@ -95,7 +95,7 @@ impl Spares {
 
 impl Node {
     /// Once the caller has its lock, it must see that the spare is still loose here.
-    pub(super) fn take_spare(&self, parent: InodeId, new: &NewInode) -> Option<InodeId> {
+    pub(in crate::names) fn take_spare(&self, parent: InodeId, new: &NewInode) -> Option<InodeId> {
         FileType::of_mode(new.mode).filter(|&file_type| file_type == FileType::Regular)?;
         let deferred = self.inodes.get(parent)?.deferred()?;
         let mut young = self.space.spares.young.borrow_mut();
@@ -109,7 +109,7 @@ impl Node {
         }
     }
 
-    pub(super) fn note_hosted_create(&self, directory: &Rc<InodeState>, new: &NewInode) {
+    pub(in crate::names) fn note_hosted_create(&self, directory: &Rc<InodeState>, new: &NewInode) {
         let Some(deferred) = directory.deferred() else { return };
         let (stock, spares) = (&deferred.stock, &self.space.spares);
         if FileType::of_mode(new.mode) != Some(FileType::Regular) {
@@ -187,9 +187,7 @@ impl Node {
     async fn fasten_all_due_by(self: &Rc<Self>, by: Instant) {
         for inode in self.space.spares.due(by) {
             match self.retire(inode).await {
-                Ok(()) | Err(Setback::Failed(Error::Damaged(_))) => {
-                    self.space.spares.abandon(inode)
-                }
+                Ok(()) | Err(Setback::Failed(Error::Damaged(_))) => self.space.spares.forget(inode),
                 Err(_) => {}
             }
             yield_now().await;

@@ -1,10 +1,4 @@
-//! Loose inodes: young files in hot directories, whose names can change with no commit here first.
-//!
-//! An unsure link ([`super::links`]) must be durable before the host is asked, and all that time the
-//! kernel keeps the node's other programs out of the directory. A *loose* inode says once, for
-//! the whole of its youth: "my link count is one if my parent has any name for me, and otherwise
-//! none". The node that made it knows better, and *fastens* it before the lock leaves. So another
-//! node meets a loose inode only after a crash, and then searches the directory.
+//! Finding the link counts of loose inodes whose makers are gone, by searching their directories.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,9 +8,10 @@ use futures::future::join_all;
 use glockworks_cluster::Mode;
 use glockworks_format::{Inode, LOOSE_INODES, unsure_links};
 
-use super::{entries, links};
+use super::{fasten, is_abandoned};
 use crate::hosting::{Answer, Work, answer};
-use crate::interface::{Error, InodeId, Result};
+use crate::interface::{Error, InodeId};
+use crate::names::{entries, links};
 use crate::node::Node;
 use crate::setback::{Attempt, Setback};
 use crate::signal::Signal;
@@ -33,19 +28,6 @@ pub(crate) struct Abandoned {
     found: Signal,
 }
 
-/// Whether the inode is loose, and this node is not the one that knows its count.
-pub(super) fn is_abandoned(reading: &Transaction, stored: &Inode) -> bool {
-    stored.has_flag(Inode::LOOSE) && !reading.space.spares.is_loose_here(InodeId(stored.id()))
-}
-
-/// Makes the inode's count and unsure links the truth again. Needs no room.
-pub(super) fn fasten(stored: &mut Inode) {
-    if stored.has_flag(Inode::LOOSE) {
-        stored.set_flag(Inode::LOOSE, false);
-        stored.parent.set(0);
-    }
-}
-
 /// The directory's half of a search: which of `inodes` are named in one stretch of it.
 pub(crate) fn search(
     reading: &mut Transaction,
@@ -60,46 +42,8 @@ pub(crate) fn search(
 }
 
 impl Node {
-    /// Whether a crash would leave `child` right whatever `parent`'s host now does to its name.
-    pub(super) fn is_durably_loose(&self, child: InodeId, parent: InodeId) -> bool {
-        let look = |view| {
-            let stored = self.storage.attempt(view, &self.space, |at| at.inode(child)).ok()?;
-            let is_loose = stored.has_flag(Inode::LOOSE) && stored.parent == parent.0;
-            // A name must never stand for a file that is open to the wrong people.
-            is_loose.then_some((stored.mode, stored.user, stored.group))
-        };
-        self.space.spares.is_loose_here(child)
-            && look(View::Durable).is_some_and(|durable| look(View::Current) == Some(durable))
-    }
-
-    /// Call before an inode's exclusive lock leaves.
-    pub(crate) async fn fasten_for_others(self: &Rc<Self>, inode: InodeId) -> Result<()> {
-        if !self.space.spares.is_loose_here(inode) {
-            return Ok(());
-        }
-        let is_fastened = self.transact(|change| {
-            // Freeing an unused spare may need room, which a demote must not wait for.
-            let stored = change.inode(inode)?;
-            let is_unused = stored.links == 0 && !stored.has_flag(Inode::UNSURE);
-            if stored.has_flag(Inode::LOOSE) && !is_unused {
-                fasten(change.inode_mut(inode)?);
-            }
-            Ok(!change.inode(inode)?.has_flag(Inode::LOOSE))
-        });
-        match Box::pin(is_fastened).await {
-            Ok(true) | Err(Setback::Failed(Error::Stale)) => self.space.spares.note_fastened(inode),
-            Err(Setback::Failed(Error::Fenced)) => return Err(Error::Fenced),
-            // Its next user can always find the count by searching.
-            Ok(false) | Err(_) => {
-                self.space.spares.abandon(inode);
-                self.space.note_litter();
-            }
-        }
-        Ok(())
-    }
-
     /// The directory to search, if the inode has been abandoned.
-    pub(super) async fn parent_if_abandoned(
+    pub(in crate::names) async fn parent_if_abandoned(
         self: &Rc<Self>,
         inode: InodeId,
     ) -> Attempt<Option<InodeId>> {
@@ -158,7 +102,7 @@ impl Node {
 
     /// The search needs none of the inodes' locks. Whoever made them can change their names no
     /// more, and anybody else would settle them first.
-    pub(super) async fn settle_abandoned(
+    pub(in crate::names) async fn settle_abandoned(
         self: &Rc<Self>,
         parent: InodeId,
         inodes: &BTreeSet<InodeId>,
