@@ -259,7 +259,9 @@ impl Client {
 
     /// The caller holds the lock shared, or has just written back all for a demote to that mode.
     pub fn offer_value(&mut self, lock: LockId, value: Value) {
-        self.context.send(lock.shard(), |session| ToMaster::Value { session, lock, value });
+        if self.glocks.get(&lock).is_some_and(Glock::may_offer_value) {
+            self.context.send(lock.shard(), |session| ToMaster::Value { session, lock, value });
+        }
     }
 
     pub fn tenure(&self, lock: LockId) -> Option<Tenure> {

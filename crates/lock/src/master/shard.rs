@@ -105,7 +105,7 @@ impl Shard {
             (Standing::InSession(current), ToMaster::Value { session, lock, value })
                 if *current == session =>
             {
-                self.glocks.take_value(from, lock, value);
+                self.glocks.accept_value(from, lock, value);
             }
             (
                 Standing::Reporting(current, report),

@@ -10,4 +10,5 @@ mod records;
 mod remastering;
 mod rig;
 mod rounds;
+mod values;
 mod waiting;

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use glockworks_fs::interface::{InodeId, RenameMode};
 use glockworks_sim::devices::Host;
+use glockworks_sim::files::Simulation;
 use glockworks_sim::files::call::{Answer, Call, Name};
 use glockworks_sim::world::world;
 
@@ -40,6 +41,12 @@ async fn links(node: &Node, directory: InodeId, name: impl ToString) -> Option<u
         Answer::Missing => None,
         found => Some(found.status().links),
     }
+}
+
+fn crash(simulation: &Simulation, node: &Node) {
+    simulation.farm.alibis.suspect(node.host);
+    simulation.farm.kill(node.host);
+    simulation.farm.start(node.host);
 }
 
 #[test]
@@ -83,8 +90,8 @@ fn a_crash_at_any_write_leaves_every_count_right() {
             let victims = if round < 15 { vec![a.host] } else { vec![a.host, b.host] };
             victims.iter().for_each(|&host| simulation.farm.alibis.suspect(host));
             let (farm, dying) = (Rc::clone(&simulation.farm), victims.clone());
-            let crash = move |_| dying.iter().for_each(|&host| farm.kill(host));
-            simulation.farm.disk.after_writes(round / 5 % 3, crash);
+            let kill = move |_| dying.iter().for_each(|&host| farm.kill(host));
+            simulation.farm.disk.after_writes(round / 5 % 3, kill);
             _ = a.mount.call(change).await;
             _ = a.mount.call(Call::create(name("new"), libc::S_IFREG)).await;
             simulation.farm.disk.disarm();
@@ -120,9 +127,76 @@ fn a_file_that_others_have_seen_or_that_has_grown_old_is_deleted_safely() {
         a.does(Call::Unlink(Name::new(directory, "young"))).await;
         a.does(Call::Unlink(Name::new(directory, "19"))).await;
         a.does(Call::Sync(young)).await;
-        simulation.farm.alibis.suspect(a.host);
-        simulation.farm.kill(a.host);
-        simulation.farm.start(a.host);
+        crash(simulation, &a);
         assert_eq!(links(&c, c.root, "kept").await, Some(1));
+    });
+}
+
+#[test]
+fn a_search_counts_what_the_host_has_done_for_the_dead_and_not_yet_committed() {
+    tell_once(ROOMY, async |simulation, [a, b, c]| {
+        let (directory, young) = start_a_run(&a, &b, "hot").await;
+        let route = (b.host.address(), Host::Disk.address());
+        simulation.farm.links.cut(route);
+        let unlink = a.mount.call(Call::Unlink(Name::new(directory, "young")));
+        let look = async {
+            world().sleep(Duration::from_millis(300)).await;
+            crash(simulation, &a);
+            c.mount.call(Call::Stat(young)).await
+        };
+        let mend = async {
+            seconds(4).await;
+            simulation.farm.links.mend(route);
+        };
+        let (_, seen, ()) = futures::join!(unlink, look, mend);
+        let is_named = links(&c, directory, "young").await.is_some();
+        assert_eq!(seen.map_or(0, |seen| seen.status().links), u32::from(is_named));
+    });
+}
+
+#[test]
+fn a_search_goes_through_all_of_a_large_directory() {
+    tell_once(ROOMY, async |simulation, [a, b, c]| {
+        let (directory, _) = start_a_run(&a, &b, "hot").await;
+        let other = create(&b, directory, "other").await;
+        for index in 0..5000 {
+            b.does(Call::Link(other, Name::new(directory, format!("link-{index}")))).await;
+            if index % 100 == 0 {
+                create(&a, directory, format!("young-{index}")).await;
+            }
+        }
+        crash(simulation, &a);
+        for index in (0..5000).step_by(100) {
+            assert_eq!(links(&c, directory, format!("young-{index}")).await, Some(1));
+        }
+    });
+}
+
+#[test]
+fn a_live_makers_file_can_be_used_without_its_directory() {
+    tell_once(ROOMY, async |simulation, [a, b, c]| {
+        let (_, young) = start_a_run(&a, &b, "hot").await;
+        crash(simulation, &b);
+        let started = world().now();
+        assert_eq!(c.does(Call::Stat(young)).await.status().links, 1);
+        assert!(world().now() - started < Duration::from_secs(1), "it waited for the dead host");
+    });
+}
+
+#[test]
+fn a_name_never_stands_for_a_spare_that_is_not_durable_or_has_another_mode() {
+    tell_once(ROOMY, async |simulation, [a, b, c]| {
+        // One of these follows an order for spares at once, and the last is unlike all before it.
+        for (round, more_permissions) in (0..20).map(|round| (round, 0)).chain([(20, 0o007)]) {
+            let a = Node::on(simulation, a.host).await;
+            let (directory, _) = start_a_run(&a, &b, &format!("hot-{round}")).await;
+            for index in 0..round {
+                create(&a, directory, format!("more-{index}")).await;
+            }
+            let at = Name::new(directory, "last");
+            let made = a.does(Call::create(at.clone(), libc::S_IFREG | more_permissions)).await;
+            crash(simulation, &a);
+            assert_eq!(c.does(Call::Lookup(at)).await, made, "round {round}");
+        }
     });
 }

@@ -391,6 +391,13 @@ impl Glock {
             && context.now - self.used_at >= context.settings.share_after
     }
 
+    /// Not while a request is unanswered: the master may have granted more already, and would keep
+    /// the value through the changes that follow.
+    pub fn may_offer_value(&self) -> bool {
+        self.claim == Claim::None
+            && self.demote.map_or(self.mode, |demote| demote.to) == Mode::Shared
+    }
+
     pub fn demoting_since(&self) -> Option<Instant> {
         self.demote.map(|demote| demote.started)
     }

@@ -68,7 +68,7 @@ impl Table {
         self.run_queue(lock, scope);
     }
 
-    pub fn take_value(&mut self, member: Incarnation, lock: LockId, value: Value) {
+    pub fn accept_value(&mut self, member: Incarnation, lock: LockId, value: Value) {
         let holders = self.held.get(&lock).filter(|holders| holders.mode() != Mode::Deferred);
         if holders.is_some_and(|holders| holders.contains(member)) {
             self.values.keep(lock, value);
