@@ -134,24 +134,46 @@ fn a_file_that_others_have_seen_or_that_has_grown_old_is_deleted_safely() {
 
 #[test]
 fn a_search_counts_what_the_host_has_done_for_the_dead_and_not_yet_committed() {
-    tell_once(ROOMY, async |simulation, [a, b, c]| {
-        let (directory, young) = start_a_run(&a, &b, "hot").await;
-        let route = (b.host.address(), Host::Disk.address());
-        simulation.farm.links.cut(route);
-        let unlink = a.mount.call(Call::Unlink(Name::new(directory, "young")));
-        let look = async {
-            world().sleep(Duration::from_millis(300)).await;
+    // The host must not be the one to replay the journal, so each node takes each part.
+    for parts in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
+        tell_once(ROOMY, async move |simulation, nodes| {
+            let [maker, host, other] = parts.map(|index| &nodes[index]);
+            let (directory, young) = start_a_run(maker, host, "hot").await;
+            let route = (host.host.address(), Host::Disk.address());
+            simulation.farm.links.cut(route);
+            let unlink = maker.mount.call(Call::Unlink(Name::new(directory, "young")));
+            let look = async {
+                world().sleep(Duration::from_millis(100)).await;
+                crash(simulation, maker);
+                other.mount.call(Call::Stat(young)).await
+            };
+            let mend = async {
+                seconds(4).await;
+                simulation.farm.links.mend(route);
+            };
+            let (_, seen, ()) = futures::join!(unlink, look, mend);
+            let is_named = links(other, directory, "young").await.is_some();
+            assert_eq!(seen.map_or(0, |seen| seen.status().links), u32::from(is_named));
+        });
+    }
+}
+
+#[test]
+fn a_file_that_has_left_its_directory_outlives_its_maker() {
+    for mode in [RenameMode::Replace, RenameMode::Exchange] {
+        tell_once(ROOMY, async move |simulation, [a, b, c]| {
+            let (directory, young) = start_a_run(&a, &b, "hot").await;
+            a.make_file("moved", bytes(2, 10)).await;
+            let (inside, outside) = (Name::new(directory, "young"), a.name("moved"));
+            let is_exchange = mode == RenameMode::Exchange;
+            let (from, to) = if is_exchange { (outside, inside) } else { (inside, outside) };
+            a.does(Call::Rename(from, to, mode)).await;
+            a.does(Call::Sync(young)).await;
             crash(simulation, &a);
-            c.mount.call(Call::Stat(young)).await
-        };
-        let mend = async {
-            seconds(4).await;
-            simulation.farm.links.mend(route);
-        };
-        let (_, seen, ()) = futures::join!(unlink, look, mend);
-        let is_named = links(&c, directory, "young").await.is_some();
-        assert_eq!(seen.map_or(0, |seen| seen.status().links), u32::from(is_named));
-    });
+            assert_eq!(links(&c, c.root, "moved").await, Some(1));
+            assert_eq!(c.read(young).await, bytes(1, 5000));
+        });
+    }
 }
 
 #[test]
