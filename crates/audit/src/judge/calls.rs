@@ -7,6 +7,7 @@ use crate::time::{Nanos, SECOND, Span, seconds};
 
 const LONGEST_CALL: Nanos = 30 * SECOND;
 const LONGEST_ADDED_WAIT: Nanos = 10 * SECOND;
+const LONGEST_STARVED_TRUNCATE: Nanos = 5 * SECOND / 2;
 
 pub fn judge(record: &Record, verdict: &mut Verdict) {
     let holds = holds(record);
@@ -115,12 +116,12 @@ fn counted(record: &Record, call: &Call, wait: Span) -> Nanos {
     wait.without(excused).iter().map(|part| part.length()).sum()
 }
 
-/// A thread that gets no processor for a quarter of a second within a truncate may be refused. A
+/// A thread that gets no processor for so long within a truncate may be refused. A
 /// call that was slow because it waited for the cluster has no such excuse.
 fn is_starved_truncate(record: &Record, call: &Call) -> bool {
     let mut freezes = record.faults.iter().filter_map(|fault| fault.frozen);
     matches!(call.request, Request::Write(Object::Margin(_), 0))
-        && (call.starved >= SECOND / 4
+        && (call.starved >= LONGEST_STARVED_TRUNCATE
             || freezes.any(|(node, span)| node == call.node && span.overlaps(call.span)))
 }
 
@@ -194,9 +195,10 @@ mod tests {
         let refused = |request| Story::new().call(0, 1.0, request, Reply::Error(libc::EBUSY));
         refused(crop).breaks(Promise::Freshness);
         refused(crop).until(1.3).breaks(Promise::Freshness);
-        refused(crop).until(1.3).starved(0.25).passes();
+        refused(crop).until(4.0).starved(2.0).breaks(Promise::Freshness);
+        refused(crop).until(4.0).starved(2.5).passes();
         refused(crop).until(9.0).freeze(0, 1.1, 8.0).passes();
-        refused(SYNC).until(1.3).starved(0.25).breaks(Promise::Freshness);
+        refused(SYNC).until(4.0).starved(2.5).breaks(Promise::Freshness);
     }
 
     #[test]
