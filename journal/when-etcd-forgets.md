@@ -38,9 +38,24 @@ could not serve, because they start again in each era, and an old etcd would the
 
 - A failover waits for one read of the ledger, one forced write and one read of etcd. The figures in
   `detecting-failures.md` include them.
-- Each joiner reads the whole ledger twice, 512 bytes a slot. That is quadratic when all join at once:
-  about 1 GB for 1,000 nodes. It has not been measured at that size.
+- Checking the marks reads 512 bytes a slot, which was quadratic when all joined at once. See below.
 - The oldest node rewrites its record every 5 s, so etcd takes a write that often even when idle.
+
+## One reading for a crowd
+
+A simulated boot of 1,000 nodes moved 573 MB, and an unmount 528, nearly all of it the ledger. A few shared sectors that sum up the marks would not
+do, since a late writer could wipe out the one that matters.
+
+But the rule needs only that *someone* in this line of views read the ledger after the thing was decided. So a mark is now of the view from before
+the reading, and not from after it. With more than 32 members the oldest node reads after each change of the view. The others look at its
+record until the mark is late enough, copy it, and confirm the view as before. They must not write their own, later mark: only the newest is checked,
+and it could hide one of the other line's. After 0.5 s they read everything themselves, so a frozen elder only delays them.
+
+The first version still moved 271 MB for an unmount. The elder had left with the rest, and they were waiting for a mark later than the first removal.
+A leave anchors only the last move of shards, and now asks for no more. The boot moves 36 MB, and the unmount 5.
+
+The random seeds have at most 12 nodes, so they do not come this way. They were run once with the 32 set to 0, and 300 seeds of `locks` and 500 of `files` passed.
+A script takes 40 nodes through forks and a power cut.
 
 ## A bug that followed
 
