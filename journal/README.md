@@ -58,6 +58,7 @@ One entry for each decision that mattered: the problem, what was tried, and what
 - [An event loop of our own](an-event-loop-of-our-own.md)
 - [Streaming one file](streaming-one-file.md)
 - [Bounce against defer](bounce-against-defer.md)
+- [Round trips on separate machines](round-trips-on-separate-machines.md)
 
 **Proof**
 - [Checking the lock machines](checking-the-lock-machines.md)

@@ -3,7 +3,7 @@
 //! A cold lookup costs two round trips, for the inode's lock and for its sector. A batch of
 //! hundreds costs the same two. So when lookups in a small directory keep missing, or follow a
 //! listing as those of `ls -l` and `find` do, the neighbours are fetched too. Without a listing their
-//! locks are only tried, so that no other node is disturbed for a mere guess.
+//! locks are only tried, so that no node that is using one is disturbed for a mere guess.
 
 use std::cell::Cell;
 use std::rc::Rc;
