@@ -46,3 +46,6 @@ page's bytes ready would need its own invalidation. Both were rejected by reason
 neighbours, the node takes both locks, and keeps them until the second fault is served (`fs::data::straddles`). With a reader at low
 priority on its daemon's core, the most sleeps in one load were 63 before, and 29 with the first version. That one did nothing if the
 node still had the upper page when the lower one faulted, and a read-only page could also go before its thread had run. With both mended it was 3, in two runs.
+That version waited up to a second for the second fault, on the evidence of one alternation. The simulator (`files` seed 1392 at 3745da8) showed threads that
+merely shared two pages keeping them that long in vain. Now it takes three alternations, each within 250 ms of the last answer, and the wait is twice what the
+second fault took last time. The most sleeps in one load were then 13, and next to that 4.

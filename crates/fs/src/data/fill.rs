@@ -125,11 +125,19 @@ impl Node {
         writable: bool,
     ) -> Attempt<Bytes> {
         let mode = if writable { Mode::Exclusive } else { Mode::Shared };
-        if pages.end - pages.start == 1
-            && let Some(data) = self.fill_straddled(inode, pages.start, mode).await?
-        {
-            return Ok(data);
+        match pages.end - pages.start {
+            1 => self.fill_one_page(inode, pages.start, mode).await,
+            _ => self.lock_and_fill(inode, pages, mode).await,
         }
+    }
+
+    pub(super) async fn lock_and_fill(
+        self: &Rc<Self>,
+        inode: InodeId,
+        pages: Range<u64>,
+        mode: Mode,
+    ) -> Attempt<Bytes> {
+        let writable = mode == Mode::Exclusive;
         let held = self.lock(inode, mode).await?;
         let Some(deferred) = held.deferred() else {
             return self.read_pages(&held, pages, None).await;

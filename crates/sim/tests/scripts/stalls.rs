@@ -155,19 +155,26 @@ fn a_slow_link_holds_up_the_others_only_until_its_node_is_fenced_or_its_master_b
 
 #[test]
 fn a_disk_that_answers_everybody_slowly_gets_nobody_fenced() {
-    tell(ROOMY, async |simulation, [a, b, _]| {
-        let file = a.make_file("file", bytes(1, 100)).await;
-        let slowness = simulation.farm.suffer(Fault::Lag(Host::Disk, 700), Duration::from_secs(40));
-        let work = async {
+    tell(ROOMY, async |simulation, [a, b, c]| {
+        let folder = c.make_directory("folder").await;
+        let name = |number: u32| Name::new(folder, format!("{number:0>200}"));
+        for number in 0..200 {
+            c.does(Call::create(name(number), libc::S_IFREG)).await;
+        }
+        b.does(Call::Stat(folder)).await;
+        // Calls may be slow or fail, but nobody is a suspect.
+        let lag = Fault::Lag(Host::Disk, 700).inflict(&simulation.farm, Duration::from_secs(40));
+        let slowness = simulation.farm.episode(Vec::new(), true, lag);
+        // The listing keeps the directory while it reads one block after another.
+        let list = async {
             seconds(1).await;
-            // The directory is wanted while a rename has it, and has much to read and to write back.
-            let folder = a.make_directory("folder").await;
-            let rename = a.rename(a.name("file"), Name::new(folder, "file"));
-            let (renamed, _) = futures::join!(rename, b.make_file("other", bytes(2, 9000)));
-            renamed.unwrap();
-            futures::join!(a.unlink("other"), b.make_directory("last"), b.read(file));
-            assert!(a.mount.is_up() && b.mount.is_up());
+            _ = a.mount.call(Call::List(folder)).await;
+            assert!(a.mount.is_up());
         };
-        futures::join!(slowness, work);
+        let create = async {
+            seconds(2).await;
+            _ = b.mount.call(Call::create(name(200), libc::S_IFREG)).await;
+        };
+        futures::join!(slowness, list, create);
     });
 }
