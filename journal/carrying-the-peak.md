@@ -93,7 +93,8 @@ Alternately, without link-time optimisation. The first run without it was on unt
 | `hotdir`: creates/s | 10,542, 11,669, 11,933 | 17,685, 17,595, 16,782 |
 | `append`: lines/s | 19,373, 20,022, 19,362 | 31,802, 29,815, 30,505 |
 
-In the last run without it, one task waited 10.9 s, with no fault. That was not traced.
+In the last run without it, one task waited 10.9 s, with no fault. That was not traced. The masters' queues are in order of age and cannot starve anyone. A fault
+could, by losing its page again and again before it ran ([a-deadline-for-a-whole-call.md](a-deadline-for-a-whole-call.md)), but nothing ties this wait to that.
 
 ## What did not help, and wrong guesses
 
