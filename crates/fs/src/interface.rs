@@ -220,6 +220,9 @@ pub trait UpperCache {
     /// a change made here, since the kernel notes that only when the changing thread next runs.
     fn refresh_attributes(&self, inode: InodeId);
 
+    /// Whether any page of `inode` was filled writable, and has not been recalled to the end.
+    fn may_have_dirty_pages(&self, inode: InodeId) -> bool;
+
     /// Ends when none of these pages is cached and [`Operations::write_back`] has returned for
     /// all that were dirty. With `writable_only`, pages that were filled read-only may stay.
     fn recall_pages(

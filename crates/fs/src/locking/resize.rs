@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use glockworks_cluster::{Deferral, Mode};
-use glockworks_runtime::sleep;
+use glockworks_runtime::{now, sleep};
 
 use super::{Held, InodeState, patient};
 use crate::interface::{Error, InodeId, Result};
@@ -19,6 +19,8 @@ use crate::signal::Pass;
 /// Shortening a deferred file needs this node's own demote first, so there is no going ahead. If
 /// a recall takes this long, it is stuck on dirty pages, and the only way out is to fail.
 const OWN_RECALL_PATIENCE: Duration = Duration::from_secs(1);
+/// Other nodes wait for the pages meanwhile, and their waits add up over several such calls.
+const LOOK_INTERVAL: Duration = Duration::from_millis(50);
 
 pub(crate) struct Access {
     pub(crate) state: Rc<InodeState>,
@@ -48,11 +50,14 @@ impl Node {
         };
         let stuck = async {
             let Some(state) = open.as_ref().filter(|_| !may_defer) else { return pending().await };
-            loop {
-                let earlier = state.oldest_page_recall();
-                sleep(OWN_RECALL_PATIENCE).await;
-                if earlier.is_some() && earlier == state.oldest_page_recall() {
-                    return;
+            // With no page that could be dirty, a recall is only slow.
+            let suspect =
+                || state.oldest_page_recall().filter(|_| self.upper.may_have_dirty_pages(inode));
+            let (mut watched, mut since) = (suspect(), now());
+            while watched.is_none() || since.elapsed() < OWN_RECALL_PATIENCE {
+                sleep(LOOK_INTERVAL).await;
+                if watched != suspect() {
+                    (watched, since) = (suspect(), now());
                 }
             }
         };

@@ -179,6 +179,10 @@ impl UpperCache for KernelCache {
         self.attributes_changed(inode);
     }
 
+    fn may_have_dirty_pages(&self, inode: InodeId) -> bool {
+        self.has_writable_pages(inode)
+    }
+
     fn recall_pages(
         &self,
         inode: InodeId,

@@ -214,6 +214,13 @@ impl KernelCache {
         dirty.flatten().unwrap_or(false)
     }
 
+    pub(super) fn has_writable_pages(&self, inode: InodeId) -> bool {
+        let has_any = |pages: &Pages| {
+            !pages.writable.is_empty() || pages.pieces.iter().any(|piece| piece.may_be_dirty)
+        };
+        self.existing(inode, |cached| cached.pages.as_deref().is_some_and(has_any)) == Some(true)
+    }
+
     /// Any page in the kernel can be changed through a mapping, however it was filled.
     pub fn recall_read_only_pages(&self, inode: InodeId) -> LocalBoxFuture<'static, ()> {
         self.take_back_pages(inode, 0..u64::MAX, Which::ReadOnly)

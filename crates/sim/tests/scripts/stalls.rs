@@ -178,3 +178,22 @@ fn a_disk_that_answers_everybody_slowly_gets_nobody_fenced() {
         futures::join!(slowness, list, create);
     });
 }
+
+#[test]
+fn a_shrink_whose_recall_is_only_slow_is_not_busy() {
+    tell(ROOMY, async |simulation, [a, b, _]| {
+        let file = a.make_file("frame", bytes(1, 20_000)).await;
+        heat(file, [&a, &b]).await;
+        a.does(Call::Read { inode: file, bytes: 8192..8200, cached: true }).await;
+        a.does(Call::Open(file)).await;
+        let hang = simulation.farm.suffer(Fault::Hang(a.host), Duration::from_secs(3));
+        let shrink = async {
+            while !a.mount.life.is_hung() {
+                world().sleep(Duration::from_millis(1)).await;
+            }
+            assert!(a.mount.call(Call::Truncate(file, 100)).await.is_ok());
+        };
+        futures::join!(hang, shrink);
+        a.does(Call::Close(file)).await;
+    });
+}
