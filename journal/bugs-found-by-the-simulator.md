@@ -29,6 +29,14 @@ seen to fail with its fix taken out, or before the fix was made.
 | `ENOSPC` from `rmdir`. 1 of 20,000. | The reserve was used up, and a deletion did not wait for the reaper. | It waits, and tries once more (50e4385). | `a_deletion_waits_for_the_reserve_that_others_have_used_up`, written later: deletions alone never used the reserve up, but punched holes do. |
 | A rejoining node ended with "all journal slots are taken". 1 of 65,000. | Its patience ran while no master could hear it, or free the slots of the dead. | The patience starts at admission (7378cca). | `a_node_that_restarts_in_a_full_farm_waits_for_the_masters` |
 
+## Two about shrinking a hot file
+
+Seeds 7384 and 7489 of `files`, just before `673d415`. A shrink failed with `EBUSY` whenever one of its node's recalls took a
+second, even with no writable page, as on a node that was hung. It now asks the upper cache whether any page could be dirty.
+And a shrink that was truly stuck noticed only after up to 2 s, while other nodes waited for the page; five in a row made one
+wait 10.3 s. It now notices within 1.05 s. Enough of them in a row would still add up. The simulated kernel gives no notice of
+a truncate, so it meets this far more often than a mount does.
+
 ## Two that it missed
 
 The audit found that a full volume could get a healthy node fenced. Each dirty mapped page of a demote
