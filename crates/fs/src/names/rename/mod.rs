@@ -3,36 +3,26 @@
 //! Within one hot directory, or for a file between two, a host does it. Otherwise this node takes
 //! both for the moment, as their host if they are hot, so that one transaction covers everything.
 
+mod ancestry;
+mod hosted;
+
 use std::rc::Rc;
-use std::time::Duration;
 
-use bytes::Bytes;
-use glockworks_cluster::{Deferral, Holder, Kind, LockId, Mode};
-use glockworks_format::Inode;
+use glockworks_cluster::{Deferral, Mode};
 
+use self::ancestry::Ancestry;
+use self::hosted::{SentRename, whose_host, worth_attracting};
 use super::remove::check_type;
 use super::{Child, check_name, entries, links, loose, require_sure};
 use crate::attributes::now;
-use crate::hosting::{Answer, Move, Work};
+use crate::hosting::{Answer, Work};
 use crate::interface::{Error, InodeId, RenameMode};
-use crate::locking::{InodeState, LockSet, patient};
+use crate::locking::LockSet;
 use crate::node::Node;
 use crate::setback::{Attempt, Setback};
-use crate::storage::{Owner, Step, Transaction, View};
-
-/// Whoever holds it may move a directory to another parent, so no other can close a loop meanwhile.
-const RENAME_LOCK: LockId = LockId::new(Kind::Rename, 0, 0);
-/// Two moves so close together are worth making a directory hot for.
-const MOVES_GAP: Duration = Duration::from_secs(2);
+use crate::storage::{Step, Transaction};
 
 type Name<'a> = (InodeId, &'a [u8]);
-
-/// The two directories of a rename, each with all that lie above it.
-struct Ancestry {
-    from: Vec<InodeId>,
-    to: Vec<InodeId>,
-    _holder: Holder,
-}
 
 #[derive(Clone, Copy)]
 struct Rename<'a> {
@@ -105,51 +95,6 @@ fn note_moved(change: &mut Transaction, child: Child, parent: InodeId) -> Step<(
         loose::fasten(stored);
     }
     Ok(())
-}
-
-/// If both are hot, the one that has been so for longer, which is likely to have more users.
-fn whose_host(locks: &LockSet, directories: [InodeId; 2]) -> Option<InodeId> {
-    let [first, second] = directories.map(|id| Some((locks.get(id).deferred()?.since, id)));
-    Some(first?.min(second?).1)
-}
-
-/// The hot directory and the other, if just one is hot and this is not the first such move.
-fn worth_attracting(locks: &LockSet, [first, second]: [InodeId; 2]) -> Option<(InodeId, InodeId)> {
-    let (deferred, pair) = match [first, second].map(|id| locks.get(id).deferred()) {
-        [Some(deferred), None] => (deferred, (first, second)),
-        [None, Some(deferred)] => (deferred, (second, first)),
-        _ => return None,
-    };
-    let before = deferred.last_cold_move.replace(Some(glockworks_runtime::now()))?;
-    (before.elapsed() < MOVES_GAP && !deferred.is_host()).then_some(pair)
-}
-
-/// The locks of a rename that a host may yet do, though the call has run out of time.
-///
-/// No unsure link tells the inode's next holder of such a rename, so the locks stay until it is
-/// over. That holder would otherwise trust the old name, and could free the inode by removing it.
-struct SentRename<'a> {
-    node: &'a Rc<Node>,
-    rename: Rename<'a>,
-    /// The one whose host was asked.
-    directory: InodeId,
-    locks: LockSet,
-    in_doubt: bool,
-}
-
-impl Drop for SentRename<'_> {
-    fn drop(&mut self) {
-        let (directory, inodes) = (self.directory, self.rename.inodes());
-        if self.in_doubt
-            && let Some(deferred) = self.locks.get(directory).deferred()
-        {
-            let (node, locks) = (Rc::clone(self.node), std::mem::take(&mut self.locks));
-            self.node.tasks.spawn(async move {
-                let _changing = node.changing_names(&locks, inodes);
-                node.end_doubt(directory, &deferred).await;
-            });
-        }
-    }
 }
 
 impl Node {
@@ -229,67 +174,5 @@ impl Node {
                 }
             }
         }
-    }
-
-    /// A host would take such a name for this very move, done before. The caller holds `child`.
-    async fn is_second_name(
-        self: &Rc<Self>,
-        parent: &InodeState,
-        name: &[u8],
-        child: Child,
-    ) -> Attempt<bool> {
-        let stored = self.inspect(View::Current, |at| require_sure(at, child.inode)).await?;
-        Ok(stored.links.get() > 1 && self.find(parent, name).await? == Some(child))
-    }
-
-    async fn rename_through_host(
-        self: &Rc<Self>,
-        directory: &InodeState,
-        rename: &Rename<'_>,
-    ) -> Attempt<Answer> {
-        let Rename { from, to, child, other: replaced, .. } = *rename;
-        let is_a_move = from.0 != to.0;
-        self.transact(|change| {
-            if require_sure(change, child.inode)?.has_flag(Inode::LOOSE) && is_a_move {
-                loose::fasten(change.inode_mut(child.inode)?);
-            }
-            replaced.map_or(Ok(()), |replaced| links::make_unsure(change, replaced.inode, to))
-        })
-        .await?;
-        // The new name will be durable at once, and must not outlive what was written before it.
-        self.storage.commit(Owner::Inode(child.inode)).await?;
-        let [from, to] = [from, to].map(|(parent, name)| (parent, Bytes::copy_from_slice(name)));
-        let work = match is_a_move {
-            true => Work::Move(Box::new(Move { from, to, child, replaced })),
-            false => Work::Rename { from: from.1, to: to.1, child, replaced },
-        };
-        match replaced {
-            Some(replaced) => {
-                self.change_name_at_host(directory, replaced.inode, work, false).await
-            }
-            None => self.perform(directory, work).await,
-        }
-    }
-
-    /// The caller holds no inode's lock.
-    async fn ancestry(self: &Rc<Self>, from: InodeId, to: InodeId) -> Attempt<Ancestry> {
-        let holder = self.member.acquire(RENAME_LOCK, patient(Mode::Exclusive)).await?;
-        let (from, to) = (self.ancestors(from).await?, self.ancestors(to).await?);
-        Ok(Ancestry { from, to, _holder: holder })
-    }
-
-    async fn ancestors(self: &Rc<Self>, mut directory: InodeId) -> Attempt<Vec<InodeId>> {
-        let mut ancestors = Vec::new();
-        // The root is its own parent.
-        while !ancestors.contains(&directory) {
-            ancestors.push(directory);
-            let held = self.lock(directory, Mode::Shared).await?;
-            let description = self.describe(&held).await?;
-            if description.attributes.links == 0 {
-                return Err(Error::NotFound.into());
-            }
-            directory = description.parent;
-        }
-        Ok(ancestors)
     }
 }
