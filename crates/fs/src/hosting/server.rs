@@ -77,7 +77,7 @@ impl Node {
             self.end_deferral(state.id);
         }
         let outcome = Site::hosted(self, state, &deferred, tenure, caller).execute(work).await;
-        if !work.reads_only_metadata() {
+        if work.is_answered_after_a_commit() {
             self.storage.commit(Owner::Inode(state.id)).await?;
         }
         if work.changes_only_names() {

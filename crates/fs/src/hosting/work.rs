@@ -117,11 +117,11 @@ impl Work {
         )
     }
 
-    /// Such work sees to it by itself that its answer is durable, and seldom waits for a commit.
+    /// Other work sees to it by itself that its answer is durable, and seldom waits for a commit.
     /// Data has no durable view, because it is changed in place. A search must see the last
     /// changes of a node that has died, which may not be durable yet.
-    pub(super) fn reads_only_metadata(&self) -> bool {
-        !self.changes_inode() && !matches!(self, Self::Read { .. } | Self::Search { .. })
+    pub(super) fn is_answered_after_a_commit(&self) -> bool {
+        self.changes_inode() || matches!(self, Self::Read { .. } | Self::Search { .. })
     }
 
     /// Whether it changes a directory, but of its attributes only the times and the size.

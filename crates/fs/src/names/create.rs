@@ -182,20 +182,22 @@ impl Node {
         let mut locks = LockSet::default();
         self.lock_more(&mut locks, [(parent, Deferral::Accept), (inode, Deferral::Refuse)]).await?;
         let directory = locks.get(parent);
-        let mut linked = Err(Error::NoSpace.into());
-        if directory.deferred().is_some() {
-            linked = Box::pin(self.link_through_host(directory, name, inode)).await;
-        }
-        // As the host, this node has no doubt to find room for.
-        if let Err(Setback::Failed(Error::NoSpace)) = linked {
-            let link = |change: &mut Transaction| {
-                require_vacant(change, parent, name)?;
-                prepare_to_link(change, inode)?;
-                add_name(change, (parent, name), inode)
-            };
-            linked = self.transact_on(&locks, link).await;
-        }
-        let attributes = linked?;
+        let hosted = match directory.deferred() {
+            Some(_) => Some(Box::pin(self.link_through_host(directory, name, inode)).await),
+            None => None,
+        };
+        let link = |change: &mut Transaction| {
+            require_vacant(change, parent, name)?;
+            prepare_to_link(change, inode)?;
+            add_name(change, (parent, name), inode)
+        };
+        let attributes = match hosted {
+            // As the host, this node has no doubt to find room for.
+            None | Some(Err(Setback::Failed(Error::NoSpace))) => {
+                self.transact_on(&locks, link).await?
+            }
+            Some(linked) => linked?,
+        };
         Ok(self.cacheable_name(locks.get(parent), self.cacheable(locks.get(inode), attributes)))
     }
 
