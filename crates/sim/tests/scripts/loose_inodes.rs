@@ -11,24 +11,21 @@ use glockworks_sim::world::world;
 
 use crate::stage::{Node, ROOMY, bytes, seconds, tell, tell_once};
 
-async fn create(node: &Node, directory: InodeId, name: impl ToString) -> InodeId {
-    let at = Name::new(directory, name.to_string());
-    node.does(Call::create(at, libc::S_IFREG)).await.status().inode
-}
-
 /// Leaves `maker` with durable spares for a directory that `host` hosts, and with its file `young`.
 async fn start_a_run(maker: &Node, host: &Node, name: &str) -> (InodeId, InodeId) {
     let directory = host.make_directory(name).await;
     for (index, node) in [maker, host, maker, host].into_iter().enumerate() {
-        create(node, directory, format!("heat-{index}")).await;
+        node.create(directory, format!("heat-{index}")).await;
     }
-    // Only a host makes a second link.
-    let file = create(host, directory, "first").await;
+    let file = host.create(directory, "first").await;
     host.does(Call::Link(file, Name::new(directory, "second"))).await;
+    // Only a host exchanges names.
+    let [one, two] = ["heat-1", "heat-3"].map(|name| Name::new(directory, name));
+    host.does(Call::Rename(one, two, RenameMode::Exchange)).await;
     for index in 0..20 {
-        create(maker, directory, index).await;
+        maker.create(directory, index).await;
     }
-    let young = create(maker, directory, "young").await;
+    let young = maker.create(directory, "young").await;
     world().sleep(Duration::from_millis(200)).await;
     maker.write(young, 0, bytes(1, 5000)).await;
     maker.does(Call::Sync(young)).await;
@@ -57,7 +54,7 @@ fn names_change_without_the_makers_disk_and_stay_changed_when_it_dies() {
         simulation.farm.alibis.suspect(a.host);
         simulation.farm.links.cut(route);
         let started = world().now();
-        create(&a, directory, "new").await;
+        a.create(directory, "new").await;
         a.does(Call::Unlink(Name::new(directory, "young"))).await;
         assert!(world().now() - started < Duration::from_millis(500));
         simulation.farm.kill(a.host);
@@ -177,14 +174,26 @@ fn a_file_that_has_left_its_directory_outlives_its_maker() {
 }
 
 #[test]
+fn so_does_one_that_a_host_has_moved_to_another_hot_directory() {
+    tell_once(ROOMY, async |simulation, [a, b, c]| {
+        let (target, _) = start_a_run(&a, &b, "target").await;
+        let (source, young) = start_a_run(&a, &b, "source").await;
+        a.rename(Name::new(source, "young"), Name::new(target, "moved")).await.unwrap();
+        crash(simulation, &a);
+        assert_eq!(links(&c, target, "moved").await, Some(1));
+        assert_eq!(c.read(young).await, bytes(1, 5000));
+    });
+}
+
+#[test]
 fn a_search_goes_through_all_of_a_large_directory() {
     tell_once(ROOMY, async |simulation, [a, b, c]| {
         let (directory, _) = start_a_run(&a, &b, "hot").await;
-        let other = create(&b, directory, "other").await;
+        let other = b.create(directory, "other").await;
         for index in 0..5000 {
             b.does(Call::Link(other, Name::new(directory, format!("link-{index}")))).await;
             if index % 100 == 0 {
-                create(&a, directory, format!("young-{index}")).await;
+                a.create(directory, format!("young-{index}")).await;
             }
         }
         crash(simulation, &a);
@@ -213,7 +222,7 @@ fn a_name_never_stands_for_a_spare_that_is_not_durable_or_has_another_mode() {
             let a = Node::on(simulation, a.host).await;
             let (directory, _) = start_a_run(&a, &b, &format!("hot-{round}")).await;
             for index in 0..round {
-                create(&a, directory, format!("more-{index}")).await;
+                a.create(directory, format!("more-{index}")).await;
             }
             let at = Name::new(directory, "last");
             let made = a.does(Call::create(at.clone(), libc::S_IFREG | more_permissions)).await;

@@ -8,20 +8,15 @@ use glockworks_sim::files::mount::Failure;
 
 use crate::stage::{Node, ROOMY, tell};
 
-async fn create(node: &Node, directory: InodeId, name: impl ToString) -> InodeId {
-    let at = Name::new(directory, name.to_string());
-    node.does(Call::create(at, libc::S_IFREG)).await.status().inode
-}
-
 /// A hot directory that `host` hosts, and one of `mover`'s own that has been drawn to that host.
 async fn start_moving(mover: &Node, host: &Node, name: &str) -> (InodeId, InodeId) {
     let shared = host.make_directory(format!("shared-{name}")).await;
     let own = host.make_directory(format!("own-{name}")).await;
     for (index, node) in [mover, host, mover, host].into_iter().enumerate() {
-        create(node, shared, format!("heat-{index}")).await;
+        node.create(shared, format!("heat-{index}")).await;
     }
     for index in 0..4 {
-        create(mover, own, index).await;
+        mover.create(own, index).await;
         let [from, to] = [own, shared].map(|parent| Name::new(parent, index.to_string()));
         mover.rename(from, to).await.unwrap();
         // Only a host exchanges names.
@@ -42,7 +37,7 @@ async fn find(node: &Node, at: &Name) -> Option<(InodeId, u32)> {
 fn a_name_that_the_file_has_already_is_not_taken_for_the_move_or_the_link() {
     tell(ROOMY, async |_, [a, b, c]| {
         let (own, shared) = start_moving(&a, &b, "").await;
-        let file = create(&a, own, "file").await;
+        let file = a.create(own, "file").await;
         let [from, to] = [own, shared].map(|parent| Name::new(parent, "file"));
         a.does(Call::Link(file, to.clone())).await;
         let exists = Some(Failure::Refused(Error::Exists));
@@ -59,7 +54,7 @@ fn a_move_happens_whole_and_once_whoever_dies_at_whichever_write() {
             let (a, b) = (Node::on(simulation, a.host).await, Node::on(simulation, b.host).await);
             let (own, shared) = start_moving(&a, &b, &round.to_string()).await;
             let (source, target) = if round % 4 < 2 { (own, shared) } else { (shared, own) };
-            let (file, old) = (create(&a, source, "file").await, create(&a, target, "file").await);
+            let (file, old) = (a.create(source, "file").await, a.create(target, "file").await);
             a.does(Call::Sync(file)).await;
             a.does(Call::Sync(old)).await;
             let [from, to] = [source, target].map(|parent| Name::new(parent, "file"));

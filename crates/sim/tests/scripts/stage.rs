@@ -81,8 +81,14 @@ impl Node {
         self.does(Call::create(self.name(name), libc::S_IFDIR)).await.status().inode
     }
 
+    /// An empty file.
+    pub async fn create(&self, directory: InodeId, name: impl ToString) -> InodeId {
+        let at = Name::new(directory, name.to_string());
+        self.does(Call::create(at, libc::S_IFREG)).await.status().inode
+    }
+
     pub async fn make_file(&self, name: impl ToString, contents: Bytes) -> InodeId {
-        let file = self.does(Call::create(self.name(name), libc::S_IFREG)).await.status().inode;
+        let file = self.create(self.root, name).await;
         self.write(file, 0, contents).await;
         file
     }
