@@ -24,3 +24,12 @@ rounds lost a fifth of its processor time to other tenants, and its waits say no
 | Processor time for a task, ms | 14.0, 12.7, 12.6 | 13.4, 12.2, 12.2 |
 | The store's part | 2.1, 2.0, 2.0 | 1.8, 1.8, 1.8 |
 | 600th slowest task, ms | 2,398, 646, 354 | 2,462, 324, 316 |
+
+**A bug, found by reading.** A node could ask for EX, give up, and admit a reader while the grant was on the wire. That
+reader's offer reached the master after the grant, which had been the moment to drop the copy. So the master kept the old
+sector through the node's writes. The demote's own offer would mostly replace it, but not if the sector had left the
+cache or the connection had broken. A script in `lock/tests/protocol/values.rs` shows it; no simulator seed is known to.
+Now a node offers nothing while it has a request out.
+
+Three bugs were then planted. The model caught a copy that survives an EX grant. It missed one that outlasts the last
+holder, and one that a node keeps after leaving SH. All three now have scripts.

@@ -42,3 +42,18 @@ I had expected `hotdir` to gain 30%. It gained 10% at the median, within the noi
 
 **A bug on the way.** The search first ran in a task of its own that an unmount did not stop, so it could commit after
 the journal had been emptied. The simulator found that with seed 265.
+
+**Planted bugs.** A second reader found no fault in this part, and then planted eight bugs, one at a time. The scripts for
+loose inodes and 60 seeds of the model caught one. Each of the others now has a script that fails with it.
+
+| Planted | Caught before |
+|---|---|
+| A second link does not fasten the file | yes |
+| A rename out of the directory does not, whether done here or by a host (two bugs) | no, and not tried |
+| A demote does not. It is harmless unless work is in flight, but the next user then waits for the directory's host | no |
+| The search reads the durable view | no |
+| The search stops after its first stretch | no |
+| A spare is used before it is durable | no |
+| A spare is used with another durable mode | no |
+
+The first script for the search passed with its bug in. It now gives each node each part in turn, and fails as it should.
