@@ -42,6 +42,7 @@ impl Node {
             };
             // The order of locks is by id, so the directory's cannot be kept.
             drop(held);
+            directory.scout.note_lookup();
             if self.inodes.get(child.inode).is_none() {
                 self.note_cold_lookup(&directory);
             }

@@ -4,6 +4,9 @@
 //! hundreds costs the same two. So when lookups in a small directory keep missing, or follow a
 //! listing as those of `ls -l` and `find` do, the neighbours are fetched too. Without a listing their
 //! locks are only tried, so that no node that is using one is disturbed for a mere guess.
+//!
+//! `find` and `du` go through a large directory in another order than its listing. There a batch
+//! would leave the cache before it was wanted, so the first that goes unused is the last.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -36,6 +39,8 @@ pub(crate) struct Scout {
     misses: Cell<u32>,
     /// Each pass over the whole directory doubles the misses that it takes to start a batch.
     passes: Cell<u8>,
+    /// How many more lookups it takes for the last batch of a listing to have paid.
+    lookups_owed: Cell<u32>,
     is_listed: Cell<bool>,
     is_out: Cell<bool>,
     position: Cell<u64>,
@@ -59,7 +64,17 @@ impl Scout {
         if position == 0 {
             self.position.set(0);
             self.is_listed.set(true);
+            self.lookups_owed.set(0);
         }
+    }
+
+    pub(super) fn note_lookup(&self) {
+        self.lookups_owed.update(|owed| owed.saturating_sub(1));
+    }
+
+    /// Whether a lookup missed so soon after a batch that its caller cannot be following the listing.
+    fn has_lost_the_trail(&self) -> bool {
+        self.lookups_owed.get() > 0
     }
 }
 
@@ -76,6 +91,9 @@ impl Node {
             return;
         }
         scout.misses.set(0);
+        if scout.has_lost_the_trail() && scout.entries.get() > self.lasting_guesses() {
+            return scout.is_listed.set(false);
+        }
         scout.is_out.set(true);
         let (node, directory) = (Rc::clone(self), Rc::clone(directory));
         self.tasks.spawn(async move {
@@ -125,7 +143,9 @@ impl Node {
             .await
         };
         let unknown = listed.iter().filter(|entry| self.inodes.get(entry.inode).is_none());
-        join_all(unknown.map(|entry| fetch(entry.inode))).await;
+        let fetches: Vec<_> = unknown.map(|entry| fetch(entry.inode)).collect();
+        scout.lookups_owed.set(fetches.len() as u32 / BATCHED_PER_MISS);
+        join_all(fetches).await;
         Ok(())
     }
 
@@ -142,6 +162,11 @@ impl Node {
             }
         }
         self.acquire_inode(inode, Request::new(Mode::Shared, Wait::Try)).await
+    }
+
+    /// So many inodes can wait in the cache for lookups that come in any order.
+    fn lasting_guesses(&self) -> u64 {
+        self.settings.cached_locks() as u64 / 4
     }
 
     /// Small enough that a guess cannot push what is really in use out of the cache.

@@ -126,10 +126,10 @@ impl Node {
     /// it makes do with the best that it has seen.
     async fn search(self: &Rc<Self>, room: Room, need: Need) -> Attempt<Option<(Holder, u32)>> {
         let plenty = match room {
-            Room::Inodes => self.geometry.inodes_per_group(),
-            Room::Blocks | Room::Reserve => self.geometry.data_blocks_per_group(),
-        } as u32
-            / 8;
+            Room::Inodes => self.geometry.inodes_per_group() as u32 / 8,
+            Room::Blocks | Room::Reserve => (self.geometry.data_blocks_per_group() as u32 / 8)
+                .min(self.space.bearings.blocks_to_expect().max(room.ample())),
+        };
         let least = if need == Need::Scraps { 1 } else { room.ample() };
         self.storage.notice_growth().await?;
         let (mut survey, mut second_best) = (Survey::new(self, room), Vec::new());
@@ -187,7 +187,7 @@ impl Node {
         match self.open_group(group, holder, room).await {
             Ok((_, 0)) => Ok(None),
             Ok(found) => {
-                self.space.bearings.note_found(group);
+                self.space.bearings.note_found(group, room, found.1);
                 Ok(Some(found))
             }
             Err(Error::Damaged(_)) => {

@@ -171,7 +171,7 @@ pub(crate) fn allocate(
     space.next_block.set(run.end());
 
     let left: u32 = rooms.iter().map(|(_, free)| free).sum();
-    let low = geometry.data_blocks_per_group() as u32 / 4;
+    let low = (geometry.data_blocks_per_group() as u32 / 4).min(space.bearings.blocks_to_expect());
     if left >= low && left - run.length < low {
         space.running_low.set(true);
         space.ran_low.raise();

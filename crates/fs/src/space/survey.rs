@@ -28,15 +28,30 @@ const NEIGHBOURS: u32 = 10;
 pub(super) struct Bearings {
     neighbour: Cell<u32>,
     afield: Cell<u32>,
+    /// The free blocks of the last group that was taken for its blocks.
+    last_yield: Cell<u32>,
 }
 
 impl Bearings {
     pub(super) fn new(home: u32) -> Self {
-        Self { neighbour: Cell::new(home), afield: Cell::new(home) }
+        Self {
+            neighbour: Cell::new(home),
+            afield: Cell::new(home),
+            last_yield: Cell::new(u32::MAX),
+        }
     }
 
-    pub(super) fn note_found(&self, group: u32) {
+    pub(super) fn note_found(&self, group: u32, room: Room, free: u32) {
         self.neighbour.set(group + 1);
+        if room == Room::Blocks {
+            self.last_yield.set(free);
+        }
+    }
+
+    /// On a volume that is evenly full no group has much, and holding out for more than this
+    /// would cost a whole glance for every group taken.
+    pub(super) fn blocks_to_expect(&self) -> u32 {
+        self.last_yield.get() / 4 * 3
     }
 }
 

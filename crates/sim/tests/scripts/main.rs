@@ -5,6 +5,7 @@
 mod contention;
 mod crashes;
 mod crowds;
+mod economy;
 mod full;
 mod growing;
 mod guesses;
