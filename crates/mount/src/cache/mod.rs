@@ -61,7 +61,8 @@ pub struct KernelCache {
     pub barrier: Barrier,
     pub lowerer: Lowerer,
     pub streams: RefCell<Streams>,
-    inodes: RefCell<FxHashMap<InodeId, Cached>>,
+    /// Boxed, because a scan adds 100,000 records, and a table has room for two to four times its own.
+    inodes: RefCell<FxHashMap<InodeId, Box<Cached>>>,
     /// Every key of `inodes` that has no pages, with the time to see whether it can go.
     reviews: RefCell<VecDeque<(Instant, InodeId)>>,
     familiarity: RefCell<Familiarity>,
@@ -156,7 +157,7 @@ impl KernelCache {
     }
 
     fn existing<T>(&self, inode: InodeId, change: impl FnOnce(&mut Cached) -> T) -> Option<T> {
-        self.inodes.borrow_mut().get_mut(&inode).map(change)
+        self.inodes.borrow_mut().get_mut(&inode).map(|cached| change(cached))
     }
 
     fn shared(&self) -> Rc<Self> {
