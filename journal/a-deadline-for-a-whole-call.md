@@ -35,6 +35,8 @@ each `stat` got a dozen nodes' calls failed, in a run whose longest call took 18
 | Every request of a node queues as if made when its oldest call began | 30.1 s, with 14,274 errors | 7,678 |
 | A head start for the old call alone, and a longer one for a call that keeps a contended lock | 18.0 s, with the false alarms above | 14,788 |
 
+At e05874e, at a load of 390, the longest call took 23.2 s, and 1,951 of 1.1 million failed. Those errors were not traced; the age of a loop is still overstated.
+
 **The first idea was wrong**, twice over. A rename kept `probes` for 11 s while older nodes passed it in the queue for the other
 directory. And the busy loops of an old node passed everybody on locks that had been quick: one page fault waited 24.6 s for a lock whose
 round was a second.
@@ -57,4 +59,5 @@ or `write` gets a deadline for each piece or few pieces. A path that goes throug
 - A wait for a record lock loses its deadline once the master has queued it. When every master then died, three waited 36.7 s for a lock that had been
   given up. Now such a wait fails when its master has been silent for 25 s.
 - A truncate got `EBUSY` on a healthy node, 7.9 s into another node's failure. By reading: it waited only 2.5 s for the faults in its way, so that its requests'
-  deadlines would add up to under 30 s, and then went on without notice. With a deadline for the whole call it can wait 15.
+  deadlines would add up to under 30 s, and then went on without notice. With a deadline for the whole call it can wait as long as that allows. My first choice, 15 s,
+  was too short: in outages such a wait had lasted 22 s (seed 672601009).

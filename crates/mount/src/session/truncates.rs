@@ -28,9 +28,10 @@ use crate::kernel::abi::{SetAttributesIn, change, opcode};
 const NOTICE_LIFE: Duration = Duration::from_millis(250);
 /// For a thread with notice to get a processor.
 const NOTICE_PATIENCE: Duration = Duration::from_millis(2500);
-/// The fills that are in the way may be waiting for a failed node to be fenced. This wait counts
-/// towards the whole call's deadline, so a caller that cannot be followed gets only the one above.
-const CLEARING_PATIENCE: Duration = Duration::from_secs(15);
+/// The fills that are in the way may be waiting out any failure. So it is the whole call's deadline
+/// that ends this wait, and then the truncate is hurried, and cannot last long enough to be refused
+/// as busy. A caller that cannot be followed has no such deadline, and gets only the one above.
+const CLEARING_PATIENCE: Duration = CALL_DEADLINE.saturating_add(Duration::from_secs(1));
 const LOOK_INTERVAL: Duration = Duration::from_millis(10);
 /// For a recall that may be stuck behind the very call that waits for it.
 const DOUBT_PATIENCE: Duration = Duration::from_millis(500);
