@@ -104,3 +104,4 @@ changes what the `repair` seeds deal.
 | `a_truncate_that_fails_part_way_leaves_no_dirty_page_behind` retries a regrowth that fails, but only after an `fallocate` | Before its first commit. As first written it failed there with `EIO`, which is what the fix does by design when the kernel has given no notice, and what `semantics.md` says. The check of the contents is the same, and the plain case allows no error. | Wrong by `semantics.md`, but that exception was written for this fix, so it is a gap in the product. As strict on the contents. The retry takes any error, and has no limit of its own. |
 | The clients of `bench locks`, which the fault tests and the audit use, leave only when all have finished (07fc7be) | No test had failed, but a measurement had: the longest wait at 1,000 clients was the time that a thread spent giving back other clients' locks. Rates, faults and limits are the same. A client's last requests no longer overlap others' leaving. See [a-thousand-nodes.md](a-thousand-nodes.md). | Not yet. |
 | The simulator's `Hang` also stops recalls of pages, and its lock clients give one request in 32 a head start | Not after a failure. A hang that spared pages could not show a hung node being excused by its own victim. No check was loosened, but old seeds now run differently. | Not yet. |
+| The scripts for loose inodes choose their directory's host by an exchange of names, as well as by a link | Not after a failure. A link no longer makes its caller the host, so the host had become a matter of chance. The assertions are the same, and five planted bugs were caught afterwards. | Not yet. |
