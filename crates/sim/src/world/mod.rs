@@ -95,6 +95,7 @@ pub fn run(
     });
     timeline::capture_logs_and_panics();
     WORLD.set(Some(Rc::clone(&world)));
+    let _entered = Entered;
     glockworks_runtime::simulate(Some(Rc::clone(&world) as Rc<dyn Simulation>));
 
     let finished = Rc::new(Cell::new(false));
@@ -109,9 +110,22 @@ pub fn run(
     tally.add("virtual seconds", world.now().as_secs());
     tally.trace_hash = world.trace_hash.get();
     world.tear_down();
-    glockworks_runtime::simulate(None);
-    WORLD.set(None);
     tally
+}
+
+/// Takes the thread out of its world when a run ends, however it ends.
+struct Entered;
+
+impl Drop for Entered {
+    fn drop(&mut self) {
+        glockworks_runtime::simulate(None);
+        let world = WORLD.take();
+        // A failed world still has its tasks, whose destructors need it. Dropped with the thread,
+        // they would panic again, and abort the process before the tests' reports are printed.
+        if std::thread::panicking() {
+            std::mem::forget(world);
+        }
+    }
 }
 
 impl World {

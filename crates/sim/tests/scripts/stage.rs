@@ -138,3 +138,12 @@ pub async fn heat(file: InodeId, nodes: [&Node; 2]) {
         node.write(file, 0, bytes(0, 1)).await;
     }
 }
+
+#[test]
+#[should_panic(expected = "on purpose")]
+fn a_script_that_fails_does_not_abort_the_others() {
+    tell_once(ROOMY, async |_, [a, b, _]| {
+        heat(a.make_file("file", bytes(1, 100)).await, [&a, &b]).await;
+        panic!("on purpose");
+    });
+}
