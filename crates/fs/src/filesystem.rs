@@ -86,6 +86,7 @@ impl Filesystem {
             storage: Storage::new(disk, geometry, &settings),
             space: Space::new(&geometry, slot),
             inodes: Default::default(),
+            abandoned: Default::default(),
             lost_directories: Default::default(),
             recalls: Default::default(),
             tasks: Tasks::default(),

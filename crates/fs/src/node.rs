@@ -11,6 +11,7 @@ use glockworks_runtime::{Instant, Tasks, now, sleep, timeout_at, yield_now};
 use crate::Settings;
 use crate::interface::{CALL_DEADLINE, Error, Result, UpperCache};
 use crate::locking::{InodeTable, LostDirectories, Recalls};
+use crate::names::loose::Abandoned;
 use crate::setback::{Attempt, Setback};
 use crate::signal::Signal;
 use crate::space::Space;
@@ -32,6 +33,7 @@ pub(crate) struct Node {
     pub(crate) storage: Storage,
     pub(crate) space: Space,
     pub(crate) inodes: InodeTable,
+    pub(crate) abandoned: Abandoned,
     pub(crate) lost_directories: LostDirectories,
     pub(crate) recalls: Recalls,
     pub(crate) tasks: Tasks,

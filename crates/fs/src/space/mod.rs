@@ -26,7 +26,6 @@ use self::usage::OthersUsage;
 pub use self::usage::read_usage;
 use crate::interface::InodeId;
 use crate::names::Spares;
-use crate::names::loose::Abandoned;
 use crate::signal::Signal;
 use crate::storage::{Step, Stop, Transaction, Want};
 
@@ -72,7 +71,6 @@ pub(crate) struct Space {
     ran_low: Signal,
     pool: InodePool,
     pub(crate) spares: Spares,
-    pub(crate) abandoned: Abandoned,
     reaper: Reaper,
     others_usage: OthersUsage,
 }
@@ -93,7 +91,6 @@ impl Space {
             ran_low: Signal::default(),
             pool: InodePool::new(),
             spares: Spares::default(),
-            abandoned: Abandoned::default(),
             reaper: Reaper::default(),
             others_usage: OthersUsage::default(),
         }

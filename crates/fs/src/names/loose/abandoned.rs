@@ -81,7 +81,7 @@ impl Node {
         for found in join_all(others.map(look)).await {
             is_done &= matches!(found, Ok(None));
             if let Ok(Some((parent, inode))) = found {
-                let Abandoned { by_parent, found } = &self.space.abandoned;
+                let Abandoned { by_parent, found } = &self.abandoned;
                 by_parent.borrow_mut().entry(parent).or_default().insert(inode);
                 found.raise();
             }
@@ -90,7 +90,7 @@ impl Node {
     }
 
     pub(crate) async fn settle_what_the_reaper_finds(self: Rc<Self>) {
-        let Abandoned { by_parent, found } = &self.space.abandoned;
+        let Abandoned { by_parent, found } = &self.abandoned;
         loop {
             found.until(|| !by_parent.borrow().is_empty()).await;
             for (parent, inodes) in by_parent.take() {
