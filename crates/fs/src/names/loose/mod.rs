@@ -64,7 +64,10 @@ impl Node {
         });
         match Box::pin(is_fastened).await {
             Ok(true) | Err(Setback::Failed(Error::Stale)) => self.space.spares.note_fastened(inode),
-            Err(Setback::Failed(Error::Fenced)) => return Err(Error::Fenced),
+            // A search could miss a name that this node has asked for, unless the node is fenced.
+            Err(Setback::Failed(error)) if !matches!(error, Error::Damaged(_)) => {
+                return Err(error);
+            }
             // That abandons it, as a crash would. Its next user can find the count by searching.
             Ok(false) | Err(_) => {
                 self.space.spares.forget(inode);
