@@ -61,3 +61,7 @@ or `write` gets a deadline for each piece or few pieces. A path that goes throug
 - A truncate got `EBUSY` on a healthy node, 7.9 s into another node's failure. By reading: it waited only 2.5 s for the faults in its way, so that its requests'
   deadlines would add up to under 30 s, and then went on without notice. With a deadline for the whole call it can wait as long as that allows. My first choice, 15 s,
   was too short: in outages such a wait had lasted 22 s (seed 672601009).
+
+The supervisor had the same flaw (`overlapping`, seed 2117848746, at f6364fd). It held calls for 20 s from the end of the lease, and a page fault that was 11 s old by then
+took 31.2 s. It now reads the oldest call's age from the daemon's board. That run also showed a node, fenced for a hang, staying out for 19 s after the hang was over: it waits for its
+recalls, and those seem to wait for calls that the supervisor holds. The supervisor's limit ends that. It is not mended.

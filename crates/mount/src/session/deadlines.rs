@@ -108,6 +108,7 @@ impl<F: Operations> Session<F> {
     pub async fn keep_deadlines(&self) -> Infallible {
         let deadlines = &self.deadlines;
         loop {
+            self.cache.link.publish_oldest_call(None);
             if deadlines.parked.borrow().is_empty() {
                 deadlines.first_parked.notified().await;
             }
@@ -133,6 +134,7 @@ impl<F: Operations> Session<F> {
         let (deadlines, mut last_slow) = (&self.deadlines, now());
         while last_slow.elapsed() < CALM {
             let oldest = deadlines.follow(|ages| ages.oldest()).flatten();
+            self.cache.link.publish_oldest_call(oldest.map(Instant::elapsed));
             if oldest.is_some_and(|began| began.elapsed() >= CALL_DEADLINE) {
                 tracing::warn!("a system call is out of time; failing all the calls that wait");
                 deadlines.overdue.notify_waiters();

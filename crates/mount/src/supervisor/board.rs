@@ -1,5 +1,5 @@
 //! The memory that the daemon shares with its supervisor, which can read it when the daemon cannot
-//! be asked: when the lease ends, and which pages the kernel may have.
+//! be asked: when the lease ends, how old the calls are, and which pages the kernel may have.
 
 use std::fs::File;
 use std::io;
@@ -15,7 +15,9 @@ use nix::time::ClockId;
 const LEASE_END: usize = 0;
 const COVERING: usize = 1;
 const ROWS_USED: usize = 2;
-const HEADER_WORDS: usize = 3;
+/// When it began, or zero.
+const OLDEST_CALL: usize = 3;
+const HEADER_WORDS: usize = 4;
 /// A node, or zero; then what [`Row`] has.
 const ROW_WORDS: usize = 3;
 /// Only the rows in use take memory.
@@ -54,6 +56,19 @@ impl Board {
     pub fn publish_lease(&self, lease_left: impl FnOnce() -> Duration) {
         let end = machine_clock() + lease_left();
         self.words()[LEASE_END].store(end.as_nanos() as u64, SeqCst);
+    }
+
+    pub fn publish_oldest_call(&self, age: Option<Duration>) {
+        let began = age.map(|age| machine_clock().saturating_sub(age)).unwrap_or_default();
+        self.words()[OLDEST_CALL].store(began.as_nanos() as u64, SeqCst);
+    }
+
+    /// Zero unless the daemon was following a slow one.
+    pub fn age_of_oldest_call(&self) -> Duration {
+        match self.words()[OLDEST_CALL].load(SeqCst) {
+            0 => Duration::ZERO,
+            began => machine_clock().saturating_sub(Duration::from_nanos(began)),
+        }
     }
 
     /// The supervisor sets this before it takes a request or reads the rows.

@@ -91,6 +91,10 @@ impl Link {
         self.0.board.publish_lease(lease_left);
     }
 
+    pub fn publish_oldest_call(&self, age: Option<Duration>) {
+        self.0.board.publish_oldest_call(age);
+    }
+
     pub fn has_lease(&self) -> bool {
         !self.0.board.lease_left().is_zero()
     }

@@ -21,6 +21,7 @@ use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
+use glockworks_fs::interface::CALL_DEADLINE;
 use glockworks_runtime::{block_on, now, sleep, sleep_until, timeout};
 use nix::errno::Errno;
 use nix::sys::signal::Signal;
@@ -37,7 +38,7 @@ use crate::kernel::{Device, Reader, Request, mount_table};
 
 /// Covering begins when this much of the lease is left.
 pub const LEASE_MARGIN: Duration = Duration::from_millis(250);
-/// Calls are held this long for the daemon, which leaves them time to end within 30 seconds.
+/// Calls are held this long for the daemon, unless one of them is old already.
 const LONGEST_HOLD: Duration = Duration::from_secs(20);
 const LAST_PURGE_LIMIT: Duration = Duration::from_secs(2);
 
@@ -127,7 +128,8 @@ impl Supervisor {
         tracing::warn!("the node has no lease; emptying the kernel's cache and holding calls");
         let mut cover = Cover::begin(self.device.clone(), &self.board);
         let mut reader = Some(Reader::new(self.device.clone()));
-        let refuse_at = now() + LONGEST_HOLD;
+        let time_left = CALL_DEADLINE.saturating_sub(self.board.age_of_oldest_call());
+        let refuse_at = now() + LONGEST_HOLD.min(time_left);
         let mut purges_owed = 0;
         self.report(Report::Covering);
         loop {

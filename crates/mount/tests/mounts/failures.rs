@@ -112,6 +112,23 @@ pub fn a_call_ends_in_time_though_it_is_several_slow_requests_or_queues_behind_o
     assert_eq!(outcomes[5..], [(false, true), (true, false)]);
 }
 
+pub fn a_call_that_is_old_already_when_its_daemon_freezes_ends_in_time() {
+    let farm = Farm::start(1);
+    let names = ["contested-0", "contested-1"];
+    names.iter().for_each(|name| fs::create_dir(farm.path(0, name)).unwrap());
+    let started = Instant::now();
+    scope(|scope| {
+        scope.spawn(|| {
+            sleep(Duration::from_secs(12));
+            farm.signal_all(Signal::SIGSTOP);
+        });
+        assert!(fs::metadata(farm.path(0, &names.join("/../"))).is_err());
+    });
+    let waited = started.elapsed();
+    farm.signal_all(Signal::SIGCONT);
+    assert!(waited < Duration::from_secs(30), "it took {waited:?}");
+}
+
 pub fn a_dead_daemon_leaves_only_errors_and_no_cached_page() {
     let farm = Farm::start(1);
     fs::write(farm.path(0, "file"), [1; PAGE]).unwrap();

@@ -29,6 +29,7 @@ fn run_apart(name: &str) -> Result<(), Failed> {
 
 fn main() {
     let trials = trials![
+        failures::a_call_that_is_old_already_when_its_daemon_freezes_ends_in_time,
         failures::a_call_ends_in_time_though_it_is_several_slow_requests_or_queues_behind_others,
         pages::a_mapped_counter_is_exact,
         pages::mappings_writes_and_cached_reads_agree,
