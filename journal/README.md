@@ -65,6 +65,7 @@ One entry for each decision that mattered: the problem, what was tried, and what
 - [The simulator](simulator-runs.md), and [the bugs that it found](bugs-found-by-the-simulator.md)
 - [Judging from outside](judging-from-outside.md), [bugs planted for the audit](planting-bugs-for-the-audit.md),
   [those that it found](bugs-found-by-the-audit.md), and [the soak runs](soak-runs.md)
+- [Auditing separate machines](auditing-separate-machines.md)
 - [Checking the SAN from outside](checking-the-san-from-outside.md)
 - [Fuzzing without coverage](fuzzing-without-coverage.md)
 - [Changes to tests, checked by someone else](changes-to-tests.md)
