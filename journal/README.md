@@ -39,6 +39,7 @@ One entry for each decision that mattered: the problem, what was tried, and what
 **The kernel's side**
 - [A FUSE layer of our own](a-fuse-layer-of-our-own.md)
 - Recalling [pages](recalling-pages.md) and [names](recalling-names.md)
+- [Sizes that come late](sizes-that-come-late.md)
 - [The supervisor](the-supervisor.md)
 
 **Running it**
@@ -67,5 +68,6 @@ One entry for each decision that mattered: the problem, what was tried, and what
   [those that it found](bugs-found-by-the-audit.md), and [the soak runs](soak-runs.md)
 - [Auditing separate machines](auditing-separate-machines.md)
 - [Checking the SAN from outside](checking-the-san-from-outside.md)
+- [xfstests and pjdfstest](outside-suites.md)
 - [Fuzzing without coverage](fuzzing-without-coverage.md)
 - [Changes to tests, checked by someone else](changes-to-tests.md)

@@ -59,4 +59,4 @@ writable pages, and gives out none until the truncate is over. Two nodes can the
 (`two_nodes_can_shorten_a_hot_file_while_both_are_storing_to_it`). It also closed a second gap: a truncate that failed part
 way could not take its dirty pages back before it answered, and they showed again if the file was regrown at once.
 The kernel skips the question between an `fallocate` and the next `stat`, so `EBUSY` stays for that case, and there
-the calls after a failed truncate wait for its recall.
+the calls after a failed truncate wait for its recall. That case was [closed later](outside-suites.md).

@@ -1,0 +1,50 @@
+# xfstests and pjdfstest
+
+[semantics.md](../docs/semantics.md#outside-suites) has the counts. This is how they were run, and what came of it.
+
+**The rig.** Each test had two new clusters and namespaces of its own, in which `sync`, dropping caches and the kernel's settings
+could not reach the machine. xfstests treats FUSE as a file system that cannot be made, checked or crashed, so a few of its shell
+functions were replaced: `mkfs` makes a volume, the check is `fsck`, and both its shutdown and its device that drops writes became a
+`kill -9` of the node and of a store that loses unflushed writes. That let 64 crash tests run and pass. In them the suite's `syncfs`
+became an `fsync` of every file, since FUSE passes no `syncfs` on. Our documents had not said so.
+
+## What was ours
+
+| Found by | What | Now |
+|---|---|---|
+| `fsck` after a test said that a node was still there | `umount` did not run our helper, and returned before the write-back. libmount looks for a helper by the full type only if the mount is in its own table, and the one test that we had used `_netdev`, which puts it there. | The mount helper lists every mount there |
+| generic/604 | `umount` reported a failure if a new mount had raced with it | It looks at whose record it is |
+| generic/371 | `ENOSPC` with a third of the volume free. A search waited for the reaper once, and another caller took what that freed. | It goes on for 2 s while the reaper is freeing |
+| fsx on four nodes | Lost stores, and a wrong `SEEK_END` | [sizes-that-come-late.md](sizes-that-come-late.md) |
+
+generic/274 is ours too, and **not fixed**. On a full volume it writes to every other piece of an allocated range, and the 56th write
+needs a block for the file's tree. Taking that from the reserve for deletes would pass the test, but by arithmetic such writes can
+use up the whole reserve, and then nothing could be deleted. It needs a second reserve, and was found too late to try that.
+
+generic/015 wants `df` to show a deleted file's space at once. `statfs` could wait for the reaper, but then it would wait for other
+nodes' groups too, so that stays. generic/683 to 685 want a set-group-id bit cleared on a file that its group cannot execute, if the
+writer is not in that group. We could do that for `fallocate`, which is all that they try, but not for a write without looking up the
+writer's groups each time, so it was left.
+
+## Two wrong answers, looked at again
+
+**`EBUSY` after an `fallocate`: gone.** The kernel skipped its [notice of a truncate](a-lock-for-each-page.md) because it remembers
+that a file has no privileges to lose. It does so only for a daemon that uses the second way of clearing set-id bits. With the first,
+it always asks. The price is that it no longer says whether a truncating caller has `CAP_FSETID`, so we ask with `capget`, which
+cannot block. That also made `fallocate` exact, which had gone by the user id.
+
+**`EBUSY` for a thread that is held up: narrower.** A notice now lasts up to 2.5 s while its thread only waits for a processor. I
+meant to extend it for a thread that sleeps inside the truncate too, but that may be queued behind a call that waits for a page which
+the notice keeps back. It cannot go altogether: two nodes whose notices have lapsed each need the other's dirty pages.
+
+**`EPERM` for a new owner: stays.** The kernel refuses before it sends any request, by an owner that no notification can replace.
+By path that ends with the cached name: 0, 0.01, 0.19 and 0.59 s in four tries. Through a descriptor it had not ended after 6 s. Reasoned
+about: expiring a file's names whenever its lock goes would add a notification to every handoff, and do nothing for descriptors; making
+`chown` outwait the names would cost 2 s for each file of a `chown -R`; and without the kernel's permission checks a cached name would
+be checked by nobody.
+
+## A flaky test
+
+`nothing_succeeds_after_leaving` on a loop device failed once in 212 runs on two crowded processors: the next handle's write got
+`Reserved`. Other tests in that process start `losetup`, and by reading, a child holds its parent's exclusive descriptor until it has
+started its program. A node already waited for the claim. A tool now does too, for 2 s.
