@@ -29,6 +29,10 @@ No process got as far as deleting an output, which would add several. Closing co
 I had expected the hot files to be the bulk. The largest part was opening files that nobody was changing, and that is where
 nearly all of the gain is. The gains in opening hot files are within the noise at 16 nodes, where a node uses each frame 16 times.
 
+On the network as it was, at 160 tasks a second, the same two commits took turns four times. The p50 was 102, 105, 108 and 122 ms
+before, and 80, 80, 90 and 96 after; the p99 549, 421, 446 and 460 before, and 342, 313, 408 and 332 after. Four earlier pairs, in which a host
+still waited for every commit, were less clear: the p50 was lower in three and level in one, and the p99 higher in one.
+
 ## What was built
 
 Most of these spend a message to save a wait, which is the wrong way round for 96 nodes on one machine. So a node uses them
@@ -73,3 +77,18 @@ Reasoned about, and not built:
   however many processes it has.
 - **Two commits in flight.** The wait for the commit before is half a round trip or more, five or six times a task. But a replay takes a good
   record after a bad one for rot, and one commit at a time is what keeps two writes of a block from racing. This is the next thing to try.
+
+## At 48 and 96 nodes
+
+[docs/performance.md](../docs/performance.md#on-separate-machines) has the figures. The job stops at about 730 tasks a second at both sizes.
+
+With one core for each node, and before the output directory lost its two commits, 48 nodes did 474 at saturation, and 646 of an offered 1,000. The busiest node was over 80% busy, so
+I blamed the directory's host, and gave the nodes two cores. In the runs of `render` no node then passed 71%, and it got little further. What had grown was the time of anything
+that touches the store: on 96 nodes at 500 a second an `fsync` took 11 ms, while a question to a host still took 2. A bare round trip to the store's machine doubles under that load,
+so the tunnel is at least part of it. How much is the store's own was not separated.
+
+Overload shows as a queue for the kernel's lock on the output directory. Whatever is done under that lock bounds a node's rate, whatever the number of its processes:
+16 nodes, with the store far from busy, did 15 to 19 tasks a second each at saturation, and the peak needs 21.
+
+The steps of `docs/deployment.md` worked as written, from the package to a line in fstab. These machines had no systemd running, so the units were not tried,
+and etcd's binary was copied over, not installed.
