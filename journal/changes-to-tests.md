@@ -102,6 +102,34 @@ changes what the `repair` seeds deal.
 | `up_starts_only_what_is_not_running` expects `status` to exit with 3 while a master is dead, in place of 0 | The exit status was given a meaning on purpose. The text expected is the same. | The promise changed, as `watching.md` says. As strict: one exact status and the same text. |
 | `glockworks demo` offers 30% of what a trial of 3 s carries, in place of 12 tasks a second for each core, and runs 8 nodes in place of 16 | Its first run failed with 102 tasks missed and a wait of 22 s. It took the cores to be idle, offered 216 a second where 148 were done, and was seconds behind before anything was killed. The verdict asks the same. See [looking-into-a-stuck-farm.md](looking-into-a-stuck-farm.md). | Wrong to take the cores for idle: it was behind before any fault. **Not as strict**: the load follows the product's own speed, so a slower product passes. It is a demonstration, outside `make test`, and no evidence for any promise. The audit's `kills` covers the same faults. |
 | `a_truncate_that_fails_part_way_leaves_no_dirty_page_behind` retries a regrowth that fails, but only after an `fallocate` | Before its first commit. As first written it failed there with `EIO`, which is what the fix does by design when the kernel has given no notice, and what `semantics.md` says. The check of the contents is the same, and the plain case allows no error. | Wrong by `semantics.md`, but that exception was written for this fix, so it is a gap in the product. As strict on the contents. The retry takes any error, and has no limit of its own. |
-| The clients of `bench locks`, which the fault tests and the audit use, leave only when all have finished (07fc7be) | No test had failed, but a measurement had: the longest wait at 1,000 clients was the time that a thread spent giving back other clients' locks. Rates, faults and limits are the same. A client's last requests no longer overlap others' leaving. See [a-thousand-nodes.md](a-thousand-nodes.md). | Not yet. |
-| The simulator's `Hang` also stops recalls of pages, and its lock clients give one request in 32 a head start | Not after a failure. A hang that spared pages could not show a hung node being excused by its own victim. No check was loosened, but old seeds now run differently. | Not yet. |
-| The scripts for loose inodes choose their directory's host by an exchange of names, as well as by a link | Not after a failure. A link no longer makes its caller the host, so the host had become a matter of chance. The assertions are the same, and five planted bugs were caught afterwards. | Not yet. |
+| The clients of `bench locks`, which the fault tests and the audit use, leave only when all have finished (07fc7be) | No test had failed, but a measurement had: the longest wait at 1,000 clients was the time that a thread spent giving back other clients' locks. Rates, faults and limits are the same. A client's last requests no longer overlap others' leaving. See [a-thousand-nodes.md](a-thousand-nodes.md). | Wrong as a measurement: the wait was the benchmark's own. As strict on conflicts, failures and waits, which are counted before the barrier. The load is a little lighter in its last moment, and no fault test aimed at that. |
+| The simulator's `Hang` also stops recalls of pages, and its lock clients give one request in 32 a head start | Not after a failure. A hang that spared pages could not show a hung node being excused by its own victim. No check was loosened, but old seeds now run differently. | Stricter: the fault reaches further, and no check changed. |
+| The scripts for loose inodes choose their directory's host by an exchange of names, as well as by a link | Not after a failure. A link no longer makes its caller the host, so the host had become a matter of chance. The assertions are the same, and five planted bugs were caught afterwards. | As strict: the assertions are the same. |
+
+## From 54da856 on
+
+Read by the person who ran the third round of soaks, and wrote none of these. The last three rows above are theirs too.
+
+| Change | Was the test wrong? | As strict? |
+|---|---|---|
+| 3745da8, `a_truncate_that_fails_part_way_leaves_no_dirty_page_behind` retries no more | The product was mended. | Stricter. The retry, which ac5c8f7 had limited to `EIO` and 5 s, moved to a new test. That one ignores whether its store succeeded, so it can pass without a dirty page. |
+| The lock model sets `share_after` to zero; the fuzzer and the simulated clients send the new messages | No. They follow new features. | Yes. No check changed, but seeds deal other cards. |
+| Half the simulated nodes take the others to be far away; `Lag` is a new fault | No. | Yes. Both paths now run. |
+| `crates/sim/tests/scale.rs` also limits the bytes that an unmount moves | No. | Stricter. The old limit is unchanged. |
+| The mount tests' double can link, hurry and be slow; a helper moved to `tools.rs` | No. | Yes. Only new names and offsets behave differently. |
+| 795c07f, the audit skips a file lock whose hold is shorter than the doubt about its clock | No. | Yes on one machine, where that cannot happen. |
+
+### The audit's own changes, from 470b464
+
+f5aee58 added probes and faults, and took no check away. But two of its excuses were wider than the documents, and so were
+some older ones. 13ba9b8 narrowed them all, and d271ee5 followed the documents to 2.5 s. Those two only tighten, and have had no second reader.
+
+| The excuse | Now |
+|---|---|
+| Any truncate of 250 ms or more could give `EBUSY`. The documents allow it to a thread that gets no processor. | The scheduler's count must show that. **The old excuse hid a real bug**: see [soak-runs.md](soak-runs.md). |
+| A hung or frozen daemon could end by itself. | It may not. |
+| Any node could get errors, and wait 30 s, when a master was cut off partly or one way, a node from the other nodes, or the store paused for under a second. `promises.md` did not say so. | Held to no error and 10 s. |
+| A full volume excused `EIO` and `SIGBUS`. | Only `ENOSPC`. |
+
+Still wide: the 10 s are added to the run's longest wait without a fault, which with 96 nodes on 8 cores is several
+seconds; and when faults overlap, a daemon that ends by itself without a panic goes unnoticed.
