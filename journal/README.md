@@ -27,7 +27,7 @@ One entry for each decision that mattered: the problem, what was tried, and what
 - [One tree for each inode](one-tree-for-each-inode.md)
 - [Fixed inode tables](fixed-lazy-inode-tables.md)
 - [Repairing a volume](repairing-a-volume.md), and [growing one without telling anyone](growing-without-telling-anyone.md)
-- [fsck at full size](fsck-at-full-size.md)
+- [fsck at full size](fsck-at-full-size.md), and [thirty million files](thirty-million-files.md)
 
 **The file system**
 - [Transactions that never wait](transactions-that-never-wait.md)

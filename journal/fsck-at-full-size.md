@@ -1,7 +1,8 @@
 # fsck at full size
 
 The aim is 30 million files on 40 TB, made in 50 GB of the host's disk, and checked in 10 minutes and 4 GiB.
-**That volume has not been built.** There was room for 2 million files, so the last section is an extrapolation.
+At first there was room for 2 million files, so the last section is an extrapolation. [The real volume](thirty-million-files.md)
+later bore out its first row: 23 GB, 51 to 66 s, and 756 MiB.
 
 ## Measured
 
