@@ -28,3 +28,4 @@ build with the fix.
 | 3452793729 (`defer`) | With all masters away, `ftruncate` took 30.002 s | Taken to be 5 s of waiting for the file's dirty pages, and then a whole deadline for its lock | 0356c1c: 2.5 s, and the sum is checked when compiling |
 | 2794558056 (`calm`, `bounce`, 60 s, on 10 cores that compilers shared) | Ten renames and opens took 30 to 35 s, and succeeded. **Promise 3.** | Each call was several requests, and each of those waited a round of the other nodes, of up to 5.6 s | `a-deadline-for-a-whole-call.md` |
 | 1063097095, 3641048469 (`any`, `bounce`, 180 s, at 54da856) | Calls that began up to 11 s before a long outage failed after 30 to 32.4 s. **Promise 3.** | The same: the request that met the outage got a whole deadline | The same |
+| 1050396809 (`any`, `defer`, 180 s, at cc8efb1) | When one node was cut off from the store, a healthy one was fenced for keeping a directory's host lock | Found by reading, and it fits the record: the node was in a rename between two hot directories. It had one's host lock and waited for the other's, and only waits about the same inode excused a demote | A wait for a later host lock now excuses keeping an earlier one. A protocol test fails without that |

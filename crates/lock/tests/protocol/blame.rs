@@ -123,3 +123,20 @@ fn a_hung_demote_is_excused_by_the_host_of_its_own_inode_and_by_no_other() {
         assert_eq!(rig.blamed.len(), blames);
     }
 }
+
+#[test]
+fn a_host_may_keep_one_directory_while_it_waits_for_the_next_one_of_a_rename() {
+    let hosts = (0..).map(|object| LockId::new(Kind::Host, object, 0));
+    let mut hosts = hosts.filter(|lock| lock.shard() == LOCK.shard());
+    let [earlier, kept, later] = std::array::from_fn(|_| hosts.next().unwrap());
+    for (awaited, blames) in [(later, 0), (earlier, 1)] {
+        let mut rig = Rig::new(3);
+        rig.cache(A, kept, EX);
+        rig.cache(B, awaited, EX);
+        rig.on_node(B, |node| node.client.set_blocked(Some(Blocked::Disk)));
+        rig.request(A, awaited, rig.waiting_for(EX));
+        rig.request(C, kept, rig.waiting_for(EX));
+        rig.pass(seconds(7));
+        assert_eq!(rig.blamed, vec![(A, Fault::IgnoredCallback(kept)); blames]);
+    }
+}
