@@ -59,6 +59,7 @@ before it ran. Each row is one run.
 | The same again | b48a302 | 11 | 3.5 million | 3 | **Failed**: one `EBUSY` |
 | Overlapping and worse, with `bounce` | 0c6827b | 9 | 2.6 million | 19 | **Failed**: a slow disk |
 | The same again | f6364fd | 9 | 2.6 million | 16 | Passed |
+| Some of each, with the slow node and the disk at 100 operations a second | 9678a27 | 12 | 2.8 million | 13 | Passed |
 
 `fsck` was clean after each. None lost anything synced, and none showed two holders of a lock in its traces.
 
@@ -73,7 +74,7 @@ before it ran. Each row is one run.
 | The store: power cut, and started at once | 1.4 |
 | etcd: one member's power; all three's; split three ways; a member replaced | 0.6; 0.9; 0.6; 1.9 |
 
-So the limit of 10 s is met, and the aim of 3 s is not for any loss of a node.
+Those are of 54da856. On 9678a27, four failures of a node cost 5.3 to 6.5 s. So the limit of 10 s is met, and the aim of 3 s is not for any loss of a node.
 
 **Several.** The power of all masters, of a node with a master or the store, and of every machine at once; the nodes split in
 halves; a third of every role cut off from the rest; most masters on one side and most of etcd on the other. All
@@ -92,6 +93,7 @@ Whatever stopped cleanly was handled. All three failures came from something tha
 2. **A slow disk got healthy nodes fenced**: two with 0.7 s of delay on the store's link, and two with its disk at 20
    operations a second, each for not giving up a lock. They lost changes that were not synced. On f6364fd nobody was fenced.
 3. **A truncate gave `EBUSY`** after 4.7 s, with the disk at 100 operations a second. The soak had just found the same.
+   The same fault passed on 9678a27, though the rest of that run was not repeated.
 
 ## What is still slow
 
