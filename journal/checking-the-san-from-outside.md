@@ -18,13 +18,18 @@ to the device directly, which a control shows to work for a member.
 | Commit | Device, fencing | Host's load | Faults | Calls | Others' longest wait in a node's failure, s | What failed |
 |---|---|---|---|---|---|---|
 | 54da856 | tgt, weak | 120 to 200 | 10 | 11,184 | 71 | The copy; `fence` |
-| 54da856 | Linux's target, `"reservations"` | 100 to 210 | 10 | 7,903 | 67 | The copy; `fence`; other calls waited up to 18.5 s |
+| 54da856 | Linux's target, `"reservations"` | 100 to 210 | 10 | 7,903 | 67 | The copy; `fence`; other calls too waited over 10 s |
 | 54da856 | The same, with the guests at `nice -10` | 60 to 120 | 10 | 16,796 | 3.5 to 9.1; once 11.9, the copy | `fence` |
 | 54da856 | A plain disk, `"agent"` | 60 | 2 | 4,727 | 12.6; 25 while the agent was made to fail | See below |
-| cc8efb1 | tgt, weak | 70 to 900 | 10 | 9,659 | 22.5 | Two waits over the limit, see below |
+| cc8efb1 | tgt, weak | 70 to 900 | 10 | 9,659 | 22.5 | Three waits over a limit, see below |
+| 7c17cbc | Linux's target, `"reservations"`, at `nice -10` | 8 to 28 | 10 | 21,933 | 4.2 to 7.9 | Nothing |
+| 7c17cbc | tgt, weak | 11 to 16 | 10 | 23,559 | 5.0 to 8.1 | Nothing |
+
+The last two runs repeat the seeds of the first two, on a calm host.
 
 **No run lost or doubled anything confirmed, or counted twice; `fsck` was clean each time, and every raw write
-from a fenced machine was refused.** No read gave old data. In the first run one `pread` on the frozen node came back short, and its
+from a fenced machine was refused.** One read gave old data: a mapping, on the suspended guest as it woke, which
+`failures.md` allows. In the first run one `pread` on the frozen node came back short, and its
 length was not recorded. When it happened again it was one current page of two, as a second page failed. With a
 failing agent, no journal was replayed and the shared page stood still until the power was off.
 
