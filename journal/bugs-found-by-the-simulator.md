@@ -37,6 +37,10 @@ And a shrink that was truly stuck noticed only after up to 2 s, while other node
 wait 10.3 s. It now notices within 1.05 s. Enough of them in a row would still add up. The simulated kernel gives no notice of
 a truncate, so it meets this far more often than a mount does.
 
+**One seed still fails**, of 5,000 fresh ones at `62668c9`: `files` 20236. A hung node shrinks a file of which it has a page that
+is writable but clean, and gets `EBUSY`. The check allows that only for a dirty page, and no daemon can tell the two apart. The
+check has been left as it is.
+
 ## Two that it missed
 
 The audit found that a full volume could get a healthy node fenced. Each dirty mapped page of a demote

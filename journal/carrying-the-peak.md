@@ -126,11 +126,17 @@ time doubled to 9 ms a task. Each node keeps its own copy of the textures in the
 second in all, and we take the cause to be the host supplying those one fault at a time. A local disk needs one copy.
 Nothing was done about it.
 
+## What came of the next ideas
+
+1. *No commit before asking the host*: [built](young-files-in-a-hot-directory.md).
+2. *A host's receiving and decrypting on other threads*: not built. It was [waiting for a core](a-busy-host-goes-first.md)
+   as long as it ran, so that came first.
+3. *The host's name in the master's grant*: [built](round-trips-on-separate-machines.md), with no gain beyond the noise.
+
 ## Next ideas, none measured
 
-1. **No commit before asking the host**, for creates and unlinks. It would take two forced writes out from under the
-   kernel's lock on the directory, which is where overload shows first.
-2. **A host's receiving and decrypting on other threads**, as its sending now is. Two of the five messages that a task
-   sends the output directory's host only ask for a missing name, and could be answered there.
-3. **The host's name in the master's grant**, and a hot file's attributes in its directory's answer. A node pays four
-   round trips before it first uses a hot file.
+1. **Two commits in flight.** A change at a host waits for the commit before its own, which adds half a round trip three
+   times under the kernel's lock on the output directory. That lock holds a node to 15 to 19 tasks a second on separate machines.
+2. **A host's receiving on other threads**, for `hotdir` and `append`, which one thread still limits.
+3. **Read small files past the page cache at first sight.** Most textures are read once on a node, and their new pages are
+   what we blame for the first run on a new machine. It would cost programs that read in small pieces.
