@@ -1,5 +1,54 @@
 # The soak runs
 
+## The third round, up to 9d15bf5
+
+Run by someone who wrote none of the file system, on separate machines of 8 cores (Linux 7.3), each with one to three whole
+clusters. Builds had no link-time optimisation. Seeds were fresh, except where a row says otherwise. From 13ba9b8 on, the audit
+[excuses less](changes-to-tests.md#the-audits-own-changes-from-470b464) and has three more faults, so earlier seeds need the earlier audit.
+The last column is the longest wait on another node during a single failure, including what that call would have waited anyway.
+
+| Commit | What | Runs | Faults | Million calls | Failed | Wait, s |
+|---|---|---|---|---|---|---|
+| 54da856 | `soak --minutes 58` | 17 | 317 | 39 | 0 | 7.6 |
+| 54da856 | The same with `--nodes 8,32,96` | 16 | 266 | 55 | **2** | 6.9; 18.0 with 96 |
+| 54da856 | The stricter audit, on the faults that it changed or added | 6 | 82 | 12 | 0 | 9.7 |
+| cc8efb1 | `soak --minutes 60 --clusters 2` | 36 | 672 | 54 | **10** | 8.0 |
+| cc8efb1 | `calm` seed 2794558056, then `soak --minutes 54 --nodes 96` | 13 | 125 | 40 | **1** | 19.5 |
+| cc8efb1 | The two failed seeds of 54da856, with their audit; `hot-directory` | 3 | 13 | 10 | 0 | 12.4 |
+| 045c768 | Mostly kills, for loose inodes | 6 | 126 | 11 | **1** | 6.0 |
+| f6364fd | Six failed seeds again; long outages; `overlapping` | 11 | 238 | 21 | **1** | 6.5 |
+| 7c17cbc | `soak --minutes 19 --clusters 2` on 2 machines | 24 | 455 | 32 | 0 | 7.5 |
+| 7c17cbc | Seeds 2117848746, 672601009 and 2369480204; a short soak; `old-disks`, `upkeep`, `exhaustion`, `outages`, `clocks`, `lock-faults`, `short`, overlapping kills; `memory` under both policies; `lock-races` for 10 minutes | 19 | 198 | 19 | 0 | 7.8 |
+| 7c17cbc | 96 nodes: kills three times, `upkeep`, `hot-directory` for 20 s, seeds 2794558056 and 1050396809 | 7 | 50 | 20 | **1** | 13.6 |
+| 9d15bf5 | `any`, `overlapping`, `short`, and hangs, freezes and cuts | 11 | 150 | 13 | 0 | 7.5 |
+| 9d15bf5 | 96 nodes: seed 1050396809; hangs, freezes, kills and cuts | 2 | 10 | 7 | **1** | 14.4 |
+
+`lock-races` did 25,446 requests a second, with no conflict or failure. No run lost or doubled data, read anything stale, had a
+conflicting grant or left an unclean volume. With 96 nodes on 8 cores, calls waited up to 12 s with no fault.
+
+### Open
+
+Both are seed 1050396809 (`any --nodes 96`, `defer`), which failed all three times that it was run, each time differently.
+
+| Commit | What was seen | Guess |
+|---|---|---|
+| 9d15bf5, beside another small cluster | **Promise 3.** Ten page faults on the counter that all nodes share took 30.1 to 34.5 s, and raised `SIGBUS`. They began up to 9 s before all masters were away for 12 s | One node logged that a call was out of time at 26 s, and its fault ended 8 s later. The kernel may ask again for a page that failed, and that request may get a new deadline |
+| 7c17cbc and 9d15bf5 | While the volume was being filled, which took 100 s, reads of the page that all nodes store to waited 26 s. Then 209 and 794 calls got `EIO` or `SIGBUS`. The earlier audit excused this | Overload, and a node fails all its waiting calls when one is out of time |
+
+### Fixed
+
+| Seeds | What was seen | Fix |
+|---|---|---|
+| 54da856, 96 nodes, `bounce`: 1063097095, 3641048469 | **Promise 3.** Calls that began before a long outage took up to 32.4 s | 3b7c697; both then passed |
+| cc8efb1: 2369480204 | **Promise 3.** Three waiters for an `fcntl` lock that nobody held, already queued when all masters died, waited 36.7 s | 9c45da1; it then passed twice |
+| cc8efb1: the same, and 340983294, 3828704852, 3603477087, 1329663417, 672601009, 4174013781, 4053783918, 2112832196, 1157129760. 045c768: 2769725528 | A truncate that waited through a failure gave `EBUSY`, on a healthy node too. It gave up its notice after 2.5 s. The earlier audit excused this | 9c45da1, 33ace5d. Seven of the seeds were run again and passed, and no later run had it |
+| f6364fd: 2117848746 | **Promise 3.** A page fault took 31.2 s on a node that hung and was fenced: the supervisor's 20 s ignored the 11 that it had waited. The node also stayed out for 19 s after it woke | 9548d18; it then passed. The 19 s are not fixed |
+| cc8efb1: 1050396809 | A healthy node was fenced for keeping a host lock, while another was cut off from the store | 9d15bf5, by reading. The seed fenced nobody wrongly with that fix, but nor did it on 7c17cbc without it |
+
+**What this does not show.** The only hour with 500 faults, on cc8efb1, was not clean. 7c17cbc had 703 faults, but in 22 minutes on seven machines; 9d15bf5,
+which differs by one line, had 7 minutes. `lock-races` has not had its 30 minutes in this round. A seed fixes the faults and not the timing,
+so one that passes again is weak evidence.
+
 ## The second round, up to 0356c1c
 
 Run by someone who wrote none of the file system, on separate machines of 8 cores (Linux 7.3), each with one whole cluster.
