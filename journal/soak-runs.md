@@ -32,8 +32,8 @@ Both are seed 1050396809 (`any --nodes 96`, `defer`), which failed all three tim
 
 | Commit | What was seen | Guess |
 |---|---|---|
-| 9d15bf5, beside another small cluster | **Promise 3.** Ten page faults on the counter that all nodes share took 30.1 to 34.5 s, and raised `SIGBUS`. They began up to 9 s before all masters were away for 12 s | One node logged that a call was out of time at 26 s, and its fault ended 8 s later. The kernel may ask again for a page that failed, and that request may get a new deadline |
-| 7c17cbc and 9d15bf5 | While the volume was being filled, which took 100 s, reads of the page that all nodes store to waited 26 s. Then 209 and 794 calls got `EIO` or `SIGBUS`. The earlier audit excused this | Overload, and a node fails all its waiting calls when one is out of time |
+| 9d15bf5, beside another small cluster | **Promise 3.** Nine page faults on the counter that all nodes share took 30.1 to 34.5 s, and raised `SIGBUS`. They began up to 9 s before all masters were away for 12 s | One node logged that a call was out of time at 26 s, and its fault ended 8 s later. The kernel may ask again for a page that failed, and that request may get a new deadline |
+| 7c17cbc and 9d15bf5 | While the volume was being filled, which took 100 s, reads of the page that all nodes store to waited 26 s. Then 209 and 795 calls got `EIO` or `SIGBUS`. The earlier audit excused this | Overload, and a node fails all its waiting calls when one is out of time |
 
 ### Fixed
 
