@@ -17,8 +17,8 @@ use glockworks_cluster::observer::{Identifier, Identities, Process, Unknowns};
 use glockworks_fs::interface::InodeId;
 use glockworks_runtime::timeout;
 
-use crate::blocking;
-use crate::cache::{KernelCache, open_node};
+use crate::cache::KernelCache;
+use crate::machine::{blocking, open_node};
 
 /// Opening the mount is a call like any other, and waits if the root's lock or the disk is stuck.
 const PATIENCE: Duration = Duration::from_millis(600);

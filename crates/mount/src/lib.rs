@@ -1,6 +1,7 @@
 //! A node's FUSE mount, and the recall of what the kernel caches from it.
 //!
 //! - `kernel` speaks the protocol, and has no policy.
+//! - `machine` is the one way to the kernel, and what the simulator replaces.
 //! - `session` answers requests from one incarnation of the file system.
 //! - `cache` remembers the names, attributes and pages that the kernel was given, and takes them
 //!   back before a glock is demoted.
@@ -9,12 +10,12 @@
 //! - [`Mount`] ties these together across incarnations, and [`run`] is a whole node.
 //!
 //! Requests are read and answered on the node's one thread, which never makes a call that can wait
-//! for a kernel lock. Those that can go to the threads in `blocking`.
+//! for a kernel lock. Those that can are jobs, which the machine runs on other threads.
 
-mod blocking;
 mod cache;
 mod identify;
 mod kernel;
+mod machine;
 mod mount;
 mod node;
 mod runs;

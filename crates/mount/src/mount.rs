@@ -10,6 +10,7 @@ use std::process::Child;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::StreamExt;
 use glockworks_cluster::RecordLocks;
 use glockworks_cluster::observer::Observer;
 use glockworks_fs::interface::{Error, Operations, UpperCache};
@@ -17,10 +18,11 @@ use glockworks_runtime::{now, sleep, timeout, when_woken};
 use nix::errno::Errno;
 
 use crate::cache::KernelCache;
-use crate::kernel::{Device, Reader, handshake, mount_table, tuning};
+use crate::kernel::{Device, handshake, mount_table, tuning};
+use crate::machine::{Linux, Machine, Requests, blocking};
 use crate::session::{Handles, Session};
 use crate::supervisor::{self, LEASE_MARGIN, Link};
-use crate::{MountError, Restrictions, blocking, identify};
+use crate::{MountError, Restrictions, identify};
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 /// How often to look at a lease that is short or has lapsed.
@@ -71,6 +73,7 @@ pub struct Mount {
     source: String,
     restrictions: Restrictions,
     on_mounted: fn(),
+    device: Device,
     supervisor: Child,
     cache: Rc<KernelCache>,
     handles: Rc<RefCell<Handles>>,
@@ -83,7 +86,7 @@ pub struct Mount {
 
 struct Mounted {
     connection: u64,
-    reader: Reader,
+    reader: Requests,
 }
 
 impl Mount {
@@ -102,13 +105,16 @@ impl Mount {
         let device = Device::open().map_err(MountError::Device)?;
         let (supervisor, socket) =
             supervisor::start(&supervisor_arguments).map_err(MountError::Supervisor)?;
-        let link = Link::new(&device, socket).map_err(MountError::Supervisor)?;
-        let cache = KernelCache::new(device, link, &mount_point, buffer_bytes);
+        let machine: Rc<dyn Machine> = Rc::new(Linux::new(device.clone(), &mount_point));
+        let link =
+            Link::new(Rc::clone(&machine), &device, socket).map_err(MountError::Supervisor)?;
+        let cache = KernelCache::new(machine, link, buffer_bytes);
         Ok(Self {
             mount_point,
             source,
             restrictions,
             on_mounted,
+            device,
             supervisor,
             cache,
             handles: Rc::default(),
@@ -190,14 +196,15 @@ impl Mount {
     }
 
     async fn mount(&self) -> io::Result<Mounted> {
-        let device = &self.cache.device;
+        let device = &self.device;
         if let Some(dead) = self.predecessor {
             mount_table::abort(&self.mount_point, dead)?;
         }
         let connection =
             mount_table::mount(device, &self.source, &self.mount_point, self.restrictions)?;
-        let mut reader = Reader::new(device.clone());
-        let kernel = handshake::answer(device, reader.next().await?)?;
+        let mut reader = self.cache.machine.requests();
+        let kernel =
+            handshake::answer(&*self.cache.machine, reader.next().await.ok_or(Errno::ENODEV)??)?;
         if !kernel.maps_direct_handles {
             tracing::warn!(
                 "shared writable mappings will be refused; they need Linux 6.6 or newer"
@@ -254,7 +261,7 @@ impl Mount {
 
 /// Ends when the file system has been unmounted.
 async fn serve_requests<F: Operations>(
-    reader: &mut Reader,
+    reader: &mut Requests,
     session: &Rc<Session<F>>,
     link: &Link,
     membership: &impl Membership,
@@ -282,12 +289,12 @@ async fn serve_requests<F: Operations>(
 
 /// Ends well when the supervisor has taken over.
 async fn dispatch_requests<F: Operations>(
-    reader: &mut Reader,
+    reader: &mut Requests,
     session: &Rc<Session<F>>,
     link: &Link,
 ) -> Result<(), Errno> {
     loop {
-        let request = reader.next().await?;
+        let request = reader.next().await.ok_or(Errno::ENODEV)??;
         // The supervisor may have taken earlier requests, which this one must not overtake.
         if link.is_covering() {
             link.pass_on(&request);

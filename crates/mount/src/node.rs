@@ -10,7 +10,8 @@ use glockworks_fs::{Filesystem, StartError};
 use glockworks_runtime::{now, sleep};
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::{Ended, Membership, Mount, MountError, MountSettings, blocking};
+use crate::machine::blocking;
+use crate::{Ended, Membership, Mount, MountError, MountSettings};
 
 /// Of the node's memory: once for data read ahead, and once for the kernel's dirty pages, which it
 /// may hand us all at once.

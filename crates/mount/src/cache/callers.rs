@@ -9,6 +9,8 @@ use std::time::Duration;
 use glockworks_fs::interface::InodeId;
 use glockworks_runtime::Instant;
 
+use crate::machine::{Machine, Worker};
+
 /// A thread that takes longer than this is a *straggler*, which no recall waits for.
 pub const USUAL_RECEIPT: Duration = Duration::from_secs(1);
 
@@ -48,19 +50,24 @@ impl Watch {
         self.answered.elapsed() >= USUAL_RECEIPT
     }
 
-    pub fn has_run(&mut self) -> bool {
+    pub async fn has_run(&mut self, worker: &dyn Worker) -> bool {
         // The count is rounded, so only its second step shows that time was really spent.
-        self.busy_ticks().is_none_or(|ticks| ticks >= *self.first_ticks.get_or_insert(ticks) + 2)
+        let ticks = self.busy_ticks(worker).await;
+        ticks.is_none_or(|ticks| ticks >= *self.first_ticks.get_or_insert(ticks) + 2)
     }
 
     /// Blocks until it has run, or `gives_up` holds. True in the first case.
-    pub fn wait(&mut self, mut gives_up: impl FnMut(&Self) -> bool) -> bool {
+    pub async fn wait(
+        &mut self,
+        worker: &dyn Worker,
+        mut gives_up: impl FnMut(&Self) -> bool,
+    ) -> bool {
         let mut pause = Duration::from_micros(100);
-        while !self.has_run() {
+        while !self.has_run(worker).await {
             if gives_up(self) {
                 return false;
             }
-            std::thread::sleep(pause);
+            worker.sleep(pause).await;
             pause = (pause * 2).min(Duration::from_millis(4));
         }
         true
@@ -68,20 +75,21 @@ impl Watch {
 
     /// The processor time of a thread that may still be inside the call, or `None` if it has ended
     /// or waits for something else.
-    fn busy_ticks(&self) -> Option<u64> {
-        let status = read_about_thread(self.caller.thread, "stat")?;
+    async fn busy_ticks(&self, worker: &dyn Worker) -> Option<u64> {
+        let status = worker.read_about_thread(self.caller.thread, "stat").await?;
         let after_name = status.rsplit(|&byte| byte == b')').next()?;
         let mut fields = std::str::from_utf8(after_name).ok()?.split_ascii_whitespace();
         let state = fields.next()?;
-        if state != "R" && !(state == "D" && self.may_wait_for_a_page()) {
+        if state != "R" && !(state == "D" && self.may_wait_for_a_page(worker).await) {
             return None;
         }
         fields.skip(10).take(2).map(|ticks| ticks.parse::<u64>().ok()).sum()
     }
 
     /// A straggler holds up its directory, so it must not be one that only waits for that.
-    fn may_wait_for_a_page(&self) -> bool {
-        self.caller.may_block && (!self.is_straggler() || waits_for_a_page(self.caller.thread))
+    async fn may_wait_for_a_page(&self, worker: &dyn Worker) -> bool {
+        self.caller.may_block
+            && (!self.is_straggler() || waits_for_a_page(worker, self.caller.thread).await)
     }
 }
 
@@ -94,9 +102,9 @@ pub struct Sleeper {
 }
 
 impl Sleeper {
-    /// Call just before the answer. This file of `/proc` takes no lock, and so cannot block.
-    pub fn new(thread: u32) -> Option<Self> {
-        let turns = turns_of(thread).filter(|&turns| turns > 0)?;
+    /// Call just before the answer.
+    pub fn new(machine: &dyn Machine, thread: u32) -> Option<Self> {
+        let turns = machine.turns_of(thread).filter(|&turns| turns > 0)?;
         Some(Self { thread, turns, answered: glockworks_runtime::now() })
     }
 
@@ -105,26 +113,23 @@ impl Sleeper {
     }
 
     /// Blocks until the thread has run, and has had `grace` since.
-    pub fn let_wake(&self, grace: Duration) {
-        while self.is_worth_waiting_for() && turns_of(self.thread) == Some(self.turns) {
-            std::thread::sleep(grace);
+    pub async fn let_wake(&self, worker: &dyn Worker, grace: Duration) {
+        while self.is_worth_waiting_for() && turns_of(worker, self.thread).await == Some(self.turns)
+        {
+            worker.sleep(grace).await;
         }
-        std::thread::sleep(grace);
+        worker.sleep(grace).await;
     }
 }
 
-fn turns_of(thread: u32) -> Option<u64> {
-    let figures = read_about_thread(thread, "schedstat")?;
+async fn turns_of(worker: &dyn Worker, thread: u32) -> Option<u64> {
+    let figures = worker.read_about_thread(thread, "schedstat").await?;
     std::str::from_utf8(&figures).ok()?.split_ascii_whitespace().nth(2)?.parse().ok()
 }
 
-pub fn waits_for_a_page(thread: u32) -> bool {
-    read_about_thread(thread, "wchan").is_some_and(|place| {
+pub async fn waits_for_a_page(worker: &dyn Worker, thread: u32) -> bool {
+    worker.read_about_thread(thread, "wchan").await.is_some_and(|place| {
         let place = String::from_utf8_lossy(&place);
         place.contains("folio") || place.contains("page")
     })
-}
-
-pub fn read_about_thread(thread: u32, file: &str) -> Option<Vec<u8>> {
-    std::fs::read(format!("/proc/{thread}/task/{thread}/{file}")).ok()
 }

@@ -13,7 +13,6 @@ use glockworks_runtime::now;
 use super::KernelCache;
 use super::callers::{Caller, Watch};
 use super::metadata::Names;
-use crate::blocking;
 
 /// A directory, and a name in it.
 pub type Place<'a> = (InodeId, &'a Bytes);
@@ -93,7 +92,9 @@ impl KernelCache {
     /// thread that keeps busy takes two clock ticks to show that it has run.
     async fn see_change_in(&self, directory: InodeId, Unseen { mut watch, names }: Unseen) {
         let (_still_wanted, mut wanted) = oneshot::channel::<()>();
-        let has_run = blocking::start(move || watch.wait(|_| wanted.try_recv().is_err()));
+        let has_run = self
+            .machine
+            .start(async move |worker| watch.wait(worker, |_| wanted.try_recv().is_err()).await);
         select(Box::pin(self.expire_or_outlast(directory, names)), Box::pin(has_run)).await;
     }
 

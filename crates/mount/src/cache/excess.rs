@@ -4,53 +4,44 @@
 //! stays as it was if the reply is dropped: see [`super::size`]. No notification lowers it. So we
 //! `stat` the file through our own mount, until the kernel has kept a reply.
 
-use std::fs::File;
 use std::io;
-use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use glockworks_fs::interface::InodeId;
-use glockworks_runtime::timeout;
-use rustix::fs::{AtFlags, StatxFlags, statx};
+use glockworks_runtime::{now, timeout};
 
-use super::{KernelCache, open_node};
-use crate::blocking;
+use super::KernelCache;
+use crate::machine::Worker;
 
 const PATIENCE: Duration = Duration::from_secs(5);
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct Lowerer {
-    mount_point: Arc<PathBuf>,
     threads: Arc<Mutex<Vec<u32>>>,
 }
 
 impl Lowerer {
-    pub fn new(mount_point: &Path) -> Self {
-        Self { mount_point: Arc::new(mount_point.into()), threads: Arc::default() }
-    }
-
     /// Whether a request from `thread` is our own. Nothing must be done to make its reply be dropped.
     pub fn is_caller(&self, thread: u32) -> bool {
         self.threads().contains(&thread)
     }
 
     /// Returns the kernel's size, once that is no greater than the file's. Blocks.
-    fn lower(&self, node: u64) -> io::Result<u64> {
-        let thread = nix::unistd::gettid().as_raw() as u32;
+    async fn lower(&self, worker: &dyn Worker, node: u64) -> io::Result<u64> {
+        let thread = worker.thread();
         self.threads().push(thread);
-        let outcome = self.ask_until_kept(node);
+        let outcome = Self::ask_until_kept(worker, node).await;
         self.threads().retain(|&other| other != thread);
         outcome
     }
 
-    fn ask_until_kept(&self, node: u64) -> io::Result<u64> {
-        let began = Instant::now();
-        let file = open_node(&File::open(&*self.mount_point)?, node, libc::O_PATH)?;
-        let size = |how| statx(&file, "", AtFlags::EMPTY_PATH | how, StatxFlags::SIZE);
+    async fn ask_until_kept(worker: &dyn Worker, node: u64) -> io::Result<u64> {
+        let began = now();
+        let file = worker.open(node, libc::O_PATH).await?;
         while began.elapsed() < PATIENCE {
-            let shown = size(AtFlags::STATX_FORCE_SYNC)?.stx_size;
-            let kept = size(AtFlags::STATX_DONT_SYNC)?.stx_size;
+            let shown = file.fresh_size().await?;
+            let kept = file.cached_size().await?;
             if kept <= shown {
                 return Ok(kept);
             }
@@ -71,7 +62,8 @@ impl KernelCache {
     /// Ends when the kernel's size has been no greater than the file's, or that has taken too long.
     pub async fn lower_size(&self, inode: InodeId) {
         let (lowerer, node) = (self.lowerer.clone(), self.node_of(inode));
-        let lowered = timeout(PATIENCE, blocking::start(move || lowerer.lower(node))).await;
+        let lowering = self.machine.start(async move |worker| lowerer.lower(worker, node).await);
+        let lowered = timeout(PATIENCE, lowering).await;
         match lowered.unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into())) {
             Ok(kept) => _ = self.existing(inode, |cached| cached.size.note_lowered(kept)),
             Err(error) => tracing::debug!(node, %error, "cannot lower the kernel's size"),

@@ -12,7 +12,7 @@ use glockworks_runtime::{now, sleep};
 
 use super::KernelCache;
 use super::callers::{Caller, Watch, waits_for_a_page};
-use crate::blocking;
+use crate::machine::Worker;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(1);
 
@@ -63,10 +63,14 @@ impl KernelCache {
         let mut watch = Watch::new(Caller { thread, inode, may_block: false }, began);
         while self.unseen(inode) == Some(imposed) {
             // Throwing pages away can make it wait for them.
-            let look =
-                move || (watch.has_run() && !waits_for_a_page(thread) && watch.has_run(), watch);
+            let look = async move |worker: &dyn Worker| {
+                let has_run = watch.has_run(worker).await
+                    && !waits_for_a_page(worker, thread).await
+                    && watch.has_run(worker).await;
+                (has_run, watch)
+            };
             let has_run;
-            (has_run, watch) = blocking::start(look).await;
+            (has_run, watch) = self.machine.start(look).await;
             if has_run {
                 self.note_receipt(thread, began);
                 break;

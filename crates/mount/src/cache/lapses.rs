@@ -78,7 +78,7 @@ impl KernelCache {
         self.record(directory, now(), |it| {
             it.metadata.lapses.push(Lapse { number, names, expiry })
         });
-        let _not_cached = self.device.invalidate_attributes(self.node_of(directory));
+        let _not_cached = self.machine.invalidate_attributes(self.node_of(directory));
     }
 
     /// For a name that this mount has changed. The old record would make it look wrong in a lapse.

@@ -16,7 +16,6 @@ use super::callers::{Caller, USUAL_RECEIPT};
 use super::changes::{Place, Unseen};
 use super::lapses::Lapse;
 use super::receipts::Answer;
-use crate::blocking;
 use crate::kernel::abi;
 
 /// The kernel rounds a timeout up to its clock's ticks, and honours it for one tick more.
@@ -228,7 +227,7 @@ impl KernelCache {
     pub fn attributes_changed(&self, inode: InodeId) {
         let given = self.existing(inode, |cached| cached.metadata.attributes).flatten();
         if given.is_some_and(|given| given.may_be_cached(now())) {
-            let _not_cached = self.device.invalidate_attributes(self.node_of(inode));
+            let _not_cached = self.machine.invalidate_attributes(self.node_of(inode));
         }
     }
 
@@ -246,7 +245,7 @@ impl KernelCache {
         let node = self.node_of(inode);
         // An inode that the kernel does not know may be on its way in, with these attributes.
         let arriving =
-            attributes.is_some() && self.device.invalidate_attributes(node) == Err(Errno::ENOENT);
+            attributes.is_some() && self.machine.invalidate_attributes(node) == Err(Errno::ENOENT);
         let (with_names, mut awaited): (Vec<_>, _) =
             awaited.into_iter().partition(|answer| answer.has_name_in(inode));
         if arriving {
@@ -268,7 +267,7 @@ impl KernelCache {
         self.start_recall(inode, async move {
             cache.see_in(awaited).await;
             if arriving {
-                let _not_cached = cache.device.invalidate_attributes(node);
+                let _not_cached = cache.machine.invalidate_attributes(node);
             }
             cache.expire_or_outlast(inode, names).await;
         })
@@ -305,11 +304,11 @@ impl KernelCache {
         directory: InodeId,
         names: Vec<Bytes>,
     ) -> impl Future<Output = ()> + use<> {
-        let (device, directory) = (self.device.clone(), self.node_of(directory));
+        let directory = self.node_of(directory);
         let flags = if self.kernel.get().expires_names { abi::ENTRY_EXPIRE_ONLY } else { 0 };
-        blocking::start(move || {
+        self.machine.start(async move |worker| {
             for name in names {
-                let _not_cached = device.invalidate_name(directory, &name, flags);
+                let _not_cached = worker.invalidate_name(directory, &name, flags).await;
             }
         })
     }

@@ -17,7 +17,6 @@ mod streams;
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::path::Path;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
@@ -28,8 +27,7 @@ use nix::errno::Errno;
 use rustc_hash::FxHashMap;
 
 use self::barrier::Barrier;
-pub use self::barrier::open_node;
-pub use self::callers::{Caller, Watch, read_about_thread};
+pub use self::callers::{Caller, Watch};
 pub use self::changes::Place;
 use self::excess::Lowerer;
 use self::familiarity::Familiarity;
@@ -41,8 +39,9 @@ use self::receipts::Receipts;
 use self::size::Size;
 pub use self::streams::Found;
 use self::streams::Streams;
+use crate::kernel::abi;
 use crate::kernel::handshake::Kernel;
-use crate::kernel::{Device, abi};
+use crate::machine::Machine;
 use crate::supervisor::Link;
 
 /// How long the record of an inode outlives its last use.
@@ -54,7 +53,7 @@ const LINGER: Duration = Duration::from_secs(4);
 /// which is bounded only by the machine's memory: timeouts and recalls bound this one.
 pub struct KernelCache {
     this: Weak<Self>,
-    pub device: Device,
+    pub machine: Rc<dyn Machine>,
     pub link: Link,
     pub kernel: Cell<Kernel>,
     pub root: Cell<InodeId>,
@@ -83,15 +82,15 @@ struct Cached {
 }
 
 impl KernelCache {
-    pub fn new(device: Device, link: Link, mount_point: &Path, stream_bytes: u64) -> Rc<Self> {
+    pub fn new(machine: Rc<dyn Machine>, link: Link, stream_bytes: u64) -> Rc<Self> {
         Rc::new_cyclic(|this| Self {
             this: Weak::clone(this),
-            device,
+            machine,
             link,
             kernel: Cell::default(),
             root: Cell::new(InodeId(abi::ROOT_NODE)),
-            barrier: Barrier::new(mount_point.into()),
-            lowerer: Lowerer::new(mount_point),
+            barrier: Barrier::default(),
+            lowerer: Lowerer::default(),
             receipts: Receipts::default(),
             streams: Streams::new(stream_bytes).into(),
             inodes: RefCell::default(),
@@ -112,7 +111,7 @@ impl KernelCache {
     /// The kernel has dropped this inode, though it may have looked it up again since.
     pub fn forgotten(&self, inode: InodeId) {
         if self.has_pages(inode)
-            && self.device.invalidate_attributes(self.node_of(inode)) == Err(Errno::ENOENT)
+            && self.machine.invalidate_attributes(self.node_of(inode)) == Err(Errno::ENOENT)
         {
             self.change_pages(inode, Pages::clear);
         }

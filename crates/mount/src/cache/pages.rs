@@ -19,7 +19,6 @@ use tokio::sync::oneshot;
 
 use super::callers::Sleeper;
 use super::{Cached, KernelCache};
-use crate::blocking;
 use crate::runs::{overlap, without};
 use crate::supervisor::Listing;
 
@@ -151,7 +150,8 @@ impl UnansweredRead {
         cache.change_pages(self.inode, |pages| {
             pages.sleepers.retain(|(_, sleeper)| sleeper.is_worth_waiting_for());
             if time - self.arrived >= DEAR || is_back_for_more && !writable {
-                pages.sleepers.extend(Sleeper::new(thread).map(|it| (self.pages.clone(), it)));
+                let sleeper = Sleeper::new(&*cache.machine, thread);
+                pages.sleepers.extend(sleeper.map(|it| (self.pages.clone(), it)));
             }
             let runs = if writable { &mut pages.writable } else { &mut pages.read_only };
             runs.insert(self.pages.clone());
@@ -306,14 +306,16 @@ impl KernelCache {
         let Piece { notification, pages, may_be_dirty, not_before, .. } = piece;
         let needs_barrier = may_be_dirty && !self.kernel.get().invalidation_awaits_writeback;
         let barrier = needs_barrier.then(|| self.barrier.clone());
-        let (device, node) = (self.device.clone(), self.node_of(inode));
-        let notified = blocking::start(move || {
-            sleepers.iter().for_each(|sleeper| sleeper.let_wake(MINIMUM_HOLD));
-            std::thread::sleep(not_before - now());
-            if device.invalidate_pages(node, pages.clone()).is_ok()
+        let node = self.node_of(inode);
+        let notified = self.machine.start(async move |worker| {
+            for sleeper in sleepers {
+                sleeper.let_wake(worker, MINIMUM_HOLD).await;
+            }
+            worker.sleep(not_before - now()).await;
+            if worker.invalidate_pages(node, pages.clone()).await.is_ok()
                 && let Some(barrier) = barrier
             {
-                barrier.await_writeback(node, pages);
+                barrier.await_writeback(worker, node, pages).await;
             }
         });
         let cache = self.shared();

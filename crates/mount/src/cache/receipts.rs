@@ -18,7 +18,6 @@ use rustc_hash::FxHashMap;
 use super::KernelCache;
 use super::callers::{Caller, Watch};
 use super::metadata::Given;
-use crate::blocking;
 
 /// Three of these, which a busy thread needs, are less than a straggler's delay.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
@@ -59,7 +58,7 @@ impl KernelCache {
         let answer = self.receipts.awaited.borrow_mut().remove(&thread);
         if let Some(late) = answer.filter(|answer| answer.watch.is_straggler()) {
             if let Some((inode, _)) = late.attributes {
-                let _not_cached = self.device.invalidate_attributes(self.node_of(inode));
+                let _not_cached = self.machine.invalidate_attributes(self.node_of(inode));
             }
             self.renew(&late);
         }
@@ -115,13 +114,22 @@ impl KernelCache {
     }
 
     /// Ends when each of `answers` has been taken in, or is guarded against.
-    pub(super) async fn see_in(&self, mut answers: Vec<Answer>) {
+    pub(super) async fn see_in(&self, answers: Vec<Answer>) {
         if !answers.is_empty() {
-            let stragglers = blocking::start(move || {
+            let stragglers = self.machine.start(async move |worker| {
                 // All are looked at first, so that their counts of ticks run side by side.
-                answers.retain_mut(|answer| !answer.watch.has_run());
-                answers.retain_mut(|answer| !answer.watch.wait(Watch::is_straggler));
-                answers
+                let (mut pending, mut stragglers) = (Vec::new(), Vec::new());
+                for mut answer in answers {
+                    if !answer.watch.has_run(worker).await {
+                        pending.push(answer);
+                    }
+                }
+                for mut answer in pending {
+                    if !answer.watch.wait(worker, Watch::is_straggler).await {
+                        stragglers.push(answer);
+                    }
+                }
+                stragglers
             });
             stragglers.await.into_iter().for_each(|answer| self.guard(answer));
         }
@@ -132,9 +140,9 @@ impl KernelCache {
         let directory = name.as_ref().map_or(watch.caller.inode, |(directory, ..)| *directory);
         let cache = self.shared();
         self.hold_walks(directory, async move {
-            blocking::start(move || watch.wait(|_| false)).await;
+            cache.machine.start(async move |worker| watch.wait(worker, |_| false).await).await;
             if let Some((inode, _)) = attributes {
-                let _not_cached = cache.device.invalidate_attributes(cache.node_of(inode));
+                let _not_cached = cache.machine.invalidate_attributes(cache.node_of(inode));
             }
             if let Some((_, name, given)) = name {
                 let names = FxHashMap::from_iter([(name, given.again(now()))]);
@@ -151,7 +159,7 @@ impl KernelCache {
         guards.retain(|_, guard| guard.peek().is_none());
         guards.insert(directory, guard.clone());
         spawn(guard);
-        let _not_cached = self.device.invalidate_attributes(self.node_of(directory));
+        let _not_cached = self.machine.invalidate_attributes(self.node_of(directory));
     }
 
     async fn review_quiet_callers(&self) {
@@ -164,8 +172,13 @@ impl KernelCache {
             if quiet.is_empty() {
                 continue;
             }
-            let look = |mut watch: Watch| (watch.has_run(), watch);
-            let seen = blocking::start(move || quiet.into_iter().map(look).collect::<Vec<_>>());
+            let seen = self.machine.start(async move |worker| {
+                let mut seen = Vec::new();
+                for mut watch in quiet {
+                    seen.push((watch.has_run(worker).await, watch));
+                }
+                seen
+            });
             for (has_run, watch) in seen.await {
                 let is_current = awaited
                     .borrow_mut()

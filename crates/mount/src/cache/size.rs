@@ -7,15 +7,16 @@
 //! And when it writes a page back, it clears whatever lies beyond its own size. If another node has
 //! put bytes there, they would read as zeros, and be overwritten with them at the next writeback.
 
-use std::sync::mpsc::{TryRecvError, channel};
 use std::time::Duration;
 
 use glockworks_fs::interface::InodeId;
 use glockworks_runtime::now;
+use tokio::sync::mpsc::error::TryRecvError;
+use tokio::sync::mpsc::unbounded_channel;
 
 use super::KernelCache;
 use super::callers::waits_for_a_page;
-use crate::blocking;
+use crate::machine::Worker;
 
 const LOOK_INTERVAL: Duration = Duration::from_micros(50);
 /// For a kernel that does not say what a thread is waiting for.
@@ -124,24 +125,26 @@ impl KernelCache {
         }
         let size = if file_ends_there { end } else { end.max(reported) };
         let will_last = !self.may_fall_below(inode, size);
-        let (device, node) = (self.device.clone(), self.node_of(inode));
-        let (running, runner) = channel();
+        let node = self.node_of(inode);
+        let (running, mut runner) = unbounded_channel();
         // It raises the size, and may then block on the very page that is waiting for it.
-        drop(blocking::start(move || {
-            let _awaited = running.send(nix::unistd::gettid().as_raw() as u32);
-            device.raise_size(node, size)
+        drop(self.machine.start(async move |worker| {
+            let _awaited = running.send(worker.thread());
+            worker.raise_size(node, size).await
         }));
-        blocking::start(move || {
-            let Ok(thread) = runner.recv() else { return };
-            for _ in 0..MOST_LOOKS {
-                if runner.try_recv() == Err(TryRecvError::Disconnected) || waits_for_a_page(thread)
-                {
-                    return;
+        self.machine
+            .start(async move |worker| {
+                let Some(thread) = runner.recv().await else { return };
+                for _ in 0..MOST_LOOKS {
+                    if runner.try_recv() == Err(TryRecvError::Disconnected)
+                        || waits_for_a_page(worker, thread).await
+                    {
+                        return;
+                    }
+                    worker.sleep(LOOK_INTERVAL).await;
                 }
-                std::thread::sleep(LOOK_INTERVAL);
-            }
-        })
-        .await;
+            })
+            .await;
         self.existing(inode, |cached| {
             cached.size.allow(size);
             let Size { reported, certain, .. } = &mut cached.size;
@@ -158,8 +161,9 @@ impl KernelCache {
         let Some(size) = behind.flatten() else { return };
         // Whoever was shown such a size waits, and then comes here too.
         let size = self.unseen_size(inode).map_or(size, |imposed| imposed.min(size));
-        let (device, node) = (self.device.clone(), self.node_of(inode));
-        if size > 0 && blocking::start(move || device.raise_size(node, size)).await.is_ok() {
+        let node = self.node_of(inode);
+        let raise = async move |worker: &dyn Worker| worker.raise_size(node, size).await;
+        if size > 0 && self.machine.start(raise).await.is_ok() {
             self.existing(inode, |cached| {
                 cached.size.allow(size);
                 cached.size.certain = Some(size.min(cached.size.reported));

@@ -19,7 +19,7 @@ use super::abi::{self, InvalidateEntry, InvalidateInode, OutHeader, Store, notif
 
 const BUFFER_BYTES: usize = abi::LARGEST_WRITE_BYTES + 4096;
 
-/// Notifications fail with `ENOENT` when the kernel has nothing of the kind cached.
+/// The traits in [`crate::machine`] say what each message does, and which can block.
 #[derive(Clone)]
 pub struct Device(Arc<OwnedFd>);
 
@@ -30,7 +30,6 @@ impl Device {
         Ok(OwnedFd::from(options.open("/dev/fuse")?).into())
     }
 
-    /// Never blocks. Fails if nobody waits for the reply any more.
     pub fn reply(&self, unique: u64, first: &[u8], second: &[u8]) -> Result<(), Errno> {
         self.send(unique, 0, [first, second, &[]])
     }
@@ -39,14 +38,11 @@ impl Device {
         let _nobody_waits = self.send(unique, -(error as i32), [&[]; 3]);
     }
 
-    /// Takes no lock that a waiting request can hold. The kernel also ignores the attributes in
-    /// replies to lookups and `stat`s of this inode that it has already sent.
     pub fn invalidate_attributes(&self, node: u64) -> Result<(), Errno> {
         let message = InvalidateInode { node, offset: -1, length: 0 };
         self.send(0, notification::INVALIDATE_INODE, [message.as_bytes(), &[], &[]])
     }
 
-    /// Blocks on each page that has an unanswered read, and until dirty pages are written back.
     pub fn invalidate_pages(&self, node: u64, pages: Range<u64>) -> Result<(), Errno> {
         let byte = |page: u64| page.saturating_mul(PAGE_BYTES).min(i64::MAX as u64) as i64;
         let offset = byte(pages.start);
@@ -54,16 +50,12 @@ impl Device {
         self.send(0, notification::INVALIDATE_INODE, [message.as_bytes(), &[], &[]])
     }
 
-    /// Blocks while any request that locks the directory is unanswered.
     pub fn invalidate_name(&self, directory: u64, name: &[u8], flags: u32) -> Result<(), Errno> {
         let message = InvalidateEntry { directory, name_length: name.len() as u32, flags };
         self.send(0, notification::INVALIDATE_ENTRY, [message.as_bytes(), name, &[0]])
     }
 
-    /// Makes the kernel believe that the file has at least `size` bytes, which is not zero.
-    /// Blocks while the last page has an unanswered read.
-    ///
-    /// Only a store does that unconditionally. We want no byte stored, so we offer one that
+    /// Only a store raises a size unconditionally. We want no byte stored, so we offer one that
     /// cannot be read: the kernel raises the size first, and then gives up on the page.
     #[expect(unsafe_code, reason = "no slice can point at unreadable memory")]
     pub fn raise_size(&self, node: u64, size: u64) -> Result<(), Errno> {
@@ -82,7 +74,6 @@ impl Device {
         }
     }
 
-    /// Has every request that was read but not answered sent again. Needs Linux 6.9.
     pub fn resend(&self) -> Result<(), Errno> {
         self.send(0, notification::RESEND, [&[]; 3])
     }

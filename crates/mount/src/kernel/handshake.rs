@@ -4,8 +4,9 @@ use glockworks_fs::interface::PAGE_BYTES;
 use nix::errno::Errno;
 use zerocopy::IntoBytes;
 
+use super::Request;
 use super::abi::{self, InitIn, InitOut, capability};
-use super::{Device, Request};
+use crate::machine::Machine;
 
 const WANTED: u64 = capability::ASYNC_READ
     | capability::POSIX_LOCKS
@@ -33,7 +34,7 @@ pub struct Kernel {
 }
 
 /// Answers the first request of a mount.
-pub fn answer(device: &Device, mut request: Request) -> Result<Kernel, Errno> {
+pub fn answer(machine: &dyn Machine, mut request: Request) -> Result<Kernel, Errno> {
     let init: InitIn = request.take()?;
     if request.header.opcode != abi::opcode::INIT || init.major != abi::MAJOR_VERSION {
         return Err(Errno::EPROTO);
@@ -57,7 +58,7 @@ pub fn answer(device: &Device, mut request: Request) -> Result<Kernel, Errno> {
         time_granularity: 1,
         ..InitOut::default()
     };
-    device.reply(request.header.unique, reply.as_bytes(), &[])?;
+    machine.reply(request.header.unique, reply.as_bytes(), &[])?;
     Ok(Kernel {
         maps_direct_handles: offered & capability::MAP_DIRECT_HANDLES != 0,
         expires_names: offered & capability::EXPIRE_ONLY != 0,

@@ -1,5 +1,7 @@
 //! A request that is owed exactly one reply.
 
+use std::rc::Rc;
+
 use bytes::Bytes;
 use glockworks_cluster::observer::Errand;
 use glockworks_fs::interface::{Error, InodeId};
@@ -7,14 +9,16 @@ use nix::errno::Errno;
 use zerocopy::{Immutable, IntoBytes};
 
 use crate::cache::Caller;
+use crate::kernel::Request;
 use crate::kernel::abi::{InHeader, opcode};
-use crate::kernel::{Device, Request};
+use crate::machine::Machine;
 
 /// Fails with `EIO` if it is dropped unanswered, as all are when the node is fenced.
 pub struct Call {
     pub request: Request,
     pub inode: InodeId,
-    device: Option<Device>,
+    pub machine: Rc<dyn Machine>,
+    is_owed: bool,
 }
 
 pub enum Failure {
@@ -38,8 +42,8 @@ impl From<Errno> for Failure {
 }
 
 impl Call {
-    pub fn new(request: Request, inode: InodeId, device: Device) -> Self {
-        Self { request, inode, device: Some(device) }
+    pub fn new(request: Request, inode: InodeId, machine: Rc<dyn Machine>) -> Self {
+        Self { request, inode, machine, is_owed: true }
     }
 
     pub fn thread(&self) -> u32 {
@@ -66,18 +70,18 @@ impl Call {
     /// Returns false if the caller has gone, or the supervisor has answered in our place.
     pub fn deliver(&mut self, first: &[u8], second: &[u8]) -> bool {
         let unique = self.request.header.unique;
-        self.device.take().is_some_and(|device| device.reply(unique, first, second).is_ok())
+        std::mem::take(&mut self.is_owed) && self.machine.reply(unique, first, second).is_ok()
     }
 
     pub fn fail(&mut self, error: Errno) {
-        if let Some(device) = self.device.take() {
-            device.fail(self.request.header.unique, error);
+        if std::mem::take(&mut self.is_owed) {
+            self.machine.fail(self.request.header.unique, error);
         }
     }
 
     /// Somebody else will reply.
     pub fn leave_unanswered(&mut self) {
-        self.device = None;
+        self.is_owed = false;
     }
 }
 

@@ -15,7 +15,6 @@ use glockworks_cluster::observer::Errand;
 use glockworks_fs::interface::{CALL_DEADLINE, Operations};
 use glockworks_runtime::{Instant, now, sleep, timeout_at};
 use nix::errno::Errno;
-use nix::time::ClockId;
 use nix::unistd::{SysconfVar, sysconf};
 use rustc_hash::FxBuildHasher;
 use slab::Slab;
@@ -23,9 +22,8 @@ use tokio::sync::Notify;
 
 use super::Session;
 use super::ages::{Ages, Sighting, State, Step};
-use crate::blocking;
-use crate::cache::read_about_thread;
 use crate::kernel::abi::opcode;
+use crate::machine::Worker;
 
 const TICK: Duration = Duration::from_millis(250);
 /// Ages are followed from when a request is found to be this old, until none has been for `CALM`.
@@ -151,12 +149,15 @@ impl<F: Operations> Session<F> {
         loop {
             sleep(ROLL_CALL_INTERVAL).await;
             let threads = self.deadlines.follow(|ages| ages.threads()).unwrap_or_default();
-            let (called, uptime) = (now(), ClockId::CLOCK_BOOTTIME.now().map(Duration::from));
-            let Ok(uptime) = uptime else { continue };
-            let look = move |thread| (thread, sight(thread, called, uptime));
-            let sightings = blocking::start(move || threads.into_iter().map(look).collect());
-            let sightings: Vec<_> = sightings.await;
-            for (thread, sighting) in sightings {
+            let (called, uptime) = (now(), self.cache.machine.uptime());
+            let sightings = self.cache.machine.start(async move |worker| {
+                let mut sightings = Vec::new();
+                for thread in threads {
+                    sightings.push((thread, sight(worker, thread, called, uptime).await));
+                }
+                sightings
+            });
+            for (thread, sighting) in sightings.await {
                 self.deadlines.follow(|ages| ages.sighted(thread, sighting, called));
             }
         }
@@ -164,9 +165,14 @@ impl<F: Operations> Session<F> {
 }
 
 /// Reads `/proc`, which can block. The machine had been up for `uptime` at `then`.
-fn sight(thread: u32, then: Instant, uptime: Duration) -> Option<Sighting> {
-    let text = |file| read_about_thread(thread, file);
-    let (stat, status) = (text("stat")?, text("status")?);
+async fn sight(
+    worker: &dyn Worker,
+    thread: u32,
+    then: Instant,
+    uptime: Duration,
+) -> Option<Sighting> {
+    let text = |file| worker.read_about_thread(thread, file);
+    let (stat, status) = (text("stat").await?, text("status").await?);
     let after_name = String::from_utf8_lossy(stat.rsplit(|&byte| byte == b')').next()?);
     let mut fields = after_name.split_ascii_whitespace();
     // A wait for our own answer is interruptible too. "0" is what shows if it has just woken.
@@ -176,7 +182,7 @@ fn sight(thread: u32, then: Instant, uptime: Duration) -> Option<Sighting> {
     };
     let state = match fields.next()? {
         "D" => State::Blocked,
-        "S" if text("wchan").is_some_and(is_elsewhere) => State::Resting,
+        "S" if text("wchan").await.is_some_and(is_elsewhere) => State::Resting,
         _ => State::Other,
     };
     let user_ticks = fields.nth(10)?.parse().ok()?;

@@ -96,7 +96,7 @@ impl<F: Operations> Session<F> {
             _ => {}
         }
         let inode = self.cache.inode_of(request.header.node);
-        let mut call = Call::new(request, inode, self.cache.device.clone());
+        let mut call = Call::new(request, inode, Rc::clone(&self.cache.machine));
         self.observer.note_call(code, inode.0);
         self.cache.heard_from(call.thread());
         let notice = self.truncates.borrow_mut().take_notice(call.thread());

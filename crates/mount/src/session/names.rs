@@ -118,7 +118,7 @@ impl<F: Operations> Session<F> {
     fn hide_if_too_early(&self, attributes: &Attributes) -> bool {
         let is_too_early = self.cache.may_fall_below(attributes.inode, attributes.size);
         if is_too_early {
-            let _is_cached = self.cache.device.invalidate_attributes(attributes.inode.0);
+            let _is_cached = self.cache.machine.invalidate_attributes(attributes.inode.0);
         }
         is_too_early
     }

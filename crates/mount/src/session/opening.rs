@@ -209,7 +209,7 @@ impl<F: Operations> Session<F> {
         match opcode {
             opcode::GETATTR => {
                 // This makes the kernel disregard the reply, except for the file's type.
-                let _not_cached = self.cache.device.invalidate_attributes(node);
+                let _not_cached = self.cache.machine.invalidate_attributes(node);
                 let mode = if node == abi::ROOT_NODE { libc::S_IFDIR } else { libc::S_IFREG };
                 let stat = Stat { mode, ..Stat::default() };
                 call.deliver(AttributesOut { stat, ..AttributesOut::default() }.as_bytes(), &[]);

@@ -8,7 +8,6 @@ use nix::errno::Errno;
 
 use super::Session;
 use super::call::{Call, Outcome};
-use crate::blocking;
 
 /// `CAP_CHOWN` and `CAP_FOWNER`.
 const STANDS_IN_FOR_OWNERS: u64 = 1 << 0 | 1 << 3;
@@ -17,14 +16,6 @@ fn needs_the_owner(changes: &AttributeChanges) -> bool {
     let sets_a_time =
         [changes.accessed, changes.modified].iter().any(|it| matches!(it, Some(NewTime::At(_))));
     sets_a_time || changes.permissions.or(changes.user).or(changes.group).is_some()
-}
-
-/// `None` for a thread that we cannot see. Can block.
-fn capabilities_of(thread: u32) -> Option<u64> {
-    let status = std::fs::read(format!("/proc/{thread}/status")).ok()?;
-    let status = String::from_utf8_lossy(&status);
-    let bits = status.lines().find_map(|line| line.strip_prefix("CapEff:"))?;
-    u64::from_str_radix(bits.trim(), 16).ok()
 }
 
 impl<F: Operations> Session<F> {
@@ -37,7 +28,7 @@ impl<F: Operations> Session<F> {
         if self.filesystem.attributes(call.inode).await?.value.user == user {
             return Ok(());
         }
-        match blocking::start(move || capabilities_of(thread)).await {
+        match call.machine.capabilities_of(thread) {
             Some(bits) if bits & STANDS_IN_FOR_OWNERS == 0 => Err(Errno::EPERM.into()),
             _ => Ok(()),
         }

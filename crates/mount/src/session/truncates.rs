@@ -20,7 +20,6 @@ use tokio::sync::{OwnedRwLockReadGuard, OwnedRwLockWriteGuard, RwLock};
 
 use super::Session;
 use super::call::Call;
-use crate::blocking;
 use crate::cache::{Caller, Watch};
 use crate::kernel::abi::{SetAttributesIn, change, opcode};
 
@@ -104,7 +103,11 @@ impl<F: Operations> Session<F> {
             let mut watch = Watch::new(Caller { thread, inode, may_block: false }, given);
             while stands() && given.elapsed() < NOTICE_PATIENCE {
                 let has_run;
-                (has_run, watch) = blocking::start(move || (watch.has_run(), watch)).await;
+                (has_run, watch) = session
+                    .cache
+                    .machine
+                    .start(async move |worker| (watch.has_run(worker).await, watch))
+                    .await;
                 // Its request may be on its way to us.
                 sleep(LOOK_INTERVAL).await;
                 if has_run {

@@ -4,13 +4,15 @@
 use std::fs::File;
 use std::io;
 use std::ops::Range;
+use std::rc::Rc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use memmap2::MmapRaw;
 use nix::sys::memfd::{MFdFlags, memfd_create};
-use nix::time::ClockId;
+
+use crate::machine::Machine;
 
 const LEASE_END: usize = 0;
 const COVERING: usize = 1;
@@ -26,7 +28,11 @@ const WORDS: usize = HEADER_WORDS + ROWS * ROW_WORDS;
 const WHOLE_FILE: u64 = u64::MAX;
 const WRITE_BACK: u64 = 1 << 63;
 
-pub struct Board(MmapRaw);
+pub struct Board {
+    memory: MmapRaw,
+    /// For its clock.
+    machine: Rc<dyn Machine>,
+}
 
 pub enum Row {
     /// The kernel may have any page of the file before `end`.
@@ -38,28 +44,29 @@ pub enum Row {
 }
 
 impl Board {
-    pub fn create() -> io::Result<(Self, File)> {
+    pub fn create(machine: Rc<dyn Machine>) -> io::Result<(Self, File)> {
         let file = File::from(memfd_create("glockworks-board", MFdFlags::MFD_CLOEXEC)?);
         file.set_len((WORDS * size_of::<u64>()) as u64)?;
-        Ok((Self::open(&file)?, file))
+        Ok((Self::open(&file, machine)?, file))
     }
 
-    pub fn open(file: &File) -> io::Result<Self> {
-        MmapRaw::map_raw(file).map(Self)
+    pub fn open(file: &File, machine: Rc<dyn Machine>) -> io::Result<Self> {
+        MmapRaw::map_raw(file).map(|memory| Self { memory, machine })
     }
 
     pub fn lease_left(&self) -> Duration {
-        Duration::from_nanos(self.words()[LEASE_END].load(SeqCst)).saturating_sub(machine_clock())
+        Duration::from_nanos(self.words()[LEASE_END].load(SeqCst))
+            .saturating_sub(self.machine.uptime())
     }
 
     /// Reads the clock first, so that a pause in between can only shorten the lease.
     pub fn publish_lease(&self, lease_left: impl FnOnce() -> Duration) {
-        let end = machine_clock() + lease_left();
+        let end = self.machine.uptime() + lease_left();
         self.words()[LEASE_END].store(end.as_nanos() as u64, SeqCst);
     }
 
     pub fn publish_oldest_call(&self, age: Option<Duration>) {
-        let began = age.map(|age| machine_clock().saturating_sub(age)).unwrap_or_default();
+        let began = age.map(|age| self.machine.uptime().saturating_sub(age)).unwrap_or_default();
         self.words()[OLDEST_CALL].store(began.as_nanos() as u64, SeqCst);
     }
 
@@ -67,7 +74,7 @@ impl Board {
     pub fn age_of_oldest_call(&self) -> Duration {
         match self.words()[OLDEST_CALL].load(SeqCst) {
             0 => Duration::ZERO,
-            began => machine_clock().saturating_sub(Duration::from_nanos(began)),
+            began => self.machine.uptime().saturating_sub(Duration::from_nanos(began)),
         }
     }
 
@@ -124,10 +131,6 @@ impl Board {
     fn words(&self) -> &[AtomicU64] {
         // SAFETY: the mapping is page-aligned and lives as long as `self`; its file is never
         // resized, and both processes touch it only through these atomics.
-        unsafe { std::slice::from_raw_parts(self.0.as_ptr().cast(), self.0.len() / 8) }
+        unsafe { std::slice::from_raw_parts(self.memory.as_ptr().cast(), self.memory.len() / 8) }
     }
-}
-
-fn machine_clock() -> Duration {
-    ClockId::CLOCK_BOOTTIME.now().expect("Linux always has this clock").into()
 }

@@ -1,5 +1,6 @@
 //! The supervisor standing in for a daemon that has no lease.
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,14 +10,15 @@ use rustc_hash::FxHashSet;
 use super::board::Board;
 use super::channel::Report;
 use super::purge::Purge;
+use crate::kernel::Request;
 use crate::kernel::abi::{self, SetAttributesIn, TransferIn, opcode};
-use crate::kernel::{Device, Request};
+use crate::machine::Machine;
 
 /// How long a truncate may hold up the writeback, and so the purge, of its file.
 const TRUNCATE_PATIENCE: Duration = Duration::from_millis(100);
 
 pub struct Cover {
-    device: Device,
+    machine: Rc<dyn Machine>,
     pub purge: Purge,
     held: Vec<Request>,
     kept: Vec<Request>,
@@ -27,11 +29,11 @@ pub struct Cover {
 }
 
 impl Cover {
-    pub fn begin(device: Device, board: &Board) -> Self {
+    pub fn begin(machine: Rc<dyn Machine>, board: &Board) -> Self {
         board.set_covering(true);
-        let purge = Purge::new(device.clone(), board);
+        let purge = Purge::new(machine.clone(), board);
         Self {
-            device,
+            machine,
             purge,
             held: Vec::new(),
             kept: Vec::new(),
@@ -41,7 +43,7 @@ impl Cover {
     }
 
     pub fn purge_afresh(&mut self, board: &Board) {
-        self.purge = Purge::new(self.device.clone(), board);
+        self.purge = Purge::new(self.machine.clone(), board);
         for request in &self.held {
             if let Some(pages) = request.pages_to_fill() {
                 self.purge.read_arrived(request.header.node, pages);
@@ -68,7 +70,7 @@ impl Cover {
                 self.held.push(request);
             }
             (_, Some(error)) => {
-                self.device.fail(unique, error);
+                self.machine.fail(unique, error);
                 // Nobody retries a close, and few an unlock, so they must still take effect.
                 if request.drops_locks() && self.unlocks.insert((node, request.body.clone())) {
                     self.held.push(request);
@@ -86,7 +88,7 @@ impl Cover {
                 && self.purge.is_stuck_on(request.header.node, TRUNCATE_PATIENCE)
         };
         for request in self.held.extract_if(.., in_the_way) {
-            self.device.fail(request.header.unique, Errno::EIO);
+            self.machine.fail(request.header.unique, Errno::EIO);
         }
     }
 
@@ -98,7 +100,7 @@ impl Cover {
     pub fn refuse(&mut self, error: Errno) {
         self.refusal = Some(error);
         // Resending renames the requests, which makes the daemon's late replies miss.
-        if self.device.resend().is_ok() {
+        if self.machine.resend().is_ok() {
             self.held.clear();
         }
         for request in std::mem::take(&mut self.held) {

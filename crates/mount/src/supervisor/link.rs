@@ -13,11 +13,12 @@ use std::time::Duration;
 use glockworks_runtime::spawn;
 use slab::Slab;
 use tokio::sync::Notify;
-use tokio::sync::mpsc::UnboundedSender;
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 
 use super::board::{Board, Row};
 use super::channel::{self, Order, Report};
 use crate::kernel::{Device, Request};
+use crate::machine::Machine;
 
 #[derive(Clone)]
 pub struct Link(Rc<State>);
@@ -38,10 +39,18 @@ struct State {
 
 impl Link {
     /// The other end of `socket` is the supervisor's standard input.
-    pub fn new(device: &Device, socket: UnixStream) -> io::Result<Self> {
-        let (board, file) = Board::create()?;
+    pub fn new(machine: Rc<dyn Machine>, device: &Device, socket: UnixStream) -> io::Result<Self> {
+        let (board, file) = Board::create(machine)?;
         channel::send_descriptors(&socket, [device.as_raw_fd(), file.as_raw_fd()])?;
-        let (orders, mut reports) = channel::open(socket)?;
+        let (orders, reports) = channel::open(socket)?;
+        Ok(Self::over(board, orders, reports))
+    }
+
+    pub(super) fn over(
+        board: Board,
+        orders: UnboundedSender<Order>,
+        mut reports: UnboundedReceiver<Report>,
+    ) -> Self {
         let link = Self(Rc::new(State {
             board,
             rows: RefCell::default(),
@@ -75,7 +84,7 @@ impl Link {
             state.gone.set(true);
             state.changed.notify_waiters();
         });
-        Ok(link)
+        link
     }
 
     /// Serve nothing until this ends: a daemon that froze before the order had left would have no cover.

@@ -19,8 +19,10 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
+use std::rc::Rc;
 use std::time::Duration;
 
+use futures::StreamExt;
 use glockworks_fs::interface::CALL_DEADLINE;
 use glockworks_runtime::{block_on, now, sleep, sleep_until, timeout};
 use nix::errno::Errno;
@@ -34,7 +36,8 @@ use self::channel::{Order, Report};
 use self::cover::Cover;
 pub use self::link::{Link, Listing};
 use crate::MountError;
-use crate::kernel::{Device, Reader, Request, mount_table};
+use crate::kernel::{Request, mount_table};
+use crate::machine::{Linux, Machine, Requests};
 
 /// Covering begins when this much of the lease is left.
 pub const LEASE_MARGIN: Duration = Duration::from_millis(250);
@@ -82,8 +85,9 @@ async fn supervise_over(socket: UnixStream, died: impl Future<Output = ()>) -> i
     let [device, board] = channel::receive_descriptors(&socket)?;
     let (reports, mut orders) = channel::open(socket)?;
     let Some(Order::Watch { mount_point, connection }) = orders.recv().await else { return Ok(()) };
-    let board = Board::open(&board.into())?;
-    let mut supervisor = Supervisor { device: device.into(), board, orders, reports };
+    let machine: Rc<dyn Machine> = Rc::new(Linux::new(device.into(), &mount_point));
+    let board = Board::open(&board.into(), Rc::clone(&machine))?;
+    let mut supervisor = Supervisor { machine, board, orders, reports };
     supervisor.report(Report::Watching);
     tokio::select! {
         biased;
@@ -96,7 +100,7 @@ async fn supervise_over(socket: UnixStream, died: impl Future<Output = ()>) -> i
 }
 
 struct Supervisor {
-    device: Device,
+    machine: Rc<dyn Machine>,
     board: Board,
     orders: UnboundedReceiver<Order>,
     reports: UnboundedSender<Report>,
@@ -126,8 +130,8 @@ impl Supervisor {
     /// Ends when the daemon has its mount back, or has gone.
     async fn cover(&mut self, mut order: Option<Order>) -> io::Result<()> {
         tracing::warn!("the node has no lease; emptying the kernel's cache and holding calls");
-        let mut cover = Cover::begin(self.device.clone(), &self.board);
-        let mut reader = Some(Reader::new(self.device.clone()));
+        let mut cover = Cover::begin(self.machine.clone(), &self.board);
+        let mut reader = Some(self.machine.requests());
         let time_left = CALL_DEADLINE.saturating_sub(self.board.age_of_oldest_call());
         let refuse_at = now() + LONGEST_HOLD.min(time_left);
         let mut purges_owed = 0;
@@ -170,8 +174,8 @@ impl Supervisor {
     }
 
     async fn purge_for_the_last_time(&self) {
-        let mut cover = Cover::begin(self.device.clone(), &self.board);
-        let mut reader = Some(Reader::new(self.device.clone()));
+        let mut cover = Cover::begin(self.machine.clone(), &self.board);
+        let mut reader = Some(self.machine.requests());
         cover.refuse(Errno::ENOTCONN);
         while !cover.purge.is_done() {
             tokio::select! {
@@ -188,9 +192,9 @@ impl Supervisor {
 }
 
 /// Never ends once the file system is unmounted.
-async fn next_request(reader: &mut Option<Reader>) -> Request {
+async fn next_request(reader: &mut Option<Requests>) -> Request {
     if let Some(open) = reader
-        && let Ok(request) = open.next().await
+        && let Some(Ok(request)) = open.next().await
     {
         return request;
     }

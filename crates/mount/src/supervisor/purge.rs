@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
@@ -16,9 +17,8 @@ use rustc_hash::FxHashMap;
 use zerocopy::IntoBytes;
 
 use super::board::{Board, Row};
-use crate::blocking;
-use crate::kernel::Device;
 use crate::kernel::abi::LengthOut;
+use crate::machine::Machine;
 use crate::runs::{overlap, without};
 
 const PATIENCE: Duration = Duration::from_millis(20);
@@ -31,7 +31,7 @@ const MOST_TO_DIVIDE: usize = 128;
 const MOST_IN_ALL: usize = 512;
 
 pub struct Purge {
-    device: Device,
+    machine: Rc<dyn Machine>,
     reads: FxHashMap<u64, Vec<Range<u64>>>,
     waiting: VecDeque<(u64, Range<u64>)>,
     running: Vec<Piece>,
@@ -48,9 +48,9 @@ struct Piece {
 }
 
 impl Purge {
-    pub fn new(device: Device, board: &Board) -> Self {
+    pub fn new(machine: Rc<dyn Machine>, board: &Board) -> Self {
         let mut purge = Self {
-            device,
+            machine,
             reads: FxHashMap::default(),
             waiting: VecDeque::new(),
             running: Vec::new(),
@@ -86,7 +86,7 @@ impl Purge {
     pub fn acknowledge(&mut self, node: u64, unique: u64, length: u32) -> bool {
         let now = now();
         self.running.iter_mut().filter(|piece| piece.node == node).for_each(|it| it.moved = now);
-        self.device.reply(unique, LengthOut { length, padding: 0 }.as_bytes(), &[]).is_ok()
+        self.machine.reply(unique, LengthOut { length, padding: 0 }.as_bytes(), &[]).is_ok()
     }
 
     /// Makes some progress. Cancel-safe.
@@ -118,10 +118,11 @@ impl Purge {
     }
 
     fn notify(&mut self, node: u64, pages: Range<u64>, moved: Instant) {
-        let (number, device) = (self.next_number, self.device.clone());
+        let number = self.next_number;
         self.next_number += 1;
         self.running.push(Piece { number, node, pages: pages.clone(), moved });
-        let notified = blocking::start(move || device.invalidate_pages(node, pages));
+        let notified =
+            self.machine.start(async move |worker| worker.invalidate_pages(node, pages).await);
         self.returns.push(notified.map(move |_| number).boxed_local());
     }
 }

@@ -1,0 +1,166 @@
+//! The real machine: `/dev/fuse`, `/proc`, threads, and calls through our own mount.
+
+use std::fs::{File, read_link};
+use std::io;
+use std::ops::Range;
+use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use glockworks_fs::interface::PAGE_BYTES;
+use nix::errno::Errno;
+use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
+use nix::sys::sendfile::sendfile;
+use nix::time::ClockId;
+use rustix::fs::{AtFlags, StatxFlags, statx};
+use rustix::thread::{Pid, capabilities};
+
+use super::{Blocking, Job, Machine, OwnFile, Requests, Worker, blocking};
+use crate::kernel::{Device, Reader};
+
+#[derive(Clone)]
+pub struct Linux {
+    device: Device,
+    mount_point: Arc<Path>,
+}
+
+impl Linux {
+    pub fn new(device: Device, mount_point: &Path) -> Self {
+        Self { device, mount_point: mount_point.into() }
+    }
+}
+
+impl Machine for Linux {
+    fn requests(&self) -> Requests {
+        let next = async |mut reader: Reader| Some((reader.next().await, reader));
+        futures::stream::unfold(Reader::new(self.device.clone()), next).boxed_local()
+    }
+
+    fn reply(&self, unique: u64, first: &[u8], second: &[u8]) -> Result<(), Errno> {
+        self.device.reply(unique, first, second)
+    }
+
+    fn fail(&self, unique: u64, error: Errno) {
+        self.device.fail(unique, error);
+    }
+
+    fn invalidate_attributes(&self, node: u64) -> Result<(), Errno> {
+        self.device.invalidate_attributes(node)
+    }
+
+    fn resend(&self) -> Result<(), Errno> {
+        self.device.resend()
+    }
+
+    /// This file of `/proc` takes no lock, and so cannot block.
+    fn turns_of(&self, thread: u32) -> Option<u64> {
+        let figures = read_about_thread(thread, "schedstat")?;
+        std::str::from_utf8(&figures).ok()?.split_ascii_whitespace().nth(2)?.parse().ok()
+    }
+
+    fn capabilities_of(&self, thread: u32) -> Option<u64> {
+        Some(capabilities(Some(Pid::from_raw(thread as i32)?)).ok()?.effective.bits())
+    }
+
+    fn uptime(&self) -> Duration {
+        ClockId::CLOCK_BOOTTIME.now().expect("Linux always has this clock").into()
+    }
+
+    fn start_job(&self, job: Job) {
+        let worker = self.clone();
+        drop(blocking::start(move || futures::executor::block_on(job(&worker))));
+    }
+}
+
+impl Worker for Linux {
+    fn thread(&self) -> u32 {
+        nix::unistd::gettid().as_raw() as u32
+    }
+
+    fn sleep(&self, duration: Duration) -> Blocking<'_, ()> {
+        Box::pin(async move { std::thread::sleep(duration) })
+    }
+
+    fn invalidate_pages(&self, node: u64, pages: Range<u64>) -> Blocking<'_, Result<(), Errno>> {
+        Box::pin(async move { self.device.invalidate_pages(node, pages) })
+    }
+
+    fn invalidate_name<'a>(
+        &'a self,
+        directory: u64,
+        name: &'a [u8],
+        flags: u32,
+    ) -> Blocking<'a, Result<(), Errno>> {
+        Box::pin(async move { self.device.invalidate_name(directory, name, flags) })
+    }
+
+    fn raise_size(&self, node: u64, size: u64) -> Blocking<'_, Result<(), Errno>> {
+        Box::pin(async move { self.device.raise_size(node, size) })
+    }
+
+    fn read_about_thread(&self, thread: u32, file: &'static str) -> Blocking<'_, Option<Vec<u8>>> {
+        Box::pin(async move { read_about_thread(thread, file) })
+    }
+
+    fn is_in_our_user_namespace(&self, thread: u32) -> Blocking<'_, bool> {
+        Box::pin(async move {
+            let theirs = read_link(format!("/proc/{thread}/ns/user"));
+            theirs.is_ok_and(|theirs| read_link("/proc/self/ns/user").is_ok_and(|it| it == theirs))
+        })
+    }
+
+    fn open(&self, node: u64, flags: i32) -> Blocking<'_, io::Result<Box<dyn OwnFile>>> {
+        Box::pin(async move {
+            let file = open_node(&File::open(&self.mount_point)?, node, flags)?;
+            Ok(Box::new(file) as Box<dyn OwnFile>)
+        })
+    }
+}
+
+impl OwnFile for OwnedFd {
+    fn fresh_size(&self) -> Blocking<'_, io::Result<u64>> {
+        Box::pin(async { size_of_file(self, AtFlags::STATX_FORCE_SYNC) })
+    }
+
+    fn cached_size(&self) -> Blocking<'_, io::Result<u64>> {
+        Box::pin(async { size_of_file(self, AtFlags::STATX_DONT_SYNC) })
+    }
+
+    fn touch_pages(&self, pages: Range<u64>) -> Blocking<'_, io::Result<()>> {
+        Box::pin(async move {
+            posix_fadvise(self, 0, 0, PosixFadviseAdvice::POSIX_FADV_RANDOM)?;
+            let sink = File::options().write(true).open("/dev/null")?;
+            for page in pages {
+                // Unlike `read`, this asks for no attributes.
+                if sendfile(&sink, self, Some(&mut ((page * PAGE_BYTES) as i64)), 1) == Ok(0) {
+                    break;
+                }
+            }
+            Ok(())
+        })
+    }
+}
+
+fn size_of_file(file: &OwnedFd, how: AtFlags) -> io::Result<u64> {
+    Ok(statx(file, "", AtFlags::EMPTY_PATH | how, StatxFlags::SIZE)?.stx_size)
+}
+
+fn read_about_thread(thread: u32, file: &str) -> Option<Vec<u8>> {
+    std::fs::read(format!("/proc/{thread}/task/{thread}/{file}")).ok()
+}
+
+/// Opens an inode that the kernel has cached, with no need for a name.
+#[expect(unsafe_code, reason = "there is no safe wrapper for this call")]
+pub fn open_node(mount: &File, node: u64, flags: i32) -> io::Result<OwnedFd> {
+    // A `file_handle`: its length, FUSE's type, then the node's two halves and its generation.
+    let handle: [u32; 5] = [12, 0x81, (node >> 32) as u32, node as u32, 0];
+    let flags = flags | libc::O_CLOEXEC;
+    // SAFETY: the kernel only reads `handle`, and no more of it than its first field says.
+    let descriptor = Errno::result(unsafe {
+        libc::syscall(libc::SYS_open_by_handle_at, mount.as_raw_fd(), handle.as_ptr(), flags)
+    })?;
+    // SAFETY: the descriptor is new, so nothing else owns it.
+    Ok(unsafe { OwnedFd::from_raw_fd(descriptor as i32) })
+}

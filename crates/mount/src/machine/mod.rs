@@ -1,0 +1,120 @@
+//! Everything that the mount does to the world outside its process.
+//!
+//! The session, the cache and the supervisor reach the kernel only through these traits, so the
+//! simulator can run them over a model of it. [`Machine`] has what never blocks, and is for the
+//! node's one thread. [`Worker`] has what can block, and only a job on another thread is given one.
+
+pub mod blocking;
+mod linux;
+
+use std::io;
+use std::ops::Range;
+use std::time::Duration;
+
+use futures::future::LocalBoxFuture;
+use futures::stream::LocalBoxStream;
+use nix::errno::Errno;
+use tokio::sync::oneshot;
+
+pub use self::linux::{Linux, open_node};
+use crate::kernel::Request;
+
+/// On Linux this blocks its thread when it is polled. In the simulator it waits on the seeded clock.
+pub type Blocking<'a, T> = LocalBoxFuture<'a, T>;
+
+pub type Job = Box<dyn for<'a> FnOnce(&'a dyn Worker) -> Blocking<'a, ()> + Send>;
+
+/// Yields `ENODEV` once the file system is unmounted.
+pub type Requests = LocalBoxStream<'static, Result<Request, Errno>>;
+
+/// Notifications fail with `ENOENT` when the kernel has nothing of the kind cached.
+pub trait Machine {
+    /// Call only once the file system is mounted.
+    fn requests(&self) -> Requests;
+
+    /// Fails if nobody waits for the reply any more.
+    fn reply(&self, unique: u64, first: &[u8], second: &[u8]) -> Result<(), Errno>;
+
+    fn fail(&self, unique: u64, error: Errno);
+
+    /// Takes no lock that a waiting request can hold. The kernel also ignores the attributes in
+    /// replies to lookups and `stat`s of this inode that it has already sent.
+    fn invalidate_attributes(&self, node: u64) -> Result<(), Errno>;
+
+    /// Has every request that was read but not answered sent again. Needs Linux 6.9.
+    fn resend(&self) -> Result<(), Errno>;
+
+    /// How often the thread has been given a processor.
+    fn turns_of(&self, thread: u32) -> Option<u64>;
+
+    /// The thread's effective capabilities in its own user namespace, a bit for each.
+    fn capabilities_of(&self, thread: u32) -> Option<u64>;
+
+    /// The time since boot, which all processes share.
+    fn uptime(&self) -> Duration;
+
+    /// Runs `job` to its end on another thread. Callers use `start`.
+    fn start_job(&self, job: Job);
+}
+
+impl dyn Machine {
+    /// Starts `work` at once, on another thread. It goes on even if the future is dropped.
+    ///
+    /// The work may await its [`Worker`] and channels, but no timer or task of the runtime.
+    pub fn start<T, W>(&self, work: W) -> impl Future<Output = T> + use<T, W>
+    where
+        T: Send + 'static,
+        W: AsyncFnOnce(&dyn Worker) -> T + Send + 'static,
+    {
+        let (done, outcome) = oneshot::channel();
+        self.start_job(Box::new(move |worker| {
+            Box::pin(async move { drop(done.send(work(worker).await)) })
+        }));
+        async { outcome.await.expect("a job is only dropped by a panic") }
+    }
+}
+
+/// The thread that runs a job.
+pub trait Worker {
+    /// Its number, as requests and `/proc` give it.
+    fn thread(&self) -> u32;
+
+    fn sleep(&self, duration: Duration) -> Blocking<'_, ()>;
+
+    /// Blocks on each page that has an unanswered read, and until dirty pages are written back.
+    fn invalidate_pages(&self, node: u64, pages: Range<u64>) -> Blocking<'_, Result<(), Errno>>;
+
+    /// Blocks while any request that locks the directory is unanswered.
+    fn invalidate_name<'a>(
+        &'a self,
+        directory: u64,
+        name: &'a [u8],
+        flags: u32,
+    ) -> Blocking<'a, Result<(), Errno>>;
+
+    /// Makes the kernel believe that the file has at least `size` bytes, which is not zero.
+    /// Blocks while the last page has an unanswered read.
+    fn raise_size(&self, node: u64, size: u64) -> Blocking<'_, Result<(), Errno>>;
+
+    /// One of the thread's files in `/proc`, such as `stat`. `None` if it has ended.
+    fn read_about_thread(&self, thread: u32, file: &'static str) -> Blocking<'_, Option<Vec<u8>>>;
+
+    fn is_in_our_user_namespace(&self, thread: u32) -> Blocking<'_, bool>;
+
+    /// Opens an inode that the kernel has cached, through our own mount and with no need for a
+    /// name. The requests that this causes come to the session, from [`Self::thread`].
+    fn open(&self, node: u64, flags: i32) -> Blocking<'_, io::Result<Box<dyn OwnFile>>>;
+}
+
+/// A file that a [`Worker`] has opened through our own mount.
+pub trait OwnFile {
+    /// The size that `stat` shows when it is forced to ask us.
+    fn fresh_size(&self) -> Blocking<'_, io::Result<u64>>;
+
+    /// The size that the kernel has, which costs no request.
+    fn cached_size(&self) -> Blocking<'_, io::Result<u64>>;
+
+    /// Reads each page that lies within the kernel's size into the page cache, one at a time and
+    /// without asking for attributes. It goes on past reads that fail.
+    fn touch_pages(&self, pages: Range<u64>) -> Blocking<'_, io::Result<()>>;
+}
