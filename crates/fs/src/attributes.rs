@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use bytes::Bytes;
-use glockworks_cluster::Mode;
+use glockworks_cluster::{Kind, Mode};
 use glockworks_format::{
     BLOCK_BYTES, FileType, Inode, NAME_BYTES_MAX, Time, extended_attributes, inline,
 };
@@ -15,11 +15,14 @@ use crate::interface::{
     AttributeChanges, Attributes, Cacheable, Error, ExtendedAttributeMode, InodeId, NewTime,
     Timestamp,
 };
-use crate::locking::InodeState;
+use crate::locking::{InodeState, lock_of};
 use crate::names::require_sure;
 use crate::node::Node;
 use crate::setback::{Attempt, Setback};
 use crate::storage::{Step, Transaction, View};
+
+/// The longest list of names that `listxattr` can return.
+const NAME_LIST_BYTES_MAX: usize = 64 << 10;
 
 pub(crate) fn now() -> Time {
     let now = wall_clock();
@@ -120,10 +123,21 @@ pub(crate) fn extended(reading: &mut Transaction, inode: InodeId, name: &[u8]) -
     Ok(value.ok_or(Error::NoSuchAttribute)?.into())
 }
 
-pub(crate) fn extended_names(reading: &mut Transaction, inode: InodeId) -> Step<Vec<Bytes>> {
+/// The names in one stretch from `position`, and where the next stretch starts.
+pub(crate) fn extended_names(
+    reading: &mut Transaction,
+    inode: InodeId,
+    position: u64,
+) -> Step<(Vec<Bytes>, Option<u64>)> {
     reading.inode(inode)?;
-    let names = extended_attributes::list(reading, reading.tree(inode))?;
-    Ok(names.into_iter().map(Bytes::from).collect())
+    let (tree, mut names, mut next) = (reading.tree(inode), Vec::new(), None);
+    let has_ended = reading.stretch(|blocks| {
+        extended_attributes::scan(blocks, tree, position, |name, following| {
+            names.push(Bytes::copy_from_slice(name));
+            next = following;
+        })
+    })?;
+    Ok((names, next.filter(|_| !has_ended)))
 }
 
 impl Node {
@@ -179,6 +193,8 @@ impl Node {
             if let Some(attributes) = done.await? {
                 return Ok(self.cacheable(&access.state, attributes));
             }
+            // Nobody may see a truncate half done, so the lock stays. Each step frees extents.
+            self.member.note_progress(lock_of(Kind::Inode, inode), self.next_number());
         }
     }
 
@@ -189,6 +205,25 @@ impl Node {
             _ => Err(Error::Invalid.into()),
         })
         .await
+    }
+
+    /// Stops early if there are more than Linux can list, since the caller will refuse them anyway.
+    pub(crate) async fn extended_attribute_names(
+        self: &Rc<Self>,
+        inode: InodeId,
+    ) -> Attempt<Vec<Bytes>> {
+        let (mut names, mut listed_bytes, mut next) = (Vec::new(), 0, Some(0));
+        while let Some(position) = next.filter(|_| listed_bytes <= NAME_LIST_BYTES_MAX) {
+            let held = self.lock(inode, Mode::Shared).await?;
+            let (work, found) = (Work::ExtendedAttributeNames { position }, names.len());
+            let (more, following) = answer!(Names, self.perform(&held, work).await?);
+            names.extend(more);
+            // Ordinary users are not shown trusted names, so those must not crowd out the rest.
+            let shown = names[found..].iter().filter(|name| !name.starts_with(b"trusted."));
+            listed_bytes += shown.map(|name| name.len() + 1).sum::<usize>();
+            next = following;
+        }
+        Ok(names)
     }
 
     /// Sets an extended attribute, or with no `value` removes it.

@@ -313,7 +313,7 @@ impl Operations for Filesystem {
     }
 
     async fn extended_attribute_names(&self, inode: InodeId) -> Result<Vec<Bytes>> {
-        Ok(answer!(Names, self.ask(inode, || Work::ExtendedAttributeNames).await?))
+        call!(self.extended_attribute_names(inode))
     }
 
     async fn set_extended_attribute(

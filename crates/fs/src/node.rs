@@ -178,8 +178,9 @@ impl Node {
     ) -> Attempt<T> {
         // A group that was fetched stays until it has been used, however many others want it.
         let mut group = None;
-        let mut scraps = 0;
+        let (mut scraps, mut fetched) = (0, self.storage.nothing_fetched());
         loop {
+            self.storage.share_the_thread().await;
             if changes {
                 self.storage.admit().await?;
             }
@@ -189,7 +190,10 @@ impl Node {
                 Err(Stop::Wants(want)) => want,
             };
             match want {
-                Want::Block(place) => self.load(place).await?,
+                Want::Block(place) => {
+                    fetched.add(place)?;
+                    self.load(place).await?;
+                }
                 Want::Edge { inode, block } => self.storage.load_edge(inode, block).await?,
                 Want::Commit(inode) => self.storage.commit(Owner::Inode(inode)).await?,
                 Want::Group(number) => {

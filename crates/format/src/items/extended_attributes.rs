@@ -120,14 +120,33 @@ pub fn remove<B: BlocksMut>(blocks: &mut B, tree: Tree, name: &[u8]) -> Result<b
     Ok(true)
 }
 
-/// The names, in no useful order.
+/// Shows `visit` each name from `position` on, in no useful order, with the position that follows
+/// it. The first position is zero. Blocks that hold nothing but values are not read.
+pub fn scan<B: Blocks>(
+    blocks: &mut B,
+    tree: Tree,
+    position: u64,
+    mut visit: impl FnMut(&[u8], Option<u64>),
+) -> Result<(), B::Error> {
+    let mut resume_at = Some(position);
+    while let Some(from) = resume_at.take() {
+        tree.scan(blocks, ItemKind::ExtendedAttribute.key(from), |number, chunk| {
+            let next = (number | CHUNK_MASK).checked_add(1);
+            let head = Head::decode(chunk).filter(|_| number & CHUNK_MASK == 0);
+            head.iter().for_each(|head| visit(head.name, next));
+            if head.is_some_and(|head| head.stored_bytes <= CHUNK_BYTES) {
+                return ControlFlow::Continue(());
+            }
+            resume_at = next;
+            ControlFlow::Break(())
+        })?;
+    }
+    Ok(())
+}
+
+/// All the names at once, for a caller that holds no lock.
 pub fn list<B: Blocks>(blocks: &mut B, tree: Tree) -> Result<Vec<Vec<u8>>, B::Error> {
     let mut names = Vec::new();
-    tree.scan(blocks, ItemKind::ExtendedAttribute.key(0), |number, chunk| {
-        if number & CHUNK_MASK == 0 {
-            names.extend(Head::decode(chunk).map(|head| head.name.to_vec()));
-        }
-        ControlFlow::Continue(())
-    })?;
+    scan(blocks, tree, 0, |name, _| names.push(name.to_vec()))?;
     Ok(names)
 }

@@ -10,6 +10,7 @@ mod contents;
 mod fill;
 mod open;
 mod read;
+mod seek;
 mod shape;
 mod straddles;
 mod write;

@@ -1,6 +1,6 @@
 //! Reading: find where the bytes are, then fetch them all at once.
 
-use std::ops::{ControlFlow, Range};
+use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::{Bytes, BytesMut};
@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{pages_of, regular_file};
 use crate::hosting::{Deferred, Site, Work, answer};
-use crate::interface::{Error, InodeId, PAGE_BYTES, Result, Seek};
-use crate::locking::{ALL_PAGES, InodeState};
+use crate::interface::{InodeId, PAGE_BYTES, Result};
+use crate::locking::InodeState;
 use crate::node::Node;
 use crate::setback::Attempt;
 use crate::storage::{Owner, Step, Transaction, View};
@@ -147,49 +147,6 @@ impl Node {
         let _pages =
             self.lock_pages(&held, pages_of(offset, length as usize), Mode::Shared).await?;
         self.read_locked(&held, offset, length.into()).await
-    }
-
-    pub(crate) async fn seek(
-        self: &Rc<Self>,
-        inode: InodeId,
-        offset: u64,
-        to: Seek,
-    ) -> Attempt<u64> {
-        let held = self.lock_exactly(inode, Mode::Shared).await?;
-        // What looks like a hole may have been stored to through a mapping.
-        self.recall_pages(&held, ALL_PAGES, true).await;
-        self.inspect(View::Current, |reading| {
-            let (size, tree) = (regular_file(reading, inode)?.size.get(), reading.tree(inode));
-            if offset >= size {
-                return Err(Error::PastTheEnd.into());
-            }
-            let in_inline = offset < PAGE_BYTES && !inline::read(reading, tree)?.is_empty();
-            let mut data = in_inline.then_some(0..1);
-            extents::scan(
-                reading,
-                tree,
-                offset / PAGE_BYTES..size.div_ceil(PAGE_BYTES),
-                |extent| {
-                    match &mut data {
-                        _ if extent.unwritten => {}
-                        None => data = Some(extent.logical..extent.logical_end()),
-                        Some(data) if to == Seek::Hole && data.end == extent.logical => {
-                            data.end = extent.logical_end();
-                        }
-                        Some(_) => return ControlFlow::Break(()),
-                    }
-                    ControlFlow::Continue(())
-                },
-            )?;
-            let data = data.map(|pages| pages.start * PAGE_BYTES..pages.end * PAGE_BYTES);
-            Ok(match to {
-                Seek::Data => data.ok_or(Error::PastTheEnd)?.start.max(offset),
-                Seek::Hole => data
-                    .filter(|data| data.start <= offset)
-                    .map_or(offset, |data| data.end.min(size)),
-            })
-        })
-        .await
     }
 }
 

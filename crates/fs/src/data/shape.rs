@@ -107,14 +107,19 @@ fn allocate_ahead(change: &mut Transaction, inode: InodeId, pages: Range<u64>) -
         store_pages(change, inode, 0, vec![(inline.freeze(), true)])?;
     }
     let mut hole = pages.clone();
-    extents::scan(change, tree, pages, |extent| {
-        if extent.logical > hole.start {
-            hole.end = extent.logical;
-            return std::ops::ControlFlow::Break(());
-        }
-        hole.start = extent.logical_end();
-        std::ops::ControlFlow::Continue(())
+    let has_ended = change.stretch(|blocks| {
+        extents::scan(blocks, tree, pages, |extent| {
+            if extent.logical > hole.start {
+                hole.end = extent.logical;
+                return std::ops::ControlFlow::Break(());
+            }
+            hole.start = extent.logical_end();
+            std::ops::ControlFlow::Continue(())
+        })
     })?;
+    if !has_ended {
+        return Ok(hole.start);
+    }
     if hole.is_empty() {
         return Ok(hole.end);
     }

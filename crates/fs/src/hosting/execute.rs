@@ -89,7 +89,9 @@ impl<'a> Site<'a> {
                 Answer::Description(attributes::describe_as_stored(at, inode)?)
             }
             Work::ExtendedAttribute(name) => Answer::Bytes(attributes::extended(at, inode, name)?),
-            Work::ExtendedAttributeNames => Answer::Names(attributes::extended_names(at, inode)?),
+            Work::ExtendedAttributeNames { position } => {
+                Answer::Names(attributes::extended_names(at, inode, *position)?)
+            }
             Work::Find(name) => {
                 let stored = at.inode(inode)?;
                 self.state.modified_seconds.set(stored.modified.seconds.get());

@@ -59,7 +59,10 @@ pub(crate) enum Work {
     /// Anything but making a file shorter, or changing owners or permissions.
     SetAttributes(AttributeChanges, Option<Serial>),
     ExtendedAttribute(Bytes),
-    ExtendedAttributeNames,
+    /// One stretch of them.
+    ExtendedAttributeNames {
+        position: u64,
+    },
     Find(Bytes),
     List {
         position: u64,
@@ -151,7 +154,8 @@ pub(crate) enum Answer {
     Done,
     Description(Description),
     Bytes(Bytes),
-    Names(Vec<Bytes>),
+    /// Some names, and where the next stretch starts.
+    Names((Vec<Bytes>, Option<u64>)),
     Found(Option<Child>),
     Listed(Vec<Listed>),
     /// Those that have names, and where the next stretch starts.

@@ -48,6 +48,9 @@ pub(super) struct Cache {
     owners: FxHashMap<Owner, Holdings>,
     /// The order of eviction, with a second chance for the recently used. May hold stale entries.
     clock: VecDeque<u64>,
+    /// How many transactions have fetched each of these, and have yet to end.
+    pinned: FxHashMap<u64, u32>,
+    uses: Cell<u64>,
     bytes: usize,
     budget_bytes: usize,
     gathered: Vec<u64>,
@@ -66,6 +69,8 @@ impl Cache {
             blocks: FxHashMap::default(),
             owners: FxHashMap::default(),
             clock: VecDeque::new(),
+            pinned: FxHashMap::default(),
+            uses: Cell::new(0),
             bytes: 0,
             budget_bytes,
             gathered: Vec::new(),
@@ -108,9 +113,26 @@ impl Cache {
             });
         }
         block.recently_used.set(true);
+        self.uses.update(|uses| uses + 1);
         match view {
             View::Current => Ok(Some(&block.current)),
             View::Durable => block.durable.as_ref().map(Some).ok_or(Error::Stale),
+        }
+    }
+
+    /// True once each time that blocks have been used `count` times.
+    pub(super) fn take_uses(&self, count: u64) -> bool {
+        self.uses.get() >= count && self.uses.take() > 0
+    }
+
+    /// Keeps the block from being evicted for lack of room. It still goes with its owner's lock.
+    pub(super) fn pin(&mut self, address: u64) {
+        *self.pinned.entry(address).or_default() += 1;
+    }
+
+    pub(super) fn unpin(&mut self, address: u64) {
+        if let Some(others @ 1..) = self.pinned.remove(&address).map(|count| count - 1) {
+            self.pinned.insert(address, others);
         }
     }
 
@@ -327,7 +349,7 @@ impl Cache {
             let address = self.clock.pop_front().expect("the loop is no longer than the clock");
             let Some(block) = self.blocks.get(&address) else { continue };
             let clean = block.last_commit <= self.durable && block.unplaced_since.is_none();
-            if clean && !block.recently_used.replace(false) {
+            if clean && !block.recently_used.replace(false) && !self.pinned.contains_key(&address) {
                 self.remove(address);
             } else {
                 self.clock.push_back(address);

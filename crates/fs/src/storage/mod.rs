@@ -8,6 +8,8 @@
 mod buffer;
 mod cache;
 mod commit;
+mod effort;
+mod stretch;
 mod transaction;
 
 use std::cell::{Cell, RefCell};

@@ -9,6 +9,7 @@ mod economy;
 mod full;
 mod growing;
 mod guesses;
+mod long_scans;
 mod loose_inodes;
 mod moves;
 mod overlaps;

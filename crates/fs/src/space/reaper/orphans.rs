@@ -102,7 +102,12 @@ impl Node {
             open_elsewhere.borrow_mut().insert(inode);
             return Ok(false);
         }
-        while !self.transact(|change| dismantle(change, slot, inode)).await? {}
+        while !self.transact(|change| dismantle(change, slot, inode)).await? {
+            // Whoever asks only learns that the inode is gone, but must not wait for all of it.
+            if self.member.is_called_back(lock_of(Kind::Inode, inode)) {
+                return Err(Setback::Changed);
+            }
+        }
         drop(self.member.release(lock_of(Kind::Open, inode)));
         drop(self.member.release(lock_of(Kind::Inode, inode)));
         Ok(true)
