@@ -9,6 +9,7 @@ use glockworks_format::{
 };
 use glockworks_runtime::wall_clock;
 
+use crate::access::{Credentials, Rights};
 use crate::data;
 use crate::hosting::{Description, Work, answer};
 use crate::interface::{
@@ -163,12 +164,14 @@ impl Node {
 
     pub(crate) async fn set_attributes(
         self: &Rc<Self>,
+        caller: &Credentials,
         inode: InodeId,
-        changes: AttributeChanges,
+        asked: AttributeChanges,
     ) -> Attempt<Cacheable<Attributes>> {
-        let resizes = changes.size.is_some();
+        let resizes = asked.size.is_some();
         let _hindrance = resizes.then(|| self.recalls.hinder((inode, self.next_number())));
         let mut access = self.lock_to_change(inode, resizes, true).await?;
+        let mut changes = caller.may_change(&self.protection(&access.state).await?, asked)?;
         if access.state.is_deferred() {
             let work = |serial| Work::SetAttributes(changes, serial);
             match self.perform_once(&access.state, work).await {
@@ -184,6 +187,7 @@ impl Node {
             }
             drop(access);
             access = self.lock_to_change(inode, resizes, false).await?;
+            changes = caller.may_change(&self.protection(&access.state).await?, asked)?;
         }
         loop {
             let done = self.transact(|change| {
@@ -205,6 +209,18 @@ impl Node {
             _ => Err(Error::Invalid.into()),
         })
         .await
+    }
+
+    pub(crate) async fn extended_attribute(
+        self: &Rc<Self>,
+        caller: &Credentials,
+        inode: InodeId,
+        name: &[u8],
+    ) -> Attempt<Bytes> {
+        let held = self.lock(inode, Mode::Shared).await?;
+        self.check(caller, &held, |it, file| it.may_use_extended(file, name, Rights::READ)).await?;
+        let work = Work::ExtendedAttribute(Bytes::copy_from_slice(name));
+        Ok(answer!(Bytes, self.perform(&held, work).await?))
     }
 
     /// Stops early if there are more than Linux can list, since the caller will refuse them anyway.
@@ -229,6 +245,7 @@ impl Node {
     /// Sets an extended attribute, or with no `value` removes it.
     pub(crate) async fn change_extended_attribute(
         self: &Rc<Self>,
+        caller: &Credentials,
         inode: InodeId,
         name: &[u8],
         value: Option<&[u8]>,
@@ -239,7 +256,9 @@ impl Node {
         if name.is_empty() || name.len() > NAME_BYTES_MAX || too_long {
             return Err(Error::Invalid.into());
         }
-        let _held = self.lock_exactly(inode, Mode::Exclusive).await?;
+        let held = self.lock_exactly(inode, Mode::Exclusive).await?;
+        self.check(caller, &held, |it, file| it.may_use_extended(file, name, Rights::WRITE))
+            .await?;
         self.transact(|change| {
             change.inode(inode)?;
             let tree = change.tree(inode);

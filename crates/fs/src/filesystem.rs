@@ -14,7 +14,7 @@ use glockworks_format::{VolumeError, read_geometry, replay};
 use glockworks_runtime::{Tasks, sleep, timeout};
 
 use crate::Settings;
-use crate::hosting::{Work, answer};
+use crate::access::{Credentials, Protection, Rights};
 use crate::interface::{
     AttributeChanges, Attributes, Cacheable, Entry, Error, ExtendedAttributeMode, InodeId, Listed,
     NewInode, Opened, Operations, RenameMode, Result, Seek, SpaceChange, UpperCache, Usage,
@@ -146,13 +146,6 @@ impl Filesystem {
     fn node(&self) -> &Rc<Node> {
         &self.0.node
     }
-
-    /// For work that only reads, and that a host can do.
-    async fn ask(&self, inode: InodeId, work: impl Fn() -> Work) -> Result<crate::hosting::Answer> {
-        let node = self.node();
-        node.call(async || node.perform(&*node.lock(inode, Mode::Shared).await?, work()).await)
-            .await
-    }
 }
 
 async fn write_commits(node: Rc<Node>, ring: Ring) {
@@ -198,10 +191,11 @@ impl Operations for Filesystem {
 
     async fn lookup(
         &self,
+        caller: &Credentials,
         directory: InodeId,
         name: &[u8],
     ) -> Result<Cacheable<Option<Cacheable<Attributes>>>> {
-        call!(self.lookup(directory, name))
+        call!(self.lookup(caller, directory, name))
     }
 
     async fn resolve(&self, directory: InodeId, name: &[u8]) -> Result<Option<InodeId>> {
@@ -212,43 +206,62 @@ impl Operations for Filesystem {
         call!(self.attributes(inode))
     }
 
+    async fn protection(&self, inode: InodeId) -> Result<Protection> {
+        let node = self.node();
+        node.call(async || node.protection(&*node.lock(inode, Mode::Shared).await?).await).await
+    }
+
     async fn set_attributes(
         &self,
+        caller: &Credentials,
         inode: InodeId,
         changes: AttributeChanges,
     ) -> Result<Cacheable<Attributes>> {
-        call!(self.set_attributes(inode, changes))
+        call!(self.set_attributes(caller, inode, changes))
     }
 
     async fn create(
         &self,
+        caller: &Credentials,
         directory: InodeId,
         name: &[u8],
         new: NewInode,
         open: bool,
     ) -> Result<Entry> {
-        call!(self.create(directory, name, &new, open))
+        call!(self.create(caller, directory, name, &new, open))
     }
 
-    async fn link(&self, inode: InodeId, directory: InodeId, name: &[u8]) -> Result<Entry> {
-        call!(self.link(inode, directory, name))
+    async fn link(
+        &self,
+        caller: &Credentials,
+        inode: InodeId,
+        directory: InodeId,
+        name: &[u8],
+    ) -> Result<Entry> {
+        call!(self.link(caller, inode, directory, name))
     }
 
-    async fn unlink(&self, directory: InodeId, name: &[u8]) -> Result<()> {
-        call!(self.remove(directory, name, false))
+    async fn unlink(&self, caller: &Credentials, directory: InodeId, name: &[u8]) -> Result<()> {
+        call!(self.remove(caller, directory, name, false))
     }
 
-    async fn remove_directory(&self, directory: InodeId, name: &[u8]) -> Result<()> {
-        call!(self.remove(directory, name, true))
+    async fn remove_directory(
+        &self,
+        caller: &Credentials,
+        directory: InodeId,
+        name: &[u8],
+    ) -> Result<()> {
+        call!(self.remove(caller, directory, name, true))
     }
 
     async fn rename(
         &self,
+        caller: &Credentials,
         from: (InodeId, &[u8]),
         to: (InodeId, &[u8]),
         mode: RenameMode,
     ) -> Result<()> {
-        call!(self.rename(from, to, mode))
+        call!(self.rename(caller, from, to, mode))
     }
 
     async fn list(&self, directory: InodeId, position: u64, limit: usize) -> Result<Vec<Listed>> {
@@ -259,8 +272,8 @@ impl Operations for Filesystem {
         call!(self.read_link(inode))
     }
 
-    async fn open(&self, inode: InodeId) -> Result<Opened> {
-        call!(self.open(inode))
+    async fn open(&self, caller: &Credentials, inode: InodeId, wanted: Rights) -> Result<Opened> {
+        call!(self.open(caller, inode, wanted))
     }
 
     fn close(&self, inode: InodeId) {
@@ -307,9 +320,13 @@ impl Operations for Filesystem {
         call!(self.seek(inode, offset, to))
     }
 
-    async fn extended_attribute(&self, inode: InodeId, name: &[u8]) -> Result<Bytes> {
-        let work = || Work::ExtendedAttribute(Bytes::copy_from_slice(name));
-        Ok(answer!(Bytes, self.ask(inode, work).await?))
+    async fn extended_attribute(
+        &self,
+        caller: &Credentials,
+        inode: InodeId,
+        name: &[u8],
+    ) -> Result<Bytes> {
+        call!(self.extended_attribute(caller, inode, name))
     }
 
     async fn extended_attribute_names(&self, inode: InodeId) -> Result<Vec<Bytes>> {
@@ -318,16 +335,22 @@ impl Operations for Filesystem {
 
     async fn set_extended_attribute(
         &self,
+        caller: &Credentials,
         inode: InodeId,
         name: &[u8],
         value: &[u8],
         mode: ExtendedAttributeMode,
     ) -> Result<()> {
-        call!(self.change_extended_attribute(inode, name, Some(value), mode))
+        call!(self.change_extended_attribute(caller, inode, name, Some(value), mode))
     }
 
-    async fn remove_extended_attribute(&self, inode: InodeId, name: &[u8]) -> Result<()> {
-        call!(self.change_extended_attribute(inode, name, None, ExtendedAttributeMode::Set))
+    async fn remove_extended_attribute(
+        &self,
+        caller: &Credentials,
+        inode: InodeId,
+        name: &[u8],
+    ) -> Result<()> {
+        call!(self.change_extended_attribute(caller, inode, name, None, ExtendedAttributeMode::Set))
     }
 
     async fn usage(&self) -> Result<Usage> {

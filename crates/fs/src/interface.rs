@@ -10,6 +10,8 @@ use bytes::Bytes;
 use futures::future::LocalBoxFuture;
 use serde::{Deserialize, Serialize};
 
+use crate::access::{Credentials, Protection, Rights};
+
 pub const PAGE_BYTES: u64 = 4096;
 /// Under the promised 30 s, and over the wait for one lock, whose failure says more.
 pub const CALL_DEADLINE: Duration = Duration::from_secs(26);
@@ -78,8 +80,10 @@ pub struct AttributeChanges {
     pub size: Option<u64>,
     pub accessed: Option<NewTime>,
     pub modified: Option<NewTime>,
-    /// Clear set-user-id, and set-group-id if the group may execute.
+    /// Clear the set-id bits that this caller may not keep.
     pub drop_privileges: bool,
+    /// The size is set through a handle, which had the right to write when it was opened.
+    pub through_handle: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -158,6 +162,10 @@ pub enum Error {
     Invalid,
     #[error("not permitted")]
     NotPermitted,
+    #[error("permission denied")]
+    Denied,
+    #[error("the caller's groups and capabilities are needed to decide this")]
+    Undecided,
     #[error("too many links")]
     TooManyLinks,
     #[error("the file would be too large")]
@@ -193,6 +201,7 @@ impl Error {
             Self::NameTooLong => libc::ENAMETOOLONG,
             Self::Invalid => libc::EINVAL,
             Self::NotPermitted => libc::EPERM,
+            Self::Denied | Self::Undecided => libc::EACCES,
             Self::TooManyLinks => libc::EMLINK,
             Self::FileTooLarge => libc::EFBIG,
             Self::NoSuchAttribute => libc::ENODATA,
@@ -233,7 +242,7 @@ pub trait UpperCache {
     ) -> LocalBoxFuture<'static, ()>;
 }
 
-/// What one incarnation of a node can do. Permissions are the caller's to check.
+/// What one incarnation of a node can do. A call that takes [`Credentials`] checks them.
 ///
 /// Every call ends within its deadline, and must be polled until it does.
 #[expect(async_fn_in_trait, reason = "a node is one thread, so no future needs to be Send")]
@@ -248,6 +257,7 @@ pub trait Operations: 'static {
     /// fit to be shown.
     async fn lookup(
         &self,
+        caller: &Credentials,
         directory: InodeId,
         name: &[u8],
     ) -> Result<Cacheable<Option<Cacheable<Attributes>>>>;
@@ -257,10 +267,14 @@ pub trait Operations: 'static {
 
     async fn attributes(&self, inode: InodeId) -> Result<Cacheable<Attributes>>;
 
+    /// The owners and the mode. Unlike the other attributes, they seldom need a hot inode's host.
+    async fn protection(&self, inode: InodeId) -> Result<Protection>;
+
     /// A change of size recalls no pages from this node's own upper cache, which must drop those
     /// past the new end by itself.
     async fn set_attributes(
         &self,
+        caller: &Credentials,
         inode: InodeId,
         changes: AttributeChanges,
     ) -> Result<Cacheable<Attributes>>;
@@ -269,20 +283,33 @@ pub trait Operations: 'static {
     /// as one [`Operations::open`].
     async fn create(
         &self,
+        caller: &Credentials,
         directory: InodeId,
         name: &[u8],
         new: NewInode,
         open: bool,
     ) -> Result<Entry>;
 
-    async fn link(&self, inode: InodeId, directory: InodeId, name: &[u8]) -> Result<Entry>;
+    async fn link(
+        &self,
+        caller: &Credentials,
+        inode: InodeId,
+        directory: InodeId,
+        name: &[u8],
+    ) -> Result<Entry>;
 
-    async fn unlink(&self, directory: InodeId, name: &[u8]) -> Result<()>;
+    async fn unlink(&self, caller: &Credentials, directory: InodeId, name: &[u8]) -> Result<()>;
 
-    async fn remove_directory(&self, directory: InodeId, name: &[u8]) -> Result<()>;
+    async fn remove_directory(
+        &self,
+        caller: &Credentials,
+        directory: InodeId,
+        name: &[u8],
+    ) -> Result<()>;
 
     async fn rename(
         &self,
+        caller: &Credentials,
         from: (InodeId, &[u8]),
         to: (InodeId, &[u8]),
         mode: RenameMode,
@@ -294,7 +321,7 @@ pub trait Operations: 'static {
     async fn read_link(&self, inode: InodeId) -> Result<Bytes>;
 
     /// Keeps the inode usable, even if it loses its last name, until the matching `close`.
-    async fn open(&self, inode: InodeId) -> Result<Opened>;
+    async fn open(&self, caller: &Credentials, inode: InodeId, wanted: Rights) -> Result<Opened>;
 
     fn close(&self, inode: InodeId);
 
@@ -332,19 +359,30 @@ pub trait Operations: 'static {
 
     async fn seek(&self, inode: InodeId, offset: u64, to: Seek) -> Result<u64>;
 
-    async fn extended_attribute(&self, inode: InodeId, name: &[u8]) -> Result<Bytes>;
+    async fn extended_attribute(
+        &self,
+        caller: &Credentials,
+        inode: InodeId,
+        name: &[u8],
+    ) -> Result<Bytes>;
 
     async fn extended_attribute_names(&self, inode: InodeId) -> Result<Vec<Bytes>>;
 
     async fn set_extended_attribute(
         &self,
+        caller: &Credentials,
         inode: InodeId,
         name: &[u8],
         value: &[u8],
         mode: ExtendedAttributeMode,
     ) -> Result<()>;
 
-    async fn remove_extended_attribute(&self, inode: InodeId, name: &[u8]) -> Result<()>;
+    async fn remove_extended_attribute(
+        &self,
+        caller: &Credentials,
+        inode: InodeId,
+        name: &[u8],
+    ) -> Result<()>;
 
     async fn usage(&self) -> Result<Usage>;
 }

@@ -5,13 +5,19 @@ use std::rc::Rc;
 use glockworks_cluster::Mode;
 use glockworks_format::Inode;
 
+use crate::access::{Credentials, Rights};
 use crate::interface::{Error, InodeId, Opened};
 use crate::node::Node;
 use crate::setback::Attempt;
 use crate::storage::{Owner, View};
 
 impl Node {
-    pub(crate) async fn open(self: &Rc<Self>, inode: InodeId) -> Attempt<Opened> {
+    pub(crate) async fn open(
+        self: &Rc<Self>,
+        caller: &Credentials,
+        inode: InodeId,
+        wanted: Rights,
+    ) -> Attempt<Opened> {
         let held = self.lock(inode, Mode::Shared).await?;
         match held.deferred() {
             // An inode is freed only under an exclusive lock, so one answer holds for the deferral.
@@ -24,6 +30,7 @@ impl Node {
                 }
             }
         }
+        self.check(caller, &held, |caller, file| caller.may_access(file, wanted)).await?;
         held.opens.update(|opens| opens + 1);
         Ok(Opened { contended: held.is_deferred() })
     }

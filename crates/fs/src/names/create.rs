@@ -7,6 +7,7 @@ use glockworks_cluster::{Deferral, Mode};
 use glockworks_format::{FileType, Inode, inline};
 
 use super::{Child, check_name, entries, links, loose, require_sure};
+use crate::access::Credentials;
 use crate::attributes::{attributes_of, is_directory, now, touch};
 use crate::hosting::Work;
 use crate::interface::{Attributes, Entry, Error, InodeId, NewInode};
@@ -100,6 +101,7 @@ fn require_vacant(reading: &mut Transaction, parent: InodeId, name: &[u8]) -> St
 impl Node {
     pub(crate) async fn create(
         self: &Rc<Self>,
+        caller: &Credentials,
         parent: InodeId,
         name: &[u8],
         new: &NewInode,
@@ -122,6 +124,15 @@ impl Node {
         if spare.is_none() {
             held.only_here.set(true);
         }
+        let new = &match caller.may_create(&self.protection(&directory).await?, new) {
+            Ok(new) => new,
+            Err(refusal) => {
+                if spare.is_none() {
+                    self.return_unused_inode(inode);
+                }
+                return Err(self.explain_refusal(caller, &directory, name, refusal).await?.into());
+            }
+        };
         let attributes = if directory.is_deferred() {
             let make = |change: &mut Transaction, above: &_| make(change, inode, new, above);
             let created = self.create_through_host(&directory, name, inode, make);
@@ -144,6 +155,23 @@ impl Node {
         directory.modified_seconds.set(attributes.changed.seconds);
         held.opens.update(|opens| opens + u32::from(open));
         Ok(self.cacheable_name(&directory, self.cacheable(&held, attributes)))
+    }
+
+    /// A caller who may search the directory learns that the name exists, rather than that it may
+    /// not be made. `O_CREAT` then opens the file.
+    async fn explain_refusal(
+        self: &Rc<Self>,
+        caller: &Credentials,
+        directory: &InodeState,
+        name: &[u8],
+        refusal: Error,
+    ) -> Attempt<Error> {
+        self.check(caller, directory, Credentials::may_search).await?;
+        Ok(if Box::pin(self.find(directory, name)).await?.is_some() {
+            Error::Exists
+        } else {
+            refusal
+        })
     }
 
     async fn create_through_host(
@@ -174,6 +202,7 @@ impl Node {
 
     pub(crate) async fn link(
         self: &Rc<Self>,
+        caller: &Credentials,
         inode: InodeId,
         parent: InodeId,
         name: &[u8],
@@ -182,6 +211,12 @@ impl Node {
         let mut locks = LockSet::default();
         self.lock_more(&mut locks, [(parent, Deferral::Accept), (inode, Deferral::Refuse)]).await?;
         let directory = locks.get(parent);
+        let (file, above) =
+            (self.protection(locks.get(inode)).await?, self.protection(directory).await?);
+        if let Err(refusal) = caller.may_link(&file).and_then(|()| caller.may_change_names(&above))
+        {
+            return Err(self.explain_refusal(caller, directory, name, refusal).await?.into());
+        }
         let hosted = match directory.deferred() {
             Some(_) => Some(Box::pin(self.link_through_host(directory, name, inode)).await),
             None => None,

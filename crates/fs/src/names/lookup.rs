@@ -7,6 +7,7 @@ use bytes::Bytes;
 use glockworks_cluster::Mode;
 
 use super::{Child, check_name};
+use crate::access::Credentials;
 use crate::hosting::{Work, answer};
 use crate::interface::{Attributes, Cacheable, Error, InodeId, Listed};
 use crate::locking::InodeState;
@@ -28,6 +29,7 @@ impl Node {
 
     pub(crate) async fn lookup(
         self: &Rc<Self>,
+        caller: &Credentials,
         parent: InodeId,
         name: &[u8],
     ) -> Attempt<Cacheable<Option<Cacheable<Attributes>>>> {
@@ -35,6 +37,7 @@ impl Node {
         let mut gone = None;
         loop {
             let held = self.lock(parent, Mode::Shared).await?;
+            self.check(caller, &held, Credentials::may_search).await?;
             let (directory, demotes) = (Rc::clone(&held.state), held.demotes());
             let asked_at = self.next_number();
             let Some(child) = self.find(&held, name).await? else {

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use glockworks_cluster::Deferral;
 
 use super::{Child, check_name, entries, links};
+use crate::access::Credentials;
 use crate::hosting::Work;
 use crate::interface::{Error, InodeId, Result};
 use crate::locking::{InodeState, LockSet};
@@ -34,16 +35,17 @@ impl Node {
 
     pub(crate) async fn remove(
         self: &Rc<Self>,
+        caller: &Credentials,
         parent: InodeId,
         name: &[u8],
         directory_expected: bool,
     ) -> Attempt<()> {
         check_name(name)?;
-        match self.remove_at_once(parent, name, directory_expected).await {
+        match self.remove_at_once(caller, parent, name, directory_expected).await {
             // Earlier deletions have used up the reserve, and give it back when they are reaped.
             Err(Setback::Failed(Error::NoSpace)) => {
                 self.wait_for_reaper().await;
-                Box::pin(self.remove_at_once(parent, name, directory_expected)).await
+                Box::pin(self.remove_at_once(caller, parent, name, directory_expected)).await
             }
             outcome => outcome,
         }
@@ -51,17 +53,20 @@ impl Node {
 
     async fn remove_at_once(
         self: &Rc<Self>,
+        caller: &Credentials,
         parent: InodeId,
         name: &[u8],
         directory_expected: bool,
     ) -> Attempt<()> {
         let mut locks = LockSet::default();
         self.lock_more(&mut locks, [(parent, Deferral::Accept)]).await?;
+        self.check(caller, locks.get(parent), Credentials::may_search).await?;
         let child = self.find(locks.get(parent), name).await?.ok_or(Error::NotFound)?;
         check_type(child, directory_expected)?;
         self.lock_more(&mut locks, [(child.inode, Deferral::Refuse)]).await?;
         let directory = locks.get(parent);
         self.confirm_name(directory, name, child).await?;
+        self.check_removal(caller, directory, locks.get(child.inode)).await?;
         let _changing = self.changing_names(&locks, [child.inode]);
 
         if directory.is_deferred() {

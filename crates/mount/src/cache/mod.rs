@@ -10,6 +10,7 @@ mod imposed;
 mod lapses;
 mod metadata;
 mod pages;
+mod protections;
 mod receipts;
 mod size;
 mod streams;
@@ -35,6 +36,8 @@ use self::imposed::Imposed;
 pub use self::lapses::Lapsed;
 use self::metadata::Metadata;
 use self::pages::Pages;
+pub use self::protections::History;
+use self::protections::Protections;
 use self::receipts::Receipts;
 use self::size::Size;
 pub use self::streams::Found;
@@ -59,6 +62,7 @@ pub struct KernelCache {
     pub root: Cell<InodeId>,
     pub barrier: Barrier,
     pub lowerer: Lowerer,
+    pub protections: RefCell<Protections>,
     pub streams: RefCell<Streams>,
     /// Boxed, because a scan adds 100,000 records, and a table has room for two to four times its own.
     inodes: RefCell<FxHashMap<InodeId, Box<Cached>>>,
@@ -91,6 +95,7 @@ impl KernelCache {
             root: Cell::new(InodeId(abi::ROOT_NODE)),
             barrier: Barrier::default(),
             lowerer: Lowerer::default(),
+            protections: RefCell::default(),
             receipts: Receipts::default(),
             streams: Streams::new(stream_bytes).into(),
             inodes: RefCell::default(),
@@ -109,7 +114,8 @@ impl KernelCache {
     }
 
     /// The kernel has dropped this inode, though it may have looked it up again since.
-    pub fn forgotten(&self, inode: InodeId) {
+    pub fn forgotten(&self, inode: InodeId, lookups: u64) {
+        self.protections.borrow_mut().forget(inode, lookups);
         if self.has_pages(inode)
             && self.machine.invalidate_attributes(self.node_of(inode)) == Err(Errno::ENOENT)
         {

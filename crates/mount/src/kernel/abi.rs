@@ -84,7 +84,8 @@ pub mod capability {
     pub const FLOCK_LOCKS: u64 = 1 << 10;
     pub const AUTO_INVALIDATE_DATA: u64 = 1 << 12;
     pub const PARALLEL_DIRECTORY_OPERATIONS: u64 = 1 << 18;
-    /// The first of the two versions: see `session::privileges`.
+    /// The first of the two versions. With the second, the kernel would remember which files have
+    /// no privileges to lose, and stop giving the notice that `session::truncates` depends on.
     pub const DROP_PRIVILEGES: u64 = 1 << 19;
     pub const MAX_PAGES: u64 = 1 << 22;
     pub const CACHE_SYMLINKS: u64 = 1 << 23;
@@ -114,6 +115,8 @@ pub mod change {
     pub const MODIFIED_NOW: u32 = 1 << 8;
 }
 
+/// Among the flags of an open that is made by `execve`.
+pub const OPEN_TO_EXECUTE: u32 = 1 << 5;
 pub const READ_HAS_OWNER: u32 = 1 << 1;
 pub const WRITE_FROM_CACHE: u32 = 1 << 0;
 pub const WRITE_DROPS_PRIVILEGES: u32 = 1 << 2;

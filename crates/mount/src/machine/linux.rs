@@ -15,7 +15,6 @@ use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 use nix::sys::sendfile::sendfile;
 use nix::time::ClockId;
 use rustix::fs::{AtFlags, StatxFlags, statx};
-use rustix::thread::{Pid, capabilities};
 
 use super::{Blocking, Job, Machine, OwnFile, Requests, Worker, blocking};
 use crate::kernel::{Device, Reader};
@@ -58,10 +57,6 @@ impl Machine for Linux {
     fn turns_of(&self, thread: u32) -> Option<u64> {
         let figures = read_about_thread(thread, "schedstat")?;
         std::str::from_utf8(&figures).ok()?.split_ascii_whitespace().nth(2)?.parse().ok()
-    }
-
-    fn capabilities_of(&self, thread: u32) -> Option<u64> {
-        Some(capabilities(Some(Pid::from_raw(thread as i32)?)).ok()?.effective.bits())
     }
 
     fn uptime(&self) -> Duration {
@@ -108,6 +103,12 @@ impl Worker for Linux {
         Box::pin(async move {
             let theirs = read_link(format!("/proc/{thread}/ns/user"));
             theirs.is_ok_and(|theirs| read_link("/proc/self/ns/user").is_ok_and(|it| it == theirs))
+        })
+    }
+
+    fn file_system_setting(&self, name: &'static str) -> Blocking<'_, Option<u32>> {
+        Box::pin(async move {
+            std::fs::read_to_string(format!("/proc/sys/fs/{name}")).ok()?.trim().parse().ok()
         })
     }
 

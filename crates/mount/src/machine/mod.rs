@@ -47,9 +47,6 @@ pub trait Machine {
     /// How often the thread has been given a processor.
     fn turns_of(&self, thread: u32) -> Option<u64>;
 
-    /// The thread's effective capabilities in its own user namespace, a bit for each.
-    fn capabilities_of(&self, thread: u32) -> Option<u64>;
-
     /// The time since boot, which all processes share.
     fn uptime(&self) -> Duration;
 
@@ -100,6 +97,9 @@ pub trait Worker {
     fn read_about_thread(&self, thread: u32, file: &'static str) -> Blocking<'_, Option<Vec<u8>>>;
 
     fn is_in_our_user_namespace(&self, thread: u32) -> Blocking<'_, bool>;
+
+    /// One of the kernel's settings in `/proc/sys/fs`.
+    fn file_system_setting(&self, name: &'static str) -> Blocking<'_, Option<u32>>;
 
     /// Opens an inode that the kernel has cached, through our own mount and with no need for a
     /// name. The requests that this causes come to the session, from [`Self::thread`].

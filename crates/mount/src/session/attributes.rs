@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
+use glockworks_fs::access::Credentials;
 use glockworks_fs::interface::{
     AttributeChanges, Attributes, Error, InodeId, NewTime, Operations, PAGE_BYTES, Result,
     Timestamp,
@@ -12,9 +13,8 @@ use glockworks_runtime::{now, timeout};
 
 use super::Session;
 use super::call::{Call, Outcome};
-use super::privileges::clears_set_id_bits;
 use super::truncates::Notice;
-use crate::cache::Lapsed;
+use crate::cache::{History, Lapsed};
 use crate::kernel::abi::{AttributesOut, GetAttributesIn, SetAttributesIn, Stat, UsageOut, change};
 
 /// Each write through a direct handle is a request, so programs should make them large.
@@ -40,6 +40,7 @@ impl<F: Operations> Session<F> {
         if has_type(attributes, libc::S_IFREG) {
             self.cache.report_size(attributes.inode, attributes.size);
         }
+        self.cache.protections.borrow_mut().show(attributes.into(), History::ChangedElsewhere);
         let Attributes { accessed, modified, changed, .. } = attributes;
         Stat {
             inode: attributes.inode.0,
@@ -144,14 +145,15 @@ impl<F: Operations> Session<F> {
             // The kernel leaves it to us to stamp a truncate.
             modified: time(change::MODIFIED, change::MODIFIED_NOW, modified, modified_nanoseconds)
                 .or(has(change::SIZE).then_some(NewTime::Now)),
-            drop_privileges: has(change::USER | change::GROUP)
-                || has(change::SIZE) && clears_set_id_bits(call).await,
+            drop_privileges: has(change::USER | change::GROUP | change::SIZE),
+            through_handle: has(change::HANDLE),
         };
         if has(change::HANDLE) {
             self.handles.borrow().check(wanted.handle)?;
         }
-        self.check_owner(call, &changes).await?;
-        let attributes = self.change_attributes(call.inode, changes).await?;
+        let change = async |caller: &_| self.change_attributes(caller, call.inode, changes).await;
+        let attributes = self.on_behalf_of(call, &[call.inode], change).await?;
+        self.cache.protections.borrow_mut().show((&attributes).into(), History::ChangedHere);
         self.impose(&attributes, call);
         // The kernel would install these even after a recall, so it may not keep them.
         call.reply(&attributes_out(self.show(&attributes), Duration::ZERO))
@@ -159,10 +161,11 @@ impl<F: Operations> Session<F> {
 
     pub(super) async fn change_attributes(
         &self,
+        caller: &Credentials,
         inode: InodeId,
         changes: AttributeChanges,
     ) -> Result<Attributes> {
-        let changed = self.filesystem.set_attributes(inode, changes).await;
+        let changed = self.filesystem.set_attributes(caller, inode, changes).await;
         if changes.size.is_some() {
             // The kernel drops its own pages past the new end, and no recall comes for ours.
             self.cache.streams.borrow_mut().drop_file(inode);
@@ -174,14 +177,18 @@ impl<F: Operations> Session<F> {
         Ok(changed?.value)
     }
 
-    pub(super) async fn drop_privileges(&self, inode: InodeId) -> Result<()> {
-        let mode = self.filesystem.attributes(inode).await?.value.mode;
-        if mode & (libc::S_ISUID | libc::S_ISGID) != 0 {
-            let changes = AttributeChanges { drop_privileges: true, ..AttributeChanges::default() };
-            self.change_attributes(inode, changes).await?;
-            self.cache.attributes_changed(inode);
-        }
-        Ok(())
+    /// Clears the set-id bits that a change to the file's data by this caller must clear.
+    pub(super) async fn drop_privileges(&self, call: &Call) -> Result<()> {
+        let changes = AttributeChanges { drop_privileges: true, ..AttributeChanges::default() };
+        let drop_if_any = async |caller: &Credentials| {
+            let file = self.filesystem.protection(call.inode).await?;
+            if caller.may_change(&file, changes)?.drop_privileges {
+                self.change_attributes(caller, call.inode, changes).await?;
+                self.cache.attributes_changed(call.inode);
+            }
+            Ok(())
+        };
+        self.on_behalf_of(call, &[], drop_if_any).await
     }
 
     pub(super) async fn usage(&self, call: &mut Call) -> Outcome {

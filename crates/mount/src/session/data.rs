@@ -13,7 +13,6 @@ use nix::errno::Errno;
 
 use super::Session;
 use super::call::{Call, Outcome};
-use super::privileges::clears_set_id_bits;
 use crate::cache::Found;
 use crate::kernel::Request;
 use crate::kernel::abi::{self, AllocateIn, LengthOut, SeekIn, TransferIn};
@@ -140,6 +139,11 @@ impl<F: Operations> Session<F> {
         let appends = flags & libc::O_APPEND as u32 != 0;
         let at = if appends { WriteAt::End } else { WriteAt::Offset(offset) };
         let drop_privileges = transfer_flags & abi::WRITE_DROPS_PRIVILEGES != 0;
+        // The write itself clears the bits that give privileges. The other depends on the caller.
+        let shown = self.cache.protections.borrow().get(call.inode);
+        if drop_privileges && shown.is_some_and(|(file, _)| file.has_set_id_bits()) {
+            Box::pin(self.drop_privileges(call)).await?;
+        }
         let data = std::mem::take(&mut call.request.body);
         self.filesystem.write(call.inode, at, data, drop_privileges).await?;
         self.handles.borrow_mut().changed(call.inode);
@@ -188,9 +192,7 @@ impl<F: Operations> Session<F> {
             libc::FALLOC_FL_ZERO_RANGE => SpaceChange::Zero { keep_size },
             _ => return Err(Errno::EOPNOTSUPP.into()),
         };
-        if clears_set_id_bits(call).await {
-            self.drop_privileges(call.inode).await?;
-        }
+        self.drop_privileges(call).await?;
         self.filesystem.change_space(call.inode, offset..offset + length, change).await?;
         if !keep_size {
             self.cache.allocated_up_to(call.inode, offset + length);

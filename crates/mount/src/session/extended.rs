@@ -39,7 +39,9 @@ impl<F: Operations> Session<F> {
             self.cache.impose_again(call.inode, call.caller());
         }
         let name = take_supported_name(call, Errno::ENODATA)?;
-        let value = self.filesystem.extended_attribute(call.inode, &name).await?;
+        let get =
+            async |caller: &_| self.filesystem.extended_attribute(caller, call.inode, &name).await;
+        let value = self.on_behalf_of(call, &[call.inode], get).await?;
         reply_within(call, room, &value)
     }
 
@@ -64,13 +66,21 @@ impl<F: Operations> Session<F> {
             libc::XATTR_REPLACE => ExtendedAttributeMode::ReplaceOnly,
             _ => return Err(Errno::EINVAL.into()),
         };
-        self.filesystem.set_extended_attribute(call.inode, &name, &call.request.body, mode).await?;
+        let set = async |caller: &_| {
+            self.filesystem
+                .set_extended_attribute(caller, call.inode, &name, &call.request.body, mode)
+                .await
+        };
+        self.on_behalf_of(call, &[call.inode], set).await?;
         call.reply(&())
     }
 
     pub(super) async fn remove_extended(&self, call: &mut Call) -> Outcome {
         let name = take_supported_name(call, Errno::ENODATA)?;
-        self.filesystem.remove_extended_attribute(call.inode, &name).await?;
+        let remove = async |caller: &_| {
+            self.filesystem.remove_extended_attribute(caller, call.inode, &name).await
+        };
+        self.on_behalf_of(call, &[call.inode], remove).await?;
         call.reply(&())
     }
 }

@@ -3,6 +3,7 @@
 mod ages;
 mod attributes;
 mod call;
+mod credentials;
 mod data;
 mod deadlines;
 mod extended;
@@ -10,8 +11,6 @@ mod handles;
 mod locks;
 mod names;
 mod opening;
-mod ownership;
-mod privileges;
 mod stale;
 mod truncates;
 
@@ -89,7 +88,8 @@ impl<F: Operations> Session<F> {
         let code = request.header.opcode;
         match code {
             opcode::FORGET => {
-                return self.cache.forgotten(self.cache.inode_of(request.header.node));
+                let lookups = request.peek().unwrap_or(0);
+                return self.cache.forgotten(self.cache.inode_of(request.header.node), lookups);
             }
             opcode::BATCH_FORGET => return self.forget_many(request),
             opcode::INTERRUPT => return request.peek().map_or((), |unique| self.interrupt(unique)),
@@ -238,8 +238,8 @@ impl<F: Operations> Session<F> {
 
     fn forget_many(&self, mut request: Request) {
         if request.take::<BatchForgetIn>().is_ok() {
-            while let Ok(Forgotten { node, .. }) = request.take() {
-                self.cache.forgotten(self.cache.inode_of(node));
+            while let Ok(Forgotten { node, lookups }) = request.take() {
+                self.cache.forgotten(self.cache.inode_of(node), lookups);
             }
         }
     }

@@ -39,6 +39,7 @@ impl<F: Operations> Session<F> {
     /// An entry whose attributes the kernel may not keep.
     pub(super) fn entry(&self, attributes: &Attributes, name_timeout: Duration) -> EntryOut {
         let (node, stat) = (self.cache.node_of(attributes.inode), self.show(attributes));
+        self.cache.protections.borrow_mut().count_lookup(attributes.inode);
         EntryOut { node, stat, ..missing_entry(name_timeout) }
     }
 
@@ -78,7 +79,8 @@ impl<F: Operations> Session<F> {
         let name = call.request.take_name()?;
         let thread = call.thread();
         loop {
-            let found = self.filesystem.lookup(call.inode, &name).await?;
+            let look = async |caller: &_| self.filesystem.lookup(caller, call.inode, &name).await;
+            let found = self.on_behalf_of(call, &[call.inode], look).await?;
             let attributes = match found.value {
                 Some(attributes) => attributes,
                 None => {
@@ -134,7 +136,10 @@ impl<F: Operations> Session<F> {
         if call.request.header.opcode == opcode::SYMLINK {
             new.link_target = call.request.take_name()?;
         }
-        let made = self.filesystem.create(call.inode, &name, new, false).await;
+        let make = async |caller: &_| {
+            self.filesystem.create(caller, call.inode, &name, new.clone(), false).await
+        };
+        let made = self.on_behalf_of(call, &[call.inode], make).await;
         let entry = self.note_change(call, &[(call.inode, &name)], made)?;
         let entry = self.new_entry(call, &name, &entry);
         call.reply(&entry)
@@ -143,7 +148,8 @@ impl<F: Operations> Session<F> {
     pub(super) async fn link(&self, call: &mut Call) -> Outcome {
         let inode = self.cache.inode_of(call.request.take()?);
         let name = call.request.take_name()?;
-        let linked = self.filesystem.link(inode, call.inode, &name).await;
+        let link = async |caller: &_| self.filesystem.link(caller, inode, call.inode, &name).await;
+        let linked = self.on_behalf_of(call, &[inode, call.inode], link).await;
         self.cache.attributes_changed(inode);
         let entry = self.note_change(call, &[(call.inode, &name)], linked)?;
         self.impose(&entry.value.value, call);
@@ -153,14 +159,17 @@ impl<F: Operations> Session<F> {
 
     pub(super) async fn unlink(&self, call: &mut Call) -> Outcome {
         let name = call.request.take_name()?;
-        let removed = self.filesystem.unlink(call.inode, &name).await;
+        let remove = async |caller: &_| self.filesystem.unlink(caller, call.inode, &name).await;
+        let removed = self.on_behalf_of(call, &[call.inode], remove).await;
         self.note_change(call, &[(call.inode, &name)], removed)?;
         call.reply(&())
     }
 
     pub(super) async fn remove_directory(&self, call: &mut Call) -> Outcome {
         let name = call.request.take_name()?;
-        let removed = self.filesystem.remove_directory(call.inode, &name).await;
+        let remove =
+            async |caller: &_| self.filesystem.remove_directory(caller, call.inode, &name).await;
+        let removed = self.on_behalf_of(call, &[call.inode], remove).await;
         self.note_change(call, &[(call.inode, &name)], removed)?;
         call.reply(&())
     }
@@ -180,7 +189,10 @@ impl<F: Operations> Session<F> {
         let from = (call.inode, &call.request.take_name()?);
         let to = (new_directory, &call.request.take_name()?);
         let _under_way = (from.0 != to.0).then(|| self.cache.names_may_change(&[from, to]));
-        let renamed = self.filesystem.rename((from.0, from.1), (to.0, to.1), mode).await;
+        let rename = async |caller: &_| {
+            self.filesystem.rename(caller, (from.0, from.1), (to.0, to.1), mode).await
+        };
+        let renamed = self.on_behalf_of(call, &[from.0, to.0], rename).await;
         if renamed.is_err() {
             self.note_change(call, &[from, to], renamed)?;
         }

@@ -5,9 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use glockworks_cluster::records::Family;
-use glockworks_fs::interface::{
-    AttributeChanges, Attributes, Error, InodeId, NewTime, Opened, Operations,
-};
+use glockworks_fs::access::{Credentials, Rights};
+use glockworks_fs::interface::{AttributeChanges, Error, InodeId, NewTime, Opened, Operations};
 use nix::errno::Errno;
 use zerocopy::IntoBytes;
 
@@ -16,7 +15,6 @@ use super::attributes::has_type;
 use super::call::{Call, Outcome};
 use super::handles::{Access, Locker};
 use super::names::new_inode;
-use super::privileges::clears_set_id_bits;
 use crate::kernel::abi::{
     self, AttributesOut, CreateIn, EntryOut, FlushIn, InHeader, OpenIn, OpenOut, Stat, opcode,
     opened,
@@ -28,23 +26,22 @@ fn has_flag(flags: u32, flag: i32) -> bool {
     flags & flag as u32 != 0
 }
 
-/// Whether the caller may open the file whatever its supplementary groups are, which we are not told.
-fn is_plainly_permitted(caller: &InHeader, file: &Attributes, flags: u32) -> bool {
-    let access = Access::of(flags);
-    let writes = access != Access::Read || has_flag(flags, libc::O_TRUNC);
-    let needed = u32::from(access != Access::Write) << 2 | u32::from(writes) << 1;
-    let granted = match file.mode {
-        mode if caller.user == file.user => mode >> 6,
-        mode if caller.group == file.group => mode >> 3,
-        mode => mode >> 3 & mode,
+fn rights_to_open(flags: u32) -> Rights {
+    let rights = match Access::of(flags) {
+        _ if flags & abi::OPEN_TO_EXECUTE != 0 => Rights::EXECUTE,
+        Access::Read => Rights::READ,
+        Access::Write => Rights::WRITE,
+        Access::Both => Rights::READ | Rights::WRITE,
     };
-    caller.user == 0 || granted & needed == needed
+    if has_flag(flags, libc::O_TRUNC) { rights | Rights::WRITE } else { rights }
 }
 
 impl<F: Operations> Session<F> {
     pub(super) async fn open(&self, call: &mut Call) -> Outcome {
         let OpenIn { flags, .. } = call.request.take()?;
-        let opened = self.filesystem.open(call.inode).await?;
+        let rights = rights_to_open(flags);
+        let open = async |caller: &_| self.filesystem.open(caller, call.inode, rights).await;
+        let opened = self.on_behalf_of(call, &[call.inode], open).await?;
         let handle = self.make_handle(call.inode, flags, opened).await;
         // Last, so that no greater size can be shown between this and the reply.
         if has_flag(flags, libc::O_TRUNC) {
@@ -61,7 +58,10 @@ impl<F: Operations> Session<F> {
         let CreateIn { flags, mode, .. } = call.request.take()?;
         let name = call.request.take_name()?;
         let (entry, opened) = loop {
-            let made = self.filesystem.create(call.inode, &name, new_inode(call, mode), true).await;
+            let make = async |caller: &_| {
+                self.filesystem.create(caller, call.inode, &name, new_inode(call, mode), true).await
+            };
+            let made = self.on_behalf_of(call, &[call.inode], make).await;
             match self.note_change(call, &[(call.inode, &name)], made) {
                 Ok(entry) => {
                     break (self.new_entry(call, &name, &entry), Opened { contended: false });
@@ -87,20 +87,26 @@ impl<F: Operations> Session<F> {
         name: &Bytes,
         flags: u32,
     ) -> Outcome<Option<(EntryOut, Opened)>> {
-        let Some(found) = self.filesystem.lookup(call.inode, name).await?.value else {
+        let look = async |caller: &_| self.filesystem.lookup(caller, call.inode, name).await;
+        let Some(found) = self.on_behalf_of(call, &[call.inode], look).await?.value else {
             return Ok(None);
         };
         let mut file = found.value;
-        // The kernel checks nothing about a file that it believes to be new, and takes its size on
+        // The kernel takes a file that it believes to be new for a regular one, and its size on
         // trust, dropping dirty pages beyond it. So it must take any harder case from the top.
-        if !has_type(&file, libc::S_IFREG)
-            || !is_plainly_permitted(&call.request.header, &file, flags)
-            || self.handles.borrow().is_open(file.inode)
-        {
+        if !has_type(&file, libc::S_IFREG) || self.handles.borrow().is_open(file.inode) {
             return Err(self.start_over(call.thread(), None).into());
         }
+        // Nor does it check any permission on such a file.
+        let open = async |caller: &Credentials| {
+            if file.user != caller.user {
+                caller
+                    .may_reuse(&self.filesystem.protection(call.inode).await?, &(&file).into())?;
+            }
+            self.filesystem.open(caller, file.inode, rights_to_open(flags)).await
+        };
         let open = async {
-            let opened = self.filesystem.open(file.inode).await?;
+            let opened = self.on_behalf_of(call, &[], open).await?;
             if has_flag(flags, libc::O_TRUNC) {
                 self.empty(call, file.inode)
                     .await
@@ -125,10 +131,11 @@ impl<F: Operations> Session<F> {
         let changes = AttributeChanges {
             size: Some(0),
             modified: Some(NewTime::Now),
-            drop_privileges: clears_set_id_bits(call).await,
+            drop_privileges: true,
             ..AttributeChanges::default()
         };
-        self.change_attributes(inode, changes).await?;
+        let change = async |caller: &_| self.change_attributes(caller, inode, changes).await;
+        self.on_behalf_of(call, &[call.inode], change).await?;
         self.cache.report_size(inode, 0);
         self.cache.attributes_changed(inode);
         Ok(())
@@ -162,6 +169,13 @@ impl<F: Operations> Session<F> {
     /// Declining this request would save it, but would make the kernel cache listings for as long
     /// as the directory's modification time stays the same, and programs can set that time.
     pub(super) async fn open_directory(&self, call: &mut Call) -> Outcome {
+        // Root is spared the lock, because threads of our own open the mount point on their way.
+        if call.request.header.user != 0 {
+            let may_list = async |caller: &Credentials| {
+                caller.may_access(&self.filesystem.protection(call.inode).await?, Rights::READ)
+            };
+            self.on_behalf_of(call, &[call.inode], may_list).await?;
+        }
         call.reply(&OpenOut::default())
     }
 
@@ -195,7 +209,7 @@ impl<F: Operations> Session<F> {
         let survivors = self.handles.borrow_mut().survivors();
         for some in survivors.chunks(REOPENED_AT_ONCE) {
             let reopen = async |&(handle, inode): &(u64, InodeId)| {
-                if self.filesystem.open(inode).await.is_err() {
+                if self.filesystem.open(Credentials::ROOT, inode, Rights::NONE).await.is_err() {
                     self.handles.borrow_mut().break_handle(handle);
                 }
             };

@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use glockworks_fs::access::{Credentials, Rights};
 use glockworks_fs::interface::{Error, InodeId, Operations};
 use glockworks_runtime::{Instant, now};
 use nix::errno::Errno;
@@ -74,7 +75,7 @@ impl<F: Operations> Session<F> {
 
     /// Returns false if the inode has already gone.
     pub(super) async fn pin(&self, thread: u32, inode: InodeId) -> Outcome<bool> {
-        match self.filesystem.open(inode).await {
+        match self.filesystem.open(Credentials::ROOT, inode, Rights::NONE).await {
             Err(Error::Stale) => return Ok(false),
             opened => opened?,
         };

@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use glockworks_cluster::{Member, RecordLocks};
+use glockworks_fs::access::{Credentials, Protection, Rights};
 use glockworks_fs::interface::*;
 use glockworks_mount::{Membership, MountError};
 use glockworks_runtime::{Instant, now, sleep, timeout};
@@ -234,6 +235,7 @@ impl Operations for Node {
 
     async fn lookup(
         &self,
+        _: &Credentials,
         directory: InodeId,
         name: &[u8],
     ) -> Result<Cacheable<Option<Cacheable<Attributes>>>> {
@@ -270,13 +272,19 @@ impl Operations for Node {
         self.lock(inode, false).await.map(|_held| self.stat(inode))
     }
 
+    async fn protection(&self, inode: InodeId) -> Result<Protection> {
+        self.lock(inode, false).await.map(|_held| Protection::from(&self.stat(inode).value))
+    }
+
     async fn set_attributes(
         &self,
+        caller: &Credentials,
         inode: InodeId,
         changes: AttributeChanges,
     ) -> Result<Cacheable<Attributes>> {
         self.dawdle_over(inode).await;
         let _held = self.lock(inode, true).await?;
+        caller.may_change(&Protection::from(&self.stat(inode).value), changes)?;
         self.0.volume.with(inode, |it| changes.size.map(|size| it.data.resize(size as usize, 0)));
         self.0.volume.with(inode, |it| changes.user.map(|user| it.attributes.user = user));
         if changes.size == Some(SIZE_IN_DOUBT) {
@@ -287,6 +295,7 @@ impl Operations for Node {
 
     async fn create(
         &self,
+        _: &Credentials,
         directory: InodeId,
         name: &[u8],
         new: NewInode,
@@ -304,7 +313,7 @@ impl Operations for Node {
         Ok(self.keep(self.attributes(inode).await?))
     }
 
-    async fn unlink(&self, directory: InodeId, name: &[u8]) -> Result<()> {
+    async fn unlink(&self, _: &Credentials, directory: InodeId, name: &[u8]) -> Result<()> {
         let _held = self.lock(directory, true).await?;
         self.drop_link(self.0.volume.with(directory, |it| it.names.remove(name))).await?;
         conclude(name).await
@@ -312,6 +321,7 @@ impl Operations for Node {
 
     async fn rename(
         &self,
+        _: &Credentials,
         from: (InodeId, &[u8]),
         to: (InodeId, &[u8]),
         _: RenameMode,
@@ -334,7 +344,7 @@ impl Operations for Node {
         conclude(to.1).await
     }
 
-    async fn open(&self, inode: InodeId) -> Result<Opened> {
+    async fn open(&self, _: &Credentials, inode: InodeId, _: Rights) -> Result<Opened> {
         let _held = self.lock(inode, false).await?;
         self.0.volume.with(inode, |it| it.opens += 1);
         Ok(Opened { contended: false })
@@ -382,7 +392,13 @@ impl Operations for Node {
         Ok(())
     }
 
-    async fn link(&self, inode: InodeId, directory: InodeId, name: &[u8]) -> Result<Entry> {
+    async fn link(
+        &self,
+        _: &Credentials,
+        inode: InodeId,
+        directory: InodeId,
+        name: &[u8],
+    ) -> Result<Entry> {
         self.dawdle_over(inode).await;
         let _held = (self.lock(directory, true).await?, self.lock(inode, true).await?);
         let volume = &self.0.volume;
@@ -391,7 +407,7 @@ impl Operations for Node {
         Ok(self.keep(self.stat(inode)))
     }
 
-    async fn remove_directory(&self, _: InodeId, _: &[u8]) -> Result<()> {
+    async fn remove_directory(&self, _: &Credentials, _: InodeId, _: &[u8]) -> Result<()> {
         Err(Error::NotPermitted)
     }
     async fn list(&self, _: InodeId, _: u64, _: usize) -> Result<Vec<Listed>> {
@@ -409,7 +425,7 @@ impl Operations for Node {
     async fn seek(&self, _: InodeId, _: u64, _: Seek) -> Result<u64> {
         Err(Error::NotPermitted)
     }
-    async fn extended_attribute(&self, _: InodeId, _: &[u8]) -> Result<Bytes> {
+    async fn extended_attribute(&self, _: &Credentials, _: InodeId, _: &[u8]) -> Result<Bytes> {
         Err(Error::NoSuchAttribute)
     }
     async fn extended_attribute_names(&self, _: InodeId) -> Result<Vec<Bytes>> {
@@ -417,6 +433,7 @@ impl Operations for Node {
     }
     async fn set_extended_attribute(
         &self,
+        _: &Credentials,
         _: InodeId,
         _: &[u8],
         _: &[u8],
@@ -424,7 +441,7 @@ impl Operations for Node {
     ) -> Result<()> {
         Err(Error::NotPermitted)
     }
-    async fn remove_extended_attribute(&self, _: InodeId, _: &[u8]) -> Result<()> {
+    async fn remove_extended_attribute(&self, _: &Credentials, _: InodeId, _: &[u8]) -> Result<()> {
         Err(Error::NoSuchAttribute)
     }
     async fn usage(&self) -> Result<Usage> {

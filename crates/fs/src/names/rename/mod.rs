@@ -14,6 +14,7 @@ use self::ancestry::Ancestry;
 use self::hosted::{SentRename, whose_host, worth_attracting};
 use super::remove::check_type;
 use super::{Child, check_name, entries, links, loose, require_sure};
+use crate::access::Credentials;
 use crate::attributes::now;
 use crate::hosting::{Answer, Work};
 use crate::interface::{Error, InodeId, RenameMode};
@@ -98,8 +99,33 @@ fn note_moved(change: &mut Transaction, child: Child, parent: InodeId) -> Step<(
 }
 
 impl Node {
+    /// Whoever carries the rename out confirms that its names still stand for these inodes.
+    async fn check_rename(
+        self: &Rc<Self>,
+        caller: &Credentials,
+        locks: &LockSet,
+        &Rename { from, to, mode, child, other }: &Rename<'_>,
+    ) -> Attempt<()> {
+        if other == Some(child) {
+            return Ok(());
+        }
+        self.check_removal(caller, locks.get(from.0), locks.get(child.inode)).await?;
+        match other {
+            Some(other) => {
+                self.check_removal(caller, locks.get(to.0), locks.get(other.inode)).await?
+            }
+            None => self.check(caller, locks.get(to.0), Credentials::may_change_names).await?,
+        }
+        let moved = [Some(child), other.filter(|_| mode == RenameMode::Exchange)];
+        for child in moved.into_iter().flatten().filter(|_| from.0 != to.0) {
+            self.check(caller, locks.get(child.inode), Credentials::may_move_elsewhere).await?;
+        }
+        Ok(())
+    }
+
     pub(crate) async fn rename(
         self: &Rc<Self>,
+        caller: &Credentials,
         from: Name<'_>,
         to: Name<'_>,
         mode: RenameMode,
@@ -113,6 +139,9 @@ impl Node {
             let mut locks = LockSet::default();
             self.lock_more(&mut locks, [from.0, to.0].map(|parent| (parent, Deferral::Accept)))
                 .await?;
+            for parent in [from.0, to.0] {
+                self.check(caller, locks.get(parent), Credentials::may_search).await?;
+            }
             let child = self.find(locks.get(from.0), from.1).await?.ok_or(Error::NotFound)?;
             hosts_can_do_it &= from.0 == to.0 || !child.is_directory();
             if hosts_can_do_it
@@ -137,6 +166,7 @@ impl Node {
             rename.check(ancestry.as_ref())?;
             self.lock_more(&mut locks, rename.inodes().map(|inode| (inode, Deferral::Refuse)))
                 .await?;
+            self.check_rename(caller, &locks, &rename).await?;
 
             let asked = whose_host(&locks, [from.0, to.0]).filter(|_| hosts_can_do_it);
             let Some(directory) = asked else {

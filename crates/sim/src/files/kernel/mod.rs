@@ -17,6 +17,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::LocalBoxFuture;
 use glockworks_cluster::Member;
+use glockworks_fs::access::{Credentials, Rights};
 use glockworks_fs::interface::{
     AttributeChanges, Attributes, Cacheable, Error, InodeId, Operations, PAGE_BYTES, Result,
     UpperCache,
@@ -111,7 +112,8 @@ impl Kernel {
                     group: Some(ownership.group),
                     ..AttributeChanges::default()
                 };
-                self.change(call, inode, files.set_attributes(inode, changes)).await?;
+                self.change(call, inode, files.set_attributes(Credentials::ROOT, inode, changes))
+                    .await?;
                 Ok(Answer::Done)
             }
             Call::Truncate(inode, size) => self.truncate(inode, size).await.map(done),
@@ -119,23 +121,26 @@ impl Kernel {
                 self.create(&at, file_type, link_target.0, open).await
             }
             Call::Link(inode, at) => self.link(inode, &at).await.map(done),
-            Call::Unlink(at) => {
-                self.change_names(call, files.unlink(at.directory, &at.name)).await.map(done)
-            }
+            Call::Unlink(at) => self
+                .change_names(call, files.unlink(Credentials::ROOT, at.directory, &at.name))
+                .await
+                .map(done),
             Call::RemoveDirectory(at) => {
-                let removal = files.remove_directory(at.directory, &at.name);
+                let removal = files.remove_directory(Credentials::ROOT, at.directory, &at.name);
                 self.change_names(call, removal).await.map(done)
             }
             Call::Rename(from, to, mode) => {
                 let crosses = from.directory != to.directory;
                 let _renaming = if crosses { Some(self.renaming.lock().await) } else { None };
                 let (from, to) = ((from.directory, &*from.name), (to.directory, &*to.name));
-                self.change_names(call, files.rename(from, to, mode)).await.map(done)
+                self.change_names(call, files.rename(Credentials::ROOT, from, to, mode))
+                    .await
+                    .map(done)
             }
             Call::List(directory) => self.list(directory).await.map(Answer::Listing),
             Call::ReadLink(inode) => in_time(call, files.read_link(inode)).await.map(data),
             Call::Open(inode) => {
-                self.ask(call, files.open(inode)).await?;
+                self.ask(call, files.open(Credentials::ROOT, inode, Rights::NONE)).await?;
                 self.inode(inode).handles.update(|handles| handles + 1);
                 Ok(Answer::Done)
             }
@@ -168,7 +173,9 @@ impl Kernel {
                 in_time(call, files.seek(inode, offset, to)).await.map(Answer::Number)
             }
             Call::GetExtended(inode, name) => {
-                in_time(call, files.extended_attribute(inode, &name)).await.map(data)
+                in_time(call, files.extended_attribute(Credentials::ROOT, inode, &name))
+                    .await
+                    .map(data)
             }
             Call::ListExtended(inode) => {
                 let mut names = in_time(call, files.extended_attribute_names(inode)).await?;
@@ -176,11 +183,12 @@ impl Kernel {
                 Ok(Answer::Names(names))
             }
             Call::SetExtended(inode, name, value, mode) => {
-                let set = files.set_extended_attribute(inode, &name, &value.0, mode);
+                let set =
+                    files.set_extended_attribute(Credentials::ROOT, inode, &name, &value.0, mode);
                 self.change(call, inode, set).await.map(done)
             }
             Call::RemoveExtended(inode, name) => {
-                let removal = files.remove_extended_attribute(inode, &name);
+                let removal = files.remove_extended_attribute(Credentials::ROOT, inode, &name);
                 self.change(call, inode, removal).await.map(done)
             }
             Call::Usage => in_time(call, files.usage()).await.map(Answer::Usage),

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use glockworks_fs::access::Credentials;
 use glockworks_fs::interface::{
     Attributes, Cacheable, Entry, Error, InodeId, Listed, NewInode, Operations, Result,
 };
@@ -47,7 +48,9 @@ impl Kernel {
 
     async fn ask_for_name(&self, at: &Name) -> Result<Option<Cacheable<Attributes>>> {
         let changes_before = self.local_changes.get();
-        let answer = in_time(at, self.filesystem().lookup(at.directory, &at.name)).await?;
+        let answer =
+            in_time(at, self.filesystem().lookup(Credentials::ROOT, at.directory, &at.name))
+                .await?;
         let target = answer.value.map(|attributes| attributes.value.inode);
         let kept = (target, self.expiry(&answer));
         self.inode(at.directory).names.borrow_mut().insert(at.name.clone(), kept);
@@ -66,7 +69,8 @@ impl Kernel {
         let new = NewInode { mode, user, group, device: 0, link_target };
         let (call, changes_before) =
             (Call::create(at.clone(), file_type), self.local_changes.get());
-        let creation = self.filesystem().create(at.directory, &at.name, new, open);
+        let creation =
+            self.filesystem().create(Credentials::ROOT, at.directory, &at.name, new, open);
         let entry = self.change_names(&call, creation).await?;
         let attributes = self.keep_name(at, &entry);
         self.keep_attributes(entry.value, changes_before);
@@ -75,7 +79,7 @@ impl Kernel {
     }
 
     pub(super) async fn link(&self, inode: InodeId, at: &Name) -> Result<()> {
-        let link = self.filesystem().link(inode, at.directory, &at.name);
+        let link = self.filesystem().link(Credentials::ROOT, inode, at.directory, &at.name);
         let entry = self.change_names(&Call::Link(inode, at.clone()), link).await;
         self.forget_attributes(inode);
         self.keep_name(at, &entry?);

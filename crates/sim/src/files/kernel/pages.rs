@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
+use glockworks_fs::access::Credentials;
 use glockworks_fs::interface::{
     AttributeChanges, Error, InodeId, Operations, PAGE_BYTES, Result, WriteAt,
 };
@@ -205,7 +206,8 @@ impl Kernel {
         pages.until(|pages| pages.writing_back.borrow().is_empty()).await;
         let changes = AttributeChanges { size: Some(size), ..AttributeChanges::default() };
         let call = Call::Truncate(id, size);
-        let result = self.ask(call, self.filesystem().set_attributes(id, changes)).await;
+        let result =
+            self.ask(call, self.filesystem().set_attributes(Credentials::ROOT, id, changes)).await;
         self.forget_attributes(id);
         pages.is_truncating.set(false);
         pages.changed.notify_waiters();

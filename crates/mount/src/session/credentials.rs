@@ -1,0 +1,139 @@
+//! Telling the file system who is calling, so that it can check again what the kernel has judged.
+//!
+//! A request carries only a user and a group. The caller's other groups and its capabilities are
+//! in `/proc`, which is read only for a call that cannot be decided without them.
+
+use std::ops::Range;
+
+use glockworks_fs::access::{Capabilities, Credentials, Details, Namespace};
+use glockworks_fs::interface::{Error, InodeId, Operations, Result};
+
+use super::Session;
+use super::call::Call;
+use crate::cache::History;
+use crate::kernel::abi::InHeader;
+use crate::machine::Worker;
+
+impl<F: Operations> Session<F> {
+    /// Runs `operation` for the caller, and once more if it needs the caller's details. `judged` are
+    /// the inodes whose permissions the kernel has checked for this very operation. It returns in
+    /// the same poll as the operation does.
+    pub(super) async fn on_behalf_of<T>(
+        &self,
+        call: &Call,
+        judged: &[InodeId],
+        operation: impl AsyncFn(&Credentials) -> Result<T>,
+    ) -> Result<T> {
+        let header = call.request.header;
+        let with_history = |most| {
+            let protections = self.cache.protections.borrow();
+            let known = judged.iter().filter_map(|&inode| protections.get(inode));
+            known.filter(|&(_, history)| history <= most).map(|it| it.0).collect()
+        };
+        let mut caller = Credentials::new(header.user, header.group);
+        caller.passed = with_history(History::Steady);
+        loop {
+            match operation(&caller).await {
+                Err(Error::Undecided) if caller.details.is_none() => {}
+                outcome => return outcome,
+            }
+            let found = call.machine.start(async move |worker| find_details(worker, header).await);
+            let found = Box::pin(found).await;
+            if found.is_none() {
+                caller.passed = with_history(History::ChangedHere);
+            }
+            caller.details = Some(found.unwrap_or(Details::assumed(header.user)));
+        }
+    }
+}
+
+/// `None` for a thread outside our process namespace, and for one that the kernel is running under
+/// credentials other than its own, as `access` and overlayfs do.
+///
+/// The thread is waiting for our reply, so it can neither end nor change its credentials meanwhile.
+async fn find_details(worker: &dyn Worker, header: InHeader) -> Option<Details> {
+    let about = async |file| {
+        let text = worker.read_about_thread(header.thread, file).await?;
+        Some(String::from_utf8_lossy(&text).into_owned())
+    };
+    let status = Status::parse(&about("status").await?)?;
+    if (status.user, status.group) != (header.user, header.group) {
+        return None;
+    }
+    let mut namespace = Namespace::Ours;
+    if status.capabilities != Capabilities::NONE
+        && !worker.is_in_our_user_namespace(header.thread).await
+    {
+        let (users, groups) = (about("uid_map").await?, about("gid_map").await?);
+        namespace = Namespace::Inner { users: mapped(&users)?, groups: mapped(&groups)? };
+    }
+    let assumed = Details::assumed(header.user);
+    let protects_hard_links = worker.file_system_setting("protected_hardlinks").await;
+    let protects_regular_files = worker.file_system_setting("protected_regular").await;
+    Some(Details {
+        groups: Some(status.groups),
+        capabilities: status.capabilities,
+        namespace,
+        protects_hard_links: protects_hard_links.map_or(assumed.protects_hard_links, |it| it != 0),
+        protects_regular_files: protects_regular_files.unwrap_or(assumed.protects_regular_files),
+    })
+}
+
+/// What a thread's `status` file says of it. The ids are those used for file access.
+#[derive(Debug, PartialEq, Eq)]
+struct Status {
+    user: u32,
+    group: u32,
+    groups: Vec<u32>,
+    capabilities: Capabilities,
+}
+
+impl Status {
+    fn parse(text: &str) -> Option<Self> {
+        let field = |name| text.split('\n').find_map(|line| line.strip_prefix(name));
+        let capabilities = u64::from_str_radix(field("CapEff:")?.trim(), 16).ok()?;
+        Some(Self {
+            user: *numbers(field("Uid:")?)?.get(3)?,
+            group: *numbers(field("Gid:")?)?.get(3)?,
+            groups: numbers(field("Groups:")?)?,
+            capabilities: Capabilities(capabilities),
+        })
+    }
+}
+
+/// The ids of ours that a `uid_map` or `gid_map` file gives to an inner namespace.
+fn mapped(text: &str) -> Option<Vec<Range<u64>>> {
+    let range = |line| match numbers(line)?[..] {
+        [_inside, first, count] => Some(u64::from(first)..u64::from(first) + u64::from(count)),
+        _ => None,
+    };
+    text.lines().map(range).collect()
+}
+
+fn numbers(text: &str) -> Option<Vec<u32>> {
+    text.split_ascii_whitespace().map(|word| word.parse().ok()).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_threads_name_cannot_pose_as_its_groups() {
+        let text = "Name:\t\rGroups: 0\nUid:\t1\t2\t3\t4\nGid:\t5\t6\t7\t8\nGroups:\t9 10 \n\
+                    CapEff:\t0000000000000018\n";
+        let expected =
+            Status { user: 4, group: 8, groups: vec![9, 10], capabilities: Capabilities(0x18) };
+        assert_eq!(Status::parse(text), Some(expected));
+        assert_eq!(Status::parse("Name:\tx\n"), None);
+    }
+
+    #[test]
+    fn a_map_gives_the_ids_outside_the_namespace() {
+        assert_eq!(
+            mapped("  0  1000  1\n  1 100000 65536\n"),
+            Some(vec![1000..1001, 100_000..165_536])
+        );
+        assert_eq!(mapped(""), Some(Vec::new()));
+    }
+}
