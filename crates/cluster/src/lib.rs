@@ -14,10 +14,10 @@
 
 mod agent;
 mod clock;
+mod deadline;
 mod fencing;
 #[cfg(test)]
 mod fuzz;
-mod head_start;
 mod ledger;
 mod master;
 mod member;
@@ -30,8 +30,8 @@ pub mod timing;
 mod trace;
 mod view;
 
-pub use self::head_start::HeadStart;
 pub use agent::{AgentOptions, CommandAgent, FenceAgent};
+pub use deadline::Deadline;
 pub use glockworks_lock::{
     Deferral, Incarnation, Kind, LockError, LockId, MasterId, Mode, Request, Tenure, Told, Wait,
     records,

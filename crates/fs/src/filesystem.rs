@@ -185,10 +185,6 @@ impl Operations for Filesystem {
         InodeId(self.node().geometry.root_inode())
     }
 
-    fn hurry(&self) {
-        self.node().hurry();
-    }
-
     async fn lookup(
         &self,
         caller: &Credentials,

@@ -8,13 +8,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::LocalBoxFuture;
+pub use glockworks_cluster::Deadline;
 use serde::{Deserialize, Serialize};
 
 use crate::access::{Credentials, Protection, Rights};
 
 pub const PAGE_BYTES: u64 = 4096;
-/// Under the promised 30 s, and over the wait for one lock, whose failure says more.
-pub const CALL_DEADLINE: Duration = Duration::from_secs(26);
 
 /// Names one inode for its whole life, on every node. Never 0 or 1, and not soon reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -244,13 +243,10 @@ pub trait UpperCache {
 
 /// What one incarnation of a node can do. A call that takes [`Credentials`] checks them.
 ///
-/// Every call ends within its deadline, and must be polled until it does.
+/// Every call but a write-back ends by the current [`Deadline`], and must be polled until it does.
 #[expect(async_fn_in_trait, reason = "a node is one thread, so no future needs to be Send")]
 pub trait Operations: 'static {
     fn root(&self) -> InodeId;
-
-    /// Fails the calls that are waiting, and lets none wait for a while. It spares writeback.
-    fn hurry(&self);
 
     /// A missing name is an answer like any other, and can be cached. If a file's attributes may not
     /// be kept at all, its times and size may be old: no older than this node has seen them, but not

@@ -1,15 +1,16 @@
 //! The state of one incarnation, and the two loops that every call runs in.
 
 use std::cell::Cell;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use glockworks_cluster::Member;
 use glockworks_format::Geometry;
-use glockworks_runtime::{Instant, Tasks, now, sleep, timeout_at, yield_now};
+use glockworks_runtime::{Tasks, sleep, yield_now};
 
 use crate::Settings;
-use crate::interface::{CALL_DEADLINE, Error, Result, UpperCache};
+use crate::interface::{Deadline, Error, Result, UpperCache};
 use crate::locking::{InodeTable, LostDirectories, Recalls};
 use crate::names::loose::Abandoned;
 use crate::setback::{Attempt, Setback};
@@ -17,11 +18,6 @@ use crate::signal::Signal;
 use crate::space::Space;
 use crate::storage::{Owner, Step, Stop, Storage, Transaction, View, Want};
 
-/// A call that fails after this long has probably had others queueing behind it in the kernel.
-const LONG_WAIT: Duration = Duration::from_secs(5);
-/// For this long afterwards, calls get only [`BACKLOG_DEADLINE`]: most of their time is spent.
-const BACKLOG_WINDOW: Duration = Duration::from_secs(3);
-const BACKLOG_DEADLINE: Duration = Duration::from_millis(20);
 const LEASE_POLL: Duration = Duration::from_millis(10);
 
 pub(crate) struct Node {
@@ -43,13 +39,7 @@ pub(crate) struct Node {
 #[derive(Default)]
 pub(crate) struct Lifetime {
     ended: Cell<bool>,
-    /// Raised for a hurry, too.
     ending: Signal,
-    /// A call ran out of time while the lease had lapsed, and the lease has not been seen since.
-    stalled: Cell<bool>,
-    backlog_until: Cell<Instant>,
-    /// How often all calls have been told to end.
-    hurries: Cell<u64>,
     numbers: Cell<u64>,
 }
 
@@ -60,12 +50,6 @@ impl Node {
         self.lifetime.ending.raise();
         self.storage.stop();
         self.tasks.stop();
-    }
-
-    pub(crate) fn hurry(&self) {
-        self.lifetime.backlog_until.set(now() + BACKLOG_WINDOW);
-        self.lifetime.hurries.update(|count| count + 1);
-        self.lifetime.ending.raise();
     }
 
     /// See [`Settings::far_round_trip`]. The disk's distance stands for that of the other machines.
@@ -86,40 +70,22 @@ impl Node {
         self: &Rc<Self>,
         attempt: impl AsyncFn() -> Attempt<T>,
     ) -> Result<T> {
-        // One system call is often several calls, and the kernel lets only one at a time into a
-        // directory or a page. Full deadlines for each would add up.
-        let (started, backlog_until) = (now(), &self.lifetime.backlog_until);
-        let limit = if started < backlog_until.get() { BACKLOG_DEADLINE } else { CALL_DEADLINE };
-        let result = self.call_until(started + limit, true, attempt).await;
-        if matches!(result, Err(Error::Unavailable(_))) && started.elapsed() >= LONG_WAIT {
-            backlog_until.set(now() + BACKLOG_WINDOW);
-        }
-        result
+        self.call_until(Deadline::current(), attempt).await
     }
 
-    /// As [`Self::call`], but never hurried: for work that loses data if it fails.
+    /// As [`Self::call`], with a deadline of its own: for work that loses data if it fails.
     pub(crate) async fn call_patiently<T>(
         self: &Rc<Self>,
         attempt: impl AsyncFn() -> Attempt<T>,
     ) -> Result<T> {
-        self.call_until(now() + CALL_DEADLINE, false, attempt).await
+        self.call_until(Deadline::fresh(), attempt).await
     }
 
     async fn call_until<T>(
         self: &Rc<Self>,
-        deadline: Instant,
-        may_be_hurried: bool,
+        deadline: Deadline,
         attempt: impl AsyncFn() -> Attempt<T>,
     ) -> Result<T> {
-        let no_answer = || Error::Unavailable("the disk or another node does not answer".into());
-        let Lifetime { ended, ending, stalled, hurries, .. } = &self.lifetime;
-        let earlier_hurries = hurries.get();
-        let must_stop = || ended.get() || may_be_hurried && hurries.get() != earlier_hurries;
-        // The kernel queues calls behind a waiting one, so their deadlines would add up.
-        if stalled.get() && self.member.lease_left().is_zero() {
-            return Err(no_answer());
-        }
-        stalled.set(false);
         let attempts = async {
             let mut outcome = attempt().await;
             loop {
@@ -142,15 +108,13 @@ impl Node {
                 outcome = attempt().await;
             }
         };
-        let result = tokio::select! {
+        let attempts = pin!(attempts);
+        let Lifetime { ended, ending, .. } = &self.lifetime;
+        tokio::select! {
             biased;
-            result = timeout_at(deadline, attempts) => result.unwrap_or_else(|_| Err(no_answer())),
-            () = ending.until(must_stop) => Err(if ended.get() { Error::Fenced } else { no_answer() }),
-        };
-        if matches!(result, Err(Error::Unavailable(_))) {
-            stalled.set(self.member.lease_left().is_zero());
+            result = deadline.limit(deadline.governs(attempts)) => result?,
+            () = ending.until(|| ended.get()) => Err(Error::Fenced),
         }
-        result
     }
 
     /// Runs `body` as one atomic change, fetching what it wants. It is not yet durable on return.

@@ -3,6 +3,7 @@
 use glockworks_cluster::LockError;
 use glockworks_disk::DiskError;
 use glockworks_format::Damage;
+use glockworks_runtime::TimedOut;
 use serde::{Deserialize, Serialize};
 
 use crate::interface::{Error, InodeId};
@@ -30,6 +31,12 @@ impl From<Damage> for Error {
     fn from(damage: Damage) -> Self {
         tracing::error!(%damage, "damaged metadata; unmount and run `glockworks fsck`");
         Self::Damaged(damage.to_string())
+    }
+}
+
+impl From<TimedOut> for Error {
+    fn from(_: TimedOut) -> Self {
+        Self::Unavailable("the disk or another node does not answer".into())
     }
 }
 

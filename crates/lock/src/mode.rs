@@ -63,7 +63,7 @@ impl fmt::Display for Mode {
     }
 }
 
-/// Leaves five seconds of the promised thirty for the caller to report its failure.
+/// The longest wait for a master, and all the time that one call of an application has.
 pub const DEFAULT_WAIT: Duration = Duration::from_secs(25);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

@@ -20,7 +20,7 @@ use nix::errno::Errno;
 use crate::cache::KernelCache;
 use crate::kernel::{Device, handshake, mount_table, tuning};
 use crate::machine::{Linux, Machine, Requests, blocking};
-use crate::session::{Handles, Session};
+use crate::session::{Deadlines, Handles, Session};
 use crate::supervisor::{self, LEASE_MARGIN, Link};
 use crate::{MountError, Restrictions, identify};
 
@@ -77,6 +77,7 @@ pub struct Mount {
     supervisor: Child,
     cache: Rc<KernelCache>,
     handles: Rc<RefCell<Handles>>,
+    deadlines: Rc<Deadlines>,
     observer: Rc<Observer>,
     dirty_bytes: u64,
     /// The connection of a dead mount, which stays until this one is ready to take its place.
@@ -118,6 +119,7 @@ impl Mount {
             supervisor,
             cache,
             handles: Rc::default(),
+            deadlines: Rc::default(),
             observer: Rc::default(),
             dirty_bytes: buffer_bytes,
             predecessor,
@@ -146,6 +148,7 @@ impl Mount {
             membership.records(),
             Rc::clone(&self.cache),
             Rc::clone(&self.handles),
+            Rc::clone(&self.deadlines),
             Rc::clone(&self.observer),
         );
         let link = self.cache.link.clone();

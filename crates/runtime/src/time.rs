@@ -43,6 +43,15 @@ impl Add<Duration> for Instant {
     }
 }
 
+/// Saturates at the origin.
+impl Sub<Duration> for Instant {
+    type Output = Self;
+
+    fn sub(self, duration: Duration) -> Self {
+        Self(self.0.saturating_sub(duration.as_nanos().try_into().unwrap_or(u64::MAX)))
+    }
+}
+
 /// Saturates at zero.
 impl Sub for Instant {
     type Output = Duration;

@@ -20,7 +20,7 @@ use super::{Core, Demoter};
 use crate::clock::Alarm;
 use crate::observer::Actor;
 use crate::protocol::ToMaster;
-use crate::{HeadStart, TraceEvent};
+use crate::{Deadline, TraceEvent};
 
 /// A wait must be this old before it excuses a late demote.
 const LONG_WAIT: Duration = Duration::from_secs(1);
@@ -198,7 +198,7 @@ impl Core {
         lock: LockId,
         request: Request,
     ) -> impl Future<Output = Result<Holder, LockError>> + use<> {
-        let request = request.with_head_start(HeadStart::current());
+        let request = request.with_head_start(Deadline::current_head_start());
         let started = self.drive(|client, now| (client.acquire(lock, request, now), now));
         let deadline = match (request.wait, started) {
             (Wait::Until(deadline), _) => deadline,

@@ -13,8 +13,6 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use glockworks_cluster::{Deferral, Holder, Kind, LockError, LockId, Mode, Request, Wait};
-use glockworks_lock::DEFAULT_WAIT;
-use glockworks_runtime::now;
 use smallvec::SmallVec;
 
 pub(crate) use self::demote::Demotions;
@@ -22,7 +20,7 @@ pub(crate) use self::name_timeouts::LostDirectories;
 pub(crate) use self::pages::PageLocks;
 pub(crate) use self::recalls::Recalls;
 pub(crate) use self::state::{InodeState, InodeTable};
-use crate::interface::{InodeId, Result};
+use crate::interface::{Deadline, InodeId, Result};
 use crate::node::Node;
 
 pub(crate) const ALL_PAGES: std::ops::Range<u64> = 0..u64::MAX;
@@ -35,9 +33,9 @@ pub(crate) fn lock_of(kind: Kind, inode: InodeId) -> LockId {
     LockId::new(kind, inode.0, 0)
 }
 
-/// A request that waits its turn.
+/// A request that waits its turn, for as long as its call may.
 pub(crate) fn patient(mode: Mode) -> Request {
-    Request::new(mode, Wait::Until(now() + DEFAULT_WAIT))
+    Request::new(mode, Wait::Until(Deadline::current().end()))
 }
 
 /// A local holder of an inode's lock.

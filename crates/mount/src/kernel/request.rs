@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use bytes::{Buf, Bytes};
 use glockworks_fs::interface::PAGE_BYTES;
+use glockworks_runtime::{Instant, now};
 use nix::errno::Errno;
 use zerocopy::{FromBytes, IntoBytes};
 
@@ -13,11 +14,13 @@ use super::abi::{self, InHeader, LockIn, TransferIn, opcode};
 pub struct Request {
     pub header: InHeader,
     pub body: Bytes,
+    /// When it left the kernel. The supervisor may have held it since.
+    pub came: Instant,
 }
 
 impl Request {
     pub fn parse(message: Bytes) -> Result<Self, Errno> {
-        let mut request = Self { header: InHeader::default(), body: message };
+        let mut request = Self { header: InHeader::default(), body: message, came: now() };
         request.header = request.take()?;
         Ok(request)
     }

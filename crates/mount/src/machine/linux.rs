@@ -99,6 +99,14 @@ impl Worker for Linux {
         Box::pin(async move { read_about_thread(thread, file) })
     }
 
+    fn blocked_threads(&self) -> Blocking<'_, Vec<(u32, u64)>> {
+        Box::pin(async {
+            let threads_of = |process| numbers_in(format!("/proc/{process}/task"));
+            let threads = numbers_in("/proc".into()).flat_map(threads_of);
+            threads.filter_map(|thread| Some((thread, sleeps_if_blocked(thread)?))).collect()
+        })
+    }
+
     fn is_in_our_user_namespace(&self, thread: u32) -> Blocking<'_, bool> {
         Box::pin(async move {
             let theirs = read_link(format!("/proc/{thread}/ns/user"));
@@ -150,6 +158,20 @@ fn size_of_file(file: &OwnedFd, how: AtFlags) -> io::Result<u64> {
 
 fn read_about_thread(thread: u32, file: &str) -> Option<Vec<u8>> {
     std::fs::read(format!("/proc/{thread}/task/{thread}/{file}")).ok()
+}
+
+fn numbers_in(directory: String) -> impl Iterator<Item = u32> {
+    let entries = std::fs::read_dir(directory).into_iter().flatten().flatten();
+    entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok())
+}
+
+/// Unlike `stat`, this file does not wait for a process that is in the middle of an `exec`.
+fn sleeps_if_blocked(thread: u32) -> Option<u64> {
+    let status = read_about_thread(thread, "status")?;
+    let status = String::from_utf8_lossy(&status);
+    let field = |name| status.lines().find_map(|line| line.strip_prefix(name)).map(str::trim);
+    field("State:").filter(|state| state.starts_with('D'))?;
+    field("voluntary_ctxt_switches:")?.parse().ok()
 }
 
 /// Opens an inode that the kernel has cached, with no need for a name.

@@ -96,6 +96,10 @@ pub trait Worker {
     /// One of the thread's files in `/proc`, such as `stat`. `None` if it has ended.
     fn read_about_thread(&self, thread: u32, file: &'static str) -> Blocking<'_, Option<Vec<u8>>>;
 
+    /// Each thread of the machine that is in an uninterruptible sleep, as it is in a queue for a
+    /// kernel lock, with how often it has ever gone to sleep.
+    fn blocked_threads(&self) -> Blocking<'_, Vec<(u32, u64)>>;
+
     fn is_in_our_user_namespace(&self, thread: u32) -> Blocking<'_, bool>;
 
     /// One of the kernel's settings in `/proc/sys/fs`.

@@ -9,18 +9,17 @@ use glockworks_fs::interface::{
     AttributeChanges, Attributes, Error, InodeId, NewTime, Operations, PAGE_BYTES, Result,
     Timestamp,
 };
-use glockworks_runtime::{now, timeout};
+use glockworks_runtime::timeout;
 
 use super::Session;
 use super::call::{Call, Outcome};
+use super::deadlines::in_time;
 use super::truncates::Notice;
 use crate::cache::{History, Lapsed};
 use crate::kernel::abi::{AttributesOut, GetAttributesIn, SetAttributesIn, Stat, UsageOut, change};
 
 /// Each write through a direct handle is a request, so programs should make them large.
 const PREFERRED_TRANSFER_BYTES: u32 = 64 << 10;
-/// Nothing bounds how long a thread can be starved, but every call must end.
-const GUARD_PATIENCE: Duration = Duration::from_secs(20);
 /// Names that take longer than this to expire may be queued behind the very call that waits.
 const USUAL_EXPIRY: Duration = Duration::from_millis(2);
 const LONGEST_NAME: u32 = 255;
@@ -71,7 +70,7 @@ impl<F: Operations> Session<F> {
 
     pub(super) async fn get_attributes(&self, call: &mut Call) -> Outcome {
         if let Some(guard) = self.cache.guard_of(call.inode, call.thread()) {
-            self.deadlines.wait_until(now() + GUARD_PATIENCE, guard).await?;
+            in_time(guard).await?;
         }
         if let Some(lapsed) = self.cache.lapsed_in(call.inode) {
             Box::pin(self.see_past(call.inode, lapsed)).await?;
@@ -104,7 +103,7 @@ impl<F: Operations> Session<F> {
                     self.cache.lower_size(inode).await;
                 }
             });
-            self.deadlines.wait_until(now() + GUARD_PATIENCE, settled).await?;
+            in_time(settled).await?;
         }
         if !is_ours && self.handles.borrow().is_open(inode) {
             self.cache.enforce_size(call.inode).await;
@@ -117,12 +116,11 @@ impl<F: Operations> Session<F> {
         if timeout(USUAL_EXPIRY, expiry.clone()).await.is_ok() {
             return Ok(());
         }
-        let patience_ends = now() + GUARD_PATIENCE;
         let is_right = async |(name, child): &(Bytes, Option<InodeId>)| {
             self.filesystem.resolve(directory, name).await == Ok(*child)
         };
         if join_all(names.iter().map(is_right)).await.contains(&false) {
-            self.deadlines.wait_until(patience_ends, expiry).await?;
+            in_time(expiry).await?;
         }
         Ok(())
     }

@@ -13,6 +13,7 @@ use nix::errno::Errno;
 
 use super::Session;
 use super::call::{Call, Outcome};
+use super::deadlines::in_time;
 use crate::cache::Found;
 use crate::kernel::Request;
 use crate::kernel::abi::{self, AllocateIn, LengthOut, SeekIn, TransferIn};
@@ -43,7 +44,8 @@ impl<F: Operations> Session<F> {
                 }
                 Found::Data(_) | Found::Nothing => {}
             }
-            let _turn = if writable { Some(self.turn_to_fill(inode).await) } else { None };
+            let _turn =
+                if writable { Some(in_time(self.turn_to_fill(inode)).await?) } else { None };
             // Failing a read of several pages makes the kernel ask for just the one that it needs.
             let data = self.filesystem.fill(inode, pages.clone(), writable).await?;
             if writable || !can_be_changed() {

@@ -1,196 +1,213 @@
-//! Keeping whole system calls within the promised time.
+//! Giving each request the deadline of its whole system call.
 //!
-//! Each request has a deadline of its own, but theirs add up. So while requests are slow, the
-//! session follows the [`Ages`] of its callers. An old call gets a head start in the queues for
-//! locks. If one runs out of time all the same, every call is ended, since it may be queued in the
-//! kernel behind any of them.
+//! While requests are quick, each is simply given all the time that a call has. Once one is slow,
+//! the mount follows the [`Ages`] of its callers, and a request gets only what its call has left.
+//! A call that is queued in the kernel cannot be failed, so the request ahead of it is.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
 use std::hash::BuildHasher;
+use std::rc::Rc;
 use std::time::Duration;
 
-use glockworks_cluster::HeadStart;
 use glockworks_cluster::observer::Errand;
-use glockworks_fs::interface::{CALL_DEADLINE, Operations};
-use glockworks_runtime::{Instant, now, sleep, timeout_at};
+use glockworks_fs::interface::Deadline;
+use glockworks_runtime::{Instant, now, sleep};
 use nix::errno::Errno;
-use nix::unistd::{SysconfVar, sysconf};
 use rustc_hash::FxBuildHasher;
 use slab::Slab;
 use tokio::sync::Notify;
 
-use super::Session;
-use super::ages::{Ages, Sighting, State, Step};
+use super::ages::{Ages, Step};
+use crate::cache::KernelCache;
+use crate::kernel::Request;
 use crate::kernel::abi::opcode;
-use crate::machine::Worker;
 
 const TICK: Duration = Duration::from_millis(250);
 /// Ages are followed from when a request is found to be this old, until none has been for `CALM`.
 const SLOW: Duration = Duration::from_millis(100);
 const CALM: Duration = Duration::from_secs(2);
-const ROLL_CALL_INTERVAL: Duration = Duration::from_secs(1);
-/// Younger calls take their turn as they come. Ages are too rough to rank them.
-const SENIOR: Duration = Duration::from_secs(4);
+/// A census reads about every thread of the machine. An age can be too high by this much.
+const CENSUS_INTERVAL: Duration = Duration::from_secs(3);
+/// A call that comes out of a queue too late still gets the time for a healthy answer, as long as
+/// the queue has taken less than `OVERTIME` to empty.
+const LAST_CHANCE: Duration = Duration::from_millis(20);
+const OVERTIME: Duration = Duration::from_secs(3);
 
-#[derive(Default)]
-pub struct Deadlines {
-    /// The thread of each request that is waiting, and since when.
-    parked: RefCell<Slab<(u32, Instant)>>,
-    first_parked: Notify,
-    ages: RefCell<Option<Ages>>,
-    overdue: Notify,
+/// Bounds a wait in a handler by the deadline of its call.
+pub async fn in_time<T>(work: impl Future<Output = T>) -> Result<T, Errno> {
+    Deadline::current().limit(work).await.or(Err(Errno::EIO))
 }
 
-impl Step {
-    /// Writeback has no thread. Nor has a caller in a process namespace that we cannot see into.
-    pub fn of(&Errand { thread, operation, inode, ref name, .. }: &Errand) -> Option<Self> {
-        (thread != 0).then(|| Self { thread, operation, inode, name: FxBuildHasher.hash_one(name) })
-    }
+/// It outlives the node's incarnations, as a page fault can.
+#[derive(Default)]
+pub struct Deadlines {
+    parked: RefCell<Slab<Parked>>,
+    first_parked: Notify,
+    ages: RefCell<Option<Ages>>,
+    last_slow: Cell<Instant>,
+    /// When the latest call began that has used up all its time.
+    last_overdue: Cell<Option<Instant>>,
+}
+
+struct Parked {
+    step: Step,
+    came: Instant,
+    began: Instant,
+    deadline: Deadline,
+}
+
+/// The account of one request, which is settled when this is dropped.
+pub struct Timing {
+    deadlines: Rc<Deadlines>,
+    pub deadline: Deadline,
+    step: Option<Step>,
+    came: Instant,
+    began: Instant,
+    place: Option<usize>,
 }
 
 impl Deadlines {
-    pub fn asked(&self, step: Step) -> HeadStart {
-        let age = self.follow(|ages| ages.asked(step.thread, now()));
-        HeadStart(age.filter(|&age| age >= SENIOR).unwrap_or_default() / 2)
+    pub fn start(self: &Rc<Self>, request: &Request, errand: &Errand) -> Timing {
+        let &Errand { thread, operation, inode, ref name, .. } = errand;
+        // A wait for a record lock may last for ever, and holds no kernel lock.
+        let is_timed = operation != opcode::SETLKW;
+        // Writeback belongs to no call, though calls can queue behind it.
+        let thread = if request.is_write_back() { 0 } else { thread };
+        let step = Step { thread, operation, inode, name: FxBuildHasher.hash_one(name) };
+        let (now, came) = (now(), request.came);
+        if is_timed && now - came >= SLOW {
+            self.note_slow_request(came);
+        }
+        let is_a_call = is_timed && !request.is_write_back();
+        let began = if is_a_call { self.beginning(step, came) } else { came };
+        let end = if is_a_call { began } else { now } + Deadline::LIMIT;
+        let deadline = Deadline::new(now - began, (now + LAST_CHANCE).clamp(end, end + OVERTIME));
+        let step = is_timed.then_some(step);
+        Timing { deadlines: Rc::clone(self), deadline, step, came, began, place: None }
     }
 
     pub fn will_start_over(&self, thread: u32) {
         self.follow(|ages| ages.will_start_over(thread));
     }
 
-    /// For a request that has to wait. Returns its place, unless it may wait for ever.
-    pub fn park(&self, step: Step) -> Option<usize> {
-        if step.operation == opcode::SETLKW {
-            self.answered(step, None);
-            return None;
+    fn beginning(&self, step: Step, came: Instant) -> Instant {
+        if step.thread != 0 {
+            return self.follow(|ages| ages.asked(step.thread, came)).unwrap_or(came);
         }
-        let mut parked = self.parked.borrow_mut();
-        if parked.is_empty() {
-            self.first_parked.notify_waiters();
-        }
-        Some(parked.insert((step.thread, now())))
+        // It is in a process namespace that we cannot see into, so nothing tells whether it was
+        // queued behind a call that has just run out of time.
+        let is_recent = |&began: &Instant| came - began < Deadline::LIMIT + OVERTIME;
+        self.last_overdue.get().filter(is_recent).unwrap_or(came)
     }
 
-    pub fn answered(&self, step: Step, place: Option<usize>) {
-        if let Some(place) = place {
-            self.parked.borrow_mut().remove(place);
-        }
-        self.follow(|ages| ages.answered(step, now()));
-    }
-
-    /// Waits for something that has no deadline in the file system.
-    pub async fn wait_until<T>(
-        &self,
-        end: Instant,
-        work: impl Future<Output = T>,
-    ) -> Result<T, Errno> {
+    pub async fn keep(&self, cache: &KernelCache) -> Infallible {
         tokio::select! {
             biased;
-            done = timeout_at(end, work) => done.or(Err(Errno::EIO)),
-            () = self.overdue.notified() => Err(Errno::EIO),
+            never = self.watch(cache) => never,
+            never = self.take_censuses(cache) => never,
+        }
+    }
+
+    async fn watch(&self, cache: &KernelCache) -> Infallible {
+        loop {
+            self.until_needed().await;
+            sleep(TICK).await;
+            let earliest = self.parked.borrow().iter().map(|(_, it)| it.came).min();
+            if let Some(came) = earliest.filter(|came| came.elapsed() >= SLOW) {
+                self.note_slow_request(came);
+            } else if self.last_slow.get().elapsed() >= CALM && !cache.link.is_covering() {
+                self.ages.take();
+            }
+            for (_, Parked { step, deadline, .. }) in self.parked.borrow().iter() {
+                self.expire_if_in_the_way(*step, deadline);
+            }
+            let oldest = self.oldest_parked().and_then(|it| self.follow(|ages| ages.oldest(it)));
+            cache.link.publish_oldest_call(oldest.map(Instant::elapsed));
+        }
+    }
+
+    async fn take_censuses(&self, cache: &KernelCache) -> Infallible {
+        loop {
+            self.until_needed().await;
+            sleep(TICK).await;
+            // The callers that the supervisor holds are not blocked, and yet have not moved on.
+            if cache.link.is_covering() {
+                continue;
+            }
+            let taken = now();
+            let blind_since = self.oldest_parked().zip(self.follow(|ages| ages.last_census()));
+            if blind_since.is_some_and(|(began, last)| taken - began.max(last) >= CENSUS_INTERVAL) {
+                let blocked =
+                    cache.machine.start(async |worker| worker.blocked_threads().await).await;
+                self.follow(|ages| ages.count(blocked, taken));
+            } else {
+                self.follow(|ages| ages.forget_before(taken - Deadline::LIMIT));
+            }
+        }
+    }
+
+    fn oldest_parked(&self) -> Option<Instant> {
+        self.parked.borrow().iter().map(|(_, it)| it.began).min()
+    }
+
+    async fn until_needed(&self) {
+        if self.parked.borrow().is_empty() && self.ages.borrow().is_none() {
+            self.first_parked.notified().await;
+        }
+    }
+
+    fn note_slow_request(&self, came: Instant) {
+        self.last_slow.set(now());
+        self.ages.borrow_mut().get_or_insert_with(|| {
+            let mut ages = Ages::new(came);
+            for (_, &Parked { step, came, .. }) in self.parked.borrow().iter() {
+                if step.thread != 0 {
+                    ages.asked(step.thread, came);
+                }
+            }
+            ages
+        });
+    }
+
+    fn expire_if_in_the_way(&self, step: Step, deadline: &Deadline) {
+        if self.follow(|ages| ages.is_in_the_way(step, now())) == Some(true) {
+            let Step { inode, operation, .. } = step;
+            tracing::warn!(inode, operation, "failing a call, since one behind it is out of time");
+            deadline.expire();
         }
     }
 
     fn follow<T>(&self, change: impl FnOnce(&mut Ages) -> T) -> Option<T> {
         self.ages.borrow_mut().as_mut().map(change)
     }
+}
 
-    fn has_a_slow_request(&self) -> bool {
-        let now = now();
-        self.parked.borrow().iter().any(|(_, &(_, since))| now - since >= SLOW)
+impl Timing {
+    /// For a request that has to wait.
+    pub fn park(&mut self) {
+        let Some(step) = self.step else { return };
+        let mut parked = self.deadlines.parked.borrow_mut();
+        if parked.is_empty() {
+            self.deadlines.first_parked.notify_waiters();
+        }
+        let (came, began, deadline) = (self.came, self.began, self.deadline.clone());
+        self.place = Some(parked.insert(Parked { step, came, began, deadline }));
+        self.deadlines.expire_if_in_the_way(step, &self.deadline);
     }
 }
 
-impl<F: Operations> Session<F> {
-    pub async fn keep_deadlines(&self) -> Infallible {
-        let deadlines = &self.deadlines;
-        loop {
-            self.cache.link.publish_oldest_call(None);
-            if deadlines.parked.borrow().is_empty() {
-                deadlines.first_parked.notified().await;
-            }
-            sleep(TICK).await;
-            if deadlines.has_a_slow_request() {
-                let mut ages = Ages::default();
-                for (_, &(thread, since)) in deadlines.parked.borrow().iter() {
-                    ages.asked(thread, since);
-                }
-                deadlines.ages.replace(Some(ages));
-                tokio::select! {
-                    biased;
-                    () = self.watch_the_oldest() => {}
-                    never = self.call_the_roll() => match never {},
-                }
-                deadlines.ages.take();
-            }
+impl Drop for Timing {
+    fn drop(&mut self) {
+        let (deadlines, Some(step)) = (&self.deadlines, self.step) else { return };
+        let parked = self.place.map(|place| deadlines.parked.borrow_mut().remove(place));
+        let ran_out = parked.is_some() && self.deadline.has_passed();
+        if ran_out && self.began.elapsed() >= Deadline::LIMIT {
+            deadlines.last_overdue.set(Some(self.began));
         }
+        deadlines.follow(|ages| match step.thread {
+            0 => ages.depart(self.began, now()),
+            _ => ages.answered(step, now(), ran_out),
+        });
     }
-
-    /// Ends when requests are quick again, or have all been ended.
-    async fn watch_the_oldest(&self) {
-        let (deadlines, mut last_slow) = (&self.deadlines, now());
-        while last_slow.elapsed() < CALM {
-            let oldest = deadlines.follow(|ages| ages.oldest()).flatten();
-            self.cache.link.publish_oldest_call(oldest.map(Instant::elapsed));
-            if oldest.is_some_and(|began| began.elapsed() >= CALL_DEADLINE) {
-                tracing::warn!("a system call is out of time; failing all the calls that wait");
-                deadlines.overdue.notify_waiters();
-                return self.filesystem.hurry();
-            }
-            sleep(TICK).await;
-            if deadlines.has_a_slow_request() {
-                last_slow = now();
-            }
-        }
-    }
-
-    async fn call_the_roll(&self) -> Infallible {
-        loop {
-            sleep(ROLL_CALL_INTERVAL).await;
-            let threads = self.deadlines.follow(|ages| ages.threads()).unwrap_or_default();
-            let (called, uptime) = (now(), self.cache.machine.uptime());
-            let sightings = self.cache.machine.start(async move |worker| {
-                let mut sightings = Vec::new();
-                for thread in threads {
-                    sightings.push((thread, sight(worker, thread, called, uptime).await));
-                }
-                sightings
-            });
-            for (thread, sighting) in sightings.await {
-                self.deadlines.follow(|ages| ages.sighted(thread, sighting, called));
-            }
-        }
-    }
-}
-
-/// Reads `/proc`, which can block. The machine had been up for `uptime` at `then`.
-async fn sight(
-    worker: &dyn Worker,
-    thread: u32,
-    then: Instant,
-    uptime: Duration,
-) -> Option<Sighting> {
-    let text = |file| worker.read_about_thread(thread, file);
-    let (stat, status) = (text("stat").await?, text("status").await?);
-    let after_name = String::from_utf8_lossy(stat.rsplit(|&byte| byte == b')').next()?);
-    let mut fields = after_name.split_ascii_whitespace();
-    // A wait for our own answer is interruptible too. "0" is what shows if it has just woken.
-    let is_elsewhere = |place: Vec<u8>| {
-        !matches!(&*place, b"0" | b"request_wait_answer")
-            && !String::from_utf8_lossy(&place).contains("fuse")
-    };
-    let state = match fields.next()? {
-        "D" => State::Blocked,
-        "S" if text("wchan").await.is_some_and(is_elsewhere) => State::Resting,
-        _ => State::Other,
-    };
-    let user_ticks = fields.nth(10)?.parse().ok()?;
-    let birth_ticks: u64 = fields.nth(7)?.parse().ok()?;
-    let ticks_per_second = sysconf(SysconfVar::CLK_TCK).ok()?? as u64;
-    let age = uptime.saturating_sub(Duration::from_millis(birth_ticks * 1000 / ticks_per_second));
-    let status = String::from_utf8_lossy(&status);
-    let sleeps = status.lines().find_map(|line| line.strip_prefix("voluntary_ctxt_switches:"))?;
-    let born = Instant::ORIGIN + (then - Instant::ORIGIN).saturating_sub(age);
-    Some(Sighting { state, sleeps: sleeps.trim().parse().ok()?, user_ticks, born })
 }

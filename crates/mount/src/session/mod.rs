@@ -15,6 +15,7 @@ mod stale;
 mod truncates;
 
 use std::cell::{Cell, RefCell};
+use std::convert::Infallible;
 use std::rc::Rc;
 use std::task::{Context, Waker};
 use std::time::Duration;
@@ -22,15 +23,15 @@ use std::time::Duration;
 use futures::FutureExt;
 use glockworks_cluster::RecordLocks;
 use glockworks_cluster::observer::{Actor, Errand, Observer};
-use glockworks_fs::interface::{Error, Operations};
+use glockworks_fs::interface::{Deadline, Error, Operations};
 use glockworks_runtime::{Tasks, sleep};
 use nix::errno::Errno;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
-use self::ages::Step;
 use self::call::{Call, Failure};
-use self::deadlines::Deadlines;
+pub use self::deadlines::Deadlines;
+use self::deadlines::Timing;
 pub use self::handles::Handles;
 use self::stale::Retries;
 use self::truncates::Truncates;
@@ -44,7 +45,7 @@ pub struct Session<F> {
     cache: Rc<KernelCache>,
     handles: Rc<RefCell<Handles>>,
     observer: Rc<Observer>,
-    deadlines: Deadlines,
+    deadlines: Rc<Deadlines>,
     retries: RefCell<Retries>,
     truncates: RefCell<Truncates>,
     /// By request. Dropping the sender interrupts the wait.
@@ -63,6 +64,7 @@ impl<F: Operations> Session<F> {
         records: RecordLocks,
         cache: Rc<KernelCache>,
         handles: Rc<RefCell<Handles>>,
+        deadlines: Rc<Deadlines>,
         observer: Rc<Observer>,
     ) -> Rc<Self> {
         cache.root.set(filesystem.root());
@@ -72,7 +74,7 @@ impl<F: Operations> Session<F> {
             cache,
             handles,
             observer,
-            deadlines: Deadlines::default(),
+            deadlines,
             retries: RefCell::default(),
             truncates: RefCell::default(),
             lock_waiters: RefCell::default(),
@@ -117,7 +119,9 @@ impl<F: Operations> Session<F> {
         macro_rules! start {
             ($handler:ident $(, $argument:expr)?) => {{
                 let session = Rc::clone(self);
-                self.start(Some(call.errand()), async move {
+                let errand = call.errand();
+let timing = self.deadlines.start(&call.request, &errand);
+self.start(Some((errand, timing)), async move {
                     if let Err(failure) = session.$handler(&mut call $(, $argument)?).await {
                         session.fail(&mut call, failure);
                     }
@@ -188,29 +192,34 @@ impl<F: Operations> Session<F> {
         open.into_iter().chain(pinned).for_each(|inode| self.filesystem.close(inode));
     }
 
+    pub async fn keep_deadlines(&self) -> Infallible {
+        self.deadlines.keep(&self.cache).await
+    }
+
     /// Fails every call in progress.
     pub fn abandon(&self) {
         self.parked.stop();
     }
 
     /// Most calls are answered from the node's caches, and never become a task.
-    fn start(self: &Rc<Self>, errand: Option<Errand>, work: impl Future<Output = ()> + 'static) {
+    fn start(
+        self: &Rc<Self>,
+        call: Option<(Errand, Timing)>,
+        work: impl Future<Output = ()> + 'static,
+    ) {
+        let (errand, mut timing) = call.unzip();
         let actor = errand.as_ref().map_or(Actor::Node, |errand| Actor::Call(errand.number));
-        let step = errand.as_ref().and_then(Step::of);
-        let head_start = step.map(|step| self.deadlines.asked(step)).unwrap_or_default();
-        let mut work = head_start.given_to(Box::pin(work));
+        let deadline = timing.as_ref().map_or_else(Deadline::fresh, |it| it.deadline.clone());
+        let mut work = deadline.governs(Box::pin(work));
         if actor.does(|| work.poll_unpin(&mut Context::from_waker(Waker::noop()))).is_pending() {
             let (session, listed) = (Rc::clone(self), errand.map(|it| self.observer.park(it)));
-            let parked = step.and_then(|step| Some((step, self.deadlines.park(step)?)));
+            timing.iter_mut().for_each(Timing::park);
             self.parked_count.update(|count| count + 1);
             self.parked.spawn(async move {
                 actor.awaits(work).await;
-                drop(listed);
-                parked.inspect(|&(step, place)| session.deadlines.answered(step, Some(place)));
+                drop((listed, timing));
                 session.parked_count.update(|count| count - 1);
             });
-        } else if let Some(step) = step {
-            self.deadlines.answered(step, None);
         }
     }
 

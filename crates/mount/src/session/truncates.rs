@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, Shared};
-use glockworks_fs::interface::{CALL_DEADLINE, InodeId, Operations, UpperCache};
+use glockworks_fs::interface::{InodeId, Operations, UpperCache};
 use glockworks_runtime::{Instant, now, sleep, timeout};
 use nix::errno::Errno;
 use rustc_hash::FxHashMap;
@@ -20,6 +20,7 @@ use tokio::sync::{OwnedRwLockReadGuard, OwnedRwLockWriteGuard, RwLock};
 
 use super::Session;
 use super::call::Call;
+use super::deadlines::in_time;
 use crate::cache::{Caller, Watch};
 use crate::kernel::abi::{SetAttributesIn, change, opcode};
 
@@ -27,17 +28,9 @@ use crate::kernel::abi::{SetAttributesIn, change, opcode};
 const NOTICE_LIFE: Duration = Duration::from_millis(250);
 /// For a thread with notice to get a processor.
 const NOTICE_PATIENCE: Duration = Duration::from_millis(2500);
-/// The fills that are in the way may be waiting out any failure. So it is the whole call's deadline
-/// that ends this wait, and then the truncate is hurried, and cannot last long enough to be refused
-/// as busy. A caller that cannot be followed has no such deadline, and gets only the one above.
-const CLEARING_PATIENCE: Duration = CALL_DEADLINE.saturating_add(Duration::from_secs(1));
 const LOOK_INTERVAL: Duration = Duration::from_millis(10);
 /// For a recall that may be stuck behind the very call that waits for it.
 const DOUBT_PATIENCE: Duration = Duration::from_millis(500);
-// One system call can spend all three, and must end within 30 seconds.
-const _: () = assert!(
-    NOTICE_PATIENCE.as_millis() + CALL_DEADLINE.as_millis() + DOUBT_PATIENCE.as_millis() <= 29_000
-);
 
 /// While it lives, the file gets no writable pages.
 pub struct Notice {
@@ -88,8 +81,7 @@ impl<F: Operations> Session<F> {
             self.cache.recall_pages(inode, 0..u64::MAX, true).await;
             turn
         };
-        let end = now() + if thread == 0 { NOTICE_PATIENCE } else { CLEARING_PATIENCE };
-        let Ok(turn) = self.deadlines.wait_until(end, clear_the_way).await else { return };
+        let Ok(turn) = in_time(clear_the_way).await else { return };
         let (session, given) = (Rc::clone(self), now());
         self.truncates.borrow_mut().notices.insert(thread, Notice { given, _turn: turn });
         self.parked.spawn(async move {

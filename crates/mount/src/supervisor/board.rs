@@ -19,7 +19,9 @@ const COVERING: usize = 1;
 const ROWS_USED: usize = 2;
 /// When it began, or zero.
 const OLDEST_CALL: usize = 3;
-const HEADER_WORDS: usize = 4;
+/// When the daemon last published its lease.
+const LAST_SEEN: usize = 4;
+const HEADER_WORDS: usize = 5;
 /// A node, or zero; then what [`Row`] has.
 const ROW_WORDS: usize = 3;
 /// Only the rows in use take memory.
@@ -61,7 +63,9 @@ impl Board {
 
     /// Reads the clock first, so that a pause in between can only shorten the lease.
     pub fn publish_lease(&self, lease_left: impl FnOnce() -> Duration) {
-        let end = self.machine.uptime() + lease_left();
+        let now = self.machine.uptime();
+        let end = now + lease_left();
+        self.words()[LAST_SEEN].store(now.as_nanos() as u64, SeqCst);
         self.words()[LEASE_END].store(end.as_nanos() as u64, SeqCst);
     }
 
@@ -70,12 +74,13 @@ impl Board {
         self.words()[OLDEST_CALL].store(began.as_nanos() as u64, SeqCst);
     }
 
-    /// Zero unless the daemon was following a slow one.
+    /// If the daemon knew of no slow call, the oldest may have come just as it stopped.
     pub fn age_of_oldest_call(&self) -> Duration {
-        match self.words()[OLDEST_CALL].load(SeqCst) {
-            0 => Duration::ZERO,
-            began => self.machine.uptime().saturating_sub(Duration::from_nanos(began)),
-        }
+        let times = [OLDEST_CALL, LAST_SEEN].map(|word| self.words()[word].load(SeqCst));
+        let began = times.into_iter().filter(|&time| time != 0).min();
+        began
+            .map(|it| self.machine.uptime().saturating_sub(Duration::from_nanos(it)))
+            .unwrap_or_default()
     }
 
     /// The supervisor sets this before it takes a request or reads the rows.

@@ -4,21 +4,25 @@ use std::io::{self, IoSlice, IoSliceMut};
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd};
 use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use bytes::Bytes;
-use glockworks_runtime::{Socket, spawn};
+use glockworks_runtime::{Socket, now, spawn};
+use nix::errno::Errno;
 use nix::sys::socket::{ControlMessage, ControlMessageOwned, MsgFlags, recvmsg, sendmsg};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
+use crate::kernel::Request;
+
 #[derive(Serialize, Deserialize)]
 pub enum Order {
     /// Look after this mount from now on, and say [`Report::Watching`].
     Watch { mount_point: PathBuf, connection: u64 },
     /// Treat this request as if you had read it yourself.
-    Take(Bytes),
+    Take(Passed),
     /// Cover for the daemon, empty the kernel's cache afresh, and say [`Report::Purged`].
     Purge,
     /// Stop covering, send what you hold, and say [`Report::HandedBack`].
@@ -33,10 +37,27 @@ pub enum Report {
     /// Every call that the daemon had in progress has been failed.
     Refused,
     /// A request that has not been answered.
-    Held(Bytes),
+    Held(Passed),
     /// A write of dirty pages that the kernel believes to be done.
     Kept(Bytes),
     HandedBack,
+}
+
+/// A request on its way from one process to the other, whose clocks differ.
+#[derive(Serialize, Deserialize)]
+pub struct Passed {
+    message: Bytes,
+    age: Duration,
+}
+
+impl Passed {
+    pub fn new(request: &Request) -> Self {
+        Self { message: request.to_message().into(), age: request.came.elapsed() }
+    }
+
+    pub fn into_request(self) -> Result<Request, Errno> {
+        Ok(Request { came: now() - self.age, ..Request::parse(self.message)? })
+    }
 }
 
 /// The receiver ends when the other process does. Dropping the sender ends the other's receiver.

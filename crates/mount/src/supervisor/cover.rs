@@ -8,7 +8,7 @@ use nix::errno::Errno;
 use rustc_hash::FxHashSet;
 
 use super::board::Board;
-use super::channel::Report;
+use super::channel::{Passed, Report};
 use super::purge::Purge;
 use crate::kernel::Request;
 use crate::kernel::abi::{self, SetAttributesIn, TransferIn, opcode};
@@ -111,6 +111,6 @@ impl Cover {
     pub fn into_reports(self) -> impl Iterator<Item = Report> {
         let message = |request: Request| Bytes::from(request.to_message());
         let kept = self.kept.into_iter().map(message).map(Report::Kept);
-        kept.chain(self.held.into_iter().map(message).map(Report::Held))
+        kept.chain(self.held.into_iter().map(|request| Report::Held(Passed::new(&request))))
     }
 }

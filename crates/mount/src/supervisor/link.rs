@@ -16,7 +16,7 @@ use tokio::sync::Notify;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 
 use super::board::{Board, Row};
-use super::channel::{self, Order, Report};
+use super::channel::{self, Order, Passed, Report};
 use crate::kernel::{Device, Request};
 use crate::machine::Machine;
 
@@ -69,9 +69,7 @@ impl Link {
                 match report {
                     Report::Covering => {}
                     Report::Refused => state.refused.set(true),
-                    Report::Held(message) => {
-                        state.held.borrow_mut().extend(Request::parse(message))
-                    }
+                    Report::Held(passed) => state.held.borrow_mut().extend(passed.into_request()),
                     Report::Kept(message) => {
                         state.kept.borrow_mut().extend(Request::parse(message))
                     }
@@ -131,7 +129,7 @@ impl Link {
 
     /// Passes on a request that the daemon may not answer now.
     pub fn pass_on(&self, request: &Request) {
-        self.order(Order::Take(request.to_message().into()));
+        self.order(Order::Take(Passed::new(request)));
     }
 
     /// Ends when the supervisor covers and the kernel has no pages.

@@ -23,7 +23,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use glockworks_fs::interface::CALL_DEADLINE;
+use glockworks_fs::interface::Deadline;
 use glockworks_runtime::{block_on, now, sleep, sleep_until, timeout};
 use nix::errno::Errno;
 use nix::sys::signal::Signal;
@@ -41,8 +41,6 @@ use crate::machine::{Linux, Machine, Requests};
 
 /// Covering begins when this much of the lease is left.
 pub const LEASE_MARGIN: Duration = Duration::from_millis(250);
-/// Calls are held this long for the daemon, unless one of them is old already.
-const LONGEST_HOLD: Duration = Duration::from_secs(20);
 const LAST_PURGE_LIMIT: Duration = Duration::from_secs(2);
 
 /// Runs this program again with `arguments`, which must lead it to [`supervise`].
@@ -132,14 +130,14 @@ impl Supervisor {
         tracing::warn!("the node has no lease; emptying the kernel's cache and holding calls");
         let mut cover = Cover::begin(self.machine.clone(), &self.board);
         let mut reader = Some(self.machine.requests());
-        let time_left = CALL_DEADLINE.saturating_sub(self.board.age_of_oldest_call());
-        let refuse_at = now() + LONGEST_HOLD.min(time_left);
+        // One deadline serves for all the calls, since they all wait for the same lease.
+        let refuse_at = now() + Deadline::LIMIT.saturating_sub(self.board.age_of_oldest_call());
         let mut purges_owed = 0;
         self.report(Report::Covering);
         loop {
             match order.take() {
                 None | Some(Order::Watch { .. }) => {}
-                Some(Order::Take(message)) => cover.take(Request::parse(message)?),
+                Some(Order::Take(passed)) => cover.take(passed.into_request()?),
                 Some(Order::Purge) => {
                     cover.purge_afresh(&self.board);
                     purges_owed += 1;

@@ -3,8 +3,8 @@
 //! Calls on names that start with `slow` take a while. A directory renamed to `hot` is as if deferred:
 //! its names may not be cached, and so are never recalled. A change to a name that starts with
 //! `doubtful` takes effect and then fails, and one to `lingering` is answered long after it shows.
-//! A name that starts with `contested` is never cached, and takes eight seconds to look up unless the
-//! node is hurried, or it has yet to be made in the root.
+//! A name that starts with `contested` is never cached, and takes eight seconds to look up unless its
+//! call's deadline comes first, or it has yet to be made in the root.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -18,8 +18,8 @@ use glockworks_cluster::{Member, RecordLocks};
 use glockworks_fs::access::{Credentials, Protection, Rights};
 use glockworks_fs::interface::*;
 use glockworks_mount::{Membership, MountError};
-use glockworks_runtime::{Instant, now, sleep, timeout};
-use tokio::sync::{Mutex, Notify, OwnedMutexGuard};
+use glockworks_runtime::{Instant, now, sleep};
+use tokio::sync::{Mutex, OwnedMutexGuard};
 
 const ROOT: InodeId = InodeId(2);
 const LEASE: Duration = Duration::from_secs(2);
@@ -92,8 +92,6 @@ struct State {
     upper: Rc<dyn UpperCache>,
     frozen_since: Rc<Cell<Option<Instant>>>,
     fenced: Cell<bool>,
-    hurry: Notify,
-    was_hurried: Cell<bool>,
     /// The lookups that found nothing, which `statfs` shows as the number of inodes.
     misses: Cell<u64>,
 }
@@ -130,8 +128,6 @@ impl Node {
             upper,
             frozen_since,
             fenced: Cell::new(false),
-            hurry: Notify::new(),
-            was_hurried: Cell::new(false),
             misses: Cell::new(0),
         }))
     }
@@ -228,11 +224,6 @@ impl Operations for Node {
         ROOT
     }
 
-    fn hurry(&self) {
-        self.0.was_hurried.set(true);
-        self.0.hurry.notify_waiters();
-    }
-
     async fn lookup(
         &self,
         _: &Credentials,
@@ -241,12 +232,8 @@ impl Operations for Node {
     ) -> Result<Cacheable<Option<Cacheable<Attributes>>>> {
         dawdle(name).await;
         let is_there = self.0.volume.with(directory, |it| it.names.contains_key(name));
-        if name.starts_with(b"contested")
-            && (is_there || directory != ROOT)
-            && (self.0.was_hurried.get()
-                || timeout(Duration::from_secs(8), self.0.hurry.notified()).await.is_ok())
-        {
-            return Err(no_answer());
+        if name.starts_with(b"contested") && (is_there || directory != ROOT) {
+            Deadline::current().limit(sleep(Duration::from_secs(8))).await?;
         }
         let _held = self.lock(directory, false).await?;
         let mut found = match self.0.volume.with(directory, |it| it.names.get(name).copied()) {

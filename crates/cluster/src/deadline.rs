@@ -1,0 +1,96 @@
+//! The one deadline of a call, which goes with it into every wait.
+//!
+//! Whoever starts a call makes its deadline *govern* the call's future. Code at any depth then
+//! finds it with [`Deadline::current`]. A task that the call spawns is not governed by it.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::poll_fn;
+use glockworks_lock::DEFAULT_WAIT;
+use glockworks_runtime::{Instant, TimedOut, now, timeout_at};
+use tokio::sync::Notify;
+
+/// Calls that are younger than this take their turn as they come. Ages are too rough to rank them.
+const SENIOR: Duration = Duration::from_secs(4);
+
+#[derive(Clone)]
+pub struct Deadline(Rc<State>);
+
+struct State {
+    end: Cell<Instant>,
+    head_start: Duration,
+    expired: Notify,
+}
+
+thread_local! {
+    static CURRENT: RefCell<Option<Deadline>> = const { RefCell::new(None) };
+}
+
+impl Deadline {
+    /// The time that a call has. The rest of the promised 30 seconds is for the kernel to repeat
+    /// the request that failed, and for the calls that were queued behind it to end too.
+    pub const LIMIT: Duration = DEFAULT_WAIT;
+
+    /// For a call that begins now.
+    pub fn fresh() -> Self {
+        Self::new(Duration::ZERO, now() + Self::LIMIT)
+    }
+
+    /// For a call that has already lasted for `age`.
+    pub fn new(age: Duration, end: Instant) -> Self {
+        let head_start = if age >= SENIOR { age / 2 } else { Duration::ZERO };
+        Self(Rc::new(State { end: Cell::new(end), head_start, expired: Notify::new() }))
+    }
+
+    /// That of the call that is running. Work that belongs to no call gets a fresh one.
+    pub fn current() -> Self {
+        CURRENT.with_borrow(Clone::clone).unwrap_or_else(Self::fresh)
+    }
+
+    pub fn end(&self) -> Instant {
+        self.0.end.get()
+    }
+
+    pub fn has_passed(&self) -> bool {
+        now() >= self.end()
+    }
+
+    /// Ends the call's waits now, because an older call is waiting behind it.
+    pub fn expire(&self) {
+        self.0.end.update(|end| end.min(now()));
+        self.0.expired.notify_waiters();
+    }
+
+    /// Drops `work` when the deadline passes. Work that need not wait is done however late it is.
+    pub async fn limit<T>(&self, work: impl Future<Output = T>) -> Result<T, TimedOut> {
+        tokio::select! {
+            biased;
+            outcome = timeout_at(self.end(), work) => outcome,
+            () = self.0.expired.notified() => Err(TimedOut),
+        }
+    }
+
+    /// Makes this the current deadline whenever `work` is polled.
+    pub fn governs<F: Future + Unpin>(
+        &self,
+        mut work: F,
+    ) -> impl Future<Output = F::Output> + Unpin + use<F> {
+        let mut this = Some(self.clone());
+        poll_fn(move |context| {
+            let outer = CURRENT.replace(this.take());
+            let output = work.poll_unpin(context);
+            this = CURRENT.replace(outer);
+            output
+        })
+    }
+
+    /// How far the call that is running goes ahead of younger ones, in every queue for a lock.
+    pub(crate) fn current_head_start() -> Duration {
+        CURRENT
+            .with_borrow(|current| current.as_ref().map(|it| it.0.head_start))
+            .unwrap_or_default()
+    }
+}
