@@ -89,6 +89,7 @@ impl Filesystem {
             abandoned: Default::default(),
             lost_directories: Default::default(),
             recalls: Default::default(),
+            refusals: Default::default(),
             tasks: Tasks::default(),
             lifetime: Default::default(),
         });
@@ -301,6 +302,18 @@ impl Operations for Filesystem {
 
     async fn sync(&self, inode: InodeId) -> Result<()> {
         call!(self.sync(inode))
+    }
+
+    async fn sync_all(&self) -> Result<()> {
+        call!(self.sync_all())
+    }
+
+    fn is_durable(&self, inode: InodeId) -> bool {
+        self.node().is_durable(inode)
+    }
+
+    fn take_losses(&self) -> Vec<(InodeId, Error)> {
+        self.node().take_losses()
     }
 
     async fn change_space(

@@ -346,6 +346,16 @@ pub trait Operations: 'static {
     /// Makes durable all that was written to `inode`, or read from it, through this node.
     async fn sync(&self, inode: InodeId) -> Result<()>;
 
+    /// The same for every inode, except that it leaves losses to [`Operations::take_losses`].
+    async fn sync_all(&self) -> Result<()>;
+
+    /// Whether no change to `inode` that has been answered could still be lost.
+    fn is_durable(&self, inode: InodeId) -> bool;
+
+    /// The inodes with changes that were answered but may never be durable, and that no sync has
+    /// reported. Once the incarnation has ended, that includes all that are not durable.
+    fn take_losses(&self) -> Vec<(InodeId, Error)>;
+
     async fn change_space(
         &self,
         inode: InodeId,

@@ -7,6 +7,7 @@
 //!   `locking`, and then either runs a transaction or hands a piece of *work* to `hosting`, which
 //!   carries it out here or, for a hot inode, at the inode's host.
 //! - [`access`] decides who may make each call, under the same locks.
+//! - `durability` syncs, and says what a fencing has lost.
 //! - `space` allocates blocks and inodes, and gives back those that were deleted.
 //! - `storage` caches metadata, buffers data, and commits both through the node's journal.
 //!
@@ -16,6 +17,7 @@
 pub mod access;
 mod attributes;
 mod data;
+mod durability;
 mod filesystem;
 mod hosting;
 pub mod interface;

@@ -10,6 +10,7 @@ use glockworks_format::Geometry;
 use glockworks_runtime::{Tasks, sleep, yield_now};
 
 use crate::Settings;
+use crate::durability::Refusals;
 use crate::interface::{Deadline, Error, Result, UpperCache};
 use crate::locking::{InodeTable, LostDirectories, Recalls};
 use crate::names::loose::Abandoned;
@@ -32,6 +33,7 @@ pub(crate) struct Node {
     pub(crate) abandoned: Abandoned,
     pub(crate) lost_directories: LostDirectories,
     pub(crate) recalls: Recalls,
+    pub(crate) refusals: Refusals,
     pub(crate) tasks: Tasks,
     pub(crate) lifetime: Lifetime,
 }
@@ -50,6 +52,10 @@ impl Node {
         self.lifetime.ending.raise();
         self.storage.stop();
         self.tasks.stop();
+    }
+
+    pub(crate) fn has_ended(&self) -> bool {
+        self.lifetime.ended.get()
     }
 
     /// See [`Settings::far_round_trip`]. The disk's distance stands for that of the other machines.

@@ -167,6 +167,7 @@ impl Mount {
         session.abandon();
         if let Ok(Ended::Fenced) = outcome {
             membership.abandon();
+            session.collect_losses();
             self.cache.guard_against_all_awaited();
             self.cache.let_all_absences_lapse();
             tokio::select! {

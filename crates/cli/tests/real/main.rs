@@ -4,6 +4,7 @@ mod bad_input;
 mod commands;
 mod deployment;
 mod device;
+mod durability;
 mod farm;
 mod fstab;
 mod lock_faults;

@@ -1,4 +1,4 @@
-//! Opening, syncing and closing.
+//! Opening and closing.
 
 use std::rc::Rc;
 
@@ -9,7 +9,7 @@ use crate::access::{Credentials, Rights};
 use crate::interface::{Error, InodeId, Opened};
 use crate::node::Node;
 use crate::setback::Attempt;
-use crate::storage::{Owner, View};
+use crate::storage::View;
 
 impl Node {
     pub(crate) async fn open(
@@ -42,19 +42,6 @@ impl Node {
             drop(state.open_holder.take());
             self.inodes.remove_if_unused(&state);
             self.give_back_pages(state);
-        }
-    }
-
-    /// Needs no lock: what came from other nodes was durable before it came.
-    pub(crate) async fn sync(self: &Rc<Self>, inode: InodeId) -> Attempt<()> {
-        let state = self.inodes.get(inode);
-        match state.as_ref().and_then(|state| state.deferred()) {
-            Some(deferred) => deferred.outbox.drain().await,
-            None => self.storage.commit(Owner::Inode(inode)).await?,
-        }
-        match state.and_then(|state| state.write_error.take()) {
-            Some(error) => Err(error.into()),
-            None => Ok(()),
         }
     }
 }

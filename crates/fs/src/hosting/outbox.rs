@@ -39,6 +39,10 @@ impl Outbox {
         self.progress.until(|| self.delivered.get() >= posted).await;
     }
 
+    pub(crate) fn is_empty(&self) -> bool {
+        self.delivered.get() == self.posted.get()
+    }
+
     pub(crate) async fn has_room(&self) {
         self.progress.until(|| self.bytes.get() < QUEUE_BYTES).await;
     }
@@ -98,7 +102,7 @@ impl Node {
                 if let Err(Err(error)) = waiter.send(outcome)
                     && is_mapped
                 {
-                    state.write_error.replace(Some(error));
+                    self.refusals.note(state.id, error);
                 }
             }
             outbox.progress.raise();

@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 
 use crate::data::Straddles;
 use crate::hosting::Deferred;
-use crate::interface::{Error, InodeId};
+use crate::interface::InodeId;
 use crate::names::{KnownName, Scout};
 use crate::node::Node;
 use crate::signal::{Pass, Signal, Turnstile};
@@ -64,8 +64,6 @@ pub(crate) struct InodeState {
     /// Tells a node that deletes the inode that it is open here. Until the inode's own lock
     /// leaves, nobody can delete it, so this is taken only then.
     pub(crate) open_holder: RefCell<Option<Holder>>,
-    /// Why data that was accepted could not be written. The next sync reports it.
-    pub(crate) write_error: RefCell<Option<Error>>,
     pub(crate) name: KnownName,
     pub(crate) scout: Scout,
     pub(crate) straddles: Straddles,
@@ -89,7 +87,6 @@ impl InodeState {
             modified_seconds: Cell::new(i64::MAX),
             opens: Cell::default(),
             open_holder: RefCell::default(),
-            write_error: RefCell::default(),
             name: KnownName::default(),
             scout: Scout::default(),
             straddles: Straddles::default(),

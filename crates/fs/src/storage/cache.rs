@@ -12,7 +12,7 @@ use glockworks_format::{Place, seal};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{Loading, Owner, Settling, View};
-use crate::interface::Error;
+use crate::interface::{Error, InodeId};
 
 /// What a cached block costs besides its bytes.
 const OVERHEAD_BYTES: usize = 200;
@@ -97,6 +97,13 @@ impl Cache {
 
     pub(super) fn last_commit(&self, owner: Owner) -> u64 {
         self.owners.get(&owner).map_or(0, |holdings| holdings.last_commit)
+    }
+
+    pub(super) fn uncommitted_inodes(&self) -> impl Iterator<Item = InodeId> {
+        self.owners.iter().filter_map(|(owner, holdings)| match *owner {
+            Owner::Inode(inode) if holdings.last_commit > self.durable => Some(inode),
+            _ => None,
+        })
     }
 
     pub(super) fn contains(&self, address: u64) -> bool {

@@ -179,9 +179,29 @@ impl Storage {
         .await
     }
 
+    pub(crate) fn is_committed(&self, owner: Owner) -> bool {
+        let cache = self.cache.borrow();
+        cache.last_commit(owner) <= cache.durable()
+    }
+
+    pub(crate) fn uncommitted_inodes(&self) -> Vec<InodeId> {
+        self.cache.borrow().uncommitted_inodes().collect()
+    }
+
     /// Waits until all changes so far to `owner` are durable.
     pub(crate) async fn commit(&self, owner: Owner) -> Result<()> {
         let number = self.cache.borrow().last_commit(owner);
+        self.commit_through(number).await
+    }
+
+    pub(crate) async fn commit_all(&self) -> Result<()> {
+        let is_gathering =
+            self.cache.borrow().gathered_bytes() + self.buffer.borrow().gathered_bytes() > 0;
+        let number = self.cache.borrow().gathering() - u64::from(!is_gathering);
+        self.commit_through(number).await
+    }
+
+    async fn commit_through(&self, number: u64) -> Result<()> {
         if number > self.cache.borrow().durable() {
             self.ask(|demand| demand.commit(number));
         }

@@ -227,9 +227,18 @@ impl KernelCache {
     }
 
     pub async fn recall_all_pages(&self) {
+        self.recall_from_every_file(Which::All).await;
+    }
+
+    /// Ends when every store that has been made to a mapping has reached the file system.
+    pub async fn recall_writable_pages(&self) {
+        self.recall_from_every_file(Which::Writable).await;
+    }
+
+    async fn recall_from_every_file(&self, which: Which) {
         let inodes: Vec<_> = self.inodes.borrow().keys().copied().collect();
         for some in inodes.chunks(16) {
-            let recall = |&inode| self.take_back_pages(inode, 0..u64::MAX, Which::All);
+            let recall = |&inode| self.take_back_pages(inode, 0..u64::MAX, which);
             join_all(some.iter().map(recall)).await;
         }
     }

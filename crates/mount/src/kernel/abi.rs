@@ -45,6 +45,7 @@ pub mod opcode {
     pub const FALLOCATE: u32 = 43;
     pub const RENAME2: u32 = 45;
     pub const LSEEK: u32 = 46;
+    pub const SYNCFS: u32 = 50;
 
     /// The system call that an operator would know it by.
     pub fn name(opcode: u32) -> &'static str {
@@ -61,7 +62,7 @@ pub mod opcode {
             READ => "read",
             WRITE => "write",
             READDIR => "readdir",
-            FSYNC | FSYNCDIR => "fsync",
+            FSYNC | FSYNCDIR | SYNCFS => "fsync",
             SETXATTR | GETXATTR | LISTXATTR | REMOVEXATTR => "xattr",
             GETLK | SETLK | SETLKW => "lock",
             _ => "other",

@@ -8,7 +8,7 @@ use glockworks_runtime::{Instant, now};
 use nix::errno::Errno;
 use zerocopy::{FromBytes, IntoBytes};
 
-use super::abi::{self, InHeader, LockIn, TransferIn, opcode};
+use super::abi::{self, InHeader, LockIn, OpenIn, TransferIn, opcode};
 
 #[derive(Clone)]
 pub struct Request {
@@ -58,6 +58,21 @@ impl Request {
     pub fn is_write_back(&self) -> bool {
         self.transfer(opcode::WRITE)
             .is_some_and(|write| write.transfer_flags & abi::WRITE_FROM_CACHE != 0)
+    }
+
+    /// The inodes that this names and changes. Call before anything has been taken from it.
+    pub fn nodes_to_change(&self) -> [Option<u64>; 2] {
+        use opcode::*;
+        let node = Some(self.header.node);
+        let truncates = |open: OpenIn| open.flags & libc::O_TRUNC as u32 != 0;
+        match self.header.opcode {
+            RENAME | RENAME2 | LINK => [node, self.peek().ok()],
+            OPEN if self.peek().is_ok_and(truncates) => [node, None],
+            WRITE if !self.is_write_back() => [node, None],
+            MKNOD | MKDIR | SYMLINK | CREATE | UNLINK | RMDIR => [node, None],
+            SETATTR | SETXATTR | REMOVEXATTR | FALLOCATE => [node, None],
+            _ => [None; 2],
+        }
     }
 
     pub fn drops_locks(&self) -> bool {

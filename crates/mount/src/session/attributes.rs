@@ -167,7 +167,6 @@ impl<F: Operations> Session<F> {
         if changes.size.is_some() {
             // The kernel drops its own pages past the new end, and no recall comes for ours.
             self.cache.streams.borrow_mut().drop_file(inode);
-            self.handles.borrow_mut().changed(inode);
             if let Err(Error::Unavailable(_) | Error::NoSpace | Error::Damaged(_)) = changed {
                 self.doubt_contents(inode).await;
             }

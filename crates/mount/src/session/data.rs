@@ -8,8 +8,9 @@ use bytes::Bytes;
 use glockworks_fs::interface::{
     Error, InodeId, Operations, PAGE_BYTES, Seek, SpaceChange, WriteAt,
 };
-use glockworks_runtime::{now, sleep};
+use glockworks_runtime::sleep;
 use nix::errno::Errno;
+use scopeguard::ScopeGuard;
 
 use super::Session;
 use super::call::{Call, Outcome};
@@ -111,20 +112,23 @@ impl<F: Operations> Session<F> {
     async fn store_pages(&self, mut request: Request) -> Result<(), Errno> {
         let inode = self.cache.inode_of(request.header.node);
         let TransferIn { offset, .. } = request.take()?;
-        self.handles.borrow_mut().changed(inode);
+        // The supervisor may have told the kernel that these are written. So they count as lost
+        // however this ends short of success, even if a fencing drops it.
+        let mut loss = scopeguard::guard(Errno::EIO, |errno| {
+            self.handles.borrow_mut().note_loss(inode, errno);
+        });
         let stored = if self.cache.may_be_dirty(inode, offset / PAGE_BYTES) {
             self.filesystem.write_back(inode, offset, request.body).await
         } else {
             Err(Error::Fenced)
         };
-        let mut handles = self.handles.borrow_mut();
-        handles.changed(inode);
-        stored.map_err(|error| {
+        if let Err(error) = stored {
             tracing::warn!(inode = inode.0, offset, %error, "stores to a mapping are lost");
-            let errno = Errno::from_raw(error.errno());
-            handles.write_back_failed(inode, errno);
-            errno
-        })
+            *loss = Errno::from_raw(error.errno());
+            return Err(*loss);
+        }
+        ScopeGuard::into_inner(loss);
+        Ok(())
     }
 
     pub(super) async fn read(&self, call: &mut Call) -> Outcome {
@@ -148,7 +152,6 @@ impl<F: Operations> Session<F> {
         }
         let data = std::mem::take(&mut call.request.body);
         self.filesystem.write(call.inode, at, data, drop_privileges).await?;
-        self.handles.borrow_mut().changed(call.inode);
         if drop_privileges {
             self.cache.attributes_changed(call.inode);
         }
@@ -157,31 +160,6 @@ impl<F: Operations> Session<F> {
         }
         self.cache.written_up_to(call.inode, offset + u64::from(length));
         call.reply(&LengthOut { length, padding: 0 })
-    }
-
-    pub(super) async fn sync(&self, call: &mut Call) -> Outcome {
-        let handle = call.request.take()?;
-        self.handles.borrow_mut().check_writes(handle)?;
-        self.handles.borrow_mut().report_loss(call.inode)?;
-        let synced = self.make_durable(call.inode).await;
-        // Another handle's sync may have been the one to learn of a loss meanwhile.
-        self.handles.borrow_mut().check_writes(handle)?;
-        synced?;
-        call.reply(&())
-    }
-
-    async fn make_durable(&self, inode: InodeId) -> Outcome {
-        let started = now();
-        let synced = self.filesystem.sync(inode).await;
-        // A host's refusal of mapped pages is told to one sync, but they may be any handle's.
-        if let Err(error) = &synced
-            && !matches!(error, Error::Unavailable(_) | Error::Fenced)
-        {
-            self.handles.borrow_mut().write_back_failed(inode, Errno::from_raw(error.errno()));
-        }
-        synced?;
-        self.handles.borrow_mut().synced(inode, started);
-        Ok(())
     }
 
     pub(super) async fn change_space(&self, call: &mut Call) -> Outcome {
@@ -199,7 +177,6 @@ impl<F: Operations> Session<F> {
         if !keep_size {
             self.cache.allocated_up_to(call.inode, offset + length);
         }
-        self.handles.borrow_mut().changed(call.inode);
         call.reply(&())
     }
 

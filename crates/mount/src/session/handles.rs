@@ -1,15 +1,11 @@
 //! The files that are open through this mount. They outlive the node's incarnations.
 
-use std::time::Duration;
-
 use glockworks_cluster::records::Family;
 use glockworks_fs::interface::InodeId;
-use glockworks_runtime::{Instant, now};
 use nix::errno::Errno;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-/// The journal commits by itself well within this time, while the node has its lease.
-const SURELY_DURABLE_AFTER: Duration = Duration::from_secs(15);
+use super::losses::Losses;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Access {
@@ -41,10 +37,9 @@ pub struct Handles {
     handles: FxHashMap<u64, Handle>,
     last_handle: u64,
     files: FxHashMap<InodeId, OpenFile>,
-    /// When each inode was last changed, if no sync has covered that.
-    unsynced: FxHashMap<InodeId, Instant>,
-    /// Inodes whose next sync must fail, through whatever handle.
-    lost: FxHashSet<InodeId>,
+    /// Inodes whose changes the last incarnation took with it.
+    fenced_with_changes: FxHashSet<InodeId>,
+    pub losses: Losses,
 }
 
 struct Handle {
@@ -52,15 +47,12 @@ struct Handle {
     access: Access,
     /// Not open in this incarnation, and never will be.
     broken: bool,
-    failures_reported: u64,
 }
 
 #[derive(Default)]
 struct OpenFile {
     handles: usize,
     mappable: usize,
-    write_back_failures: u64,
-    last_failure: Option<Errno>,
     /// With the handles that they locked through.
     lockers: Vec<(u64, Locker)>,
     has_been_locked: bool,
@@ -71,10 +63,14 @@ impl Handles {
         let file = self.files.entry(inode).or_default();
         file.handles += 1;
         file.mappable += usize::from(access == Access::Both);
-        let failures_reported = file.write_back_failures;
+        let number = self.next_number();
+        self.handles.insert(number, Handle { inode, access, broken: false });
+        number
+    }
+
+    /// A directory's handle needs nothing more than this.
+    pub fn next_number(&mut self) -> u64 {
         self.last_handle += 1;
-        let handle = Handle { inode, access, broken: false, failures_reported };
-        self.handles.insert(self.last_handle, handle);
         self.last_handle
     }
 
@@ -135,59 +131,39 @@ impl Handles {
         if broken { Err(Errno::EIO) } else { Ok(()) }
     }
 
-    /// As [`Self::check`], and reports a failed writeback once to each handle.
-    pub fn check_writes(&mut self, handle: u64) -> Result<(), Errno> {
-        self.check(handle)?;
-        let Some(handle) = self.handles.get_mut(&handle) else { return Ok(()) };
-        let file = &self.files[&handle.inode];
-        let reported = std::mem::replace(&mut handle.failures_reported, file.write_back_failures);
-        file.last_failure.filter(|_| reported < file.write_back_failures).map_or(Ok(()), Err)
+    /// As [`Self::check`], and warns a writer who is closing the file of a loss.
+    pub fn check_on_closing(&self, number: u64) -> Result<(), Errno> {
+        self.check(number)?;
+        let writer = self.handles.get(&number).filter(|handle| handle.access != Access::Read);
+        writer.map_or(Ok(()), |handle| self.losses.on_closing(handle.inode, number))
     }
 
-    pub fn write_back_failed(&mut self, inode: InodeId, error: Errno) {
-        match self.files.get_mut(&inode) {
-            Some(file) => {
-                file.write_back_failures += 1;
-                file.last_failure = Some(error);
-            }
-            None => drop(self.lost.insert(inode)),
-        }
+    pub fn note_loss(&mut self, inode: InodeId, error: Errno) {
+        self.losses.note(inode, error, self.last_handle);
     }
 
-    pub fn changed(&mut self, inode: InodeId) {
-        self.unsynced.insert(inode, now());
+    /// Its writers must not go on as if their earlier writes were there.
+    pub fn note_fenced_with_changes(&mut self, inode: InodeId) {
+        self.fenced_with_changes.insert(inode);
     }
 
-    pub fn synced(&mut self, inode: InodeId, sync_started: Instant) {
-        if self.unsynced.get(&inode).is_some_and(|&changed| changed < sync_started) {
-            self.unsynced.remove(&inode);
-        }
+    /// Call for each sync, with its thread.
+    pub fn report_loss(&mut self, inode: InodeId, handle: u64, thread: u32) -> Result<(), Errno> {
+        self.losses.tell(Some(inode), (handle, thread), self.last_handle)
     }
 
-    pub fn report_loss(&mut self, inode: InodeId) -> Result<(), Errno> {
-        if self.lost.remove(&inode) { Err(Errno::EIO) } else { Ok(()) }
-    }
-
-    pub fn sweep(&mut self) {
-        let now = now();
-        self.unsynced.retain(|_, changed| now - *changed < SURELY_DURABLE_AFTER);
-        self.unsynced.shrink_to(4 * self.unsynced.len());
+    /// The same for `syncfs`, which the kernel sends without a handle.
+    pub fn report_any_loss(&mut self, thread: u32) -> Result<(), Errno> {
+        let handle = self.next_number();
+        self.losses.tell(None, (handle, thread), handle)
     }
 
     /// The last incarnation was fenced. Returns the handles to open again.
     pub fn survivors(&mut self) -> Vec<(u64, InodeId)> {
-        let mut unreported = std::mem::take(&mut self.unsynced);
-        let mut told = Vec::new();
+        let changed = std::mem::take(&mut self.fenced_with_changes);
         for handle in self.handles.values_mut() {
-            if handle.access != Access::Read && unreported.contains_key(&handle.inode) {
-                handle.broken = true;
-                told.push(handle.inode);
-            }
+            handle.broken |= handle.access != Access::Read && changed.contains(&handle.inode);
         }
-        for inode in told {
-            unreported.remove(&inode);
-        }
-        self.lost.extend(unreported.into_keys());
         let lockers = self.files.values_mut().flat_map(|file| std::mem::take(&mut file.lockers));
         for (handle, _) in lockers.collect::<Vec<_>>() {
             self.break_handle(handle);

@@ -9,9 +9,11 @@ mod deadlines;
 mod extended;
 mod handles;
 mod locks;
+mod losses;
 mod names;
 mod opening;
 mod stale;
+mod syncing;
 mod truncates;
 
 use std::cell::{Cell, RefCell};
@@ -115,6 +117,8 @@ impl<F: Operations> Session<F> {
 
         let Some(mut call) = self.unless_in_doubt(call) else { return };
 
+        let changed = call.request.nodes_to_change();
+
         // One future for each kind, so that a cheap call does not pay for the largest.
         macro_rules! start {
             ($handler:ident $(, $argument:expr)?) => {{
@@ -123,8 +127,9 @@ impl<F: Operations> Session<F> {
 let timing = self.deadlines.start(&call.request, &errand);
 self.start(Some((errand, timing)), async move {
                     if let Err(failure) = session.$handler(&mut call $(, $argument)?).await {
-                        session.fail(&mut call, failure);
+                        return session.fail(&mut call, failure);
                     }
+                    session.note_author(changed, call.thread());
                 });
             }};
         }
@@ -158,6 +163,7 @@ self.start(Some((errand, timing)), async move {
             opcode::WRITE if call.request.is_write_back() => start!(write_back),
             opcode::WRITE => start!(write),
             opcode::FSYNC | opcode::FSYNCDIR => start!(sync),
+            opcode::SYNCFS => start!(sync_all),
             opcode::FALLOCATE => start!(change_space),
             opcode::LSEEK => start!(seek),
 
@@ -172,7 +178,8 @@ self.start(Some((errand, timing)), async move {
     /// Drops what has run out. Call about once a second, and only within the lease.
     pub fn sweep(&self) {
         self.cache.sweep(|inode| self.handles.borrow().is_open(inode));
-        self.handles.borrow_mut().sweep();
+        self.collect_losses();
+        self.handles.borrow_mut().losses.sweep(|inode| !self.filesystem.is_durable(inode));
         self.truncates.borrow_mut().sweep();
         let unpinned = self.retries.borrow_mut().sweep();
         unpinned.into_iter().for_each(|inode| self.filesystem.close(inode));

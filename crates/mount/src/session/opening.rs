@@ -176,7 +176,8 @@ impl<F: Operations> Session<F> {
             };
             self.on_behalf_of(call, &[call.inode], may_list).await?;
         }
-        call.reply(&OpenOut::default())
+        let handle = self.handles.borrow_mut().next_number();
+        call.reply(&OpenOut { handle, ..OpenOut::default() })
     }
 
     pub(super) async fn flush(&self, call: &mut Call) -> Outcome {
@@ -184,7 +185,8 @@ impl<F: Operations> Session<F> {
         let locker = Locker { family: Family::Fcntl, owner };
         let locker = self.handles.borrow_mut().remove_locker(call.inode, locker);
         self.drop_locks(call.inode, locker).await;
-        self.handles.borrow_mut().check_writes(handle)?;
+        self.collect_losses();
+        self.handles.borrow().check_on_closing(handle)?;
         call.reply(&())
     }
 

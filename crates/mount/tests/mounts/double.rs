@@ -379,6 +379,18 @@ impl Operations for Node {
         Ok(())
     }
 
+    async fn sync_all(&self) -> Result<()> {
+        Ok(())
+    }
+
+    fn is_durable(&self, _: InodeId) -> bool {
+        true
+    }
+
+    fn take_losses(&self) -> Vec<(InodeId, Error)> {
+        Vec::new()
+    }
+
     async fn link(
         &self,
         _: &Credentials,

@@ -1,0 +1,87 @@
+//! What `fsync` and `syncfs` confirm is still there after a fencing or a crash.
+
+use std::fs::{self, File, Permissions};
+use std::io::Write;
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
+use std::path::Path;
+
+use nix::unistd::syncfs;
+
+use crate::farm::{Farm, eventually, seconds};
+
+fn sync_afresh(path: &Path) -> std::io::Result<()> {
+    File::open(path)?.sync_all()
+}
+
+#[test]
+fn no_sync_confirms_names_or_attributes_that_a_fencing_undid() {
+    let farm = Farm::start("--nodes 2 --size 4G");
+    let here = |name| farm.on(0, name);
+    for name in ["renames", "removals"] {
+        fs::create_dir(here(name)).unwrap();
+    }
+    for name in ["renames/old", "removals/doomed", "private", "closed"] {
+        fs::write(here(name), "old").unwrap();
+    }
+    let mut innocent = File::create(here("innocent")).unwrap();
+    innocent.write_all(b"synced").and_then(|()| innocent.sync_all()).unwrap();
+    let [renames, private] = ["renames", "private"].map(|name| File::open(here(name)).unwrap());
+
+    // The node still has its locks and its lease, but can commit nothing.
+    let cut = farm.cut_off("node-0");
+    fs::rename(here("renames/old"), here("renames/new")).unwrap();
+    fs::remove_file(here("removals/doomed")).unwrap();
+    for name in ["private", "closed"] {
+        fs::set_permissions(here(name), Permissions::from_mode(0o600)).unwrap();
+    }
+    assert!(farm.on(1, "renames/old").exists() && farm.on(1, "removals/doomed").exists());
+    assert_ne!(fs::metadata(farm.on(1, "private")).unwrap().mode() & 0o777, 0o600);
+    drop(cut);
+    eventually("the node is back", seconds(30), || fs::read(here("renames/old")).is_ok());
+
+    // As `sync FILE` would, from a thread that changed nothing. That must not use up our error.
+    let removals = here("removals");
+    let stranger = std::thread::spawn(move || sync_afresh(&removals));
+    assert!(stranger.join().unwrap().is_err());
+    assert!(renames.sync_all().is_err() && private.sync_all().is_err());
+    for name in ["removals", "closed"] {
+        assert!(sync_afresh(&here(name)).is_err(), "{name} was confirmed");
+        sync_afresh(&here(name)).expect("the error is given once");
+    }
+    innocent.write_all(b", and more").and_then(|()| innocent.sync_all()).unwrap();
+    if can_confirm_syncfs(&farm) {
+        assert!(syncfs(&innocent).is_err());
+        syncfs(&innocent).unwrap();
+    }
+    drop((innocent, renames, private));
+    farm.stop_and_check();
+}
+
+/// Older kernels do not pass the call on, and the node must then say so.
+fn can_confirm_syncfs(farm: &Farm) -> bool {
+    !farm.log("node-0").contains("syncfs will confirm nothing")
+}
+
+#[test]
+fn what_syncfs_confirmed_survives_the_nodes_death() {
+    let farm = Farm::start("--nodes 2 --size 4G");
+    let frame = File::create_new(farm.on(0, "frame")).unwrap();
+    frame.set_len(4096).unwrap();
+    let mapping = memmap2::MmapRaw::map_raw(&frame).unwrap();
+    let memory = File::options().write(true).open("/proc/self/mem").unwrap();
+    memory.write_all_at(b"stored", mapping.as_ptr().addr() as u64).unwrap();
+    for number in 0..200 {
+        fs::write(farm.on(0, &number.to_string()), [number; 20_000]).unwrap();
+    }
+    syncfs(&frame).unwrap();
+    farm.kill("node-0");
+    if can_confirm_syncfs(&farm) {
+        for number in 0..200 {
+            assert!(fs::read(farm.on(1, &number.to_string())).unwrap() == [number; 20_000]);
+        }
+        assert!(fs::read(farm.on(1, "frame")).unwrap().starts_with(b"stored"));
+    }
+    drop((mapping, frame));
+    farm.up("").succeeds();
+    farm.stop_and_check();
+}

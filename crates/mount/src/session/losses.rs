@@ -1,0 +1,153 @@
+//! Changes that were accepted and then lost, and who must be told.
+//!
+//! A fencing loses what was not durable, and a full volume can refuse a mapping's pages. A later
+//! sync would then find nothing to write, and succeed. So a loss stays with its inode, whether or
+//! not that is open, and fails one sync of each of these:
+//!
+//! - every handle that was opened before the first sync learnt of the loss, as on a local disk;
+//! - every thread that had changed the inode, so that a neighbour's sync cannot use up its error.
+//!
+//! `syncfs` follows the same rule, with the whole mount in place of an inode.
+
+use std::collections::VecDeque;
+
+use glockworks_fs::interface::InodeId;
+use nix::errno::Errno;
+use rustc_hash::{FxHashMap, FxHashSet};
+use smallvec::SmallVec;
+
+/// Several fencings' worth. Beyond it, the oldest is left for `syncfs` alone to report.
+const MOST_LOSSES: usize = 100_000;
+/// For an inode that is changed so often that it is never found durable.
+const MOST_AUTHORS: usize = 256;
+
+/// Handles are numbered in the order of their opening.
+pub type HandleNumber = u64;
+
+#[derive(Default)]
+pub struct Losses {
+    /// The threads that have changed each inode since it was last found durable, oldest first.
+    authors: FxHashMap<InodeId, SmallVec<[u32; 4]>>,
+    of_inodes: FxHashMap<InodeId, Loss>,
+    oldest_first: VecDeque<InodeId>,
+    of_the_mount: Option<Loss>,
+}
+
+struct Loss {
+    error: Errno,
+    /// The newest handle when the loss happened.
+    happened_at: HandleNumber,
+    /// The newest handle when a sync first reported it.
+    reported_at: Option<HandleNumber>,
+    told_handles: FxHashSet<HandleNumber>,
+    untold_authors: FxHashSet<u32>,
+}
+
+impl Loss {
+    /// Authors who have not heard of an `earlier` loss must still be told.
+    fn new(error: Errno, newest: HandleNumber, earlier: Option<Self>, authors: &[u32]) -> Self {
+        let mut untold_authors = earlier.map(|loss| loss.untold_authors).unwrap_or_default();
+        if untold_authors.len() > MOST_LOSSES {
+            untold_authors.clear();
+        }
+        untold_authors.extend(authors);
+        let told_handles = FxHashSet::default();
+        Self { error, happened_at: newest, reported_at: None, told_handles, untold_authors }
+    }
+
+    fn tell(&mut self, handle: HandleNumber, thread: u32, newest: HandleNumber) -> Option<Errno> {
+        let is_old = handle <= *self.reported_at.get_or_insert(newest);
+        let is_news_to_handle = is_old && self.told_handles.insert(handle);
+        (self.untold_authors.remove(&thread) || is_news_to_handle).then_some(self.error)
+    }
+}
+
+impl Losses {
+    /// Call once the change has been made, so that no sweep can find the inode durable without it.
+    pub fn note_author(&mut self, inode: InodeId, thread: u32) {
+        let authors = self.authors.entry(inode).or_default();
+        if !authors.contains(&thread) {
+            if authors.len() == MOST_AUTHORS {
+                authors.remove(0);
+            }
+            authors.push(thread);
+        }
+    }
+
+    /// Forgets the authors of changes that can no longer be lost.
+    pub fn sweep(&mut self, may_be_lost: impl Fn(InodeId) -> bool) {
+        self.authors.retain(|&inode, _| may_be_lost(inode));
+        self.authors.shrink_to(4 * self.authors.len());
+    }
+
+    pub fn note(&mut self, inode: InodeId, error: Errno, newest: HandleNumber) {
+        let authors = self.authors.get(&inode).map_or(&[][..], |authors| authors);
+        self.of_the_mount = Some(Loss::new(error, newest, self.of_the_mount.take(), authors));
+        let earlier = self.of_inodes.remove(&inode);
+        if earlier.is_none() {
+            self.oldest_first.push_back(inode);
+        }
+        self.of_inodes.insert(inode, Loss::new(error, newest, earlier, authors));
+        if self.oldest_first.len() > MOST_LOSSES
+            && let Some(oldest) = self.oldest_first.pop_front()
+        {
+            self.of_inodes.remove(&oldest);
+        }
+    }
+
+    /// The error that a sync of `inode` must end with, or without one a sync of the whole mount.
+    pub fn tell(
+        &mut self,
+        inode: Option<InodeId>,
+        (handle, thread): (HandleNumber, u32),
+        newest: HandleNumber,
+    ) -> Result<(), Errno> {
+        let loss = match inode {
+            Some(inode) => self.of_inodes.get_mut(&inode),
+            None => self.of_the_mount.as_mut(),
+        };
+        loss.and_then(|loss| loss.tell(handle, thread, newest)).map_or(Ok(()), Err)
+    }
+
+    /// The error that closing a handle must end with. Few programs look at that, so it does not
+    /// count as telling anybody.
+    pub fn on_closing(&self, inode: InodeId, handle: HandleNumber) -> Result<(), Errno> {
+        let is_news =
+            |loss: &&Loss| handle <= loss.happened_at && !loss.told_handles.contains(&handle);
+        self.of_inodes.get(&inode).filter(is_news).map_or(Ok(()), |loss| Err(loss.error))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FILE: InodeId = InodeId(7);
+    const LOST: Result<(), Errno> = Err(Errno::EIO);
+
+    #[test]
+    fn each_handle_that_was_open_at_the_first_report_is_told_once() {
+        let mut losses = Losses::default();
+        losses.note(FILE, Errno::EIO, 1);
+        assert_eq!((losses.on_closing(FILE, 1), losses.on_closing(FILE, 2)), (LOST, Ok(())));
+        for handle in [3, 2, 1] {
+            assert_eq!(losses.tell(Some(FILE), (handle, 50), 3), LOST);
+            assert_eq!(losses.tell(Some(FILE), (handle, 50), 3), Ok(()));
+        }
+        assert_eq!(losses.on_closing(FILE, 1), Ok(()));
+        assert_eq!(losses.tell(Some(FILE), (4, 50), 4), Ok(()));
+    }
+
+    #[test]
+    fn a_stranger_cannot_use_up_the_error_of_a_thread_that_lost_a_change() {
+        for inode in [Some(FILE), None] {
+            let mut losses = Losses::default();
+            losses.note_author(FILE, 60);
+            losses.sweep(|_| true);
+            losses.note(FILE, Errno::EIO, 0);
+            assert_eq!(losses.tell(inode, (1, 50), 1), LOST);
+            assert_eq!(losses.tell(inode, (2, 60), 2), LOST);
+            assert_eq!(losses.tell(inode, (3, 60), 3), Ok(()));
+        }
+    }
+}

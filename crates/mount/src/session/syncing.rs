@@ -1,0 +1,59 @@
+//! `fsync`, `msync` and `syncfs`. They succeed only if nothing that they answer for was lost.
+
+use glockworks_fs::interface::{Error, InodeId, Operations};
+use nix::errno::Errno;
+
+use super::Session;
+use super::call::{Call, Outcome};
+use super::deadlines::in_time;
+
+impl<F: Operations> Session<F> {
+    pub(super) async fn sync(&self, call: &mut Call) -> Outcome {
+        let handle = call.request.take()?;
+        self.handles.borrow().check(handle)?;
+        let synced = self.make_durable(call.inode).await;
+        // Afterwards, since it may be another call that learns of a loss meanwhile.
+        self.handles.borrow_mut().report_loss(call.inode, handle, call.thread())?;
+        synced?;
+        call.reply(&())
+    }
+
+    pub(super) async fn sync_all(&self, call: &mut Call) -> Outcome {
+        // Newer kernels only start their own writeback of a FUSE mount, and may skip pages.
+        in_time(self.cache.recall_writable_pages()).await?;
+        let synced = self.filesystem.sync_all().await;
+        self.collect_losses();
+        self.handles.borrow_mut().report_any_loss(call.thread())?;
+        synced?;
+        call.reply(&())
+    }
+
+    pub(super) async fn make_durable(&self, inode: InodeId) -> Outcome {
+        let synced = self.filesystem.sync(inode).await;
+        // A host's refusal of mapped pages is told to one sync, but they may be any handle's.
+        if let Err(error) = &synced
+            && !matches!(error, Error::Unavailable(_) | Error::Fenced)
+        {
+            self.handles.borrow_mut().note_loss(inode, Errno::from_raw(error.errno()));
+        }
+        Ok(synced?)
+    }
+
+    /// Call when a request has succeeded, with the nodes that it was to change.
+    pub(super) fn note_author(&self, changed: [Option<u64>; 2], thread: u32) {
+        for node in changed.into_iter().flatten() {
+            self.handles.borrow_mut().losses.note_author(self.cache.inode_of(node), thread);
+        }
+    }
+
+    /// Takes over what the file system knows to be lost, which must outlive this incarnation.
+    pub fn collect_losses(&self) {
+        let mut handles = self.handles.borrow_mut();
+        for (inode, error) in self.filesystem.take_losses() {
+            handles.note_loss(inode, Errno::from_raw(error.errno()));
+            if error == Error::Fenced {
+                handles.note_fenced_with_changes(inode);
+            }
+        }
+    }
+}
