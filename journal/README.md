@@ -41,6 +41,7 @@ One entry for each decision that mattered: the problem, what was tried, and what
 - Recalling [pages](recalling-pages.md) and [names](recalling-names.md)
 - [Sizes that come late](sizes-that-come-late.md)
 - [The supervisor](the-supervisor.md)
+- [What a sync answers for](what-a-sync-answers-for.md), and [hearing of `syncfs`](hearing-of-syncfs.md)
 
 **Running it**
 - [Mounting from fstab](mounting-from-fstab.md)

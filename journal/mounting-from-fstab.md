@@ -36,7 +36,7 @@ container, or of one of two binds, would have taken the volume from everybody el
 waits only if the kernel has dropped the file system, which `/sys/class/bdi` shows.
 
 Once mounted, the type is `fuse.glockworks`, and that is the helper's name that `umount` and `remount` look
-for. So the package has four links, not two.
+for. So the package has links for that name too, and for `fuseblk.glockworks`, which [`syncfs`](hearing-of-syncfs.md) later needed.
 
 ## Read-only
 

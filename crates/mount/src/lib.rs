@@ -26,7 +26,9 @@ use std::io;
 use std::path::PathBuf;
 
 pub use kernel::abi::opcode::name as operation_name;
-pub use kernel::mount_table::{Restrictions, connection_at, remount, restrictions_at};
+pub use kernel::mount_table::{
+    Restrictions, TYPES, connection_at, remount, restrictions_at, type_of, writeback_settings,
+};
 pub use mount::{Ended, Membership, Mount, MountSettings, resolve};
 pub use node::{NodeSettings, run};
 pub use supervisor::supervise;

@@ -86,7 +86,7 @@ pub struct Mount {
 }
 
 struct Mounted {
-    connection: u64,
+    served: mount_table::Served,
     reader: Requests,
 }
 
@@ -192,8 +192,8 @@ impl Mount {
     async fn end(mut self, end_mount: fn(&Path, u64) -> io::Result<()>) {
         self.cache.link.dismiss();
         let _abort_regardless = timeout(PREDECESSOR_PATIENCE, self.cache.link.gone()).await;
-        if let Some(Mounted { connection, .. }) = self.mounted.take() {
-            let _already_gone = end_mount(&self.mount_point, connection);
+        if let Some(Mounted { served, .. }) = self.mounted.take() {
+            let _already_gone = end_mount(&self.mount_point, served.connection);
         }
         let _stuck_or_reaped =
             timeout(PREDECESSOR_PATIENCE, blocking::start(move || self.supervisor.wait())).await;
@@ -204,8 +204,9 @@ impl Mount {
         if let Some(dead) = self.predecessor {
             mount_table::abort(&self.mount_point, dead)?;
         }
-        let connection =
+        let served =
             mount_table::mount(device, &self.source, &self.mount_point, self.restrictions)?;
+        let connection = served.connection;
         let mut reader = self.cache.machine.requests();
         let kernel =
             handshake::answer(&*self.cache.machine, reader.next().await.ok_or(Errno::ENODEV)??)?;
@@ -218,7 +219,7 @@ impl Mount {
         self.cache.kernel.set(kernel);
         self.cache.link.watch(&self.mount_point, connection).await;
         (self.on_mounted)();
-        Ok(Mounted { connection, reader })
+        Ok(Mounted { served, reader })
     }
 
     async fn serve_until<F: Operations>(
@@ -227,7 +228,7 @@ impl Mount {
         membership: &impl Membership,
         stop: impl Future<Output = ()>,
     ) -> Result<Ended, MountError> {
-        let Mounted { connection, reader } = self.mounted.as_mut().expect("`serve` has mounted");
+        let Mounted { served, reader } = self.mounted.as_mut().expect("`serve` has mounted");
         let link = &self.cache.link;
         let mut serving = pin!(serve_requests(reader, session, link, membership));
         let (mut unmounted, mut outcome) = (false, Ok(Ended::Stopped));
@@ -240,11 +241,11 @@ impl Mount {
         }
 
         tracing::info!("unmounting");
-        let (mount_point, connection) = (self.mount_point.clone(), *connection);
+        let (mount_point, connection) = (self.mount_point.clone(), served.connection);
         let was_asked = outcome.is_ok();
         let leave = async {
             let detach = move || was_asked.then(|| mount_table::detach(&mount_point, connection));
-            let _anchored_until_left = blocking::start(detach).await;
+            served.anchor = blocking::start(detach).await.and_then(|anchor| anchor.ok()?);
             tokio::select! {
                 biased;
                 () = membership.fenced() => return Err(MountError::Stop(Error::Fenced)),

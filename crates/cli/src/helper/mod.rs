@@ -18,7 +18,9 @@ use std::process::{Command, ExitCode};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use glockworks_mount::{Restrictions, connection_at, resolve, restrictions_at};
+use glockworks_mount::{
+    Restrictions, connection_at, resolve, restrictions_at, type_of, writeback_settings,
+};
 use nix::errno::Errno;
 use nix::mount::{MntFlags, umount2};
 use nix::sys::signal::Signal;
@@ -172,9 +174,17 @@ fn mount(arguments: &MountArguments) -> Result<()> {
 /// umount(8) takes a mount that is not in libmount's own table for plain FUSE, and so would not run
 /// our helper. That table lists only mounts with options that the kernel does not keep.
 fn tell_libmount(source: &str, mount_point: &Path) -> bool {
+    let Ok(Some(connection)) = connection_at(mount_point) else { return false };
     let mut command = Command::new("/bin/mount");
     command.args(["--fake", "--internal-only", "--no-canonicalize", "--options-source=disable"]);
-    command.args(["--types=fuse.glockworks", "--options=_netdev", "--source", source, "--target"]);
+    command.args([
+        "--types",
+        type_of(connection),
+        "--options=_netdev",
+        "--source",
+        source,
+        "--target",
+    ]);
     command.arg(mount_point).status().is_ok_and(|status| status.success())
 }
 
@@ -198,7 +208,7 @@ fn unmount(arguments: &UnmountArguments) -> Result<()> {
     let tender = files.tender();
 
     // The next file system to be mounted, by anybody, may get the same number but not the same entry.
-    let entry = || fs::metadata(format!("/sys/class/bdi/0:{connection}")).ok().map(|it| it.ino());
+    let entry = || fs::metadata(writeback_settings(connection)).ok().map(|it| it.ino());
     let entry_before = entry();
 
     let mut flags = MntFlags::UMOUNT_NOFOLLOW;

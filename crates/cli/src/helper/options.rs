@@ -66,7 +66,8 @@ impl Options {
                 ("_netdev" | "nofail" | "auto" | "noauto" | "nouser" | "comment", _) => {}
                 _ if word.starts_with(['x', 'X']) && word[1..].starts_with('-') => {}
                 // A remount is given back what the mount table shows.
-                ("user_id" | "group_id" | "default_permissions" | "allow_other", _) => {}
+                ("user_id" | "group_id" | "blksize", _) => {}
+                ("default_permissions" | "allow_other", _) => {}
                 _ if sloppy => {}
                 (
                     "suid" | "dev" | "atime" | "relatime" | "strictatime" | "sync" | "dirsync",

@@ -134,7 +134,7 @@ fn row(
 
 fn mount_points() -> Result<Vec<PathBuf>> {
     let mut mounts = procfs::mounts()?;
-    mounts.retain(|mount| mount.fs_vfstype == "fuse.glockworks");
+    mounts.retain(|mount| glockworks_mount::TYPES.contains(&mount.fs_vfstype.as_str()));
     Ok(mounts.into_iter().map(|mount| mount.fs_file.into()).collect())
 }
 

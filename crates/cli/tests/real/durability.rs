@@ -5,9 +5,10 @@ use std::io::Write;
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::Path;
 
-use nix::unistd::syncfs;
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::{Pid, syncfs};
 
-use crate::farm::{Farm, eventually, seconds};
+use crate::farm::{Farm, Job, eventually, is_running, seconds, shell};
 
 fn sync_afresh(path: &Path) -> std::io::Result<()> {
     File::open(path)?.sync_all()
@@ -59,7 +60,10 @@ fn no_sync_confirms_names_or_attributes_that_a_fencing_undid() {
 
 /// Older kernels do not pass the call on, and the node must then say so.
 fn can_confirm_syncfs(farm: &Farm) -> bool {
-    !farm.log("node-0").contains("syncfs will confirm nothing")
+    let kernel = procfs::KernelVersion::current().unwrap();
+    let can = (kernel.major, kernel.minor) >= (6, 18) && Path::new("/dev/loop-control").exists();
+    assert_eq!(farm.log("node-0").contains("syncfs will confirm nothing"), !can);
+    can
 }
 
 #[test]
@@ -83,5 +87,32 @@ fn what_syncfs_confirmed_survives_the_nodes_death() {
     }
     drop((mapping, frame));
     farm.up("").succeeds();
+    farm.stop_and_check();
+}
+
+/// The price of `syncfs` is that the last to let go of the mount waits for our answer.
+#[test]
+fn a_node_that_is_killed_as_the_last_in_its_mount_namespace_ends() {
+    let farm = Farm::start("--nodes 1 --size 4G");
+    fs::create_dir(farm.path("apart")).unwrap();
+    for kills_supervisor in [true, false] {
+        let mut command = shell("exec unshare --mount \"$GLOCKWORKS\" mount --config . apart");
+        let node = Job::start(command.current_dir(farm.path("")));
+        let daemon = node.pid() as i32;
+        let inside = format!("/proc/{daemon}/cwd/apart/file");
+        fs::write(farm.on(0, "file"), "there").unwrap();
+        eventually("it has mounted", seconds(60), || Path::new(&inside).exists());
+        let children = fs::read_to_string(format!("/proc/{daemon}/task/{daemon}/children"));
+        let supervisor: i32 = children.unwrap().trim().parse().unwrap();
+        // Each of the two is the last to end in one of the rounds.
+        let (first, last) =
+            if kills_supervisor { (supervisor, daemon) } else { (daemon, supervisor) };
+        kill(Pid::from_raw(last), Signal::SIGSTOP).unwrap();
+        for pid in [first, last] {
+            kill(Pid::from_raw(pid), Signal::SIGKILL).unwrap();
+            eventually("it ends", seconds(20), || !is_running(pid));
+        }
+        eventually("it has been fenced", seconds(60), || farm.is_healthy());
+    }
     farm.stop_and_check();
 }

@@ -10,7 +10,7 @@ const PRELUDE: &str = r#"
     awk -v ours="$PWD/" '$3 ~ /^fuse/ && index($2, ours) != 1 { print $2 }' /proc/mounts |
         xargs -r umount --internal-only --no-canonicalize --lazy || true
     for folder in /sbin /run /var/log; do mount -t tmpfs -o mode=755 tmpfs $folder; done
-    for helper in {mount,umount}.{,fuse.}glockworks; do ln -s "$GLOCKWORKS" /sbin/$helper; done
+    for helper in {mount,umount}.{,fuse.,fuseblk.}glockworks; do ln -s "$GLOCKWORKS" /sbin/$helper; done
     mkdir 'a b'
     point="$PWD/a b"
     trap 'cat /var/log/glockworks/* || true; umount --force --lazy "$point" || true' EXIT

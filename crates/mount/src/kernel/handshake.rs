@@ -66,6 +66,11 @@ pub fn answer(machine: &dyn Machine, mut request: Request) -> Result<Kernel, Err
     })
 }
 
+/// Whether a mount with a block device hears of `syncfs`. No capability shows that.
+pub fn passes_syncfs_on() -> bool {
+    release().is_some_and(|release| release >= (6, 18))
+}
+
 fn release() -> Option<(u32, u32)> {
     let system = nix::sys::utsname::uname().ok()?;
     let mut numbers = system.release().to_str()?.split(['.', '-']).map(str::parse);

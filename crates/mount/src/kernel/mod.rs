@@ -3,6 +3,7 @@
 pub mod abi;
 mod device;
 pub mod handshake;
+mod loop_device;
 pub mod mount_table;
 mod request;
 pub mod tuning;

@@ -1,18 +1,27 @@
 //! Mounting and unmounting, without ever sending a request to the mount itself.
 
-use std::io;
+use std::fs::File;
+use std::io::{self, Write};
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use nix::fcntl::OFlag;
 use nix::mount::{MntFlags, MsFlags};
 use nix::sys::stat::Mode;
 use nix::unistd::{getegid, geteuid};
+use rustix::mount::{
+    FsMountFlags, FsOpenFlags, MountAttrFlags, MoveMountFlags, fsconfig_create, fsconfig_set_flag,
+    fsconfig_set_string, fsmount, fsopen, move_mount,
+};
 
-use super::Device;
+use super::loop_device::LoopDevice;
+use super::{Device, handshake};
 
-const TYPE: &str = "fuse.glockworks";
+/// What the mount table calls our mounts: those with a block device, and those without.
+pub const TYPES: [&str; 2] = ["fuseblk.glockworks", "fuse.glockworks"];
+/// The kernel's own form of a device's number has the minor in this many low bits.
+const MINOR_BITS: u32 = 20;
 
 /// What an operator may choose to forbid on one mount. The kernel enforces it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -29,6 +38,41 @@ impl Restrictions {
         flags.set(MsFlags::MS_NOEXEC, self.no_exec);
         flags
     }
+
+    /// The same, for a new mount.
+    fn attributes(self) -> MountAttrFlags {
+        let mut attributes = MountAttrFlags::MOUNT_ATTR_NOSUID
+            | MountAttrFlags::MOUNT_ATTR_NODEV
+            | MountAttrFlags::MOUNT_ATTR_NOATIME;
+        attributes.set(MountAttrFlags::MOUNT_ATTR_RDONLY, self.read_only);
+        attributes.set(MountAttrFlags::MOUNT_ATTR_NOEXEC, self.no_exec);
+        attributes
+    }
+}
+
+/// A mount that this process serves.
+///
+/// Whoever lets go of a mount with a block device last must wait for our answer. Were that a thread
+/// of ours as the process ends, it would keep the FUSE device open and wait for itself, for good.
+/// So dropping this ends the connection first, and only then lets go of the anchor.
+pub struct Served {
+    pub connection: u64,
+    /// Keeps a mount that has left the tree in being.
+    pub anchor: Option<Anchor>,
+    abort_switch: Option<File>,
+    _namespace: File,
+}
+
+impl Drop for Served {
+    fn drop(&mut self) {
+        let _ended_already = self.abort_switch.as_mut().map(|switch| switch.write_all(b"1"));
+    }
+}
+
+/// Every process that has the FUSE device open must keep this. If it is killed as the last in its
+/// mount namespace, the mounts there then go after its files have been closed, and not before.
+pub fn hold_namespace() -> io::Result<File> {
+    File::open("/proc/self/ns/mnt")
 }
 
 pub fn mount(
@@ -36,17 +80,63 @@ pub fn mount(
     source: &str,
     path: &Path,
     restrictions: Restrictions,
-) -> io::Result<u64> {
-    let options = format!(
-        "fd={},rootmode={:o},user_id={},group_id={},default_permissions,allow_other",
-        device.as_raw_fd(),
-        libc::S_IFDIR,
-        geteuid(),
-        getegid(),
-    );
-    let flags = restrictions.flags();
-    nix::mount::mount(Some(source), path, Some(TYPE), flags, Some(options.as_str()))?;
-    connection_at(path)?.ok_or_else(|| io::Error::other("the mount is not in the mount table"))
+) -> io::Result<Served> {
+    let namespace = hold_namespace()?;
+    let on_a_block_device = || {
+        if !handshake::passes_syncfs_on() {
+            return Err(io::Error::other("that needs Linux 6.18 or newer"));
+        }
+        let (controls, name) = (mount_privately("fusectl")?, source.trim_end_matches('/'));
+        let create = || create(device, "fuseblk", name, restrictions);
+        Ok((LoopDevice::new()?.known_as(name, create)?, Some(controls)))
+    };
+    let (filesystem, controls) = on_a_block_device().or_else(|error| {
+        tracing::warn!(%error, "cannot mount on a loop device, so syncfs will confirm nothing");
+        io::Result::Ok((create(device, "fuse", source, restrictions)?, None))
+    })?;
+    let root = fsmount(filesystem, FsMountFlags::FSMOUNT_CLOEXEC, restrictions.attributes())?;
+    move_mount(root, "", rustix::fs::CWD, path, MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH)?;
+    let connection = connection_at(path)?
+        .ok_or_else(|| io::Error::other("the mount is not in the mount table"))?;
+    let open_switch = |controls| {
+        let (name, flags) = (format!("{connection}/abort"), OFlag::O_WRONLY | OFlag::O_CLOEXEC);
+        nix::fcntl::openat(controls, name.as_str(), flags, Mode::empty()).map(File::from)
+    };
+    let abort_switch = controls.map(open_switch).transpose()?;
+    Ok(Served { connection, anchor: None, abort_switch, _namespace: namespace })
+}
+
+/// Makes a file system that is not mounted anywhere yet.
+fn create(
+    device: &Device,
+    kind: &str,
+    source: &str,
+    restrictions: Restrictions,
+) -> io::Result<OwnedFd> {
+    let filesystem = fsopen(kind, FsOpenFlags::FSOPEN_CLOEXEC)?;
+    for (key, value) in [
+        ("source", source.to_owned()),
+        ("subtype", "glockworks".to_owned()),
+        ("fd", device.as_raw_fd().to_string()),
+        ("rootmode", format!("{:o}", libc::S_IFDIR)),
+        ("user_id", geteuid().to_string()),
+        ("group_id", getegid().to_string()),
+    ] {
+        fsconfig_set_string(&filesystem, key, value)?;
+    }
+    let read_only = restrictions.read_only.then_some("ro");
+    for flag in ["default_permissions", "allow_other"].into_iter().chain(read_only) {
+        fsconfig_set_flag(&filesystem, flag)?;
+    }
+    fsconfig_create(&filesystem)?;
+    Ok(filesystem)
+}
+
+/// The root of a file system of the kernel's own, which appears in nobody's tree.
+pub(super) fn mount_privately(kind: &str) -> io::Result<OwnedFd> {
+    let filesystem = fsopen(kind, FsOpenFlags::FSOPEN_CLOEXEC)?;
+    fsconfig_create(&filesystem)?;
+    Ok(fsmount(filesystem, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty())?)
 }
 
 /// Making a mount read-only first has the kernel write its dirty pages.
@@ -57,7 +147,24 @@ pub fn remount(path: &Path, restrictions: Restrictions) -> io::Result<()> {
 
 /// The number of the FUSE connection at `path`, if the topmost mount there is one of ours.
 pub fn connection_at(path: &Path) -> io::Result<Option<u64>> {
-    Ok(field_at(path, 2)?.and_then(|device| device.strip_prefix("0:")?.parse().ok()))
+    let number = |device: String| {
+        let (major, minor) = device.split_once(':')?;
+        Some(major.parse::<u64>().ok()? << MINOR_BITS | minor.parse::<u64>().ok()?)
+    };
+    Ok(field_at(path, 2)?.and_then(number))
+}
+
+/// Where the kernel shows a connection's settings for writeback, for as long as it has the mount.
+pub fn writeback_settings(connection: u64) -> PathBuf {
+    match (connection >> MINOR_BITS, connection % (1 << MINOR_BITS)) {
+        (0, minor) => format!("/sys/class/bdi/0:{minor}").into(),
+        (major, minor) => format!("/sys/class/bdi/{major}:{minor}-fuseblk").into(),
+    }
+}
+
+/// Which of [`TYPES`] a connection's mount has.
+pub fn type_of(connection: u64) -> &'static str {
+    TYPES[usize::from(connection >> MINOR_BITS == 0)]
 }
 
 /// Those in force at `path`, if the topmost mount there is one of ours.
@@ -76,7 +183,7 @@ fn field_at(path: &Path, position: usize) -> io::Result<Option<String>> {
         .map(|line| line.split(|&byte| byte == b' ').collect::<Vec<_>>())
         .find(|fields| fields.get(4) == Some(&wanted.as_slice()));
     Ok(topmost
-        .filter(|fields| fields.contains(&TYPE.as_bytes()))
+        .filter(|fields| TYPES.iter().any(|name| fields.contains(&name.as_bytes())))
         .map(|fields| String::from_utf8_lossy(fields[position]).into_owned()))
 }
 

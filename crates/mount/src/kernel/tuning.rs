@@ -13,8 +13,8 @@ pub fn join_the_writeback_path() {
 
 /// Bounds the time that a recall can take, too. Needs Linux 6.2.
 pub fn limit_dirty_bytes(connection: u64, bytes: u64) {
-    let path = format!("/sys/class/bdi/0:{connection}/max_bytes");
+    let path = super::mount_table::writeback_settings(connection).join("max_bytes");
     if let Err(error) = std::fs::write(&path, bytes.to_string()) {
-        tracing::info!(path, %error, "the kernel's own limit on dirty pages stays");
+        tracing::info!(?path, %error, "the kernel's own limit on dirty pages stays");
     }
 }

@@ -63,6 +63,8 @@ impl Cover {
         }
         match (opcode, self.refusal) {
             (opcode::FORGET | opcode::BATCH_FORGET, _) | (opcode::INTERRUPT, Some(_)) => {}
+            // An unmount waits for this, and has nothing to gain from that.
+            (opcode::DESTROY, _) => self.machine.fail(unique, Errno::ENOSYS),
             (opcode::RELEASE, _) | (_, None) => {
                 if let Some(pages) = request.pages_to_fill() {
                     self.purge.read_arrived(node, pages);

@@ -60,6 +60,7 @@ pub fn start(arguments: &[OsString]) -> io::Result<(Child, UnixStream)> {
 pub fn supervise() -> Result<(), MountError> {
     let run = async {
         let socket = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
+        let _namespace = mount_table::hold_namespace()?;
         nix::sys::prctl::set_name(c"glock-supervise")?;
         // Signals for the daemon's terminal or service must not end us before the daemon.
         // We stay in its session, which has its share of the CPUs, and is how `down` finds us.

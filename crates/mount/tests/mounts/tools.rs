@@ -65,7 +65,9 @@ pub fn eventually(what: &str, condition: impl Fn() -> bool) {
 
 pub fn is_mounted(path: &Path) -> bool {
     let table = std::fs::read_to_string("/proc/self/mounts").unwrap();
-    table.contains(&format!(" {} fuse.glockworks ", path.display()))
+    glockworks_mount::TYPES
+        .iter()
+        .any(|kind| table.contains(&format!(" {} {kind} ", path.display())))
 }
 
 /// Tests that starve a thread share one processor for it, so they take turns.

@@ -1,0 +1,86 @@
+//! An empty block device to mount on.
+//!
+//! The kernel passes `syncfs` on only to FUSE mounts of the kind that has a block device, and only
+//! since Linux 6.18. It never reads or writes that device, so an empty loop device will do.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use linux_raw_sys::loop_device::{
+    LO_FLAGS_AUTOCLEAR, LOOP_CONFIGURE, LOOP_CTL_GET_FREE, loop_config,
+};
+use nix::errno::Errno;
+use nix::sched::{CloneFlags, unshare};
+use nix::sys::memfd::{MFdFlags, memfd_create};
+use nix::sys::stat::{Mode, SFlag, mknod};
+use nix::unistd::{chroot, fchdir};
+
+use super::mount_table::mount_privately;
+
+/// Each failed attempt means that another program has taken a device, as nodes do that start together.
+const ATTEMPTS: usize = 4096;
+
+/// The kernel frees it once this is dropped and nothing is mounted on it, however we end.
+pub struct LoopDevice(File);
+
+impl LoopDevice {
+    pub fn new() -> io::Result<Self> {
+        let open = |path: &str| File::options().read(true).write(true).open(path);
+        let control = open("/dev/loop-control")?;
+        let contents = File::from(memfd_create("glockworks", MFdFlags::MFD_CLOEXEC)?);
+        let mut attempts = 0;
+        loop {
+            let device = open(&format!("/dev/loop{}", free_number(&control)?));
+            match device.and_then(|device| attach(&device, &contents).map(|()| Self(device))) {
+                Err(error) if attempts < ATTEMPTS && was_taken(&error) => attempts += 1,
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// Runs `work` on a thread for which the path `name` leads to this device.
+    ///
+    /// The mount table shows the path by which a device was mounted, and `mount --all` goes by that
+    /// to tell whether a line of fstab is mounted already. So the path must be ours to choose.
+    pub fn known_as<T: Send>(
+        &self,
+        name: &str,
+        work: impl FnOnce() -> io::Result<T> + Send,
+    ) -> io::Result<T> {
+        let in_an_empty_root = || {
+            unshare(CloneFlags::CLONE_FS)?;
+            let root = mount_privately("tmpfs")?;
+            fchdir(&root)?;
+            chroot(".")?;
+            Path::new(name).parent().map(fs::create_dir_all).transpose()?;
+            mknod(name, SFlag::S_IFBLK, Mode::S_IRWXU, self.0.metadata()?.rdev())?;
+            work()
+        };
+        std::thread::scope(|scope| scope.spawn(in_an_empty_root).join().expect("it does not panic"))
+    }
+}
+
+/// A device that its last user is just letting go of gives `ENXIO`.
+fn was_taken(error: &io::Error) -> bool {
+    matches!(error.raw_os_error(), Some(libc::EBUSY | libc::ENXIO))
+}
+
+#[expect(unsafe_code, reason = "there is no safe wrapper for this request")]
+fn free_number(control: &File) -> io::Result<i32> {
+    // SAFETY: the request takes no argument.
+    Ok(Errno::result(unsafe { libc::ioctl(control.as_raw_fd(), LOOP_CTL_GET_FREE.into()) })?)
+}
+
+#[expect(unsafe_code, reason = "there is no safe wrapper for this request")]
+fn attach(device: &File, contents: &File) -> io::Result<()> {
+    // SAFETY: the structure holds only numbers, so all zeros is a valid value.
+    let mut settings: loop_config = unsafe { std::mem::zeroed() };
+    settings.fd = contents.as_raw_fd() as u32;
+    settings.info.lo_flags = LO_FLAGS_AUTOCLEAR as u32;
+    // SAFETY: the kernel only reads `settings`, which is of the type that this request takes.
+    Errno::result(unsafe { libc::ioctl(device.as_raw_fd(), LOOP_CONFIGURE.into(), &settings) })?;
+    Ok(())
+}

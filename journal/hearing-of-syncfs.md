@@ -1,0 +1,38 @@
+# Hearing of syncfs
+
+**The mount is of the kind that has a block device, `fuseblk`, on an empty loop device. That is the only way that we found
+to hear of `syncfs`, and it needs Linux 6.18.** Elsewhere the node mounts as before, and warns.
+
+## The problem
+
+`sync -f` returned 0, and the node's death then lost all of the 200 files that it covered. The kernel does not pass
+`syncfs` on to an ordinary FUSE mount, since an untrusted daemon could stall the machine's `sync`.
+
+## The options
+
+The first three were tried on Linux 7.3 with a daemon of forty lines, which took 1 s to answer a write and 0.5 s to fail a `SYNCFS`.
+
+| Option | Result |
+|---|---|
+| Keep a hidden page dirty, and commit before answering its writeback | `syncfs` returned after 0.2 ms, before the write had even come. Newer kernels do not wait for a FUSE mount's writeback. Kernels before 6.16 wrote from a copy of the page, so by our reading they do not wait either. |
+| Ask for it when mounting | A flag for that has been proposed, but this kernel does not offer it. |
+| Mount as `fuseblk` | `syncfs` took 1.5 s and returned our error. Attaching the loop device took 0.3 ms. |
+| Commit every change before answering it | Not tried. Unpacking an archive would pay a flush for every call. |
+
+## What it cost
+
+**The mount table would have shown `/dev/loop7`.** `mount --all` compares the source with the line in fstab, so it would
+have tried to mount again. The mount is therefore made by a thread with a private root, in which the
+configuration's path is a node for the loop device. The table shows what it did before, but for the type.
+
+**The last unmount now waits for our answer**, and that wait cannot be killed. It matters when the last to let go is one of our
+own threads, as the process ends: the thread keeps the FUSE device open, and the open device keeps the wait alive. There are two
+such cases.
+
+- A node that stops holds its detached mount until it has left the cluster. It now ends the connection first, through a
+  private mount of the kernel's control files.
+- A node that is killed as the last process of a container takes the mount namespace with it, and the kernel
+  unmounts before it closes the process's files. Holding the namespace open as a file puts the unmount after them.
+  `a_node_that_is_killed_as_the_last_in_its_mount_namespace_ends` tests that.
+
+A machine's plain `sync` now waits for the volume too, as it does for NFS, for at most a call's deadline.
