@@ -50,22 +50,27 @@ pub fn judge_folder(folder: &Path) -> Result<Tally> {
 }
 
 impl Campaign {
-    pub fn plan(&self, scenario: Scenario, seed: u64, hot_policy: &str) -> Result<Plan> {
+    pub fn program(&self) -> Result<PathBuf> {
         let beside = std::env::current_exe()?.with_file_name("glockworks");
-        let program = std::path::absolute(self.glockworks.as_ref().unwrap_or(&beside))?;
-        Ok(Plan { scenario, seed, hot_policy: hot_policy.into(), program })
+        Ok(std::path::absolute(self.glockworks.as_ref().unwrap_or(&beside))?)
     }
 
-    pub fn run(&self, plan: &Plan) -> Result<Tally> {
+    pub fn plan(&self, scenario: Scenario, seed: u64, hot_policy: &str) -> Result<Plan> {
+        Ok(Plan { scenario, seed, hot_policy: hot_policy.into(), program: self.program()? })
+    }
+
+    pub fn new_folder(&self, name: &str) -> Result<PathBuf> {
         let temporary = std::env::var_os("TMPDIR").unwrap_or("/var/tmp".into());
         let out = self.out.clone().unwrap_or(temporary.into());
         fs::create_dir_all(&out)?;
-        let name = format!("audit-{}-{}-{}", plan.scenario.name, plan.hot_policy, plan.seed);
         let out = out.canonicalize()?;
         let mut folders = (1..1000).map(|attempt| out.join(format!("{name}.{attempt}")));
-        let folder =
-            folders.find(|it| fs::create_dir(it).is_ok()).context("cannot make a folder")?;
+        folders.find(|it| fs::create_dir(it).is_ok()).context("cannot make a folder")
+    }
 
+    pub fn run(&self, plan: &Plan) -> Result<Tally> {
+        let name = format!("audit-{}-{}-{}", plan.scenario.name, plan.hot_policy, plan.seed);
+        let folder = self.new_folder(&name)?;
         println!("{} in {}", plan.command(), folder.display());
         plan.carry_out(&folder)?;
         let tally = judge_folder(&folder)?;

@@ -3,7 +3,8 @@
 //!
 //! A [`run`] starts a [`cluster`], puts a [`load`] on its mounts and injects [`faults`]. All that
 //! happens goes into a [`record`], which the [`judge`]s read afterwards. A cluster on separate
-//! machines is audited with the same load and judges, by [`apart`].
+//! machines is audited with the same load and judges, by [`apart`]. The [`races`] have no
+//! faults, and hold pairs of calls to the answers of a local file system.
 
 mod apart;
 mod campaign;
@@ -12,6 +13,7 @@ mod faults;
 mod judge;
 mod load;
 mod lock_load;
+mod races;
 mod record;
 mod run;
 mod scenario;
@@ -71,6 +73,8 @@ enum Command {
         #[arg(long, value_delimiter = ',', default_value = "3,4,8")]
         nodes: Vec<u16>,
     },
+    /// Race pairs of calls, and hold their answers to those of a local file system
+    Races(races::Options),
     /// Judge a run's record again, and rewrite its timeline
     Judge { folder: PathBuf },
     /// Audit a cluster that runs on separate machines
@@ -78,6 +82,8 @@ enum Command {
     Apart(apart::Command),
     #[command(hide = true)]
     Client { orders: String },
+    #[command(hide = true)]
+    Racer { identity: String },
 }
 
 fn main() -> Result<ExitCode> {
@@ -89,6 +95,13 @@ fn main() -> Result<ExitCode> {
         Command::Client { orders } => {
             let succeeded = load::client::run(serde_json::from_str(&orders)?)?;
             return Ok(ExitCode::from(u8::from(!succeeded)));
+        }
+        Command::Racer { identity } => {
+            return races::racer::run(serde_json::from_str(&identity)?).map(|()| ExitCode::SUCCESS);
+        }
+        Command::Races(options) => {
+            time::catch_interrupts()?;
+            return Ok(ExitCode::from(u8::from(!races::run(&options, &campaign)?)));
         }
         Command::Apart(command) => return command.run().map(|()| ExitCode::SUCCESS),
         Command::List => {

@@ -92,7 +92,7 @@ impl Plan {
         if let Err(error) = result {
             events.trouble(format!("the run could not go on: {error:#}"));
         }
-        report_panics(&cluster, &events);
+        cluster.panics().into_iter().for_each(|panic| events.trouble(panic));
         Ok(())
     }
 
@@ -176,16 +176,6 @@ fn read_everything_back(Stage { cluster, crew, events }: Stage, folder: &Path) -
         verify()?;
     }
     Ok(())
-}
-
-fn report_panics(cluster: &Cluster, events: &Recorder) {
-    for process in cluster.processes() {
-        let log = fs::read_to_string(cluster.log_path(process)).unwrap_or_default();
-        if let Some(start) = log.find("panicked at") {
-            let lines: Vec<_> = log[start..].lines().take(2).collect();
-            events.trouble(format!("{process} {}", lines.join(" ")));
-        }
-    }
 }
 
 /// Hard memory limits around each node with its applications, and around each master.

@@ -206,6 +206,16 @@ impl Cluster {
         self.folder.join(format!("log/{process}.log"))
     }
 
+    /// The first panic in each process's log.
+    pub fn panics(&self) -> Vec<String> {
+        let first_panic = |process| {
+            let log = fs::read_to_string(self.log_path(process)).ok()?;
+            let lines: Vec<_> = log[log.find("panicked at")?..].lines().take(2).collect();
+            Some(format!("{process} {}", lines.join(" ")))
+        };
+        self.processes().into_iter().filter_map(first_panic).collect()
+    }
+
     /// Where the store or an etcd member keeps its data.
     pub fn disk(&self, process: Process) -> PathBuf {
         self.folder.join(process.to_string())

@@ -1,0 +1,120 @@
+//! Turns a history that is not legal into findings, each with a story short enough to read.
+
+use std::fmt::Write;
+
+use super::call::{Entry, Reply, error_name};
+use super::conduct::role;
+use super::model::Protections;
+use super::plan::Plan;
+use super::search::{Impasse, Judgement, judge};
+use crate::time::{MILLISECOND, Nanos};
+
+const MOST_STATES: usize = 400_000;
+const MOST_STATES_WHILE_SHRINKING: usize = 5000;
+const MOST_FINDINGS_IN_A_RACE: usize = 4;
+const LINES_IN_A_STORY: usize = 22;
+
+pub struct Finding {
+    /// The same for findings that are likely to be the same bug.
+    pub symptom: String,
+    history: Vec<Entry>,
+    impasse: Option<Impasse>,
+}
+
+/// A wrong answer that changed nothing is set aside, so that it cannot hide others behind it.
+pub fn find(history: &[Entry], protections: Protections) -> Vec<Finding> {
+    let (mut history, mut findings) = (history.to_vec(), Vec::new());
+    while findings.len() < MOST_FINDINGS_IN_A_RACE {
+        let impasse = match judge(&history, protections, MOST_STATES) {
+            Judgement::Legal => break,
+            Judgement::Illegal(impasse) => impasse,
+            Judgement::Undecided => {
+                let symptom = format!("no legal order was found in {MOST_STATES} states");
+                findings.push(Finding { symptom, history, impasse: None });
+                break;
+            }
+        };
+        let Entry { call, reply, .. } = history[impasse.culprit].clone();
+        let symptom = match reply {
+            Reply::Error(error) => format!("{} gave {}", call.kind(), error_name(error)),
+            _ => format!("{}: {}", call.kind(), impasse.refusal),
+        };
+        findings.push(Finding { symptom, history: history.clone(), impasse: Some(impasse) });
+        // Later calls may well see the same wrong data, but they do not repeat a wrong path.
+        let is_about_a_path = matches!(reply, Reply::Error(_) | Reply::Text(_));
+        if !call.only_looks() || !is_about_a_path {
+            break;
+        }
+        history.retain(|entry| entry.call.kind() != call.kind());
+    }
+    findings
+}
+
+impl Finding {
+    pub fn trouble(error: &anyhow::Error, history: &[Entry]) -> Self {
+        Self { symptom: format!("{error:#}"), history: history.into(), impasse: None }
+    }
+
+    /// Leaves out those of the calls that only look, if the same call is still unexplained then.
+    fn try_without(&mut self, protections: Protections, leave_out: impl Fn(&Entry) -> bool) {
+        let Some(impasse) = &self.impasse else { return };
+        let culprit = self.history[impasse.culprit].span;
+        let mut rest = self.history.clone();
+        rest.retain(|it| it.span == culprit || !it.call.only_looks() || !leave_out(it));
+        if rest.len() < self.history.len()
+            && let Judgement::Illegal(impasse) =
+                judge(&rest, protections, MOST_STATES_WHILE_SHRINKING)
+            && rest[impasse.culprit].span == culprit
+        {
+            (self.history, self.impasse) = (rest, Some(impasse));
+        }
+    }
+
+    pub fn shrink(&mut self, protections: Protections) {
+        let Some(impasse) = &self.impasse else { return };
+        let end = self.history[impasse.culprit].span.to;
+        self.try_without(protections, |_| true);
+        for racer in 0..super::racer::MOST_RACERS {
+            self.try_without(protections, |entry| entry.racer == racer);
+        }
+        let looks = self.history.iter().filter(|it| it.call.only_looks() && it.span.from < end);
+        let spans: Vec<_> = looks.map(|entry| entry.span).collect();
+        for span in spans.into_iter().rev().take(2 * LINES_IN_A_STORY) {
+            self.try_without(protections, |entry| entry.span == span);
+        }
+    }
+
+    pub fn story(&self, plan: &Plan, start: Nanos) -> String {
+        let culprit = self.impasse.as_ref().map(|impasse| &self.history[impasse.culprit]);
+        let end = culprit.map_or(Nanos::MAX, |entry| entry.span.to);
+        let is_told = |entry: &&Entry| {
+            use super::call::Call::{Become, Close, Open};
+            let is_a_survey = role(plan, entry.racer) == "keeper" && entry.span.from > start;
+            let is_routine = matches!(entry.call, Become { .. })
+                || is_a_survey && matches!(entry.call, Open(..) | Close(_)) && entry.span.to < end;
+            entry.span.from < end && !is_routine
+        };
+        let before: Vec<_> = self.history.iter().filter(is_told).collect();
+        let mut text = String::new();
+        for (place, entry) in before.iter().enumerate() {
+            let is_culprit = culprit.is_some_and(|it| it.span == entry.span);
+            if is_culprit || place + LINES_IN_A_STORY >= before.len() {
+                let mark = if is_culprit { "=>" } else { "  " };
+                let _ = writeln!(text, "{mark}{}", line(entry, plan, start));
+            }
+        }
+        if let Some(Impasse { refusal, world, .. }) = &self.impasse {
+            let _ = write!(text, "  No order explains the marked call: {refusal}. ");
+            let _ = write!(text, "The order that got furthest left this:\n{world}");
+        }
+        text
+    }
+}
+
+/// Times are in milliseconds from the start of the race.
+pub fn line(entry: &Entry, plan: &Plan, start: Nanos) -> String {
+    let since = |at| (at as f64 - start as f64) / MILLISECOND as f64;
+    let Entry { racer, node, span, call, reply } = entry;
+    let (from, to, role) = (since(span.from), since(span.to), role(plan, *racer));
+    format!("{from:9.3} {to:9.3}  node {node} {role:6}  {call} = {reply}")
+}
