@@ -12,6 +12,7 @@ use bytes::{Bytes, BytesMut};
 use glockworks_fs::interface::PAGE_BYTES;
 use glockworks_runtime::Source;
 use nix::errno::Errno;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use zerocopy::IntoBytes;
 
 use super::Request;
@@ -72,6 +73,12 @@ impl Device {
             Ok(_) | Err(Errno::EFAULT) => Ok(()),
             Err(error) => Err(error),
         }
+    }
+
+    /// False once the file system has been unmounted or aborted.
+    pub fn is_connected(&self) -> bool {
+        let mut device = [PollFd::new(self, PollFlags::empty())];
+        poll(&mut device, Some(&Timespec::default())) != Ok(1)
     }
 
     pub fn resend(&self) -> Result<(), Errno> {

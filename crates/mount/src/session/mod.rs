@@ -110,6 +110,10 @@ impl<F: Operations> Session<F> {
         {
             return;
         }
+        // The supervisor has calls sent again only to fail them, but may hand the mount back first.
+        if call.request.must_not_be_repeated() {
+            return call.fail(Errno::EIO);
+        }
         let winds_down = matches!(code, opcode::FLUSH | opcode::RELEASE);
         if self.closing.get() && !winds_down && !call.request.is_write_back() {
             return call.fail(Errno::ENOTCONN);

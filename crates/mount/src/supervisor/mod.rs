@@ -4,27 +4,28 @@
 //! is. When the lease is about to end, because the daemon is frozen or cut off, the supervisor
 //! *covers*: it takes the kernel's requests and empties its cache. It keeps the dirty pages and
 //! holds the calls for the daemon, which may yet wake unfenced. When the daemon dies, it makes
-//! every call on the mount fail.
+//! every call on the mount fail. When both die, the [`undertaker`] does.
 
 mod board;
 mod channel;
 mod cover;
 mod link;
 mod purge;
+mod undertaker;
 
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::future::pending;
 use std::io;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
-use std::os::unix::process::CommandExt;
+use std::os::unix::process::{CommandExt, parent_id};
 use std::process::{Child, Command, Stdio};
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures::StreamExt;
 use glockworks_fs::interface::Deadline;
-use glockworks_runtime::{block_on, now, sleep, sleep_until, timeout};
+use glockworks_runtime::{block_on, now, sleep, sleep_until};
 use nix::errno::Errno;
 use nix::sys::signal::Signal;
 use nix::unistd::Pid;
@@ -35,20 +36,25 @@ use self::board::Board;
 use self::channel::{Order, Report};
 use self::cover::Cover;
 pub use self::link::{Link, Listing};
+use self::undertaker::Charge;
 use crate::MountError;
-use crate::kernel::{Request, mount_table};
+use crate::kernel::{Device, Request, mount_table};
 use crate::machine::{Linux, Machine, Requests};
 
 /// Covering begins when this much of the lease is left.
 pub const LEASE_MARGIN: Duration = Duration::from_millis(250);
-const LAST_PURGE_LIMIT: Duration = Duration::from_secs(2);
+const REPLACEMENT_PAUSE: Duration = Duration::from_millis(100);
 
 /// Runs this program again with `arguments`, which must lead it to [`supervise`].
 pub fn start(arguments: &[OsString]) -> io::Result<(Child, UnixStream)> {
+    start_as(&std::env::args_os().next().unwrap_or_default(), arguments)
+}
+
+fn start_as(name: &OsStr, arguments: &[OsString]) -> io::Result<(Child, UnixStream)> {
     let (ours, theirs) = UnixStream::pair()?;
     // Still this very program after an upgrade has replaced its file.
     let child = Command::new("/proc/self/exe")
-        .arg0(std::env::args_os().next().unwrap_or_default())
+        .arg0(name)
         .args(arguments)
         .stdin(OwnedFd::from(theirs))
         .stdout(Stdio::null())
@@ -58,8 +64,12 @@ pub fn start(arguments: &[OsString]) -> io::Result<(Child, UnixStream)> {
 
 /// The whole life of the supervisor process. The daemon starts it, and talks over standard input.
 pub fn supervise() -> Result<(), MountError> {
+    let input = io::stdin().as_fd().try_clone_to_owned().map_err(MountError::Supervisor)?;
+    let socket = UnixStream::from(input);
+    if std::env::args_os().next().is_some_and(|name| name == undertaker::NAME) {
+        return undertaker::run(socket).map_err(MountError::Supervisor);
+    }
     let run = async {
-        let socket = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
         let _namespace = mount_table::hold_namespace()?;
         nix::sys::prctl::set_name(c"glock-supervise")?;
         // Signals for the daemon's terminal or service must not end us before the daemon.
@@ -84,18 +94,33 @@ async fn supervise_over(socket: UnixStream, died: impl Future<Output = ()>) -> i
     let [device, board] = channel::receive_descriptors(&socket)?;
     let (reports, mut orders) = channel::open(socket)?;
     let Some(Order::Watch { mount_point, connection }) = orders.recv().await else { return Ok(()) };
-    let machine: Rc<dyn Machine> = Rc::new(Linux::new(device.into(), &mount_point));
-    let board = Board::open(&board.into(), Rc::clone(&machine))?;
+    let (descriptors, file) = ([device.as_raw_fd(), board.as_raw_fd()], board.into());
+    let device = Device::from(device);
+    let machine: Rc<dyn Machine> = Rc::new(Linux::new(device.clone(), &mount_point));
+    let board = Board::open(&file, Rc::clone(&machine))?;
+    let charge = Charge { mount_point, connection, processes: [parent_id(), std::process::id()] };
+    let first_undertaker = undertaker::engage(descriptors, charge.clone()).await?;
+    let replace_undertakers = async {
+        first_undertaker.await;
+        loop {
+            sleep(REPLACEMENT_PAUSE).await;
+            if !device.is_connected() {
+                pending::<()>().await;
+            }
+            if let Ok(next) = undertaker::engage(descriptors, charge.clone()).await {
+                next.await;
+            }
+        }
+    };
     let mut supervisor = Supervisor { machine, board, orders, reports };
     supervisor.report(Report::Watching);
     tokio::select! {
         biased;
         () = died => {}
         outcome = supervisor.watch() => outcome?,
+        never = replace_undertakers => never,
     }
-    // After an abort no notification works, and mappings would stay readable for good.
-    let _abort_regardless = timeout(LAST_PURGE_LIMIT, supervisor.purge_for_the_last_time()).await;
-    mount_table::sever(&mount_point, connection)
+    undertaker::lay_to_rest(&supervisor.machine, &supervisor.board, &charge).await.map(drop)
 }
 
 struct Supervisor {
@@ -167,19 +192,6 @@ impl Supervisor {
                 () = cover.purge.advance(), if !cover.purge.is_done() => {
                     cover.fail_truncates_in_the_way();
                 }
-                request = next_request(&mut reader) => cover.take(request),
-            }
-        }
-    }
-
-    async fn purge_for_the_last_time(&self) {
-        let mut cover = Cover::begin(self.machine.clone(), &self.board);
-        let mut reader = Some(self.machine.requests());
-        cover.refuse(Errno::ENOTCONN);
-        while !cover.purge.is_done() {
-            tokio::select! {
-                biased;
-                () = cover.purge.advance() => {}
                 request = next_request(&mut reader) => cover.take(request),
             }
         }

@@ -1,6 +1,6 @@
 //! A volume in memory, shared by several nodes, with one bouncing lock for each inode.
 //!
-//! Calls on names that start with `slow` take a while. A directory renamed to `hot` is as if deferred:
+//! Calls on names that start with `slow`, and writes of data that does, take a while. A directory renamed to `hot` is as if deferred:
 //! its names may not be cached, and so are never recalled. A change to a name that starts with
 //! `doubtful` takes effect and then fails, and one to `lingering` is answered long after it shows.
 //! A name that starts with `contested` is never cached, and takes eight seconds to look up unless its
@@ -34,6 +34,8 @@ pub const SLOW_TO_CHANGE: u64 = 18;
 pub const SLOW_OFFSET: u64 = 19;
 /// So does writing back a page that starts with this.
 pub const SLOW_WORD: u64 = u64::from_ne_bytes(*b"slowpage");
+/// The pages of a file that starts with this never come.
+pub const UNREACHABLE: &[u8] = b"unreachable";
 
 pub struct Volume(RefCell<BTreeMap<InodeId, Inode>>);
 
@@ -348,6 +350,7 @@ impl Operations for Node {
     }
 
     async fn write(&self, inode: InodeId, at: WriteAt, data: Bytes, _: bool) -> Result<u64> {
+        dawdle(&data).await;
         let _held = self.lock(inode, true).await?;
         let start =
             if let WriteAt::Offset(offset) = at { offset } else { self.stat(inode).value.size };
@@ -360,6 +363,9 @@ impl Operations for Node {
     async fn fill(&self, inode: InodeId, pages: Range<u64>, writable: bool) -> Result<Bytes> {
         if writable && pages.end - pages.start > 1 && pages.start % 2 == 1 {
             return Err(Error::OnePageAtATime);
+        }
+        if self.0.volume.with(inode, |it| it.data.starts_with(UNREACHABLE)) {
+            Deadline::current().limit(std::future::pending::<()>()).await?;
         }
         let _held = self.lock(inode, writable).await?;
         Ok(self.bytes(inode, pages.start * PAGE_BYTES..pages.end * PAGE_BYTES))

@@ -1,18 +1,20 @@
 //! Daemons that freeze, are fenced or die.
 
 use std::fs::{self, File};
-use std::io::ErrorKind;
-use std::os::unix::fs::FileExt;
+use std::io::{ErrorKind, Write};
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::atomic::Ordering::SeqCst;
 use std::thread::{scope, sleep};
 use std::time::{Duration, Instant};
 
 use nix::mount::{MntFlags, umount2};
 use nix::sys::sendfile::sendfile;
-use nix::sys::signal::Signal;
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 
+use crate::double::UNREACHABLE;
 use crate::farm::Farm;
-use crate::tools::{Mapping, PAGE, eventually, is_mounted, open_both, together};
+use crate::tools::{Mapping, PAGE, eventually, is_mounted, open_both, rounds, together};
 
 const PAST_THE_LEASE: Duration = Duration::from_millis(2500);
 
@@ -146,4 +148,52 @@ pub fn a_dead_daemon_leaves_only_errors_and_no_cached_page() {
     assert!(is_mounted(&farm.root(0)));
     assert_eq!(File::create(farm.path(0, "new")).unwrap_err().kind(), ErrorKind::NotConnected);
     umount2(&farm.root(0), MntFlags::MNT_DETACH).unwrap();
+}
+
+/// The test plays a supervisor that has the calls sent again, and reads none before it hands back.
+pub fn an_append_that_is_sent_again_as_the_mount_is_handed_back_is_done_once() {
+    let farm = Farm::start(1);
+    let mut log = File::options().append(true).create(true).open(farm.path(0, "log")).unwrap();
+    let resend = [&16u32.to_ne_bytes()[..], &7i32.to_ne_bytes(), &[0; 8]].concat();
+    scope(|scope| {
+        scope.spawn(|| log.write(b"slower"));
+        sleep(Duration::from_millis(300));
+        // Kernels before 6.9 refuse, and then nothing is sent twice.
+        let _unsupported = farm.device().write(&resend);
+    });
+    sleep(Duration::from_secs(1));
+    assert_eq!(fs::read(farm.path(0, "log")).unwrap(), b"slower");
+}
+
+pub fn killing_a_daemon_with_its_supervisor_during_a_recall_leaves_no_call_stuck() {
+    let farm = Farm::start(1);
+    fs::write(farm.path(0, "cached"), [1; PAGE]).unwrap();
+    fs::write(farm.path(0, "awaited"), UNREACHABLE).unwrap();
+    let [cached, awaited] =
+        ["cached", "awaited"].map(|name| File::open(farm.path(0, name)).unwrap());
+    let sink = File::create("/dev/null").unwrap();
+    assert_eq!(sendfile(&sink, &cached, Some(&mut 0), 1), Ok(1));
+    // A recall meets a page with an unanswered read only in a race, so the test sends one itself.
+    // It keeps the device open just as a thread of the daemon would.
+    let (mut device, node) = (farm.device(), awaited.metadata().unwrap().ino());
+    let header = [40u32.to_ne_bytes(), 2u32.to_ne_bytes()].concat();
+    let recall = [&header[..], &[0; 8], &node.to_ne_bytes(), &[0; 16]].concat();
+    let reader = std::thread::spawn(move || awaited.read_at(&mut [0], 0));
+    sleep(Duration::from_millis(300));
+    let notifier = std::thread::spawn(move || device.write(&recall).map(drop));
+    sleep(Duration::from_millis(300));
+    assert!(!reader.is_finished() && !notifier.is_finished());
+
+    let supervisor = Pid::from_raw(farm.supervisors()[0]);
+    farm.signal_all(Signal::SIGSTOP);
+    kill(supervisor, Signal::SIGKILL).unwrap();
+    farm.signal_all(Signal::SIGKILL);
+    let has_ended = rounds(10).any(|_| {
+        sleep(Duration::from_millis(10));
+        reader.is_finished() && notifier.is_finished() && fs::read_dir(farm.root(0)).is_err()
+    });
+    let is_purged =
+        has_ended && rounds(5).any(|_| sendfile(&sink, &cached, Some(&mut 0), 1).is_err());
+    umount2(&farm.root(0), MntFlags::MNT_FORCE | MntFlags::MNT_DETACH).unwrap();
+    assert!(has_ended && is_purged, "ended: {has_ended}, purged: {is_purged}");
 }

@@ -2,6 +2,7 @@
 //! thread that waits for a mount can hold its own process's memory map locked.
 
 use std::cell::Cell;
+use std::fs::File;
 use std::future::poll_fn;
 use std::io::{BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
@@ -16,6 +17,7 @@ use glockworks_mount::{Ended, Mount, MountSettings};
 use glockworks_runtime::{block_on, now, sleep};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
+use rustix::process::{PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 use tempfile::TempDir;
 use tokio::sync::{mpsc, watch};
 
@@ -56,14 +58,24 @@ impl Farm {
     }
 
     pub fn supervisor_threads(&self) -> usize {
-        let parent = format!("PPid:\t{}\n", self.daemons.id());
-        let processes = std::fs::read_dir("/proc").unwrap().map(|entry| entry.unwrap().path());
-        processes
-            .filter(|path| {
-                std::fs::read_to_string(path.join("status")).is_ok_and(|it| it.contains(&parent))
-            })
-            .map(|path| std::fs::read_dir(path.join("task")).unwrap().count())
-            .sum()
+        let threads = |process| std::fs::read_dir(format!("/proc/{process}/task")).unwrap().count();
+        self.supervisors().into_iter().map(threads).sum()
+    }
+
+    pub fn supervisors(&self) -> Vec<i32> {
+        let children = format!("/proc/{0}/task/{0}/children", self.daemons.id());
+        let children = std::fs::read_to_string(children).unwrap();
+        children.split_whitespace().map(|child| child.parse().unwrap()).collect()
+    }
+
+    /// A copy of the first daemon's `/dev/fuse`.
+    pub fn device(&self) -> File {
+        let files = std::fs::read_dir(format!("/proc/{}/fd", self.daemons.id())).unwrap().flatten();
+        let devices = files.filter(|it| it.path().read_link().is_ok_and(|to| to == *"/dev/fuse"));
+        let number = devices.filter_map(|it| it.file_name().to_str()?.parse().ok()).min().unwrap();
+        let process = rustix::process::Pid::from_child(&self.daemons);
+        let process = pidfd_open(process, PidfdFlags::empty()).unwrap();
+        pidfd_getfd(process, number, PidfdGetfdFlags::empty()).unwrap().into()
     }
 
     pub fn signal_all(&self, signal: Signal) {

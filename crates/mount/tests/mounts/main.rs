@@ -2,6 +2,7 @@
 
 mod absences;
 mod cluster;
+mod deadlines;
 mod double;
 mod failures;
 mod farm;
@@ -31,6 +32,7 @@ fn main() {
     let trials = trials![
         failures::a_call_that_is_old_already_when_its_daemon_freezes_ends_in_time,
         failures::a_call_ends_in_time_though_it_is_several_slow_requests_or_queues_behind_others,
+        deadlines::each_call_ends_in_time_and_fails_only_what_it_waited_behind,
         pages::a_mapped_counter_is_exact,
         pages::mappings_writes_and_cached_reads_agree,
         pages::a_page_filled_for_a_reader_can_be_changed_through_a_later_mapping,
@@ -70,6 +72,8 @@ fn main() {
         failures::purging_many_dirty_pages_takes_few_threads,
         failures::a_fenced_node_shows_nothing_old_and_writes_nothing_late,
         failures::calls_on_a_frozen_daemon_end_in_time_even_when_queued_behind_each_other,
+        failures::an_append_that_is_sent_again_as_the_mount_is_handed_back_is_done_once,
+        failures::killing_a_daemon_with_its_supervisor_during_a_recall_leaves_no_call_stuck,
         failures::a_dead_daemon_leaves_only_errors_and_no_cached_page,
     ];
     let mut arguments = std::env::args().skip(1);

@@ -1,0 +1,94 @@
+//! Calls that run out of time, and their neighbours. Each case takes half a minute and has a node
+//! of its own, so they run side by side.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use nix::sys::signal::Signal;
+
+use crate::double::UNREACHABLE;
+use crate::farm::Farm;
+use crate::tools::{PAGE, together};
+
+const LONGEST_CALL: Duration = Duration::from_secs(30);
+
+pub fn each_call_ends_in_time_and_fails_only_what_it_waited_behind() {
+    let cases = [
+        a_call_that_runs_out_of_time_spares_its_neighbours,
+        an_old_call_ends_in_time_behind_a_young_one,
+        a_fault_ends_in_time_though_the_kernel_reads_again,
+        the_time_for_which_the_supervisor_held_a_call_counts,
+    ];
+    let farms = cases.map(|_| Farm::start(1));
+    together(cases.len(), |index| cases[index](&farms[index]));
+}
+
+fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+#[track_caller]
+fn fails_in_time<T>(call: impl FnOnce() -> io::Result<T>) {
+    let started = Instant::now();
+    assert!(call().is_err());
+    assert!(started.elapsed() < LONGEST_CALL, "it took {:?}", started.elapsed());
+}
+
+/// A path that takes eight seconds for each of its `count` turns, and ends at the root.
+fn winding_path(farm: &Farm, count: usize) -> String {
+    let names = (0..count).map(|index| format!("contested-{index}"));
+    names.clone().for_each(|name| fs::create_dir(farm.path(0, &name)).unwrap());
+    names.map(|name| name + "/../").collect()
+}
+
+fn a_call_that_runs_out_of_time_spares_its_neighbours(farm: &Farm) {
+    fs::create_dir(farm.path(0, "folder")).unwrap();
+    let path = winding_path(farm, 4);
+    together(2, |index| match index {
+        0 => fails_in_time(|| fs::metadata(farm.path(0, &path))),
+        _ => {
+            sleep(seconds(21));
+            fs::create_dir(farm.path(0, "folder/contested")).unwrap();
+        }
+    });
+}
+
+fn an_old_call_ends_in_time_behind_a_young_one(farm: &Farm) {
+    fs::create_dir(farm.path(0, "folder")).unwrap();
+    let path = winding_path(farm, 3) + "folder/contested-old";
+    together(2, |index| match index {
+        0 => fails_in_time(|| fs::create_dir(farm.path(0, &path))),
+        _ => {
+            // It has the directory's kernel lock from just before the old call wants it.
+            sleep(seconds(23));
+            let _in_the_way = fs::create_dir(farm.path(0, "folder/contested-young"));
+        }
+    });
+}
+
+fn a_fault_ends_in_time_though_the_kernel_reads_again(farm: &Farm) {
+    fs::write(farm.path(0, "file"), [UNREACHABLE, &[0; 64 * PAGE]].concat()).unwrap();
+    let file = File::open(farm.path(0, "file")).unwrap();
+    let mapping = memmap2::MmapOptions::new().map_raw_read_only(&file).unwrap();
+    // Several threads queue for the page. This is a fault that gives an error in place of a signal.
+    together(4, |index| {
+        sleep(seconds(index as u64));
+        fails_in_time(|| mapping.advise_range(memmap2::Advice::PopulateRead, 0, PAGE));
+    });
+}
+
+fn the_time_for_which_the_supervisor_held_a_call_counts(farm: &Farm) {
+    fs::write(farm.path(0, "file"), UNREACHABLE).unwrap();
+    let file = File::open(farm.path(0, "file")).unwrap();
+    farm.signal_all(Signal::SIGSTOP);
+    together(2, |index| match index {
+        0 => fails_in_time(|| file.read_at(&mut [0], 0)),
+        _ => {
+            sleep(seconds(15));
+            farm.signal_all(Signal::SIGCONT);
+        }
+    });
+}
