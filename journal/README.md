@@ -25,15 +25,16 @@ One entry for each decision that mattered: the problem, what was tried, and what
 **On disk**
 - [A journal of byte ranges](byte-range-journal.md)
 - [One tree for each inode](one-tree-for-each-inode.md)
-- [Fixed inode tables](fixed-lazy-inode-tables.md)
+- [Fixed inode tables](fixed-lazy-inode-tables.md), and [a witness for each group](a-witness-for-each-group.md)
 - [Repairing a volume](repairing-a-volume.md), and [growing one without telling anyone](growing-without-telling-anyone.md)
 - [fsck at full size](fsck-at-full-size.md), and [thirty million files](thirty-million-files.md)
 
 **The file system**
-- [Transactions that never wait](transactions-that-never-wait.md)
+- [Transactions that never wait](transactions-that-never-wait.md), and [scans in stretches](scans-in-stretches.md)
 - [Names in a hot directory](names-in-a-hot-directory.md), and [a rename in doubt](renames-in-doubt.md)
 - [A lock for each page](a-lock-for-each-page.md)
 - [A shrink and its last block](a-shrink-and-its-last-block.md)
+- [Writing into space that was set aside](writing-into-space-set-aside.md)
 - [Searching a full volume](searching-a-full-volume.md), and [what the reaper cannot free](what-the-reaper-cannot-free.md)
 
 **The kernel's side**

@@ -133,3 +133,8 @@ some older ones. 13ba9b8 narrowed them all, and d271ee5 followed the documents t
 
 Still wide: the 10 s are added to the run's longest wait without a fault, which with 96 nodes on 8 cores is several
 seconds; and when faults overlap, a daemon that ends by itself without a panic goes unnoticed.
+
+## The format's version, and its witnesses
+
+`format/tests/format/making.rs` checked that a superblock of format 2 is refused as newer. Format 2 now exists
+([a witness for each group](a-witness-for-each-group.md)), so the same check uses 3. Not yet checked by a second reader.

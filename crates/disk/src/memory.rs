@@ -75,6 +75,17 @@ impl MemoryMedium {
         self.state.borrow_mut().lose(seed, |version| version.key == Some(key));
     }
 
+    /// Changes whole sectors behind every client's back, as a faulty disk would.
+    pub fn decay(&self, offset: u64, data: &[u8]) {
+        let mut state = self.state.borrow_mut();
+        for (at, sector) in
+            (offset..).step_by(self.sector_bytes).zip(data.chunks(self.sector_bytes))
+        {
+            state.volatile.remove(&at);
+            state.durable.insert(at, Bytes::copy_from_slice(sector));
+        }
+    }
+
     /// Sectors that a power cut could change.
     pub fn unflushed_sectors(&self) -> usize {
         self.state.borrow().volatile.len()

@@ -15,6 +15,7 @@ pub enum BlockKind {
     GroupHeader,
     GroupMap,
     JournalHeader,
+    GroupWitness,
 }
 
 impl BlockKind {
@@ -25,6 +26,7 @@ impl BlockKind {
             Self::GroupHeader => *b"GWgh",
             Self::GroupMap => *b"GWgm",
             Self::JournalHeader => *b"GWjh",
+            Self::GroupWitness => *b"GWgw",
         }
     }
 }
@@ -52,6 +54,7 @@ impl fmt::Display for Place {
             BlockKind::GroupHeader => "header of group",
             BlockKind::GroupMap => "group map sector",
             BlockKind::JournalHeader => "journal of slot",
+            BlockKind::GroupWitness => "witness of group",
         };
         write!(formatter, "{what} {} at byte {}", self.owner, self.address)
     }
@@ -148,7 +151,7 @@ impl Geometry {
                 BlockKind::Inode => Inode::check(block, self),
                 BlockKind::TreeNode => tree::check_block(block, self),
                 BlockKind::GroupHeader => GroupHeader::view(block).check(self),
-                BlockKind::GroupMap | BlockKind::JournalHeader => Ok(()),
+                BlockKind::GroupMap | BlockKind::JournalHeader | BlockKind::GroupWitness => Ok(()),
             })
             .map_err(|problem| place.damage(problem))
     }

@@ -53,6 +53,8 @@ pub struct Geometry {
     /// A whole group: header, inode table and data.
     pub(crate) group_blocks: u32,
     pub(crate) group_inodes: u32,
+    /// Whether each inode table is followed by its group's witness. Format 1 had none.
+    pub(crate) has_witnesses: bool,
     /// How many groups a pointer may lie in: `groups`, unless growth is allowed for.
     pub(crate) reach: u32,
 }
@@ -78,6 +80,7 @@ impl Geometry {
             groups: 0,
             group_blocks: 0,
             group_inodes: 0,
+            has_witnesses: true,
             reach: 0,
         };
         geometry.check_slots()?;
@@ -90,7 +93,8 @@ impl Geometry {
             (blocks / (4 * u64::from(slots)) / 64 * 64).clamp(GROUP_BLOCKS_MIN, GROUP_BLOCKS_MAX);
         let blocks_per_inode = if sector_bytes == 512 { 4 } else { 16 };
         geometry.group_blocks = group_blocks as u32;
-        geometry.group_inodes = (group_blocks / blocks_per_inode) as u32;
+        // The last sector of the table's last block is left for the witness.
+        geometry.group_inodes = (group_blocks / blocks_per_inode) as u32 - 1;
         geometry.map_blocks = (blocks / group_blocks * GROWTH_MAX)
             .div_ceil(geometry.groups_per_map_block())
             .max(1) as u32;
@@ -202,9 +206,10 @@ impl Geometry {
 
     pub fn length_of(&self, kind: BlockKind) -> usize {
         match kind {
-            BlockKind::Inode | BlockKind::GroupMap | BlockKind::JournalHeader => {
-                self.sector_bytes()
-            }
+            BlockKind::Inode
+            | BlockKind::GroupMap
+            | BlockKind::JournalHeader
+            | BlockKind::GroupWitness => self.sector_bytes(),
             BlockKind::TreeNode | BlockKind::GroupHeader => BLOCK_BYTES as usize,
         }
     }
@@ -275,7 +280,7 @@ impl Geometry {
     }
 
     fn inode_table_blocks(&self) -> u64 {
-        self.sectors(self.group_inodes.into()).div_ceil(BLOCK_BYTES)
+        self.sectors(self.inodes_per_group() + u64::from(self.has_witnesses)).div_ceil(BLOCK_BYTES)
     }
 
     pub fn group_place(&self, group: u32) -> Place {

@@ -22,6 +22,7 @@ mod repair;
 mod superblock;
 mod tree;
 mod volume;
+mod witness;
 
 pub use block::{BlockKind, Damage, Header, Place, seal};
 pub use fsck::{Problem, ProblemClass, Progress, Report, fsck};

@@ -6,7 +6,8 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 use crate::block::{checksum, view, view_mut};
 use crate::{Geometry, LayoutError};
 
-pub const FORMAT_VERSION: u32 = 1;
+pub const FORMAT_VERSION: u32 = 2;
+const FORMAT_WITHOUT_WITNESSES: u32 = 1;
 /// How much to read from the start of the disk for [`Geometry::from_superblock`].
 pub const SUPERBLOCK_BYTES: usize = 4096;
 
@@ -92,6 +93,7 @@ impl Geometry {
             groups: stored.groups.get(),
             group_blocks: stored.group_blocks.get(),
             group_inodes: stored.group_inodes.get(),
+            has_witnesses: stored.format_version > FORMAT_WITHOUT_WITNESSES,
             reach: stored.groups.get(),
         };
         geometry.check()?;
@@ -116,10 +118,11 @@ impl Geometry {
 
     pub(crate) fn superblock_in(&self, condition: Condition) -> Vec<u8> {
         let mut bytes = vec![0; SUPERBLOCK_BYTES];
+        let format = if self.has_witnesses { FORMAT_VERSION } else { FORMAT_WITHOUT_WITNESSES };
         *view_mut(&mut bytes) = Superblock {
             magic: MAGIC,
             checksum: 0.into(),
-            format_version: FORMAT_VERSION.into(),
+            format_version: format.into(),
             sector_bytes: self.sector_bytes.into(),
             volume_id: self.volume_id.into(),
             journal_bytes: self.journal_bytes.into(),

@@ -162,7 +162,7 @@ impl Node {
             match want {
                 Want::Block(place) => {
                     fetched.add(place)?;
-                    self.load(place).await?;
+                    self.load(place).await.or_else(|error| self.space.do_without(place, error))?;
                 }
                 Want::Edge { inode, block } => self.storage.load_edge(inode, block).await?,
                 Want::Commit(inode) => self.storage.commit(Owner::Inode(inode)).await?,
@@ -174,6 +174,11 @@ impl Node {
                     drop(group.take());
                     let _searching = self.member.begin_long_job();
                     group = Box::pin(self.find_room(room, search, &mut scraps)).await?;
+                }
+                Want::RoomToSplit { inode, page, search } => {
+                    drop(group.take());
+                    let _working = self.member.begin_long_job();
+                    group = Box::pin(self.split_or_zero(inode, page, search, &mut scraps)).await?;
                 }
             }
         }

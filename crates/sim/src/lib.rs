@@ -25,6 +25,8 @@ pub enum Subject {
     Files,
     /// The same, followed by damage to the volume and its repair.
     Repair,
+    /// Running nodes, under which metadata rots or goes back to older copies.
+    Decay,
 }
 
 impl Subject {
@@ -33,6 +35,7 @@ impl Subject {
             Self::Locks => "locks",
             Self::Files => "files",
             Self::Repair => "repair",
+            Self::Decay => "decay",
         }
     }
 
@@ -47,6 +50,7 @@ impl Subject {
             Self::Locks => world::run(seed, replay, detail, locks::simulate()),
             Self::Files => world::run(seed, replay, detail, files::simulate()),
             Self::Repair => world::run(seed, replay, detail, files::repair::simulate()),
+            Self::Decay => world::run(seed, replay, detail, files::decay::simulate()),
         }
     }
 }

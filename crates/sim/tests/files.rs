@@ -36,3 +36,15 @@ fn a_damaged_volume_works_again_after_its_repair() {
         assert!(tally.get(what) > 0, "the seeds had no {what}");
     }
 }
+
+#[test]
+fn damage_under_running_nodes_aborts_none_and_spreads_to_no_file() {
+    let tally = common::run_seeds(Subject::Decay, 0..12);
+    for what in [
+        "blocks that went back to an old copy",
+        "calls refused because of damage",
+        "files that outlived damage",
+    ] {
+        assert!(tally.get(what) > 0, "the seeds had no {what}");
+    }
+}

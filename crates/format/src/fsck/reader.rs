@@ -35,7 +35,16 @@ impl Reader<'_> {
 
     pub(crate) async fn block(&self, place: Place) -> Result<Result<Bytes, Damage>, DiskError> {
         let block = self.read(place.address, self.geometry.length_of(place.kind)).await?;
-        Ok(self.geometry.verify(&block, place).map(|()| block))
+        let version = self.witnessed_version(place).await?;
+        let verdict = self.geometry.verify(&block, place);
+        Ok(verdict.and_then(|()| place.check_not_older(&block, version)).map(|()| block))
+    }
+
+    /// Zero for a block that has no witness.
+    pub(crate) async fn witnessed_version(&self, place: Place) -> Result<u64, DiskError> {
+        let Some(witness) = self.geometry.witness_place(place) else { return Ok(0) };
+        let sector = self.read(witness.address, self.geometry.sector_bytes()).await?;
+        Ok(self.geometry.witnessed_version(&sector, witness))
     }
 
     /// The unverified sectors at `indexes`, which must ascend, in a group's inode table.

@@ -184,6 +184,15 @@ pub fn remove<B: BlocksMut>(
     Ok(removed)
 }
 
+/// Makes all of an extent that [`floor`] returned read from the disk. Never allocates.
+pub fn mark_all_written<B: BlocksMut>(
+    blocks: &mut B,
+    tree: Tree,
+    extent: Extent,
+) -> Result<(), B::Error> {
+    put(blocks, tree, Extent { unwritten: false, ..extent })
+}
+
 /// Makes the unwritten blocks in `range` read from the disk. Holes stay holes.
 pub fn mark_written<B: BlocksMut>(
     blocks: &mut B,

@@ -140,7 +140,7 @@ impl Mender<'_> {
         self.place_every_inode().await?;
         self.count_links().await?;
         self.rebuild_changed()?;
-        self.rebuild_space();
+        self.rebuild_space().await?;
         Ok(())
     }
 }

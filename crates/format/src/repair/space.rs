@@ -7,9 +7,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 use glockworks_disk::DiskError;
 
 use super::{Mender, RepairError};
+use crate::block::view_mut;
 use crate::fsck::READS_IN_FLIGHT;
 use crate::mkfs::slot_table;
-use crate::{BLOCK_BYTES, Geometry, GroupHeader, GroupMap, Run, bitmap, seal};
+use crate::{BLOCK_BYTES, Geometry, GroupHeader, GroupMap, Header, Run, bitmap, seal};
 
 pub(super) struct Space {
     geometry: Geometry,
@@ -114,17 +115,19 @@ impl Mender<'_> {
             let is_listed = |group| {
                 group == 0 || map.as_ref().is_some_and(|map| GroupMap::contains(map, group))
             };
-            let mut headers =
-                stream::iter(covered.filter(|&group| map.is_none() || is_listed(group)))
-                    .map(async |group| {
-                        volume
-                            .block(geometry.group_place(group))
-                            .await
-                            .map(|read| (group, read.ok()))
-                    })
-                    .buffered(READS_IN_FLIGHT);
-            while let Some((group, header)) = headers.try_next().await? {
-                if header.is_some() || is_listed(group) {
+            // A group with a witness was in use too, whatever an old copy of the map may say.
+            let read = async |group| {
+                let place = geometry.group_place(group);
+                let was_used = is_listed(group) || volume.witnessed_version(place).await? > 0;
+                let header = match was_used || map.is_none() {
+                    true => volume.block(place).await?.ok(),
+                    false => None,
+                };
+                Ok::<_, DiskError>((group, header, was_used))
+            };
+            let mut headers = stream::iter(covered).map(read).buffered(READS_IN_FLIGHT);
+            while let Some((group, header, was_used)) = headers.try_next().await? {
+                if header.is_some() || was_used {
                     self.space.before.insert(group, header);
                     self.space.header(group);
                 }
@@ -134,7 +137,7 @@ impl Mender<'_> {
         Ok(())
     }
 
-    pub(super) fn rebuild_space(&mut self) {
+    pub(super) async fn rebuild_space(&mut self) -> Result<(), DiskError> {
         if self.space.has_reused {
             self.mend(
                 "write new trees over old ones, for lack of room: DO NOT INTERRUPT this repair",
@@ -154,12 +157,17 @@ impl Mender<'_> {
             inodes += self.geometry.inodes_per_group() - u64::from(after.free_inodes());
             if before.flatten().is_none_or(|old| !GroupHeader::view(&old).has_same_marks(after)) {
                 self.mend(format_args!("write the bitmaps of group {group}"));
+                let place = self.geometry.group_place(group);
+                // Counting on from its witness keeps the new header from looking like an old copy.
+                let version = self.volume.witnessed_version(place).await?;
+                view_mut::<Header>(&mut block).version.set(version);
                 seal(&mut block);
-                self.writes.blocks.push((self.geometry.group_place(group).address, block.into()));
+                self.writes.blocks.push((place.address, block.into()));
             }
         }
         self.mend(format_args!("count {blocks} blocks and {inodes} inodes as in use"));
         self.writes.blocks.push(slot_table(self.geometry, blocks, inodes));
+        Ok(())
     }
 
     fn rebuild_map(&mut self) {

@@ -59,8 +59,8 @@ fn allocate_pages(
         next = extent.logical_end();
         mapped.push(extent);
     }
-    if mapped.iter().any(|extent| extent.unwritten) {
-        extents::mark_written(change, tree, pages)?;
+    for &piece in mapped.iter().filter(|extent| extent.unwritten) {
+        super::unwritten::mark_written(change, inode, piece)?;
     }
     Ok(mapped)
 }

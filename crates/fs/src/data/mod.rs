@@ -13,6 +13,7 @@ mod read;
 mod seek;
 mod shape;
 mod straddles;
+mod unwritten;
 mod write;
 
 use std::ops::Range;

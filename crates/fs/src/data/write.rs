@@ -122,7 +122,10 @@ impl Site<'_> {
                 if change.inode(inode)?.size != offset {
                     return Err(Setback::Changed.into());
                 }
-                write_segment(change, inode, &segment).map(|()| offset)
+                write_segment(change, inode, &segment)?;
+                // The bytes have their room, so the host's receipt must not fail for lack of it.
+                change.may_use_reserve = true;
+                Ok(offset)
             };
             match self.transact(|change| self.once(change, serial, append)).await {
                 Err(Setback::Changed) => {}

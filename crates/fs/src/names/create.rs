@@ -28,7 +28,7 @@ pub(super) fn make_inode(
         return Err(Setback::Changed.into());
     }
     let geometry = change.geometry;
-    let sector = change.create_block(geometry.inode_place(inode.0));
+    let sector = change.create_block(geometry.inode_place(inode.0))?;
     set_attributes(Inode::initialize(sector, geometry, inode.0, new.mode), new, parent);
     if !new.link_target.is_empty() {
         inline::write(change, change.tree(inode), &new.link_target)?;

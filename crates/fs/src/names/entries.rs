@@ -76,7 +76,7 @@ pub(super) fn set(
     let subdirectories = |child: Option<Child>| u32::from(child.is_some_and(Child::is_directory));
     let stored = change.inode_mut(parent)?;
     let links = stored.links.get().checked_add(subdirectories(child)).ok_or(Error::TooManyLinks)?;
-    stored.links.set(links - subdirectories(before.map(child_of)));
+    stored.links.set(links.saturating_sub(subdirectories(before.map(child_of))));
     touch(stored);
     Ok(())
 }

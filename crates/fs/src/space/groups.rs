@@ -253,9 +253,16 @@ impl Node {
         if GroupMap::contains(&self.read_verified(map_place).await?, group) {
             return Ok(());
         }
-        let mut header = vec![0; BLOCK_BYTES as usize];
-        GroupHeader::initialize(&mut header, &self.geometry, group);
-        self.write_sealed(self.geometry.group_place(group), header).await?;
+        // If the map has gone back to an older copy, the group is not new, and keeps its header.
+        let place = self.geometry.group_place(group);
+        let old = self.member.disk().read(place.address, BLOCK_BYTES as usize);
+        let is_witnessed = self.storage.witnessed_version(place).await? > 0;
+        let verdict = self.geometry.verify(&old.await?, place);
+        if !is_witnessed && verdict.is_err() {
+            let mut header = vec![0; BLOCK_BYTES as usize];
+            GroupHeader::initialize(&mut header, &self.geometry, group);
+            self.write_sealed(place, header).await?;
+        }
 
         let map_lock = LockId::new(Kind::GroupMap, map_place.owner, 0);
         let _holder = self.member.acquire(map_lock, patient(Mode::Exclusive)).await?;

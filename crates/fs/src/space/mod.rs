@@ -15,7 +15,7 @@ mod usage;
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 
-use glockworks_format::{Blocks, BlocksMut, Geometry, GroupHeader, Run};
+use glockworks_format::{BlockKind, Blocks, BlocksMut, Geometry, GroupHeader, Place, Run};
 
 use self::inode_pool::InodePool;
 use self::reaper::Reaper;
@@ -24,7 +24,7 @@ use self::shortage::Shortage;
 use self::survey::Bearings;
 use self::usage::OthersUsage;
 pub use self::usage::read_usage;
-use crate::interface::InodeId;
+use crate::interface::{Error, InodeId, Result};
 use crate::names::Spares;
 use crate::signal::Signal;
 use crate::storage::{Step, Stop, Transaction, Want};
@@ -102,6 +102,19 @@ impl Space {
 
     fn is_damaged(&self, group: u32) -> bool {
         self.damaged_groups.borrow().contains(&group)
+    }
+
+    /// Takes the failure to load a block. If that is the damaged header of one of this node's
+    /// groups, the transaction can go on with the other groups.
+    pub(crate) fn do_without(&self, place: Place, error: Error) -> Result<()> {
+        let group = place.owner as u32;
+        let is_ours = place.kind == BlockKind::GroupHeader && self.groups.borrow().contains(&group);
+        if !is_ours || !matches!(error, Error::Damaged(_)) {
+            return Err(error);
+        }
+        self.damaged_groups.borrow_mut().insert(group);
+        self.lose_group(group);
+        Ok(())
     }
 
     pub(crate) fn lose_group(&self, group: u32) {

@@ -122,6 +122,9 @@ impl Cache {
         block.recently_used.set(true);
         self.uses.update(|uses| uses + 1);
         match view {
+            View::Current if block.freed_in.is_some() => {
+                Err(place.damage("has been freed, yet is pointed at").into())
+            }
             View::Current => Ok(Some(&block.current)),
             View::Durable => block.durable.as_ref().map(Some).ok_or(Error::Stale),
         }

@@ -212,15 +212,22 @@ impl<'a> Committer<'a> {
         forgetting
     }
 
+    /// The writes that put blocks in place. A group's header takes its witness along.
+    fn placements(&self, placing: &BTreeSet<u64>) -> impl Iterator<Item = (u64, Bytes)> {
+        placing.iter().flat_map(|&address| {
+            let image = self.storage.cache.borrow().durable_image(address);
+            let witness = self.storage.geometry.witness_for(address, &image);
+            [(address, image)].into_iter().chain(witness)
+        })
+    }
+
     async fn write_first_step(
         &self,
         mut writes: Vec<(u64, Bytes)>,
         placing: BTreeSet<u64>,
     ) -> Result<(), DiskError> {
         let Storage { disk, cache, .. } = self.storage;
-        writes.extend(
-            placing.iter().map(|&address| (address, cache.borrow().durable_image(address))),
-        );
+        writes.extend(self.placements(&placing));
         if writes.len() <= FORCED_WRITES_MAX {
             self.write_forced(writes.into_iter().map(|(address, bytes)| Write { address, bytes }))
                 .await?;
@@ -240,8 +247,8 @@ impl<'a> Committer<'a> {
         placing: BTreeSet<u64>,
     ) -> Result<(), DiskError> {
         let Storage { disk, cache, buffer, .. } = self.storage;
-        let place = |&address| disk.write(address, cache.borrow().durable_image(address));
-        let mut writes = Vec::from_iter(placing.iter().map(place));
+        let place = |(address, bytes)| disk.write(address, bytes);
+        let mut writes = Vec::from_iter(self.placements(&placing).map(place));
         for &run in runs {
             let (address, bytes) = buffer.borrow().sealed_write(run);
             let is_long = bytes.len() >= STREAMED_BYTES_MIN / 8;

@@ -279,6 +279,16 @@ impl Storage {
         self.disk.read(address, length).shared()
     }
 
+    /// The least version that the block at `place` can have. The disk is asked at once, if at all.
+    pub(crate) fn witnessed_version(&self, place: Place) -> impl Future<Output = Result<u64>> {
+        let witness = self.geometry.witness_place(place);
+        let read = witness.map(|it| (it, self.disk.read(it.address, self.geometry.sector_bytes())));
+        async move {
+            let Some((witness, read)) = read else { return Ok(0) };
+            Ok(self.geometry.witnessed_version(&read.await?, witness))
+        }
+    }
+
     /// Brings a metadata block into the cache, or at least gives cause to try again. With a
     /// `copy` of what the disk has, the disk is not read.
     pub(crate) async fn load(&self, place: Place, copy: Option<Bytes>) -> Result<()> {
@@ -292,18 +302,21 @@ impl Storage {
             }
         };
         let loading = self.cache.borrow_mut().join_load(place, start);
+        let witnessed = self.witnessed_version(place);
         let loaded = loading.clone().await;
         if let Some(took) = asked_at.filter(|_| loaded.is_ok()).map(Instant::elapsed) {
             self.quickest_load.update(|quickest| Some(quickest.unwrap_or(took).min(took)));
         }
-        let outcome = match loaded {
-            Ok(block) => self.verify(&block, place).await.map(|verdict| (block, verdict)),
-            Err(error) => Err(error.into()),
-        };
+        let outcome: Result<_> = async {
+            let (block, version) = (loaded?, witnessed.await?);
+            let verdict = self.verify(&block, place).await?;
+            Ok((verdict.and_then(|()| place.check_not_older(&block, version)), block))
+        }
+        .await;
         if !self.cache.borrow_mut().end_load(place, &loading) {
             return Ok(());
         }
-        let (block, verdict) = outcome?;
+        let (verdict, block) = outcome?;
         // An inode's sector may be another's by now, which is not ours to cache. Or it may never
         // have been written, if the id comes from a creation that a crash undid.
         let is_inode = place.kind == BlockKind::Inode;

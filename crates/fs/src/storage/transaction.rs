@@ -31,6 +31,12 @@ pub(crate) enum Want {
     Group(u32),
     /// The lock of any group that has such room.
     Room(Room, Search),
+    /// Room for a tree node, only to split the unwritten extent that has this page.
+    RoomToSplit {
+        inode: InodeId,
+        page: u64,
+        search: Search,
+    },
 }
 
 pub(crate) enum Stop {
@@ -113,10 +119,13 @@ impl<'a> Transaction<'a> {
     }
 
     /// Starts a block from zeros, whatever is on the disk.
-    pub(crate) fn create_block(&mut self, place: Place) -> &mut [u8] {
+    pub(crate) fn create_block(&mut self, place: Place) -> Step<&mut [u8]> {
+        if self.cache.contains(place.address) || self.copy_of(place).is_some() {
+            return Err(place.damage("is in use, but marked free").into());
+        }
         let bytes = vec![0; self.geometry.length_of(place.kind)];
         self.changes.copies.push(PrivateCopy { place, bytes, new: true });
-        &mut self.changes.copies.last_mut().expect("it was just pushed").bytes
+        Ok(&mut self.changes.copies.last_mut().expect("it was just pushed").bytes)
     }
 
     /// The contents of a data block that a write will cover only part of.
@@ -206,10 +215,7 @@ impl BlocksMut for Transaction<'_> {
         let room = if urgent { Room::Reserve } else { Room::Blocks };
         let address = crate::space::allocate(self, room, None, 1)?.start * BLOCK_BYTES;
         let place = Place { address, kind: BlockKind::TreeNode, owner };
-        if self.cache.contains(address) {
-            return Err(place.damage("is in use, but marked free").into());
-        }
-        self.create_block(place);
+        self.create_block(place)?;
         Ok(address)
     }
 

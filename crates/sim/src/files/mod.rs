@@ -6,6 +6,7 @@
 
 pub mod call;
 mod crowd;
+pub mod decay;
 mod kernel;
 mod model;
 pub mod mount;

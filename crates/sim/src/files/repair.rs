@@ -74,7 +74,7 @@ pub async fn simulate() {
 }
 
 /// Returns whether it admitted to a loss.
-async fn repair(disk: &dyn Disk) -> bool {
+pub(super) async fn repair(disk: &dyn Disk) -> bool {
     let repair = Repair::plan(disk, |_| {}).await.expect("cannot plan the repair");
     repair.actions.iter().for_each(|action| note(format_args!("{action}")));
     let loses = repair.actions.iter().any(|action| action.loses);
@@ -86,7 +86,7 @@ async fn repair(disk: &dyn Disk) -> bool {
     loses
 }
 
-async fn use_everything(mount: &Rc<Mount>, directory: InodeId) -> Outcome<()> {
+pub(super) async fn use_everything(mount: &Rc<Mount>, directory: InodeId) -> Outcome<()> {
     for (name, (inode, file_type)) in mount.must(Call::List(directory)).await?.listing().entries {
         mount.call(Call::Lookup(Name::new(directory, name))).await?;
         mount.call(Call::ListExtended(inode)).await?;
@@ -139,7 +139,7 @@ async fn try_everything(simulation: &Simulation, directory: InodeId, depth: u32)
     }
 }
 
-fn rot(block: &mut [u8]) {
+pub(super) fn rot(block: &mut [u8]) {
     block[world().dice.index(block.len())] ^= 1 << world().dice.below(8);
 }
 
@@ -160,7 +160,7 @@ fn doubt(sector: &mut [u8]) {
 }
 
 /// As a bug would: under a good checksum.
-fn scribble(block: &mut [u8]) {
+pub(super) fn scribble(block: &mut [u8]) {
     let world = world();
     let dice = &world.dice;
     let offset = dice.magnitude(size_of::<Header>() as u64..block.len() as u64) as usize;
@@ -170,31 +170,36 @@ fn scribble(block: &mut [u8]) {
     seal(block);
 }
 
-struct Vandal {
-    disk: Rc<MemoryDisk>,
+pub(super) struct Vandal {
+    pub(super) disk: Rc<MemoryDisk>,
     geometry: Geometry,
 }
 
 impl Vandal {
-    async fn new(simulation: &Simulation) -> Self {
+    pub(super) async fn new(simulation: &Simulation) -> Self {
         let disk = simulation.farm.plan.medium.open();
         // A node that died before any master had admitted it leaves its key behind.
         for key in disk.keys().await.expect("the disk is sound") {
             disk.preempt(key).await.expect("the disk is sound");
         }
+        Self::beside_the_nodes(simulation).await
+    }
+
+    pub(super) async fn beside_the_nodes(simulation: &Simulation) -> Self {
+        let disk = simulation.farm.plan.medium.open();
         Self { geometry: read_geometry(&*disk).await.expect("the volume is sound"), disk }
     }
 
-    async fn read(&self, place: Place) -> Vec<u8> {
+    pub(super) async fn read(&self, place: Place) -> Vec<u8> {
         let read = self.disk.read(place.address, self.geometry.length_of(place.kind));
         read.await.expect("the disk is sound").into()
     }
 
-    async fn change(&self, place: Place, change: fn(&mut [u8])) {
+    pub(super) async fn change(&self, place: Place, change: fn(&mut [u8])) {
         note(format_args!("damages the {place}"));
         let mut block = self.read(place).await;
         change(&mut block);
-        self.disk.write_forced(place.address, block.into()).await.expect("the disk is sound");
+        self.disk.medium().decay(place.address, &block);
     }
 
     fn is_derived(&self, place: Place) -> bool {
@@ -202,13 +207,13 @@ impl Vandal {
             || self.geometry.slot_table().contains(&place.address)
     }
 
-    fn is_of_slot(&self, place: Place) -> bool {
+    pub(super) fn is_of_slot(&self, place: Place) -> bool {
         let owner = self.geometry.inode_address(place.owner);
         place.kind == BlockKind::JournalHeader || self.geometry.slot_table().contains(&owner)
     }
 
     /// Nearly every metadata block, and some that have been freed.
-    async fn metadata(&self) -> Vec<Place> {
+    pub(super) async fn metadata(&self) -> Vec<Place> {
         let geometry = &self.geometry;
         let slots = 0..geometry.slots();
         let mut places = vec![geometry.map_place(0), geometry.journal_place(0)];

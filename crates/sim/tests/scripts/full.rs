@@ -217,3 +217,29 @@ fn two_programs_that_fill_and_delete_files_which_both_fit_never_run_out_of_room(
         futures::join!(fill_and_delete("written", true), fill_and_delete("allocated", false));
     });
 }
+
+/// As in xfstests' generic/274. Each write splits an extent, so the file's tree would have to grow.
+#[test]
+fn space_that_was_set_aside_can_be_written_in_any_order() {
+    const PAGES: u64 = 600;
+    tell(TINY, async |_, [a, b, _]| {
+        // Whatever a block held before must not show.
+        fill(&a).await;
+        a.unlink("filler").await;
+        let (file, log) = (a.create(a.root, "file").await, a.create(a.root, "log").await);
+        let allocate = SpaceChange::Allocate { keep_size: true };
+        a.does(Call::ChangeSpace(file, 0..PAGES * 4096, allocate)).await;
+        a.does(Call::ChangeSpace(log, 0..40 * 4096, allocate)).await;
+        fill(&a).await;
+
+        let mut expected = vec![0; (PAGES as usize - 1) * 4096];
+        for (page, node) in (0..PAGES as usize).step_by(2).zip([&a, &a, &b].iter().cycle()) {
+            node.write(file, page as u64 * 4096, bytes(2, 4096)).await;
+            expected[page * 4096..][..4096].fill(2);
+        }
+        assert!(b.read(file).await == expected);
+        for node in [&a, &b].iter().cycle().take(40) {
+            node.append(log, bytes(3, 4096)).await.unwrap();
+        }
+    });
+}

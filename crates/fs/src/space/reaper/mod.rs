@@ -49,6 +49,7 @@ pub(super) struct Reaper {
     orphan_ended: Signal,
     /// Orphans that were open on another node at the last try.
     open_elsewhere: RefCell<BTreeSet<InodeId>>,
+    damaged_orphans: RefCell<BTreeSet<InodeId>>,
 }
 
 impl Reaper {

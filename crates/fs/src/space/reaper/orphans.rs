@@ -38,7 +38,7 @@ impl Node {
         tasks: &Tasks,
         patience: Duration,
     ) -> Attempt<bool> {
-        let Reaper { under_way, orphan_ended, .. } = &self.space.reaper;
+        let Reaper { under_way, orphan_ended, damaged_orphans, .. } = &self.space.reaper;
         let (tree, mut from) = (self.geometry.tree(slot.0), 0);
         loop {
             let listed =
@@ -49,12 +49,19 @@ impl Node {
                 if under_way.borrow().len() >= UNDER_WAY_MAX {
                     return Ok(false);
                 }
-                if under_way.borrow_mut().insert(inode) {
+                if !damaged_orphans.borrow().contains(&inode)
+                    && under_way.borrow_mut().insert(inode)
+                {
                     let (work, share) = (UnderWay(Rc::clone(self), inode), Rc::clone(&batch));
                     tasks.spawn(async move {
                         let reap = async || work.0.reap_orphan(tree, inode).await;
-                        if work.0.call_patiently(reap).await != Ok(true) {
-                            work.0.space.note_litter();
+                        match work.0.call_patiently(reap).await {
+                            Ok(true) => {}
+                            // It has been logged, and stays listed for fsck.
+                            Err(Error::Damaged(_)) => {
+                                work.0.space.reaper.damaged_orphans.borrow_mut().insert(inode);
+                            }
+                            Ok(false) | Err(_) => work.0.space.note_litter(),
                         }
                         drop((share, work));
                     });
