@@ -162,16 +162,18 @@ impl Node {
         Ok(self.cacheable_attributes(&held, attributes))
     }
 
+    /// Also returns whether the change must be announced.
     pub(crate) async fn set_attributes(
         self: &Rc<Self>,
         caller: &Credentials,
         inode: InodeId,
         asked: AttributeChanges,
-    ) -> Attempt<Cacheable<Attributes>> {
+    ) -> Attempt<(Cacheable<Attributes>, bool)> {
         let resizes = asked.size.is_some();
         let _hindrance = resizes.then(|| self.recalls.hinder((inode, self.next_number())));
         let mut access = self.lock_to_change(inode, resizes, true).await?;
-        let mut changes = caller.may_change(&self.protection(&access.state).await?, asked)?;
+        let mut before = self.protection(&access.state).await?;
+        let mut changes = caller.may_change(&before, asked)?;
         if access.state.is_deferred() {
             let work = |serial| Work::SetAttributes(changes, serial);
             match self.perform_once(&access.state, work).await {
@@ -182,12 +184,13 @@ impl Node {
                     if let Some(deferred) = access.state.deferred() {
                         attributes = deferred.last_seen.note(attributes);
                     }
-                    return Ok(self.cacheable(&access.state, attributes));
+                    return Ok((self.cacheable(&access.state, attributes), false));
                 }
             }
             drop(access);
             access = self.lock_to_change(inode, resizes, false).await?;
-            changes = caller.may_change(&self.protection(&access.state).await?, asked)?;
+            before = self.protection(&access.state).await?;
+            changes = caller.may_change(&before, asked)?;
         }
         loop {
             let done = self.transact(|change| {
@@ -195,7 +198,11 @@ impl Node {
                 Ok(done.then_some(attributes_of(&change.inode(inode)?)))
             });
             if let Some(attributes) = done.await? {
-                return Ok(self.cacheable(&access.state, attributes));
+                // A truncate can only clear set-id bits, and must not wait for other nodes.
+                let is_news = !resizes
+                    && !access.state.only_here.get()
+                    && before.must_announce(&(&attributes).into());
+                return Ok((self.cacheable(&access.state, attributes), is_news));
             }
             // Nobody may see a truncate half done, so the lock stays. Each step frees extents.
             self.member.note_progress(lock_of(Kind::Inode, inode), self.next_number());

@@ -214,7 +214,16 @@ impl Operations for Filesystem {
         inode: InodeId,
         changes: AttributeChanges,
     ) -> Result<Cacheable<Attributes>> {
-        call!(self.set_attributes(caller, inode, changes))
+        let (attributes, is_news) = call!(self.set_attributes(caller, inode, changes))?;
+        if !is_news {
+            return Ok(attributes);
+        }
+        Box::pin(self.node().announce_protection(inode)).await;
+        // The lock has been away meanwhile, so the size may be out of date.
+        match Box::pin(self.attributes(inode)).await {
+            Err(Error::Stale) => Ok(Cacheable { keep_for: Duration::ZERO, ..attributes }),
+            fresh => fresh,
+        }
     }
 
     async fn create(

@@ -228,6 +228,10 @@ pub trait UpperCache {
     /// a change made here, since the kernel notes that only when the changing thread next runs.
     fn refresh_attributes(&self, inode: InodeId);
 
+    /// Another node has changed the owners or the mode of `inode`, and holds no lock on it. Ends when
+    /// no older ones can be used, even unchecked. It may make calls to learn the new ones.
+    fn renew_protection(&self, inode: InodeId) -> LocalBoxFuture<'static, ()>;
+
     /// Whether any page of `inode` was filled writable, and has not been recalled to the end.
     fn may_have_dirty_pages(&self, inode: InodeId) -> bool;
 

@@ -11,6 +11,7 @@ mod lock_faults;
 mod mishaps;
 mod monitoring;
 mod orders;
+mod permissions;
 mod seeing;
 mod self_checks;
 mod starved;

@@ -7,6 +7,7 @@
 //! A hot inode needs no check at its host. No host changes an inode's owners or permissions, so
 //! they stay as they are for as long as the caller holds the inode's lock, even in deferred mode.
 
+mod announce;
 mod credentials;
 mod rules;
 
@@ -35,7 +36,7 @@ pub struct Protection {
 
 impl Protection {
     /// Whether running the file would give the privileges of its owner or its group.
-    pub fn has_set_id_bits(&self) -> bool {
+    fn has_set_id_bits(&self) -> bool {
         !self.is_directory() && self.mode & (libc::S_ISUID | libc::S_ISGID) != 0
     }
 

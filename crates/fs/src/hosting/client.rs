@@ -6,7 +6,7 @@ use std::time::Duration;
 use glockworks_cluster::{CallError, Incarnation, Kind, LockError, Mode, Request, Tenure, Wait};
 use glockworks_runtime::{Instant, now, random, sleep, timeout};
 
-use super::work::{Call, Reply};
+use super::work::{Call, Message, Reply};
 use super::{Answer, Deferred, Serial, Site, Work};
 use crate::interface::{Error, InodeId, Result};
 use crate::locking::{InodeState, lock_of, patient};
@@ -124,11 +124,9 @@ impl Node {
         deferred: &Deferred,
         call: Call<&Work>,
     ) -> std::result::Result<Attempt<Answer>, Option<CallError>> {
-        let request = postcard::to_stdvec(&call).expect("work can always be encoded");
+        let (inode, request) = (call.inode, Message::Call(call).encode());
         let asked_at = now();
-        let reply =
-            timeout(ANSWER_PATIENCE, self.member.call_about(call.inode.0, peer, request.into()))
-                .await;
+        let reply = timeout(ANSWER_PATIENCE, self.member.call_about(inode.0, peer, request)).await;
         let Reply { outcome, glimpse } =
             postcard::from_bytes(&reply.or(Err(None))??).or(Err(None))?;
         deferred.glimpses.keep(glimpse, asked_at);

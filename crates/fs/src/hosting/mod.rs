@@ -34,7 +34,7 @@ pub(crate) use self::execute::Site;
 use self::glimpse::Glimpses;
 use self::last_seen::LastSeen;
 use self::outbox::Outbox;
-pub(crate) use self::work::{Answer, Description, Move, Segment, Serial, Work, answer};
+pub(crate) use self::work::{Answer, Description, Message, Move, Segment, Serial, Work, answer};
 use crate::data::Guesses;
 use crate::interface::InodeId;
 use crate::locking::PageLocks;

@@ -7,7 +7,7 @@ use futures::FutureExt;
 use glockworks_cluster::{Deferral, Incarnation, Mode, Request, Tenure, Wait};
 
 use super::glimpse::Glimpse;
-use super::work::{Call, Reply};
+use super::work::{Call, Message, Reply};
 use super::{Answer, Site, Work};
 use crate::attributes::describe;
 use crate::interface::Error;
@@ -22,8 +22,12 @@ impl Node {
         self.member.serve(Rc::new(move |caller, request: Bytes| {
             let node = node.upgrade();
             async move {
-                let reply = match (node, postcard::from_bytes::<Call<Work>>(&request)) {
-                    (Some(node), Ok(call)) => {
+                let reply = match (node, postcard::from_bytes::<Message<Work>>(&request)) {
+                    (Some(node), Ok(Message::ProtectionChanged(inode))) => {
+                        node.upper.renew_protection(inode).await;
+                        return Bytes::new();
+                    }
+                    (Some(node), Ok(Message::Call(call))) => {
                         let outcome = node.serve(caller, &call).await;
                         Reply { outcome, glimpse: node.glimpse(&call) }
                     }

@@ -13,8 +13,22 @@ use crate::interface::{AttributeChanges, Attributes, InodeId, Listed, Result};
 use crate::names::Child;
 use crate::setback::Attempt;
 
+/// What one node's file system can send to another's.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Call<W> {
+pub(crate) enum Message<W> {
+    Call(Call<W>),
+    /// For every node. Its answer is empty.
+    ProtectionChanged(InodeId),
+}
+
+impl<W: Serialize> Message<W> {
+    pub(crate) fn encode(&self) -> Bytes {
+        postcard::to_stdvec(self).expect("a message can always be encoded").into()
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Call<W> {
     pub(super) inode: InodeId,
     pub(super) tenure: Tenure,
     pub(super) work: W,
@@ -187,7 +201,7 @@ mod fuzz {
 
     #[test]
     fn calls() {
-        glockworks_fuzz::decoder::<Call<Work>>(50_000);
+        glockworks_fuzz::decoder::<Message<Work>>(50_000);
     }
 
     #[test]

@@ -29,9 +29,17 @@ impl Lowerer {
 
     /// Returns the kernel's size, once that is no greater than the file's. Blocks.
     async fn lower(&self, worker: &dyn Worker, node: u64) -> io::Result<u64> {
+        self.with_thread_listed(worker, Self::ask_until_kept(worker, node)).await
+    }
+
+    pub(super) async fn with_thread_listed<T>(
+        &self,
+        worker: &dyn Worker,
+        work: impl Future<Output = T>,
+    ) -> T {
         let thread = worker.thread();
         self.threads().push(thread);
-        let outcome = Self::ask_until_kept(worker, node).await;
+        let outcome = work.await;
         self.threads().retain(|&other| other != thread);
         outcome
     }

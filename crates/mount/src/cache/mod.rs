@@ -7,6 +7,7 @@ mod changes;
 mod excess;
 mod familiarity;
 mod imposed;
+mod installs;
 mod lapses;
 mod metadata;
 mod pages;
@@ -21,7 +22,8 @@ use std::ops::Range;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use futures::future::LocalBoxFuture;
+use futures::FutureExt;
+use futures::future::{LocalBoxFuture, OptionFuture};
 use glockworks_fs::interface::{InodeId, UpperCache};
 use glockworks_runtime::{Instant, now};
 use nix::errno::Errno;
@@ -33,6 +35,7 @@ pub use self::changes::Place;
 use self::excess::Lowerer;
 use self::familiarity::Familiarity;
 use self::imposed::Imposed;
+use self::installs::Install;
 pub use self::lapses::Lapsed;
 use self::metadata::Metadata;
 use self::pages::Pages;
@@ -68,6 +71,7 @@ pub struct KernelCache {
     inodes: RefCell<FxHashMap<InodeId, Box<Cached>>>,
     /// Every key of `inodes` that has no pages, with the time to see whether it can go.
     reviews: RefCell<VecDeque<(Instant, InodeId)>>,
+    installs: RefCell<FxHashMap<InodeId, Install>>,
     familiarity: RefCell<Familiarity>,
     receipts: Receipts,
     next_number: Cell<u64>,
@@ -100,6 +104,7 @@ impl KernelCache {
             streams: Streams::new(stream_bytes).into(),
             inodes: RefCell::default(),
             reviews: RefCell::default(),
+            installs: RefCell::default(),
             familiarity: RefCell::default(),
             next_number: Cell::new(0),
         })
@@ -130,6 +135,7 @@ impl KernelCache {
     /// Drops the records that have run out. An open file's stays, for what it knows of the size.
     pub fn sweep(&self, is_open: impl Fn(InodeId) -> bool) {
         self.streams.borrow_mut().drop_idle();
+        self.protections.borrow_mut().sweep();
         let now = now();
         let (mut inodes, mut reviews) = (self.inodes.borrow_mut(), self.reviews.borrow_mut());
         while let Some((_, inode)) = reviews.pop_front_if(|(due, _)| *due <= now) {
@@ -183,6 +189,12 @@ impl UpperCache for KernelCache {
     fn refresh_attributes(&self, inode: InodeId) {
         self.doubt_assumed_size(inode);
         self.attributes_changed(inode);
+    }
+
+    fn renew_protection(&self, inode: InodeId) -> LocalBoxFuture<'static, ()> {
+        let is_known = self.protections.borrow_mut().doubt(inode);
+        let install = OptionFuture::from(is_known.then(|| self.install_protection(inode)));
+        install.map(drop).boxed_local()
     }
 
     fn may_have_dirty_pages(&self, inode: InodeId) -> bool {

@@ -4,12 +4,22 @@
 //! keeps the inode, whatever timeout we gave, so a record here lasts until the kernel forgets the
 //! inode. That costs about a thirtieth of the memory that the kernel spends on it.
 
+use std::time::Duration;
+
 use glockworks_fs::access::Protection;
 use glockworks_fs::interface::InodeId;
+use glockworks_runtime::{Instant, now};
 use rustc_hash::FxHashMap;
 
+/// No call lasts longer, so by then its thread has taken the reply in.
+const LONGEST_CALL: Duration = Duration::from_secs(30);
+
 #[derive(Default)]
-pub struct Protections(FxHashMap<InodeId, Record>);
+pub struct Protections {
+    records: FxHashMap<InodeId, Record>,
+    /// When each inode's last reply was sent that the kernel installs however late it comes.
+    imposed: FxHashMap<InodeId, Instant>,
+}
 
 #[derive(Clone, Copy)]
 struct Record {
@@ -20,6 +30,16 @@ struct Record {
     group: u32,
     mode: u16,
     history: History,
+    certainty: Certainty,
+}
+
+/// Whether the kernel has the protection in the record. See [`super::installs`].
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Certainty {
+    Certain,
+    Doubtful,
+    /// An install has asked afresh, and no new doubt has come since.
+    Installing,
 }
 
 /// How many different protections the kernel may have judged by.
@@ -42,37 +62,89 @@ impl Protections {
     /// Call for every reply that shows attributes, with what a difference would mean.
     pub fn show(&mut self, shown: Protection, if_different: History) {
         let Protection { inode, user, group, .. } = shown;
-        let first =
-            Record { lookups: 0, user, group, mode: shown.mode as u16, history: History::Steady };
-        let record = self.0.entry(inode).or_insert(first);
+        let first = Record {
+            lookups: 0,
+            user,
+            group,
+            mode: shown.mode as u16,
+            history: History::Steady,
+            certainty: Certainty::Certain,
+        };
+        let record = self.records.entry(inode).or_insert(first);
         if record.protection(inode) != shown {
             let history = record.history.max(if_different);
-            *record = Record { lookups: record.lookups, history, ..first };
+            let certainty = match record.certainty {
+                Certainty::Certain if if_different == History::ChangedElsewhere => {
+                    Certainty::Doubtful
+                }
+                other => other,
+            };
+            *record = Record { lookups: record.lookups, history, certainty, ..first };
         }
     }
 
     /// Call for every reply that gives the kernel a name for the inode, after [`Self::show`].
     pub fn count_lookup(&mut self, inode: InodeId) {
-        if let Some(record) = self.0.get_mut(&inode) {
+        if let Some(record) = self.records.get_mut(&inode) {
             record.lookups = record.lookups.saturating_add(1);
         }
     }
 
     pub fn forget(&mut self, inode: InodeId, lookups: u64) {
-        let Some(record) = self.0.get_mut(&inode).filter(|it| it.lookups < u32::MAX) else {
+        let Some(record) = self.records.get_mut(&inode).filter(|it| it.lookups < u32::MAX) else {
             return;
         };
         record.lookups = u64::from(record.lookups).saturating_sub(lookups) as u32;
         if record.lookups == 0 {
-            self.0.remove(&inode);
-            if self.0.capacity() > 8 * self.0.len().max(1024) {
-                self.0.shrink_to_fit();
+            self.records.remove(&inode);
+            if self.records.capacity() > 8 * self.records.len().max(1024) {
+                self.records.shrink_to_fit();
             }
         }
     }
 
+    /// Call for a reply to a change of attributes, or to a link.
+    pub fn impose(&mut self, inode: InodeId) {
+        self.imposed.insert(inode, now());
+    }
+
+    pub fn sweep(&mut self) {
+        self.imposed.retain(|_, sent| sent.elapsed() < LONGEST_CALL);
+        self.imposed.shrink_to(4 * self.imposed.len());
+    }
+
+    /// Returns false if the kernel does not have the inode.
+    pub fn doubt(&mut self, inode: InodeId) -> bool {
+        self.records.get_mut(&inode).map(|it| it.certainty = Certainty::Doubtful).is_some()
+    }
+
+    /// Whether the kernel may have another protection than `current`, which is about to be shown.
+    pub fn must_install(&mut self, current: Protection) -> bool {
+        let Some(record) = self.records.get_mut(&current.inode) else { return false };
+        if record.protection(current.inode) != current {
+            record.certainty = Certainty::Doubtful;
+        }
+        record.certainty != Certainty::Certain
+    }
+
+    /// Returns false if the kernel does not have the inode.
+    pub(super) fn begin_install(&mut self, inode: InodeId) -> bool {
+        self.records.get_mut(&inode).map(|it| it.certainty = Certainty::Installing).is_some()
+    }
+
+    /// Returns whether what the kernel has `kept` is the newest that we know of.
+    pub(super) fn end_install(&mut self, kept: Protection) -> bool {
+        let Some(record) = self.records.get_mut(&kept.inode) else { return true };
+        let is_newest =
+            record.certainty == Certainty::Installing && record.protection(kept.inode) == kept;
+        // An older reply may yet undo this, so the next use must look again.
+        let will_last = is_newest && !self.imposed.contains_key(&kept.inode);
+        record.certainty = if will_last { Certainty::Certain } else { Certainty::Doubtful };
+        is_newest
+    }
+
     /// The one that the kernel was shown last.
     pub fn get(&self, inode: InodeId) -> Option<(Protection, History)> {
-        self.0.get(&inode).map(|record| (record.protection(inode), record.history))
+        self.records.get(&inode).map(|record| (record.protection(inode), record.history))
     }
 }

@@ -9,7 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use glockworks_fs::interface::PAGE_BYTES;
+use glockworks_fs::access::Protection;
+use glockworks_fs::interface::{InodeId, PAGE_BYTES};
 use nix::errno::Errno;
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 use nix::sys::sendfile::sendfile;
@@ -135,6 +136,15 @@ impl OwnFile for OwnedFd {
 
     fn cached_size(&self) -> Blocking<'_, io::Result<u64>> {
         Box::pin(async { size_of_file(self, AtFlags::STATX_DONT_SYNC) })
+    }
+
+    fn cached_protection(&self) -> Blocking<'_, io::Result<Protection>> {
+        Box::pin(async move {
+            let how = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+            let it = statx(self, "", how, StatxFlags::BASIC_STATS)?;
+            let (inode, mode) = (InodeId(it.stx_ino), it.stx_mode.into());
+            Ok(Protection { inode, mode, user: it.stx_uid, group: it.stx_gid })
+        })
     }
 
     fn touch_pages(&self, pages: Range<u64>) -> Blocking<'_, io::Result<()>> {

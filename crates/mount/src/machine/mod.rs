@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
 use futures::stream::LocalBoxStream;
+use glockworks_fs::access::Protection;
 use nix::errno::Errno;
 use tokio::sync::oneshot;
 
@@ -117,6 +118,9 @@ pub trait OwnFile {
 
     /// The size that the kernel has, which costs no request.
     fn cached_size(&self) -> Blocking<'_, io::Result<u64>>;
+
+    /// The owners and the mode that the kernel has, which cost no request.
+    fn cached_protection(&self) -> Blocking<'_, io::Result<Protection>>;
 
     /// Reads each page that lies within the kernel's size into the page cache, one at a time and
     /// without asking for attributes. It goes on past reads that fail.

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use futures::future::join_all;
 use glockworks_fs::access::Credentials;
 use glockworks_fs::interface::{
-    AttributeChanges, Attributes, Error, InodeId, NewTime, Operations, PAGE_BYTES, Result,
-    Timestamp,
+    AttributeChanges, Attributes, Cacheable, Error, InodeId, NewTime, Operations, PAGE_BYTES,
+    Result, Timestamp,
 };
 use glockworks_runtime::timeout;
 
@@ -63,19 +63,25 @@ impl<F: Operations> Session<F> {
 
     /// Call before a reply whose attributes the kernel takes unconditionally.
     pub(super) fn impose(&self, attributes: &Attributes, call: &Call) {
+        self.cache.protections.borrow_mut().impose(attributes.inode);
         if has_type(attributes, libc::S_IFREG) {
             self.cache.impose_size(attributes.inode, attributes.size, call.caller());
         }
     }
 
     pub(super) async fn get_attributes(&self, call: &mut Call) -> Outcome {
-        if let Some(guard) = self.cache.guard_of(call.inode, call.thread()) {
+        // A thread of our own walks nowhere, and gets no timeout that another could use.
+        let is_ours = self.cache.lowerer.is_caller(call.thread());
+        if !is_ours && let Some(guard) = self.cache.guard_of(call.inode, call.thread()) {
             in_time(guard).await?;
         }
-        if let Some(lapsed) = self.cache.lapsed_in(call.inode) {
+        if !is_ours && let Some(lapsed) = self.cache.lapsed_in(call.inode) {
             Box::pin(self.see_past(call.inode, lapsed)).await?;
         }
-        let attributes = self.filesystem.attributes(call.inode).await;
+        let attributes = match is_ours {
+            true => self.filesystem.attributes(call.inode).await,
+            false => self.attributes_to_judge_by(call.inode).await,
+        };
         // A cached read comes here first. Its file may have been freed while this node was fenced.
         if let Err(Error::Stale) = attributes {
             self.handles.borrow().check(call.request.peek::<GetAttributesIn>()?.handle)?;
@@ -83,7 +89,6 @@ impl<F: Operations> Session<F> {
         let attributes = attributes?;
         let (inode, size) = (call.inode, attributes.value.size);
         let is_open = self.handles.borrow().is_open(inode);
-        let is_ours = is_open && self.cache.lowerer.is_caller(call.thread());
         let may_revert = self.cache.may_revert_from(inode, size);
         let may_exceed = is_open && !is_ours && self.cache.may_exceed(inode, size);
         // A timeout would start late, or bring a recall that gets the reply dropped.
@@ -109,6 +114,23 @@ impl<F: Operations> Session<F> {
             self.cache.enforce_size(call.inode).await;
         }
         call.reply(&attributes_out(stat, timeout))
+    }
+
+    /// The attributes, once the kernel would judge rightly even if it dropped them.
+    async fn attributes_to_judge_by(&self, inode: InodeId) -> Result<Cacheable<Attributes>> {
+        let attributes = self.filesystem.attributes(inode).await?;
+        if !self.cache.protections.borrow_mut().must_install((&attributes.value).into()) {
+            return Ok(attributes);
+        }
+        // Every use of a regular file is checked again, so its `stat` need not fail.
+        if in_time(self.cache.install_protection(inode)).await != Ok(true)
+            && !has_type(&attributes.value, libc::S_IFREG)
+        {
+            return Err(Error::Unavailable(
+                "the kernel does not take in a new mode or owner".into(),
+            ));
+        }
+        Box::pin(self.filesystem.attributes(inode)).await
     }
 
     /// Ends when a walk that is under way can find no name in `directory` that is out of date.

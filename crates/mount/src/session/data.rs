@@ -145,9 +145,13 @@ impl<F: Operations> Session<F> {
         let appends = flags & libc::O_APPEND as u32 != 0;
         let at = if appends { WriteAt::End } else { WriteAt::Offset(offset) };
         let drop_privileges = transfer_flags & abi::WRITE_DROPS_PRIVILEGES != 0;
+        if let Some(install) = self.cache.install_under_way(call.inode) {
+            in_time(install).await?;
+        }
         // The write itself clears the bits that give privileges. The other depends on the caller.
         let shown = self.cache.protections.borrow().get(call.inode);
-        if drop_privileges && shown.is_some_and(|(file, _)| file.has_set_id_bits()) {
+        let has_idle_bit = |mode| mode & (libc::S_ISGID | libc::S_IXGRP) == libc::S_ISGID;
+        if drop_privileges && shown.is_some_and(|(file, _)| has_idle_bit(file.mode)) {
             Box::pin(self.drop_privileges(call)).await?;
         }
         let data = std::mem::take(&mut call.request.body);

@@ -293,6 +293,11 @@ impl UpperCache for Recalls {
         self.0.upgrade().inspect(|kernel| kernel.forget_attributes(id));
     }
 
+    fn renew_protection(&self, _: InodeId) -> LocalBoxFuture<'static, ()> {
+        // This kernel uses no attributes past their recall.
+        Box::pin(async {})
+    }
+
     fn may_have_dirty_pages(&self, id: InodeId) -> bool {
         let kernel = self.0.upgrade();
         kernel.is_some_and(|kernel| !kernel.inode(id).pages.cached(0..u64::MAX, true).is_empty())

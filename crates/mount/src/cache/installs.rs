@@ -1,0 +1,87 @@
+//! Making sure that the kernel has an inode's new owners and mode.
+//!
+//! Some of the kernel's verdicts never lead to a request, so they cannot be checked again: `access`,
+//! `chdir`, opening a FIFO, a walk through a cached name, and every refusal. It asks for the
+//! attributes before most of them. But it drops the reply if anything has touched the inode since it
+//! asked, and then judges by what it had before. So once the owners or the mode have changed, such
+//! a reply waits while we `stat` the inode through our own mount, until we see that the kernel has
+//! kept them.
+
+use std::io;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{LocalBoxFuture, Shared};
+use glockworks_fs::access::Protection;
+use glockworks_fs::interface::InodeId;
+use glockworks_runtime::{now, sleep, spawn};
+
+use super::KernelCache;
+use crate::machine::Worker;
+
+/// Only a program that keeps changing the inode on this node can have every reply dropped.
+const PATIENCE: Duration = Duration::from_secs(5);
+/// The kernel does not know an inode until the thread that looked it up has run.
+const ARRIVAL_PATIENCE: Duration = Duration::from_millis(100);
+const ARRIVAL_INTERVAL: Duration = Duration::from_millis(2);
+
+/// Yields whether it has succeeded.
+pub type Install = Shared<LocalBoxFuture<'static, bool>>;
+
+impl KernelCache {
+    /// Ends when the kernel has had a protection that was the inode's own after this was called.
+    pub fn install_protection(&self, inode: InodeId) -> Install {
+        if let Some(install) = self.install_under_way(inode) {
+            return install;
+        }
+        let cache = self.shared();
+        let install = async move {
+            let outcome = cache.ask_until_kept(inode).await;
+            cache.installs.borrow_mut().remove(&inode);
+            let report = |error: &io::Error| {
+                tracing::warn!(inode = inode.0, %error, "cannot give the kernel a new mode or owner");
+            };
+            outcome.inspect_err(report).is_ok()
+        };
+        let install = install.boxed_local().shared();
+        self.installs.borrow_mut().insert(inode, install.clone());
+        spawn(install.clone().map(drop));
+        install
+    }
+
+    /// Writes wait for this, because each one that ends makes the kernel drop the reply.
+    pub fn install_under_way(&self, inode: InodeId) -> Option<Install> {
+        self.installs.borrow().get(&inode).cloned()
+    }
+
+    async fn ask_until_kept(&self, inode: InodeId) -> io::Result<()> {
+        let began = now();
+        while self.protections.borrow_mut().begin_install(inode) {
+            let (own, node) = (self.lowerer.clone(), self.node_of(inode));
+            let asked = self.machine.start(async move |worker| {
+                own.with_thread_listed(worker, ask_once(worker, node, inode)).await
+            });
+            match asked.await {
+                Ok(kept) if self.protections.borrow_mut().end_install(kept) => break,
+                Ok(_) if began.elapsed() < PATIENCE => {}
+                Ok(_) => return Err(io::ErrorKind::TimedOut.into()),
+                // The kernel does not have the inode, or it has been deleted.
+                Err(error) if error.raw_os_error() == Some(libc::ESTALE) => {
+                    if began.elapsed() >= ARRIVAL_PATIENCE {
+                        break;
+                    }
+                    sleep(ARRIVAL_INTERVAL).await;
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Returns what the kernel has afterwards.
+async fn ask_once(worker: &dyn Worker, node: u64, inode: InodeId) -> io::Result<Protection> {
+    let file = worker.open(node, libc::O_PATH).await?;
+    file.fresh_size().await?;
+    Ok(Protection { inode, ..file.cached_protection().await? })
+}
