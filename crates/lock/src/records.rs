@@ -16,8 +16,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Incarnation, RequestId, ShardId};
 
-/// Bounds the size of a message, and what one process can cost a master for one file.
-pub const MAX_RANGES: usize = 65_536;
+/// How many separate ranges of a file one owner may hold. It bounds the size of a message.
+pub const MAX_RANGES: usize = 4096;
+/// How many of one owner's calls for a file may be waiting at once.
+pub const MAX_CALLS: usize = 256;
 
 /// Locks of different families never conflict.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -47,7 +49,7 @@ pub struct Owner {
     pub pid: u32,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum RecordMode {
     Read,
     Write,
@@ -71,6 +73,10 @@ impl Range {
         self.first <= other.last && other.first <= self.last
     }
 
+    fn contains(self, other: Self) -> bool {
+        self.first <= other.first && other.last <= self.last
+    }
+
     pub(crate) fn intersection(self, other: Self) -> Self {
         Self { first: self.first.max(other.first), last: self.last.min(other.last) }
     }
@@ -88,9 +94,11 @@ pub enum Operation {
         mode: RecordMode,
         range: Range,
         wait: bool,
+        /// Whose allowance it comes out of.
+        user: u32,
     },
     /// Takes effect at once, and ends when the master knows. Costs no message if the owner holds
-    /// nothing in the range.
+    /// nothing in the range. An unlock of [`Range::WHOLE`] is never refused.
     Unlock {
         range: Range,
     },
@@ -120,13 +128,15 @@ pub enum RecordError {
     Deadlock,
     #[error("the wait was interrupted")]
     Interrupted,
-    #[error("one process may lock at most {MAX_RANGES} separate ranges of a file")]
+    #[error("this user or process has too many locks, or too many calls waiting for them")]
     TooMany,
     #[error("no lock master answered; `glockworks status` shows which is missing")]
     TimedOut,
-    /// Only the driver reports this.
+    /// Only the driver reports these last two.
     #[error("this node was fenced, and its locks are gone")]
     Fenced,
+    #[error("this node is stopping")]
+    Stopped,
 }
 
 pub type Segment = (Range, RecordMode);
@@ -165,7 +175,8 @@ impl FromOwner {
         match self {
             Self::Raise { range, .. } | Self::Test { range, .. } => range.is_valid(),
             Self::Lower { range, keeps, .. } => {
-                range.is_valid() && keeps.iter().all(|(kept, _)| kept.is_valid())
+                let is_within = |(kept, _): &Segment| kept.is_valid() && range.contains(*kept);
+                range.is_valid() && keeps.len() <= MAX_RANGES && keeps.iter().all(is_within)
             }
             Self::Withdraw { .. } => true,
         }
@@ -223,6 +234,12 @@ impl Holding {
 
     pub fn clear(&mut self, range: Range) {
         self.ranges.remove(range.bytes());
+    }
+
+    /// Whether clearing the range would make two segments of one.
+    pub fn would_split(&self, range: Range) -> bool {
+        let first = self.overlapping(range).next();
+        first.is_some_and(|(held, _)| held.first < range.first && range.last < held.last)
     }
 
     /// The whole of each segment that touches the range.

@@ -45,6 +45,7 @@ impl Member {
 }
 
 impl RecordLocks {
+    /// The lock counts against the allowance of `user` on this node.
     pub fn set(
         &self,
         target: Target,
@@ -52,8 +53,9 @@ impl RecordLocks {
         mode: RecordMode,
         range: Range,
         wait: bool,
+        user: u32,
     ) -> RecordCall {
-        self.start(target, owner, Operation::Set { mode, range, wait })
+        self.start(target, owner, Operation::Set { mode, range, wait, user })
     }
 
     /// Costs no message if the owner holds nothing in the range.

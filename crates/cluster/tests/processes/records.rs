@@ -13,7 +13,7 @@ fn flock(file: u64) -> Target {
 }
 
 fn lock(member: &Member, file: u64, wait: bool) -> RecordCall {
-    member.records().set(flock(file), OWNER, RecordMode::Write, Range::WHOLE, wait)
+    member.records().set(flock(file), OWNER, RecordMode::Write, Range::WHOLE, wait, 0)
 }
 
 #[test]

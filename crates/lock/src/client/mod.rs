@@ -1,5 +1,6 @@
 //! A node's side of the protocol: its table of cached glocks.
 
+mod allowances;
 mod context;
 mod excuses;
 mod glock;

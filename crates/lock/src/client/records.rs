@@ -4,17 +4,19 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use glockworks_runtime::Instant;
 
+use super::allowances::{Allowances, Key};
 use super::context::Context;
 use super::{Client, ClientAction};
 use crate::records::{
-    Answer, Family, FromOwner, HeldRecord, Holding, MAX_RANGES, Operation, Owner, Range,
-    RecordError, RecordMode, RecordResult, Target,
+    Answer, Family, FromOwner, HeldRecord, Holding, Operation, Owner, Range, RecordError,
+    RecordMode, RecordResult, Target,
 };
 use crate::{DEFAULT_WAIT, MasterId, RequestId, ShardId, Ticket, ToMaster};
 
 #[derive(Clone, Debug, Default, Hash)]
 pub(super) struct Records {
-    held: BTreeMap<(Target, u64), Holding>,
+    held: BTreeMap<Key, Holding>,
+    allowances: Allowances,
     /// Sets and tests that await an answer. Each is numbered as its caller's ticket.
     questions: BTreeMap<RequestId, Question>,
     /// Lowerings that the master has not acknowledged.
@@ -59,7 +61,9 @@ impl Client {
         now: Instant,
     ) -> Ticket {
         self.context.now = now;
-        self.records.start(target, owner, operation, &mut self.context)
+        let ticket = self.records.start(target, owner, operation, &mut self.context);
+        self.records.settle((target, owner.id));
+        ticket
     }
 
     /// Ends a set or a test with [`RecordError::Interrupted`], at once and without asking the
@@ -110,6 +114,10 @@ impl Records {
         self.callers.insert(ticket, deadline);
         self.deadlines.insert((deadline, ticket));
 
+        if !self.admits((target, owner.id), operation) {
+            self.finish(ticket, Err(RecordError::TooMany), context);
+            return ticket;
+        }
         let (mode, purpose) = match operation {
             Operation::Unlock { .. } => {
                 self.unlock(
@@ -124,10 +132,6 @@ impl Records {
         if purpose != Purpose::Test
             && let Some(holding) = self.held.get(&(target, owner.id))
         {
-            if holding.len() >= MAX_RANGES {
-                self.finish(ticket, Err(RecordError::TooMany), context);
-                return ticket;
-            }
             // An upgrade by `flock` is not atomic, which is why two of them do not deadlock.
             let shared = holding.conflicts(range, RecordMode::Read).next().is_none();
             if target.family == Family::Flock && mode == RecordMode::Write && shared {
@@ -139,11 +143,45 @@ impl Records {
         ticket
     }
 
+    fn admits(&mut self, key: Key, operation: Operation) -> bool {
+        match operation {
+            Operation::Test { .. } | Operation::Unlock { range: Range::WHOLE } => true,
+            Operation::Set { user, .. } => {
+                self.allowances.open(key, user);
+                self.allowances.allows_more_ranges(key)
+            }
+            Operation::Unlock { range } => match self.held.get(&key) {
+                Some(holding) if holding.would_split(range) => {
+                    self.allowances.allows_more_ranges(key)
+                }
+                Some(_) => self.allowances.allows_another_call(key),
+                None => true,
+            },
+        }
+    }
+
+    fn settle(&mut self, key: Key) {
+        self.allowances.settle(key, self.held.get(&key).map_or(0, Holding::len));
+    }
+
     pub fn handle(&mut self, id: RequestId, answer: Answer, context: &mut Context) {
         if let Some(lowering) = self.lowerings.remove(&id) {
-            return self.finish_lowering(lowering, context);
+            self.allowances.end_call(lowering.key());
+            self.finish_lowering(lowering, context);
+            self.settle(lowering.key());
+        } else if let Some(question) = self.take_question(id) {
+            self.on_answer(id, question, answer, context);
+            self.settle(question.key());
         }
-        let Some(question) = self.questions.remove(&id) else { return };
+    }
+
+    fn on_answer(
+        &mut self,
+        id: RequestId,
+        question: Question,
+        answer: Answer,
+        context: &mut Context,
+    ) {
         let result = match (question.purpose, answer) {
             (Purpose::Set { .. }, Answer::Done) => return self.on_grant(id, question, context),
             (Purpose::Set { .. }, Answer::Conflict(_)) => Err(RecordError::WouldBlock),
@@ -152,8 +190,7 @@ impl Records {
             (_, Answer::Queued) => {
                 let ticket = Ticket(id.0);
                 self.deadlines.remove(&(self.callers[&ticket], ticket));
-                self.questions.insert(id, question);
-                return;
+                return self.keep_question(id, question);
             }
             (_, Answer::Deadlock) => Err(RecordError::Deadlock),
         };
@@ -194,10 +231,10 @@ impl Records {
         let Question { target, owner, mode, range, .. } = question;
         // Answers come in order. So an unacknowledged lowering, by another thread of this owner,
         // reached the master after this grant was made, and has taken some of it away again.
-        let crossed = self.lowerings.values().any(|lowering| {
-            (lowering.target, lowering.owner) == (target, owner.id)
-                && lowering.range.overlaps(range)
-        });
+        let crossed = self
+            .lowerings
+            .values()
+            .any(|lowering| lowering.key() == question.key() && lowering.range.overlaps(range));
         if crossed {
             return self.ask(id, Question { repeated: true, ..question }, context);
         }
@@ -214,22 +251,39 @@ impl Records {
     }
 
     fn ask(&mut self, id: RequestId, question: Question, context: &mut Context) {
-        self.questions.insert(id, question);
+        self.keep_question(id, question);
         send(question.target, question.message(id), context);
+    }
+
+    /// A test costs no allowance. It leaves nothing behind, and its thread waits until it is over.
+    fn keep_question(&mut self, id: RequestId, question: Question) {
+        self.questions.insert(id, question);
+        if question.purpose != Purpose::Test {
+            self.allowances.begin_call(question.key());
+        }
+    }
+
+    fn take_question(&mut self, id: RequestId) -> Option<Question> {
+        let question = self.questions.remove(&id)?;
+        if question.purpose != Purpose::Test {
+            self.allowances.end_call(question.key());
+        }
+        Some(question)
     }
 
     /// Returns false if there is no such question any more.
     fn withdraw(&mut self, id: RequestId, context: &mut Context) -> bool {
-        let Some(question) = self.questions.remove(&id) else { return false };
+        let Some(question) = self.take_question(id) else { return false };
         if question.purpose != Purpose::Test {
             send(question.target, FromOwner::Withdraw { id }, context);
             self.lower(question.lowering(None), context);
+            self.settle(question.key());
         }
         true
     }
 
     fn unlock(&mut self, lowering: Lowering, context: &mut Context) {
-        let key = (lowering.target, lowering.owner);
+        let key = lowering.key();
         match self.held.get_mut(&key) {
             Some(holding) if holding.overlapping(lowering.range).next().is_some() => {
                 holding.clear(lowering.range);
@@ -247,6 +301,7 @@ impl Records {
         let id = RequestId(context.next_number());
         self.send_lowering(id, &lowering, context);
         self.lowerings.insert(id, lowering);
+        self.allowances.begin_call(lowering.key());
     }
 
     fn send_lowering(&self, id: RequestId, lowering: &Lowering, context: &mut Context) {
@@ -272,7 +327,17 @@ impl Records {
     }
 }
 
+impl Lowering {
+    fn key(&self) -> Key {
+        (self.target, self.owner)
+    }
+}
+
 impl Question {
+    fn key(&self) -> Key {
+        (self.target, self.owner.id)
+    }
+
     fn message(&self, id: RequestId) -> FromOwner {
         let Self { owner, mode, range, .. } = *self;
         match self.purpose {

@@ -3,6 +3,7 @@
 mod blame;
 mod heat;
 mod holders;
+mod holdings;
 mod inspect;
 mod peers;
 mod queue;

@@ -4,20 +4,19 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use glockworks_runtime::Instant;
 
+use super::holdings::{Holdings, Party};
 use super::peers::Scope;
 use super::{RecordClaim, RecordDump};
 use crate::records::{
-    Answer, Conflict, Family, FromOwner, HeldRecord, Holding, Owner, Range, RecordMode, Since,
-    Target,
+    Answer, Conflict, Family, FromOwner, HeldRecord, Owner, Range, RecordMode, Since, Target,
 };
 use crate::{Incarnation, RequestId, ToClient};
 
 /// Bound what one file adds to a dump.
 const MOST_WAITERS_SHOWN: usize = 200;
 const MOST_BLOCKERS_SHOWN: usize = 8;
-
-/// An owner, anywhere in the cluster.
-type Party = (Incarnation, u64);
+/// The search for a deadlock gives up after this many locks, as that of Linux does much sooner.
+const MOST_BLOCKERS_FOLLOWED: usize = 1 << 16;
 
 #[derive(Clone, Debug, Default, Hash)]
 pub(super) struct RecordTable {
@@ -28,7 +27,7 @@ pub(super) struct RecordTable {
 
 #[derive(Clone, Debug, Default, Hash)]
 struct File {
-    held: BTreeMap<Party, Holding>,
+    held: Holdings,
     /// Oldest first. As on a local file system, a waiter holds up nobody.
     waiters: Vec<Raise>,
 }
@@ -62,26 +61,26 @@ impl RecordTable {
                 reply(member, target, id, file.request(raise, wait, target.family), scope);
             }
             FromOwner::Lower { id, owner, range, keeps } => {
-                if let Some(holding) = file.held.get_mut(&(member, owner)) {
-                    holding.clear(range);
-                    keeps.into_iter().for_each(|(range, mode)| holding.set(range, mode));
-                    if holding.is_empty() {
-                        file.held.remove(&(member, owner));
-                    }
+                if file.held.by_party().contains_key(&(member, owner)) {
+                    file.held.change((member, owner), range, |holding| {
+                        holding.clear(range);
+                        keeps.into_iter().for_each(|(range, mode)| holding.set(range, mode));
+                    });
                 }
                 reply(member, target, id, Answer::Done, scope);
                 file.serve_waiters(target, scope);
             }
             FromOwner::Test { id, owner, mode, range } => {
-                let conflict = conflicts(&file.held, (member, owner), mode, range).next();
-                let answer = conflict.map_or(Answer::Done, |(_, found)| Answer::Conflict(found));
+                let blocker = file.held.in_the_way((member, owner), mode, range).next();
+                let conflict = blocker.map(|party| conflict_with(&file.held, party, mode, range));
+                let answer = conflict.map_or(Answer::Done, Answer::Conflict);
                 reply(member, target, id, answer, scope);
             }
             FromOwner::Withdraw { id } => {
                 file.waiters.retain(|waiter| (waiter.member, waiter.id) != (member, id));
             }
         }
-        if file.held.is_empty() {
+        if file.held.by_party().is_empty() {
             self.files.remove(&target);
         }
     }
@@ -94,21 +93,21 @@ impl RecordTable {
     ) {
         let mut lowered = Vec::new();
         for (&target, file) in &mut self.files {
-            let theirs = (member, 0)..=(member, u64::MAX);
-            if file.held.extract_if(theirs, |_, _| true).count() > 0 {
+            if file.held.remove_member(member) {
                 lowered.push(target);
             }
         }
         for &HeldRecord { target, owner, mode, range } in report {
             let file = self.files.entry(target).or_default();
-            let holding = file.held.entry((member, owner.id)).or_default();
-            (holding.pid, holding.since) = (owner.pid, Since(scope.context.now));
-            holding.set(range, mode);
+            file.held.change((member, owner.id), range, |holding| {
+                (holding.pid, holding.since) = (owner.pid, Since(scope.context.now));
+                holding.set(range, mode);
+            });
         }
         for target in lowered {
             let file = self.files.entry(target).or_default();
             file.serve_waiters(target, scope);
-            if file.held.is_empty() {
+            if file.held.by_party().is_empty() {
                 self.files.remove(&target);
             }
         }
@@ -129,7 +128,7 @@ impl RecordTable {
 
     pub fn holdings(&self) -> impl Iterator<Item = (Incarnation, HeldRecord)> {
         self.files.iter().flat_map(|(&target, file)| {
-            file.held.iter().flat_map(move |(&(member, id), holding)| {
+            file.held.by_party().iter().flat_map(move |(&(member, id), holding)| {
                 holding.lines(target, id).map(move |line| (member, line))
             })
         })
@@ -150,14 +149,19 @@ impl File {
         let mut dump = RecordDump { target, holders: Vec::new(), waiters: Vec::new() };
         for waiter in self.waiters.iter().take(MOST_WAITERS_SHOWN) {
             let place = |(party, Conflict { member, pid, mode, range }): (Party, Conflict)| {
-                let (owner, age) = (Owner { id: party.1, pid }, now - self.held[&party].since.0);
+                let (owner, age) =
+                    (Owner { id: party.1, pid }, now - self.held.by_party()[&party].since.0);
                 let claim = RecordClaim { member, owner, mode, range, age };
                 dump.holders.iter().position(|&known| known == claim).unwrap_or_else(|| {
                     dump.holders.push(claim);
                     dump.holders.len() - 1
                 })
             };
-            let blockers = waiter.blockers(&self.held).take(MOST_BLOCKERS_SHOWN).map(place);
+            let blockers: BTreeSet<_> =
+                waiter.blockers(&self.held).take(MOST_BLOCKERS_SHOWN).collect();
+            let conflict =
+                |party| (party, conflict_with(&self.held, party, waiter.mode, waiter.range));
+            let blockers = blockers.into_iter().map(conflict).map(place);
             let Raise { member, owner, mode, range, since, .. } = *waiter;
             let claim = RecordClaim { member, owner, mode, range, age: now - since.0 };
             dump.waiters.push((claim, blockers.collect()));
@@ -166,12 +170,12 @@ impl File {
     }
 
     fn request(&mut self, raise: Raise, wait: bool, family: Family) -> Answer {
-        let Some((_, conflict)) = raise.blockers(&self.held).next() else {
+        let Some(blocker) = raise.blockers(&self.held).next() else {
             raise.apply(&mut self.held, raise.since);
             return Answer::Done;
         };
         if !wait {
-            return Answer::Conflict(conflict);
+            return Answer::Conflict(conflict_with(&self.held, blocker, raise.mode, raise.range));
         }
         if family == Family::Fcntl && self.would_deadlock(&raise) {
             return Answer::Deadlock;
@@ -193,16 +197,17 @@ impl File {
 
     /// Whether those in the way are waiting, directly or through others, for the asker.
     fn would_deadlock(&self, raise: &Raise) -> bool {
-        if !self.held.contains_key(&raise.party()) {
+        if !self.held.by_party().contains_key(&raise.party()) {
             return false;
         }
         let mut waits_of: BTreeMap<Party, Vec<&Raise>> = BTreeMap::new();
         for waiter in &self.waiters {
             waits_of.entry(waiter.party()).or_default().push(waiter);
         }
-        let mut to_follow = vec![raise];
+        let (mut to_follow, mut steps_left) = (vec![raise], MOST_BLOCKERS_FOLLOWED);
         while let Some(wait) = to_follow.pop() {
-            for (blocker, _) in wait.blockers(&self.held) {
+            for blocker in wait.blockers(&self.held).take(steps_left) {
+                steps_left -= 1;
                 if blocker == raise.party() {
                     return true;
                 }
@@ -218,31 +223,26 @@ impl Raise {
         (self.member, self.owner.id)
     }
 
-    fn blockers(&self, held: &BTreeMap<Party, Holding>) -> impl Iterator<Item = (Party, Conflict)> {
-        conflicts(held, self.party(), self.mode, self.range)
+    fn blockers(&self, held: &Holdings) -> impl Iterator<Item = Party> {
+        held.in_the_way(self.party(), self.mode, self.range)
     }
 
-    fn apply(&self, held: &mut BTreeMap<Party, Holding>, now: Since) {
-        let holding = held.entry(self.party()).or_default();
-        if holding.is_empty() {
-            holding.since = now;
-        }
-        holding.pid = self.owner.pid;
-        holding.raise(self.range, self.mode);
+    fn apply(&self, held: &mut Holdings, now: Since) {
+        held.change(self.party(), self.range, |holding| {
+            if holding.is_empty() {
+                holding.since = now;
+            }
+            holding.pid = self.owner.pid;
+            holding.raise(self.range, self.mode);
+        });
     }
 }
 
-/// One conflict for each other owner that has any.
-fn conflicts(
-    held: &BTreeMap<Party, Holding>,
-    asker: Party,
-    mode: RecordMode,
-    range: Range,
-) -> impl Iterator<Item = (Party, Conflict)> {
-    held.iter().filter(move |&(&party, _)| party != asker).filter_map(move |(&party, holding)| {
-        let (range, mode) = holding.conflicts(range, mode).next()?;
-        Some((party, Conflict { member: party.0, pid: holding.pid, mode, range }))
-    })
+/// The first lock of `blocker` that is in the way of `range` in `mode`.
+fn conflict_with(held: &Holdings, blocker: Party, mode: RecordMode, range: Range) -> Conflict {
+    let holding = &held.by_party()[&blocker];
+    let (range, mode) = holding.conflicts(range, mode).next().expect("the index has found one");
+    Conflict { member: blocker.0, pid: holding.pid, mode, range }
 }
 
 fn reply(member: Incarnation, target: Target, id: RequestId, answer: Answer, scope: &mut Scope) {

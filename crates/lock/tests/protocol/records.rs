@@ -2,7 +2,8 @@
 
 use glockworks_lock::records::RecordMode::{Read, Write};
 use glockworks_lock::records::{
-    Conflict, Family, Operation, Owner, Range, RecordError, RecordMode, RecordResult, Target,
+    Conflict, Family, MAX_CALLS, MAX_RANGES, Operation, Owner, Range, RecordError, RecordMode,
+    RecordResult, Target,
 };
 use proptest::prelude::*;
 
@@ -18,11 +19,11 @@ pub const fn bytes(first: u64, last: u64) -> Range {
 }
 
 pub const fn set(mode: RecordMode, range: Range) -> Operation {
-    Operation::Set { mode, range, wait: false }
+    Operation::Set { mode, range, wait: false, user: 0 }
 }
 
 pub const fn wait(mode: RecordMode, range: Range) -> Operation {
-    Operation::Set { mode, range, wait: true }
+    Operation::Set { mode, range, wait: true, user: 0 }
 }
 
 impl Rig {
@@ -154,6 +155,55 @@ fn a_dead_nodes_locks_are_freed_by_its_replay() {
     rig.declare(A, Life::Gone);
     assert_eq!(rig.outcome(B), DONE);
     rig.finish();
+}
+
+const TOO_MANY: Option<RecordResult> = Some(Err(RecordError::TooMany));
+
+#[test]
+fn unlocks_cannot_split_a_lock_without_end() {
+    let mut rig = Rig::new(1);
+    rig.call(A, set(Read, Range::WHOLE));
+    let split = |n: usize| Operation::Unlock { range: bytes(3 * n as u64 + 2, 3 * n as u64 + 2) };
+    let splits = (0..=MAX_RANGES).take_while(|&n| rig.call(A, split(n)) == DONE).count();
+    assert!((MAX_RANGES - 4..MAX_RANGES).contains(&splits), "{splits}");
+    assert_eq!(rig.call(A, split(splits)), TOO_MANY);
+    assert_eq!(rig.master().record_holdings().count(), splits + 1, "a refusal changes nothing");
+    assert_eq!(rig.call(A, Operation::Unlock { range: bytes(0, 0) }), DONE, "this only shortens");
+    assert_eq!(rig.call(A, UNLOCK_ALL), DONE);
+    rig.finish();
+}
+
+#[test]
+fn interrupted_waits_do_not_pile_up_while_the_master_is_silent() {
+    let mut rig = Rig::new(1);
+    for _ in 0..4 * MAX_CALLS {
+        rig.start(A, wait(Write, Range::WHOLE));
+        rig.on_node(A, |node| {
+            node.record_calls.clone().into_iter().for_each(|it| node.client.interrupt_record(it))
+        });
+    }
+    let is_taken = |result: &&RecordResult| **result == Err(RecordError::Interrupted);
+    assert_eq!(rig.nodes[A].record_results.iter().filter(is_taken).count(), MAX_CALLS);
+    assert_eq!(rig.outcome(A), TOO_MANY);
+    assert_eq!(rig.call(A, set(Write, Range::WHOLE)), DONE);
+    rig.finish();
+}
+
+#[test]
+fn a_user_who_has_spent_their_allowance_takes_nothing_from_others() {
+    let mut rig = Rig::new(1);
+    let lock = |rig: &mut Rig, id, user| {
+        let operation = Operation::Set { mode: Read, range: Range::WHOLE, wait: false, user };
+        rig.on_node(A, |node| node.record(FCNTL, Owner { id, pid: 100 }, operation));
+        rig.outcome(A)
+    };
+    let refused = (2..100_000).find(|&id| lock(&mut rig, id, 1000) != DONE).unwrap();
+    assert!(refused > 40_000);
+    assert_eq!(lock(&mut rig, refused, 1000), TOO_MANY);
+    assert_eq!(lock(&mut rig, refused, 1001), DONE);
+    rig.on_node(A, |node| node.record(FCNTL, Owner { id: 2, pid: 100 }, UNLOCK_ALL));
+    rig.run();
+    assert_eq!(lock(&mut rig, 2, 1000), DONE);
 }
 
 proptest! {

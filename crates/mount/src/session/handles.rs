@@ -55,7 +55,6 @@ struct OpenFile {
     mappable: usize,
     /// With the handles that they locked through.
     lockers: Vec<(u64, Locker)>,
-    has_been_locked: bool,
 }
 
 impl Handles {
@@ -95,7 +94,6 @@ impl Handles {
         let file = self.handles.get(&handle).and_then(|handle| self.files.get_mut(&handle.inode));
         if let Some(file) = file.filter(|file| !file.lockers.contains(&(handle, locker))) {
             file.lockers.push((handle, locker));
-            file.has_been_locked = true;
         }
     }
 
@@ -105,16 +103,14 @@ impl Handles {
         lockers.extract_if(.., |(_, other)| *other == locker).last().map(|_| locker)
     }
 
-    /// Removes and returns all who have locked through this handle.
+    /// Returns those who have locked through this handle alone, as its own description does. A
+    /// process that has locked through another as well keeps what it holds.
     pub fn take_lockers(&mut self, inode: InodeId, handle: u64) -> Vec<Locker> {
-        let all = self.files.get(&inode).map_or(&[][..], |file| &file.lockers);
-        let mine: Vec<_> =
-            all.iter().filter(|(through, _)| *through == handle).map(|it| it.1).collect();
-        mine.into_iter().filter_map(|locker| self.remove_locker(inode, locker)).collect()
-    }
-
-    pub fn has_been_locked(&self, inode: InodeId) -> bool {
-        self.files.get(&inode).is_some_and(|file| file.has_been_locked)
+        let Some(OpenFile { lockers, .. }) = self.files.get_mut(&inode) else { return Vec::new() };
+        let mut taken: Vec<_> =
+            lockers.extract_if(.., |it| it.0 == handle).map(|it| it.1).collect();
+        taken.retain(|locker| lockers.iter().all(|(_, other)| other != locker));
+        taken
     }
 
     pub fn is_open(&self, inode: InodeId) -> bool {

@@ -1,7 +1,8 @@
 //! `fcntl`, open file description and `flock` locks.
 //!
 //! The kernel names each lock's owner, but sends no unlock when a file is closed. A process's locks
-//! go with its flush; all others with the release of the handle that they were taken through.
+//! go with its flush, which comes for every `close` of every descriptor. Those of an open file
+//! description go with the release of its handle.
 
 use std::time::Duration;
 
@@ -51,6 +52,7 @@ fn errno(error: RecordError) -> Errno {
         RecordError::Interrupted => Errno::EINTR,
         RecordError::TooMany | RecordError::TimedOut => Errno::ENOLCK,
         RecordError::Fenced => Errno::EIO,
+        RecordError::Stopped => Errno::ENOTCONN,
     }
 }
 
@@ -82,7 +84,8 @@ impl<F: Operations> Session<F> {
             Some(mode) => {
                 self.handles.borrow().check(request.handle)?;
                 let waits = call.request.header.opcode == opcode::SETLKW;
-                let set = self.records.set(target, owner, mode, range, waits);
+                let set =
+                    self.records.set(target, owner, mode, range, waits, call.request.header.user);
                 if waits {
                     self.interruptibly(call.request.header.unique, set).await
                 } else {
@@ -120,21 +123,29 @@ impl<F: Operations> Session<F> {
     /// A signal has come for the caller of that request. Only a wait for a lock gives way to it:
     /// every other call has a deadline, and programs do not expect files to fail with `EINTR`.
     pub(super) fn interrupt(&self, unique: u64) {
-        self.lock_waiters.borrow_mut().remove(&unique);
+        if let Some(signal) = self.lock_waiters.borrow_mut().remove(&unique) {
+            let _may_have_ended = signal.send(());
+        }
     }
 
     async fn interruptibly(&self, unique: u64, mut set: RecordCall) -> RecordResult {
         let (signal, signalled) = oneshot::channel();
         self.lock_waiters.borrow_mut().insert(unique, signal);
-        tokio::select! {
+        let has_a_signal = tokio::select! {
             biased;
             outcome = &mut set => {
                 self.lock_waiters.borrow_mut().remove(&unique);
                 return outcome;
             }
-            _dropped = signalled => set.interrupt(),
+            sent = signalled => sent.is_ok(),
+        };
+        set.interrupt();
+        match set.await {
+            // The kernel takes `EINTR` to mean that a signal is pending, and restarts the call when
+            // it has been handled. With no signal, the program would get the kernel's inner code.
+            Err(RecordError::Interrupted) if !has_a_signal => Err(RecordError::Stopped),
+            outcome => outcome,
         }
-        set.await
     }
 
     /// Starts at once, and ends when the other nodes can have the locks.

@@ -50,7 +50,7 @@ pub struct Session<F> {
     deadlines: Rc<Deadlines>,
     retries: RefCell<Retries>,
     truncates: RefCell<Truncates>,
-    /// By request. Dropping the sender interrupts the wait.
+    /// By request. Sending tells the wait of a signal, and dropping the sender just ends it.
     lock_waiters: RefCell<FxHashMap<u64, oneshot::Sender<()>>>,
     /// The calls that could not be answered at once.
     parked: Tasks,

@@ -159,10 +159,8 @@ impl<F: Operations> Session<F> {
             Access::Read => 0,
             Access::Write | Access::Both => opened::DIRECT | opened::PARALLEL_WRITES,
         };
-        // A flush reports failed writeback and drops the process's locks. Most files are opened
-        // only to be read, where it would be a request for nothing.
-        let flushes = access != Access::Read || self.handles.borrow().has_been_locked(inode);
-        let kind = kind | if flushes { 0 } else { opened::NO_FLUSH };
+        // Even a handle that only reads needs its flushes. Closing it drops all of the process's
+        // locks on the file, including those that it takes later.
         OpenOut { handle, flags: kind | opened::KEEP_CACHE, padding: 0 }
     }
 

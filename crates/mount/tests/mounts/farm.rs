@@ -57,6 +57,11 @@ impl Farm {
         writeln!(self.daemons.stdin.as_ref().unwrap(), "{node} {frozen}").unwrap();
     }
 
+    /// Tells the daemons to stop, without waiting for them.
+    pub fn stop(&mut self) {
+        self.daemons.stdin.take();
+    }
+
     pub fn supervisor_threads(&self) -> usize {
         let threads = |process| std::fs::read_dir(format!("/proc/{process}/task")).unwrap().count();
         self.supervisors().into_iter().map(threads).sum()

@@ -45,6 +45,44 @@ pub fn closing_any_descriptor_drops_a_process_lock_at_once() {
     fcntl(&second, FcntlArg::F_SETLK(&wanted)).unwrap();
 }
 
+/// A mapping keeps a description alive after its descriptor has been closed.
+pub fn a_process_lock_ends_with_a_close_and_not_with_a_later_release() {
+    let farm = Farm::start(2);
+    let try_lock = |file: &File, kind| fcntl(file, FcntlArg::F_SETLK(&bytes(kind, 0, 0)));
+    let is_free = |rival: &File| {
+        try_lock(rival, libc::F_WRLCK).and_then(|_| try_lock(rival, libc::F_UNLCK)).is_ok()
+    };
+    fs::write(farm.path(1, "file"), "contents").unwrap();
+    let rival = open_both(farm.path(1, "file"));
+    let [reader, bystander] = [0, 0].map(|node| File::open(farm.path(node, "file")).unwrap());
+    let mapping = memmap2::MmapOptions::new().map_raw_read_only(&reader).unwrap();
+    try_lock(&reader, libc::F_RDLCK).unwrap();
+    drop(reader);
+    let was_freed_by_its_close = is_free(&rival);
+
+    let writer = open_both(farm.path(0, "file"));
+    try_lock(&writer, libc::F_WRLCK).unwrap();
+    drop(mapping);
+    // This comes to the node after the release.
+    writer.sync_all().unwrap();
+    sleep(Duration::from_millis(100));
+    let was_lost = is_free(&rival);
+    drop(bystander);
+    assert_eq!((was_freed_by_its_close, was_lost, is_free(&rival)), (true, false, true));
+}
+
+pub fn a_wait_on_a_node_that_stops_gets_an_error_that_programs_know() {
+    let mut farm = Farm::start(1);
+    let [holder, waiter] = [0, 0].map(|node| open_both(farm.path(node, "file")));
+    holder.lock().unwrap();
+    scope(|scope| {
+        let wait = scope.spawn(|| waiter.lock());
+        sleep(Duration::from_millis(300));
+        farm.stop();
+        assert_eq!(wait.join().unwrap().unwrap_err().raw_os_error(), Some(libc::ENOTCONN));
+    });
+}
+
 pub fn a_description_lock_lasts_until_its_last_descriptor_is_closed() {
     let farm = Farm::start(2);
     let [first, second] = [0, 1].map(|node| open_both(farm.path(node, "file")));
