@@ -7,7 +7,8 @@
 //!   back before a glock is demoted.
 //! - `supervisor` is a second process, which covers for a daemon that is frozen, cut off or dead.
 //! - `identify` finds paths and commands for an operator's questions.
-//! - [`Mount`] ties these together across incarnations, and [`run`] is a whole node.
+//! - [`Service`] ties these together across incarnations, on any machine.
+//! - [`Mount`] puts a service into Linux's mount table, and [`run`] is a whole node.
 //!
 //! Requests are read and answered on the node's one thread, which never makes a call that can wait
 //! for a kernel lock. Those that can are jobs, which the machine runs on other threads.
@@ -15,10 +16,11 @@
 mod cache;
 mod identify;
 mod kernel;
-mod machine;
+pub mod machine;
 mod mount;
 mod node;
 mod runs;
+mod service;
 mod session;
 mod supervisor;
 
@@ -29,8 +31,10 @@ pub use kernel::abi::opcode::name as operation_name;
 pub use kernel::mount_table::{
     Restrictions, TYPES, connection_at, remount, restrictions_at, type_of, writeback_settings,
 };
-pub use mount::{Ended, Membership, Mount, MountSettings, resolve};
-pub use node::{NodeSettings, run};
+pub use kernel::{Request, abi};
+pub use mount::{Mount, MountSettings, resolve};
+pub use node::{Incarnation, NodeSettings, run};
+pub use service::{Ended, Membership, Service};
 pub use supervisor::supervise;
 
 #[derive(Debug, thiserror::Error)]

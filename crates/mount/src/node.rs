@@ -90,9 +90,9 @@ async fn outwait_stuck_recalls() {
     }
 }
 
-struct Incarnation {
-    member: Rc<Member>,
-    filesystem: Filesystem,
+pub struct Incarnation {
+    pub member: Rc<Member>,
+    pub filesystem: Filesystem,
 }
 
 impl Incarnation {

@@ -1,7 +1,8 @@
-//! Runs everything below the mount, unchanged, in a world that a seed decides.
+//! Runs masters, nodes and their mounts, unchanged, in a world that a seed decides.
 //!
 //! - [`world`] is the executor: virtual time, and processes that pause and die.
 //! - [`devices`] are the network, the shared disk and the view store.
+//! - [`kernel`] is a model of Linux, as a FUSE mount meets it.
 //! - [`farm`] puts real masters and members on them, and inflicts faults.
 //! - [`locks`] and [`files`] are the two simulations, with their workloads and their checks.
 //!
@@ -10,10 +11,12 @@
 pub mod devices;
 pub mod farm;
 pub mod files;
+pub mod kernel;
 pub mod locks;
 mod report;
 pub mod world;
 
+use files::races::{self, Theme};
 pub use report::Tally;
 use world::Detail;
 
@@ -27,6 +30,14 @@ pub enum Subject {
     Repair,
     /// Running nodes, under which metadata rots or goes back to older copies.
     Decay,
+    /// Races on one file's size and pages, through real mounts.
+    Sizes,
+    /// Races on a few names of files.
+    Names,
+    /// Races in which directories move.
+    Moves,
+    /// Races between users, while modes and owners change.
+    Permissions,
 }
 
 impl Subject {
@@ -36,6 +47,10 @@ impl Subject {
             Self::Files => "files",
             Self::Repair => "repair",
             Self::Decay => "decay",
+            Self::Sizes => "sizes",
+            Self::Names => "names",
+            Self::Moves => "moves",
+            Self::Permissions => "permissions",
         }
     }
 
@@ -51,6 +66,12 @@ impl Subject {
             Self::Files => world::run(seed, replay, detail, files::simulate()),
             Self::Repair => world::run(seed, replay, detail, files::repair::simulate()),
             Self::Decay => world::run(seed, replay, detail, files::decay::simulate()),
+            Self::Sizes => world::run(seed, replay, detail, races::simulate(Theme::Sizes)),
+            Self::Names => world::run(seed, replay, detail, races::simulate(Theme::Names)),
+            Self::Moves => world::run(seed, replay, detail, races::simulate(Theme::Moves)),
+            Self::Permissions => {
+                world::run(seed, replay, detail, races::simulate(Theme::Permissions))
+            }
         }
     }
 }

@@ -62,7 +62,7 @@ pub fn answer(machine: &dyn Machine, mut request: Request) -> Result<Kernel, Err
     Ok(Kernel {
         maps_direct_handles: offered & capability::MAP_DIRECT_HANDLES != 0,
         expires_names: offered & capability::EXPIRE_ONLY != 0,
-        invalidation_awaits_writeback: release().is_some_and(|release| release >= (6, 16)),
+        invalidation_awaits_writeback: machine.release().is_some_and(|release| release >= (6, 16)),
     })
 }
 
@@ -71,7 +71,7 @@ pub fn passes_syncfs_on() -> bool {
     release().is_some_and(|release| release >= (6, 18))
 }
 
-fn release() -> Option<(u32, u32)> {
+pub fn release() -> Option<(u32, u32)> {
     let system = nix::sys::utsname::uname().ok()?;
     let mut numbers = system.release().to_str()?.split(['.', '-']).map(str::parse);
     Some((numbers.next()?.ok()?, numbers.next()?.ok()?))

@@ -18,7 +18,7 @@ use nix::time::ClockId;
 use rustix::fs::{AtFlags, StatxFlags, statx};
 
 use super::{Blocking, Job, Machine, OwnFile, Requests, Worker, blocking};
-use crate::kernel::{Device, Reader};
+use crate::kernel::{Device, Reader, handshake};
 
 #[derive(Clone)]
 pub struct Linux {
@@ -62,6 +62,10 @@ impl Machine for Linux {
 
     fn uptime(&self) -> Duration {
         ClockId::CLOCK_BOOTTIME.now().expect("Linux always has this clock").into()
+    }
+
+    fn release(&self) -> Option<(u32, u32)> {
+        handshake::release()
     }
 
     fn start_job(&self, job: Job) {

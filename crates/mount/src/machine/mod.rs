@@ -51,6 +51,9 @@ pub trait Machine {
     /// The time since boot, which all processes share.
     fn uptime(&self) -> Duration;
 
+    /// The first two numbers of the kernel's version.
+    fn release(&self) -> Option<(u32, u32)>;
+
     /// Runs `job` to its end on another thread. Callers use `start`.
     fn start_job(&self, job: Job);
 }

@@ -24,13 +24,14 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::LocalBoxFuture;
 use glockworks_fs::interface::Deadline;
 use glockworks_runtime::{block_on, now, sleep, sleep_until};
 use nix::errno::Errno;
 use nix::sys::signal::Signal;
 use nix::unistd::Pid;
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use self::board::Board;
 use self::channel::{Order, Report};
@@ -121,6 +122,30 @@ async fn supervise_over(socket: UnixStream, died: impl Future<Output = ()>) -> i
         never = replace_undertakers => never,
     }
     undertaker::lay_to_rest(&supervisor.machine, &supervisor.board, &charge).await.map(drop)
+}
+
+/// A link to a supervisor that is a future, and that future. The simulator runs it.
+pub fn in_this_process(
+    daemons: Rc<dyn Machine>,
+    machine: Rc<dyn Machine>,
+) -> (Link, impl AsyncFnOnce(LocalBoxFuture<'static, ()>)) {
+    let (daemons_board, file) = Board::create(daemons).expect("the board takes little memory");
+    let board = Board::open(&file, Rc::clone(&machine)).expect("the board takes little memory");
+    let ((give_orders, orders), (reports, take_reports)) =
+        (unbounded_channel(), unbounded_channel());
+    let mut supervisor = Supervisor { machine, board, orders, reports };
+    let live = async move |died| {
+        if let Some(Order::Watch { .. }) = supervisor.orders.recv().await {
+            supervisor.report(Report::Watching);
+            tokio::select! {
+                biased;
+                () = died => {}
+                outcome = supervisor.watch() => outcome.expect("our own orders are valid"),
+            }
+            undertaker::purge(&supervisor.machine, &supervisor.board).await;
+        }
+    };
+    (Link::over(daemons_board, give_orders, take_reports), live)
 }
 
 struct Supervisor {

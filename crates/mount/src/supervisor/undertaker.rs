@@ -100,13 +100,18 @@ pub async fn lay_to_rest(
     board: &Board,
     charge: &Charge,
 ) -> io::Result<Cover> {
+    let cover = purge(machine, board).await;
+    mount_table::sever(&charge.mount_point, charge.connection)?;
+    Ok(cover)
+}
+
+pub async fn purge(machine: &Rc<dyn Machine>, board: &Board) -> Cover {
     let mut cover = Cover::begin(Rc::clone(machine), board);
     cover.refuse(Errno::ENOTCONN);
     // After an abort no notification works, and mappings would stay readable for good.
     let purged = refuse(machine, &mut cover, |cover| cover.purge.is_done());
     let _abort_regardless = timeout(PURGE_LIMIT, purged).await;
-    mount_table::sever(&charge.mount_point, charge.connection)?;
-    Ok(cover)
+    cover
 }
 
 async fn refuse(machine: &Rc<dyn Machine>, cover: &mut Cover, is_done: fn(&Cover) -> bool) {

@@ -6,10 +6,12 @@
 
 pub mod call;
 mod crowd;
+mod daemon;
 pub mod decay;
 mod kernel;
 mod model;
 pub mod mount;
+pub mod races;
 pub mod repair;
 pub mod scale;
 mod tenant;
@@ -28,7 +30,8 @@ use glockworks_lock::{ClientSettings, HotPolicy, MasterSettings};
 
 use crate::devices::Host;
 use crate::farm::{Farm, Life, Lives, Plan};
-use crate::world::{note, world};
+use crate::world::{ProcessId, note, world};
+use daemon::Daemon;
 use mount::Mount;
 use tenant::Tenant;
 pub use volume::Volume;
@@ -62,7 +65,19 @@ impl Shape {
     }
 }
 
+/// What the nodes have above their file systems.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Upper {
+    /// The real mount and its supervisor, under the model of Linux.
+    RealMount,
+    /// A plain cache that calls the file system directly, and so can cut any call short.
+    StandIn,
+}
+
 pub struct Simulation {
+    upper: Upper,
+    /// Those of nodes that have been fenced, until their next incarnations.
+    daemons: RefCell<BTreeMap<ProcessId, Daemon>>,
     pub shape: Shape,
     pub farm: Rc<Farm>,
     settings: Settings,
@@ -107,12 +122,16 @@ async fn work_under_faults(simulation: &Rc<Simulation>) -> Vec<Tenant> {
 impl Simulation {
     /// Formats a volume, and mounts it on every node.
     pub async fn start(shape: Shape) -> Rc<Self> {
-        let simulation = Self::prepare(shape).await;
+        Self::start_under(Upper::StandIn, shape).await
+    }
+
+    pub async fn start_under(upper: Upper, shape: Shape) -> Rc<Self> {
+        let simulation = Self::prepare(upper, shape).await;
         simulation.boot().await;
         simulation
     }
 
-    async fn prepare(shape: Shape) -> Rc<Self> {
+    async fn prepare(upper: Upper, shape: Shape) -> Rc<Self> {
         note(format_args!("{shape:?}"));
         let settings = Settings { memory_bytes: shape.memory_bytes, ..Settings::default() };
         let plan = Plan {
@@ -129,6 +148,8 @@ impl Simulation {
             trace: None,
         };
         Rc::new(Self {
+            upper,
+            daemons: RefCell::default(),
             shape,
             farm: Farm::new(plan, Rc::new(Lives::default())),
             settings,

@@ -5,13 +5,14 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use glockworks_cluster::{Incarnation, Member};
-use glockworks_fs::StartError;
 use glockworks_fs::interface::{Error, Operations};
+use glockworks_fs::{Filesystem, Settings, StartError};
 use glockworks_runtime::timeout;
 
-use super::Simulation;
 use super::call::{Answer, Call, Name};
+use super::daemon::Daemon;
 use super::kernel::{Kernel, cut_short};
+use super::{Simulation, Upper};
 use crate::farm::{Farm, Life};
 use crate::world::{detail, note, world};
 
@@ -28,10 +29,15 @@ pub enum Failure {
 
 pub type Outcome<T = Answer> = Result<T, Failure>;
 
+enum Above {
+    Linux(Rc<crate::kernel::Kernel>),
+    StandIn(Rc<Kernel>),
+}
+
 pub struct Mount {
     pub life: Rc<Life>,
     farm: Rc<Farm>,
-    kernel: Rc<Kernel>,
+    above: Above,
     calls_under_way: Cell<usize>,
     is_up: Cell<bool>,
     /// How long a call may wait for room, with no fault.
@@ -42,19 +48,83 @@ pub struct Mount {
 impl Mount {
     /// Serves until the incarnation is fenced, or has left.
     pub(super) async fn run(simulation: Rc<Simulation>, member: Rc<Member>, life: Rc<Life>) {
-        let odds = Rc::clone(&simulation.odds_of_timeout);
         // The quickest of many simulated delays is always short, so half the nodes are told.
         let mut settings = simulation.settings;
         if member.slot().is_multiple_of(2) {
             settings.far_round_trip = Duration::ZERO;
         }
-        let kernel = match Kernel::mount(Rc::clone(&member), Rc::clone(&life), settings, odds).await
-        {
-            Ok(kernel) => kernel,
-            Err(StartError::Failed(Error::Damaged(damage))) => panic!("cannot mount: {damage}"),
-            Err(error) => return member.give_up(&format!("cannot mount: {error}")),
+        let served = match simulation.upper {
+            Upper::RealMount => Self::run_daemon(&simulation, &member, life, settings).await,
+            Upper::StandIn => Self::run_stand_in(&simulation, &member, life, settings).await,
         };
-        simulation.root.set(kernel.filesystem().root());
+        match served {
+            Ok(()) => {}
+            Err(StartError::Failed(Error::Damaged(damage))) => panic!("cannot mount: {damage}"),
+            Err(error) => member.give_up(&format!("cannot mount: {error}")),
+        }
+    }
+
+    async fn run_daemon(
+        simulation: &Simulation,
+        member: &Rc<Member>,
+        life: Rc<Life>,
+        settings: Settings,
+    ) -> Result<(), StartError> {
+        let daemons = &simulation.daemons;
+        let start = || Daemon::start(&life, settings.memory_bytes);
+        let cache = daemons.borrow_mut().entry(life.process).or_insert_with(start).upper_cache();
+        let filesystem = Filesystem::start(Rc::clone(member), cache, settings).await?;
+        let daemon =
+            daemons.borrow_mut().remove(&life.process).expect("it has just been put there");
+        let above = Above::Linux(Rc::clone(&daemon.kernel));
+        let mount = Self::announce(simulation, life, above, &filesystem);
+        let daemon = daemon
+            .serve(Rc::clone(member), filesystem, mount.until_idle_and_asked_to_leave())
+            .await;
+        mount.is_up.set(false);
+        daemons.borrow_mut().extend(daemon.map(|daemon| (mount.life.process, daemon)));
+        Ok(())
+    }
+
+    async fn run_stand_in(
+        simulation: &Simulation,
+        member: &Rc<Member>,
+        life: Rc<Life>,
+        settings: Settings,
+    ) -> Result<(), StartError> {
+        let odds = Rc::clone(&simulation.odds_of_timeout);
+        let kernel = Kernel::mount(Rc::clone(member), Rc::clone(&life), settings, odds).await?;
+        let mount = Self::announce(
+            simulation,
+            life,
+            Above::StandIn(Rc::clone(&kernel)),
+            kernel.filesystem(),
+        );
+        let unmount = async {
+            mount.until_idle_and_asked_to_leave().await;
+            kernel.empty().await;
+            if let Err(error) = kernel.filesystem().stop().await {
+                note(format_args!("did not stop cleanly: {error}"));
+            }
+        };
+        tokio::select! {
+            biased;
+            () = unmount => {}
+            () = member.fenced() => {
+                mount.is_up.set(false);
+                kernel.filesystem().abandon();
+            }
+        }
+        Ok(())
+    }
+
+    fn announce(
+        simulation: &Simulation,
+        life: Rc<Life>,
+        above: Above,
+        filesystem: &Filesystem,
+    ) -> Rc<Self> {
+        simulation.root.set(filesystem.root());
         let (farm, calls_under_way) = (Rc::clone(&simulation.farm), Cell::new(0));
         let (is_up, can_fill) = (Cell::new(true), simulation.shape.volume.is_tiny());
         let wait_for_space = if can_fill { LONGEST_WAIT_FOR_SPACE } else { Duration::ZERO };
@@ -62,33 +132,32 @@ impl Mount {
         let mount = Rc::new(Self {
             life,
             farm,
-            kernel,
+            above,
             calls_under_way,
             is_up,
             wait_for_space,
             expects_damage,
         });
         simulation.mounts.borrow_mut().insert(mount.life.host, Rc::clone(&mount));
-        tokio::select! {
-            biased;
-            () = mount.unmount_when_asked() => {}
-            () = member.fenced() => {
-                mount.is_up.set(false);
-                mount.kernel.filesystem().abandon();
-            }
-        }
+        mount
     }
 
-    async fn unmount_when_asked(&self) {
+    async fn until_idle_and_asked_to_leave(&self) {
         self.life.until_asked_to_leave().await;
         self.is_up.set(false);
         while self.calls_under_way.get() > 0 {
             world().sleep(Duration::from_millis(1)).await;
         }
-        self.kernel.empty().await;
-        if let Err(error) = self.kernel.filesystem().stop().await {
-            note(format_args!("did not stop cleanly: {error}"));
-        }
+    }
+
+    pub(super) fn kernel(&self) -> &Rc<crate::kernel::Kernel> {
+        let Above::Linux(kernel) = &self.above else { panic!("this needs the real mount") };
+        kernel
+    }
+
+    fn stand_in(&self) -> &Rc<Kernel> {
+        let Above::StandIn(kernel) = &self.above else { panic!("this needs the stand-in") };
+        kernel
     }
 
     pub fn who(&self) -> Incarnation {
@@ -102,7 +171,7 @@ impl Mount {
 
     /// Whether the kernel would answer a lookup by itself.
     pub async fn has_cached(&self, name: Name) -> bool {
-        let kernel = Rc::clone(&self.kernel);
+        let kernel = Rc::clone(self.stand_in());
         let look = async move { kernel.cached_name(&name).is_some() };
         world().run_in(self.life.process, look).await == Some(true)
     }
@@ -127,7 +196,7 @@ impl Mount {
         world.count("calls", 1);
         let answer = world.run_in(self.life.process, async move {
             detail(format_args!("-> {call:x?}"));
-            let result = mount.kernel.perform(&call).await;
+            let result = mount.stand_in().perform(&call).await;
             detail(format_args!("<- {call:x?}: {result:x?}"));
             mount.calls_under_way.update(|calls| calls - 1);
             mount.farm.alibis.check_wait(mount.life.host, start, mount.wait_for_space, &call);
@@ -139,7 +208,7 @@ impl Mount {
     /// Drops `call` after `patience`, as its deadline would, at whatever it is waiting for.
     pub async fn cut_short(self: &Rc<Self>, call: Call, patience: Duration) {
         let mount = Rc::clone(self);
-        let cut = async move { _ = timeout(patience, mount.kernel.perform(&call)).await };
+        let cut = async move { _ = timeout(patience, mount.stand_in().perform(&call)).await };
         world().run_in(self.life.process, cut).await;
     }
 

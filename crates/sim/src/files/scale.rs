@@ -12,7 +12,7 @@ use glockworks_lock::HotPolicy;
 
 use super::call::{Call, Data, Name};
 use super::mount::Mount;
-use super::{Shape, Simulation, Volume};
+use super::{Shape, Simulation, Upper, Volume};
 use crate::devices::{Host, Traffic};
 use crate::world::world;
 
@@ -54,14 +54,17 @@ struct Night {
 pub async fn simulate(nodes: u16, report: impl Fn(Act) + 'static) {
     let slots = u32::from(nodes).next_multiple_of(64);
     let volume = Volume { size_bytes: 1 << 40, slots, ..Volume::ROOMY };
-    let simulation = Simulation::prepare(Shape {
-        nodes,
-        policy: HotPolicy::Defer,
-        volume,
-        memory_bytes: 256 << 20,
-        cached_locks: 100_000,
-        longest_rest: Duration::ZERO,
-    });
+    let simulation = Simulation::prepare(
+        Upper::StandIn,
+        Shape {
+            nodes,
+            policy: HotPolicy::Defer,
+            volume,
+            memory_bytes: 256 << 20,
+            cached_locks: 100_000,
+            longest_rest: Duration::ZERO,
+        },
+    );
     let night = Night { simulation: simulation.await, report: Box::new(report) };
     let (simulation, farm) = (&night.simulation, &night.simulation.farm);
     night.act("all boot at once", simulation.boot()).await;

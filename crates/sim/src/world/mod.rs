@@ -42,6 +42,11 @@ pub fn world() -> Rc<World> {
     try_world().expect("this thread is not running a simulation")
 }
 
+/// False in the destructors that run after a world has ended.
+pub fn is_running() -> bool {
+    try_world().is_some()
+}
+
 fn try_world() -> Option<Rc<World>> {
     WORLD.with_borrow(Clone::clone)
 }
@@ -208,6 +213,15 @@ impl World {
         let mut processes = self.processes.borrow_mut();
         let id = ProcessId(processes.len());
         processes.push(Rc::new(Process::new(id, name.into(), Clock::drifting(&self.dice))));
+        id
+    }
+
+    /// Starts a process on the same machine as `neighbour`, and so with the same clock.
+    pub fn start_process_beside(&self, name: impl Into<String>, neighbour: ProcessId) -> ProcessId {
+        let clock = self.process(neighbour).clock.clone();
+        let mut processes = self.processes.borrow_mut();
+        let id = ProcessId(processes.len());
+        processes.push(Rc::new(Process::new(id, name.into(), clock)));
         id
     }
 

@@ -155,6 +155,7 @@ impl Process {
 }
 
 /// A monotonic clock with its own origin and rate, and a wall clock that can jump.
+#[derive(Clone)]
 pub(super) struct Clock {
     origin_nanoseconds: u64,
     nanoseconds_per_millisecond: u64,

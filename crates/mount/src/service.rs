@@ -1,0 +1,263 @@
+//! Serving one kernel's requests, through all the incarnations of a node.
+
+use std::cell::RefCell;
+use std::convert::Infallible;
+use std::path::Path;
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::LocalBoxFuture;
+use glockworks_cluster::RecordLocks;
+use glockworks_cluster::observer::Observer;
+use glockworks_fs::interface::{Error, Operations, UpperCache};
+use glockworks_runtime::{now, sleep, timeout, when_woken};
+use nix::errno::Errno;
+
+use crate::MountError;
+use crate::cache::KernelCache;
+use crate::kernel::handshake;
+use crate::machine::{Machine, Requests};
+use crate::session::{Deadlines, Handles, Session};
+use crate::supervisor::{self, LEASE_MARGIN, Link};
+
+const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
+/// How often to look at a lease that is short or has lapsed.
+const ANXIOUS_INTERVAL: Duration = Duration::from_millis(20);
+const WIND_DOWN_LIMIT: Duration = Duration::from_secs(60);
+
+/// What the mount needs of one incarnation of a node, besides its file system.
+#[expect(async_fn_in_trait, reason = "a node is one thread, so no future needs to be Send")]
+pub trait Membership {
+    fn lease_left(&self) -> Duration;
+
+    fn records(&self) -> RecordLocks;
+
+    /// Ends when this incarnation is over.
+    async fn fenced(&self);
+
+    /// Writes everything back and leaves the cluster.
+    async fn leave(&self) -> Result<(), MountError>;
+
+    /// Drops everything, after fencing.
+    fn abandon(&self);
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ended {
+    /// The kernel's caches are empty, and its calls are held for the next incarnation.
+    Fenced,
+    /// The incarnation has left cleanly, and the file system is unmounted.
+    Stopped,
+}
+
+pub struct Service {
+    pub(crate) cache: Rc<KernelCache>,
+    handles: Rc<RefCell<Handles>>,
+    deadlines: Rc<Deadlines>,
+    pub(crate) observer: Rc<Observer>,
+    /// `None` until the handshake.
+    reader: Option<Requests>,
+}
+
+impl Service {
+    pub(crate) fn new(machine: Rc<dyn Machine>, link: Link, buffer_bytes: u64) -> Self {
+        Self {
+            cache: KernelCache::new(machine, link, buffer_bytes),
+            handles: Rc::default(),
+            deadlines: Rc::default(),
+            observer: Rc::default(),
+            reader: None,
+        }
+    }
+
+    /// For a machine with no real processes. The second result is the supervisor's life, which runs
+    /// on the second machine, and is given a future that ends when the daemon has died.
+    pub fn with_supervisor(
+        [machine, supervisors]: [Rc<dyn Machine>; 2],
+        buffer_bytes: u64,
+    ) -> (Self, impl AsyncFnOnce(LocalBoxFuture<'static, ()>)) {
+        let (link, supervise) = supervisor::in_this_process(Rc::clone(&machine), supervisors);
+        (Self::new(machine, link, buffer_bytes), supervise)
+    }
+
+    pub fn upper_cache(&self) -> Rc<dyn UpperCache> {
+        self.cache.clone()
+    }
+
+    /// Answers the first request of a new mount and has the supervisor watch it, unless that has been done.
+    pub async fn connect(
+        &mut self,
+        membership: &impl Membership,
+        mount_point: &Path,
+        connection: u64,
+    ) -> Result<(), Errno> {
+        if self.reader.is_some() {
+            return Ok(());
+        }
+        self.cache.link.publish_lease(|| membership.lease_left());
+        let reader = self.reader.insert(self.cache.machine.requests());
+        let first = reader.next().await.ok_or(Errno::ENODEV)??;
+        let kernel = handshake::answer(&*self.cache.machine, first)?;
+        if !kernel.maps_direct_handles {
+            tracing::warn!(
+                "shared writable mappings will be refused; they need Linux 6.6 or newer"
+            );
+        }
+        self.cache.kernel.set(kernel);
+        self.cache.link.watch(mount_point, connection).await;
+        Ok(())
+    }
+
+    /// Ends when the supervisor has freed what is left of the mount, and gone.
+    pub async fn dismiss_supervisor(&self) {
+        self.cache.link.dismiss();
+        self.cache.link.gone().await;
+    }
+
+    /// Serves one incarnation, until it is fenced, or `stop` ends, or somebody unmounts. A clean
+    /// stop begins with `detach`, which takes the mount out of new programs' reach.
+    pub async fn serve(
+        &mut self,
+        filesystem: impl Operations,
+        membership: &impl Membership,
+        stop: impl Future<Output = ()>,
+        detach: impl Future<Output = ()>,
+    ) -> Result<Ended, MountError> {
+        let session = Session::new(
+            filesystem,
+            membership.records(),
+            Rc::clone(&self.cache),
+            Rc::clone(&self.handles),
+            Rc::clone(&self.deadlines),
+            Rc::clone(&self.observer),
+        );
+        let link = self.cache.link.clone();
+        let outcome = tokio::select! {
+            biased;
+            never = when_woken(keep_house(&session, &link, membership)) => match never {},
+            never = when_woken(session.keep_deadlines()) => match never {},
+            outcome = self.serve_until(&session, membership, stop, detach) => outcome,
+        };
+        session.abandon();
+        if let Ok(Ended::Fenced) = outcome {
+            membership.abandon();
+            session.collect_losses();
+            self.cache.guard_against_all_awaited();
+            self.cache.let_all_absences_lapse();
+            tokio::select! {
+                biased;
+                () = link.purge() => self.cache.all_pages_gone(),
+                () = link.gone() => return Err(MountError::SupervisorGone),
+            }
+        }
+        outcome
+    }
+
+    async fn serve_until<F: Operations>(
+        &mut self,
+        session: &Rc<Session<F>>,
+        membership: &impl Membership,
+        stop: impl Future<Output = ()>,
+        detach: impl Future<Output = ()>,
+    ) -> Result<Ended, MountError> {
+        let reader = self.reader.as_mut().expect("`connect` comes first");
+        let link = &self.cache.link;
+        let mut serving = pin!(serve_requests(reader, session, link, membership));
+        let (mut unmounted, mut outcome) = (false, Ok(Ended::Stopped));
+        tokio::select! {
+            biased;
+            () = when_woken(membership.fenced()) => return Ok(Ended::Fenced),
+            () = when_woken(stop) => {}
+            () = when_woken(link.gone()) => outcome = Err(MountError::SupervisorGone),
+            () = &mut serving => unmounted = true,
+        }
+
+        tracing::info!("unmounting");
+        let was_asked = outcome.is_ok();
+        let leave = async {
+            if was_asked {
+                detach.await;
+            }
+            tokio::select! {
+                biased;
+                () = membership.fenced() => return Err(MountError::Stop(Error::Fenced)),
+                () = session.wind_down() => {}
+            }
+            membership.leave().await
+        };
+        let mut leave = pin!(timeout(WIND_DOWN_LIMIT, leave));
+        loop {
+            tokio::select! {
+                biased;
+                left = &mut leave => return left.or(Err(MountError::StopTimedOut))?.and(outcome),
+                () = &mut serving, if !unmounted => unmounted = true,
+            }
+        }
+    }
+}
+
+/// Ends when the file system has been unmounted.
+async fn serve_requests<F: Operations>(
+    reader: &mut Requests,
+    session: &Rc<Session<F>>,
+    link: &Link,
+    membership: &impl Membership,
+) {
+    session.reopen_files().await;
+    loop {
+        tokio::select! {
+            biased;
+            () = when_woken(link.covering()) => {}
+            outcome = dispatch_requests(reader, session, link) => if outcome.is_err() { return },
+        }
+        while membership.lease_left() < 2 * LEASE_MARGIN {
+            sleep(ANXIOUS_INTERVAL).await;
+        }
+        link.publish_lease(|| membership.lease_left());
+        link.take_back().await;
+        session.store_kept_pages().await;
+        if link.take_refusal() {
+            session.end_lock_calls().await;
+        }
+        link.resume().into_iter().for_each(|request| session.dispatch(request));
+        tracing::info!("serving calls again");
+    }
+}
+
+/// Ends well when the supervisor has taken over.
+async fn dispatch_requests<F: Operations>(
+    reader: &mut Requests,
+    session: &Rc<Session<F>>,
+    link: &Link,
+) -> Result<(), Errno> {
+    loop {
+        let request = reader.next().await.ok_or(Errno::ENODEV)??;
+        // The supervisor may have taken earlier requests, which this one must not overtake.
+        if link.is_covering() {
+            link.pass_on(&request);
+            return Ok(());
+        }
+        session.dispatch(request);
+    }
+}
+
+async fn keep_house<F: Operations>(
+    session: &Session<F>,
+    link: &Link,
+    membership: &impl Membership,
+) -> Infallible {
+    let mut swept = now();
+    loop {
+        let calm = membership.lease_left().saturating_sub(LEASE_MARGIN);
+        if !calm.is_zero() {
+            link.publish_lease(|| membership.lease_left());
+        }
+        if !calm.is_zero() && swept.elapsed() >= SWEEP_INTERVAL {
+            swept = now();
+            session.sweep();
+        }
+        sleep((calm / 4).clamp(ANXIOUS_INTERVAL, SWEEP_INTERVAL)).await;
+    }
+}

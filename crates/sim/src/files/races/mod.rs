@@ -1,0 +1,106 @@
+//! Races of system calls on a few shared files and names, through real mounts on the kernel's model.
+//!
+//! A few programs, on several nodes and of several users, make calls at once. Some are starved of a
+//! processor. There are no faults, so the [`judge`] asks for exactly what one machine would do.
+
+mod judge;
+mod reference;
+mod scenes;
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use glockworks_lock::HotPolicy;
+
+use self::judge::Event;
+pub use self::scenes::Theme;
+use super::{Shape, Simulation, Upper, Volume};
+use crate::farm::in_time;
+use crate::kernel::{self, Answer, Call, Program, Temper};
+use crate::world::{note, world};
+
+const SCENES: u64 = 6;
+
+pub async fn simulate(theme: Theme) {
+    let world = world();
+    let shape = Shape {
+        nodes: world.dice.pick(&[2, 2, 3]),
+        policy: world.dice.pick(&[HotPolicy::Defer, HotPolicy::Defer, HotPolicy::Bounce]),
+        volume: Volume::ROOMY,
+        memory_bytes: 256 << 20,
+        cached_locks: 100_000,
+        // Long enough for some names and attributes to run out, and for hot inodes to cool.
+        longest_rest: Duration::from_millis(world.dice.pick(&[1, 30, 300, 5000])),
+    };
+    let simulation = Simulation::start_under(Upper::RealMount, shape).await;
+    for number in 0..SCENES {
+        let stage = Stage::new(&simulation, format!("/s{number}"));
+        theme.play(&stage).await;
+        stage.end().await;
+    }
+    simulation.stop().await;
+}
+
+/// One scene's programs, and the record of their calls.
+pub struct Stage {
+    simulation: Rc<Simulation>,
+    /// The directory that the scene is played in, which its first call makes.
+    pub top: String,
+    actors: RefCell<Vec<Actor>>,
+    history: RefCell<Vec<Event>>,
+}
+
+#[derive(Clone)]
+pub struct Actor {
+    number: usize,
+    node: usize,
+    user: u32,
+    program: Program,
+}
+
+impl Stage {
+    pub fn new(simulation: &Rc<Simulation>, top: String) -> Self {
+        let (actors, history) = Default::default();
+        Self { simulation: Rc::clone(simulation), top, actors, history }
+    }
+
+    pub fn cast(&self, node: usize, user: u32, temper: Temper) -> Actor {
+        let mounts = self.simulation.mounts.borrow();
+        let mount = mounts.values().nth(node).expect("there is no such node");
+        let program = Program::new(mount.kernel().new_thread(user, temper));
+        let actor = Actor { number: self.actors.borrow().len(), node, user, program };
+        self.actors.borrow_mut().push(actor.clone());
+        actor
+    }
+
+    pub async fn call(&self, actor: &Actor, call: Call) -> kernel::Result<Answer> {
+        let (world, began) = (world(), world().now());
+        let answer = in_time(&call, actor.program.call(call.clone())).await;
+        world.count("calls in races", 1);
+        let Actor { number: program, node, user, .. } = *actor;
+        let during = began..world.now();
+        self.history.borrow_mut().push(Event {
+            program,
+            node,
+            user,
+            call,
+            answer: answer.clone(),
+            during,
+        });
+        answer
+    }
+
+    /// Closes all files, and judges the scene.
+    pub async fn end(self) {
+        let actors = self.actors.take();
+        join_all(actors.iter().map(|actor| self.call(actor, Call::Close))).await;
+        let history = self.history.take();
+        if let Err(verdict) = judge::judge(&history) {
+            verdict.story.iter().for_each(|event| note(format_args!("{event}")));
+            panic!("no order of the calls explains {}", verdict.culprit);
+        }
+        world().count("scenes judged", 1);
+    }
+}

@@ -1,0 +1,91 @@
+//! Changing attributes, which the kernel then takes from the reply however late that is.
+
+use std::rc::Rc;
+
+use bytes::Bytes;
+use glockworks_mount::abi::{
+    AttributesOut, GetExtendedAttributeIn, SetAttributesIn, change, opcode,
+};
+use nix::errno::Errno;
+use zerocopy::IntoBytes;
+
+use super::connection::parse;
+use super::dentries::Dentry;
+use super::inode::Inode;
+use super::{Result, Thread};
+
+impl Thread {
+    pub(super) async fn get_extended(
+        &self,
+        inode: &Inode,
+        name: &[u8],
+        room: u32,
+    ) -> Result<Bytes> {
+        let request = GetExtendedAttributeIn { room, padding: 0 };
+        self.ask(opcode::GETXATTR, inode.node, &[request.as_bytes(), name, &[0]]).await
+    }
+
+    /// The kernel asks this before a change that would cost a file its privileges.
+    pub(super) async fn ask_for_capabilities(&self, inode: &Inode) {
+        let _has_none = self.get_extended(inode, b"security.capability", 0).await;
+    }
+
+    pub(super) async fn truncate(
+        &self,
+        inode: &Rc<Inode>,
+        size: u64,
+        handle: Option<u64>,
+    ) -> Result {
+        self.ask_for_capabilities(inode).await;
+        let _locked = self.lock(inode).await;
+        let valid = change::SIZE | handle.map_or(0, |_| change::HANDLE);
+        let handle = handle.unwrap_or(0);
+        let wanted = SetAttributesIn { valid, size, handle, ..SetAttributesIn::default() };
+        self.suspend_writeback(inode).await;
+        inode.is_size_unstable.set(true);
+        let outcome = self.send_changes(inode, &wanted).await;
+        inode.is_size_unstable.set(false);
+        outcome
+    }
+
+    /// For all but the size.
+    pub(super) async fn change_attributes(
+        &self,
+        dentry: &Dentry,
+        wanted: &SetAttributesIn,
+    ) -> Result {
+        let (inode, has) = (dentry.inode()?, |bits| wanted.valid & bits != 0);
+        let _locked = self.lock(&inode).await;
+        if has(change::USER | change::GROUP) && !inode.is_directory() {
+            self.ask_for_capabilities(&inode).await;
+        }
+        self.check_owner(&inode)?;
+        let stat = inode.stat.get();
+        let gives_away = has(change::USER) && wanted.user != stat.user
+            || has(change::GROUP) && ![stat.group, self.user()].contains(&wanted.group);
+        if gives_away && !self.is_root() {
+            return Err(Errno::EPERM);
+        }
+        self.send_changes(&inode, wanted).await?;
+        if inode.is_directory() && has(change::MODE) {
+            dentry.expire();
+        }
+        Ok(())
+    }
+
+    async fn send_changes(&self, inode: &Rc<Inode>, wanted: &SetAttributesIn) -> Result {
+        let reply = self.ask(opcode::SETATTR, inode.node, &[wanted.as_bytes()]).await;
+        let sizes = reply.map(|reply| {
+            let AttributesOut { keep_seconds, keep_nanoseconds, stat, .. } = parse(&reply);
+            let old = inode.overwrite(stat, self.kernel.expiry(keep_seconds, keep_nanoseconds));
+            (old.size, stat.size)
+        });
+        inode.resume_writeback();
+        let (old, new) = sizes?;
+        if old != new && inode.file_type() == libc::S_IFREG {
+            self.cut_pages(inode, new..u64::MAX).await;
+            self.invalidate_pages(inode, 0..u64::MAX).await;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,348 @@
+//! Open files, and the calls on them.
+
+use std::cell::Cell;
+use std::ops::Range;
+use std::rc::Rc;
+
+use bytes::{Buf, Bytes};
+use glockworks_fs::interface::PAGE_BYTES;
+use glockworks_mount::abi::{
+    self, AllocateIn, CreateIn, DirectoryEntryOut, EntryOut, FlushIn, LengthOut, OpenIn, OpenOut,
+    SeekIn, TransferIn, opcode, opened,
+};
+use nix::errno::Errno;
+use zerocopy::IntoBytes;
+
+use super::connection::parse;
+use super::dentries::Dentry;
+use super::inode::{Inode, part};
+use super::lock::Mode;
+use super::pages::pages_under;
+use super::permission::{READ, WRITE};
+use super::walk::{Path, Place, Trust, with_one_retry};
+use super::{Result, Thread};
+use crate::world::world;
+
+const WRITE_HAS_OWNER: u32 = 1 << 1;
+const LARGEST_TRANSFER: usize = abi::LARGEST_WRITE_BYTES;
+
+pub struct File {
+    pub inode: Rc<Inode>,
+    /// It cannot be reclaimed while the file is open. `None` if that was opened by its number.
+    _dentry: Option<Rc<Dentry>>,
+    pub handle: u64,
+    flags: i32,
+    kind: u32,
+    is_caching: Cell<bool>,
+    failures_reported: Cell<u64>,
+}
+
+impl File {
+    fn new(inode: Rc<Inode>, dentry: Option<Rc<Dentry>>, flags: i32, reply: OpenOut) -> Self {
+        let (handle, kind, is_caching) = (reply.handle, reply.flags, Cell::new(false));
+        let failures_reported = Cell::new(inode.pages.failures.get().0);
+        let file =
+            Self { inode, _dentry: dentry, handle, flags, kind, is_caching, failures_reported };
+        if !file.is_direct() {
+            file.begin_caching();
+        }
+        file
+    }
+
+    pub fn is_direct(&self) -> bool {
+        self.kind & opened::DIRECT != 0
+    }
+
+    pub fn is_writable(&self) -> bool {
+        self.flags & libc::O_ACCMODE != libc::O_RDONLY
+    }
+
+    pub fn begin_caching(&self) {
+        let is_new = !self.is_caching.replace(true);
+        self.inode.caching_files.update(|count| count + usize::from(is_new));
+    }
+
+    /// Reports a failed writeback, once to each file.
+    fn check_writes(&self) -> Result {
+        let (count, error) = self.inode.pages.failures.get();
+        error.filter(|_| self.failures_reported.replace(count) < count).map_or(Ok(()), Err)
+    }
+
+    fn transfer(&self, offset: u64, length: usize, transfer_flags: u32) -> TransferIn {
+        let (handle, length, flags) = (self.handle, length as u32, self.flags as u32);
+        TransferIn { handle, offset, length, transfer_flags, flags, owner: 1, padding: 0 }
+    }
+}
+
+/// Nobody waits for a release.
+impl Drop for File {
+    fn drop(&mut self) {
+        let inode = Rc::clone(&self.inode);
+        inode.caching_files.update(|count| count - usize::from(self.is_caching.get()));
+        if let Some(kernel) = inode.kernel.upgrade().filter(|_| crate::world::is_running()) {
+            let opcode = if inode.is_directory() { opcode::RELEASEDIR } else { opcode::RELEASE };
+            let (to, parts) = ((opcode, inode.node), [self.handle.as_bytes(), &[0; 16]]);
+            kernel.connection.send(None, to, &parts, Some(Box::new(move |_| drop(inode))));
+        }
+    }
+}
+
+impl Thread {
+    /// `mode` is for a new file.
+    pub(super) async fn open(&self, path: &Path, flags: i32, mode: u32) -> Result<File> {
+        with_one_retry(Trust::Cached, async |trust| {
+            let place = self.walk_to_last(path, trust).await?;
+            let is_exclusive = flags & libc::O_EXCL != 0;
+            let mut found = match flags & libc::O_CREAT {
+                0 => Some(self.step(&place, trust).await?),
+                _ if is_exclusive => None,
+                _ => self.cached(&place, trust).await.filter(|dentry| dentry.inode().is_ok()),
+            };
+            if found.is_none() {
+                let directory = place.parent.inode()?;
+                let _locked = self.lock(&directory).await;
+                let trust = if is_exclusive { Trust::Nothing } else { trust };
+                found = self.cached(&place, trust).await;
+                if found.as_ref().is_none_or(|dentry| dentry.inode().is_err()) {
+                    let permitted = self.check_adding(&directory).await;
+                    if found.is_none() {
+                        found = Some(self.look_up_locked(&place, trust).await?);
+                    }
+                    if found.as_ref().is_some_and(|dentry| dentry.inode().is_err()) {
+                        permitted?;
+                        return self.create(&place, flags, mode).await;
+                    }
+                }
+            }
+            let dentry = found.filter(|_| !is_exclusive).ok_or(Errno::EEXIST)?;
+            self.open_inode(dentry.inode()?, Some(dentry), flags).await
+        })
+        .await
+    }
+
+    /// The kernel takes whatever file it is given for a new one, and checks nothing about it.
+    async fn create(&self, place: &Place, flags: i32, mode: u32) -> Result<File> {
+        let mode = mode | libc::S_IFREG;
+        let request = CreateIn { flags: flags as u32, mode, ..CreateIn::default() };
+        let parts = [request.as_bytes(), &place.name, &[0]];
+        let reply = self.ask(opcode::CREATE, place.parent.inode()?.node, &parts).await;
+        let dentry = self.add(place, reply.clone()).await?;
+        let opened = parse(&reply?[size_of::<EntryOut>()..]);
+        let file = File::new(dentry.inode()?, Some(dentry), flags, opened);
+        self.settle_pages(&file).await;
+        Ok(file)
+    }
+
+    pub(super) async fn open_inode(
+        &self,
+        inode: Rc<Inode>,
+        dentry: Option<Rc<Dentry>>,
+        flags: i32,
+    ) -> Result<File> {
+        let (access, empties) = (flags & libc::O_ACCMODE, flags & libc::O_TRUNC != 0);
+        let wanted = if access == libc::O_WRONLY { 0 } else { READ }
+            | if access != libc::O_RDONLY || empties { WRITE } else { 0 };
+        if inode.is_directory() && (wanted & WRITE != 0 || flags & libc::O_CREAT != 0) {
+            return Err(Errno::EISDIR);
+        }
+        if !inode.is_directory() && flags & libc::O_DIRECTORY != 0 {
+            return Err(Errno::ENOTDIR);
+        }
+        self.check_access(&inode, wanted).await?;
+        self.may_be_preempted().await;
+        let opcode = if inode.is_directory() { opcode::OPENDIR } else { opcode::OPEN };
+        let request = OpenIn { flags: (flags & !libc::O_CREAT) as u32, open_flags: 0 };
+        let reply = parse(&self.ask(opcode, inode.node, &[request.as_bytes()]).await?);
+        let file = File::new(Rc::clone(&inode), dentry, flags, reply);
+        if empties {
+            inode.note_change();
+            inode.set_size(0);
+            inode.mark_stale(part::SIZE | part::TIMES);
+        }
+        self.settle_pages(&file).await;
+        if empties {
+            // The kernel goes on to truncate as it would any file, but tells the daemon nothing.
+            self.ask_for_capabilities(&inode).await;
+            let _locked = self.lock(&inode).await;
+            inode.set_size(0);
+            self.cut_pages(&inode, 0..u64::MAX).await;
+        }
+        Ok(file)
+    }
+
+    async fn settle_pages(&self, file: &File) {
+        if file.flags & libc::O_TRUNC != 0 {
+            self.cut_pages(&file.inode, 0..u64::MAX).await;
+        } else if file.kind & opened::KEEP_CACHE == 0 {
+            self.invalidate_pages(&file.inode, 0..u64::MAX).await;
+        }
+    }
+
+    /// What each `close` does. The release comes when the file has no more users.
+    pub(super) async fn flush(&self, file: &File) -> Result {
+        if file.kind & opened::NO_FLUSH != 0 || file.inode.is_directory() {
+            return Ok(());
+        }
+        self.write_and_wait(&file.inode, 0..u64::MAX).await;
+        let request = FlushIn { handle: file.handle, padding: 0, owner: self.id.into() };
+        self.ask(opcode::FLUSH, file.inode.node, &[request.as_bytes()]).await.map(drop)
+    }
+
+    pub(super) async fn read(&self, file: &File, bytes: Range<u64>) -> Result<Bytes> {
+        if !file.is_direct() {
+            self.attributes(&file.inode, part::SIZE, Some(file.handle)).await?;
+            return self.read_cached(file, bytes).await;
+        }
+        self.write_and_wait(&file.inode, pages_under(&bytes)).await;
+        let mut read = Vec::new();
+        for offset in bytes.clone().step_by(LARGEST_TRANSFER) {
+            let length = (bytes.end - offset).min(LARGEST_TRANSFER as u64) as usize;
+            let request = file.transfer(offset, length, abi::READ_HAS_OWNER);
+            let data = self.ask(opcode::READ, file.inode.node, &[request.as_bytes()]).await;
+            file.inode.mark_stale(part::TIMES);
+            read.extend_from_slice(&data.clone()?);
+            if data?.len() < length {
+                break;
+            }
+        }
+        Ok(read.into())
+    }
+
+    /// Goes by the kernel's size, and asks for no attributes, as `sendfile` does.
+    pub(super) async fn read_cached(&self, file: &File, bytes: Range<u64>) -> Result<Bytes> {
+        let (inode, mut read, mut offset) = (&file.inode, Vec::new(), bytes.start);
+        while offset < bytes.end.min(inode.size()) {
+            let index = offset / PAGE_BYTES;
+            let Some(page) = inode.pages.get(index) else {
+                let wanted = pages_under(&bytes).end.min(index + 256);
+                self.read_ahead(
+                    inode,
+                    file.handle,
+                    index..wanted.max(index + self.kernel.read_around),
+                );
+                continue;
+            };
+            if !page.is_filled() {
+                if let Some(locked) = self.lock_page(&page).await.filter(|_| !page.is_filled()) {
+                    self.read_page(inode, file.handle, locked).await?;
+                }
+                if !page.is_filled() {
+                    continue;
+                }
+            } else {
+                world().count("pages from the kernel's cache", 1);
+            }
+            let end = bytes.end.min(inode.size()).min((index + 1) * PAGE_BYTES).max(offset);
+            let within = |byte| (byte - index * PAGE_BYTES) as usize;
+            read.extend_from_slice(&page.data.borrow()[within(offset)..within(end)]);
+            offset = end;
+        }
+        Ok(read.into())
+    }
+
+    /// An append goes to the kernel's idea of the end, and the daemon is told that it is one.
+    pub(super) async fn write(&self, file: &File, offset: u64, data: &[u8]) -> Result<u64> {
+        assert!(file.is_direct(), "the model has no writes through the page cache; add them");
+        let (inode, appends) = (&file.inode, file.flags & libc::O_APPEND != 0);
+        let is_parallel = file.kind & opened::PARALLEL_WRITES != 0
+            && inode.caching_files.get() == 0
+            && !appends
+            && offset + data.len() as u64 <= inode.size();
+        let mode = if is_parallel { Mode::Shared } else { Mode::Exclusive };
+        let _locked = inode.lock.take(self, mode).await;
+        let offset = if appends { inode.size() } else { offset };
+        let pages = pages_under(&(offset..offset + data.len() as u64));
+        self.write_and_wait(inode, pages.clone()).await;
+        self.invalidate_pages(inode, pages.clone()).await;
+        let flags = WRITE_HAS_OWNER | if self.is_root() { 0 } else { abi::WRITE_DROPS_PRIVILEGES };
+        let mut written = 0;
+        for part in data.chunks(LARGEST_TRANSFER) {
+            let request = file.transfer(offset + written, part.len(), flags);
+            match self.ask(opcode::WRITE, inode.node, &[request.as_bytes(), part]).await {
+                Ok(reply) => written += u64::from(parse::<LengthOut>(&reply).length),
+                Err(_) if written > 0 => break,
+                Err(error) => {
+                    inode.extend_to(0);
+                    return Err(error);
+                }
+            }
+        }
+        self.invalidate_pages(inode, pages).await;
+        inode.extend_to(offset + written);
+        Ok(written)
+    }
+
+    pub(super) async fn sync(&self, file: &File) -> Result {
+        let inode = &file.inode;
+        let _locked = self.lock(inode).await;
+        self.write_and_wait(inode, 0..u64::MAX).await;
+        self.suspend_writeback(inode).await;
+        inode.resume_writeback();
+        file.check_writes()?;
+        let opcode = if inode.is_directory() { opcode::FSYNCDIR } else { opcode::FSYNC };
+        self.ask(opcode, inode.node, &[file.handle.as_bytes(), &[0; 8]]).await.map(drop)
+    }
+
+    pub(super) async fn allocate(&self, file: &File, bytes: Range<u64>, mode: i32) -> Result {
+        let inode = &file.inode;
+        let zeroes = mode & (libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_ZERO_RANGE) != 0;
+        let extends = mode & libc::FALLOC_FL_KEEP_SIZE == 0;
+        let _locked = self.lock(inode).await;
+        if zeroes {
+            self.write_and_wait(inode, bytes.start / PAGE_BYTES..u64::MAX).await;
+            self.suspend_writeback(inode).await;
+            inode.resume_writeback();
+        }
+        self.ask_for_capabilities(inode).await;
+        inode.is_size_unstable.set(extends);
+        let (handle, offset, length) = (file.handle, bytes.start, bytes.end - bytes.start);
+        let request = AllocateIn { handle, offset, length, mode: mode as u32, padding: 0 };
+        let reply = self.ask(opcode::FALLOCATE, inode.node, &[request.as_bytes()]).await;
+        if reply.is_ok() {
+            if extends {
+                inode.extend_to(bytes.end);
+            }
+            if zeroes {
+                self.cut_pages(inode, bytes).await;
+            }
+            inode.mark_stale(part::SIZE | part::TIMES);
+        }
+        inode.is_size_unstable.set(false);
+        reply.map(drop)
+    }
+
+    pub(super) async fn seek(&self, file: &File, offset: u64, whence: i32) -> Result<u64> {
+        let _locked = self.lock(&file.inode).await;
+        if whence == libc::SEEK_END {
+            self.attributes(&file.inode, part::SIZE, Some(file.handle)).await?;
+            return Ok(file.inode.size() + offset);
+        }
+        let request = SeekIn { handle: file.handle, offset, whence: whence as u32, padding: 0 };
+        Ok(parse(&self.ask(opcode::LSEEK, file.inode.node, &[request.as_bytes()]).await?))
+    }
+
+    /// The whole of a directory, with `.` and `..`.
+    pub(super) async fn list(&self, file: &File) -> Result<Vec<(Bytes, DirectoryEntryOut)>> {
+        let mut listed: Vec<(Bytes, DirectoryEntryOut)> = Vec::new();
+        loop {
+            let _locked = file.inode.lock.take(self, Mode::Shared).await;
+            if file.inode.is_dead.get() {
+                return Err(Errno::ENOENT);
+            }
+            let position = listed.last().map_or(0, |(_, last)| last.next_position);
+            let request = file.transfer(position, PAGE_BYTES as usize, 0);
+            let more = self.ask(opcode::READDIR, file.inode.node, &[request.as_bytes()]).await;
+            file.inode.mark_stale(part::TIMES);
+            let mut more = more?;
+            if more.is_empty() {
+                return Ok(listed);
+            }
+            while !more.is_empty() {
+                let entry: DirectoryEntryOut = parse(&more);
+                let end = size_of_val(&entry) + entry.name_length as usize;
+                listed.push((more.slice(size_of_val(&entry)..end), entry));
+                more.advance(end.next_multiple_of(8));
+            }
+        }
+    }
+}

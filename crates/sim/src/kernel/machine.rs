@@ -1,0 +1,231 @@
+//! The model as the mount sees it: the device, `/proc`, threads, and calls through its own mount.
+
+use std::io;
+use std::ops::Range;
+use std::rc::{Rc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use glockworks_fs::interface::PAGE_BYTES;
+use glockworks_mount::abi;
+use glockworks_mount::machine::{Blocking, Job, Machine, OwnFile, Requests, Worker};
+use glockworks_runtime::Instant;
+use nix::errno::Errno;
+
+use super::file::File;
+use super::inode::{Inode, part};
+use super::scheduler::Activity;
+use super::{Kernel, Result, Temper, Thread};
+use crate::world::{ProcessId, detail, world};
+
+const RELEASE: (u32, u32) = (6, 18);
+const LONGEST_PROC_READ: Duration = Duration::from_micros(60);
+
+/// What the daemon, or its supervisor, has of the kernel.
+struct Access {
+    kernel: Rc<Kernel>,
+    process: ProcessId,
+    /// That of its workers.
+    temper: Temper,
+}
+
+impl Kernel {
+    pub fn machine_for(self: &Rc<Self>, process: ProcessId, temper: Temper) -> Rc<dyn Machine> {
+        Rc::new(Access { kernel: Rc::clone(self), process, temper })
+    }
+
+    fn activity_of(&self, thread: u32) -> Option<Rc<Activity>> {
+        self.threads.borrow().get(&thread)?.upgrade()
+    }
+
+    fn notified_inode(&self, node: u64) -> Result<Rc<Inode>> {
+        self.connection.check()?;
+        self.find_inode(node)
+    }
+
+    fn invalidate_attributes(&self, node: u64) -> Result<Rc<Inode>> {
+        let inode = self.notified_inode(node);
+        detail(format_args!("invalidates attributes of {node:#x}: {}", inode.is_ok()));
+        inode.inspect(|inode| {
+            inode.note_change();
+            inode.mark_stale(part::ALL);
+        })
+    }
+}
+
+impl Access {
+    /// The tasks of a killed process still run their destructors, which must have no effect.
+    fn answer(&self, unique: u64, reply: Result<Bytes>) -> Result {
+        if !crate::world::is_running() || !world().is_alive(self.process) {
+            return Err(Errno::ENOENT);
+        }
+        self.kernel.connection.answer(unique, reply)
+    }
+}
+
+impl Machine for Access {
+    fn requests(&self) -> Requests {
+        let kernel = Rc::clone(&self.kernel);
+        futures::stream::poll_fn(move |context| kernel.connection.poll_read(context).map(Some))
+            .boxed_local()
+    }
+
+    fn reply(&self, unique: u64, first: &[u8], second: &[u8]) -> Result {
+        self.answer(unique, Ok([first, second].concat().into()))
+    }
+
+    fn fail(&self, unique: u64, error: Errno) {
+        let _nobody_waits = self.answer(unique, Err(error));
+    }
+
+    fn invalidate_attributes(&self, node: u64) -> Result {
+        self.kernel.invalidate_attributes(node).map(drop)
+    }
+
+    fn resend(&self) -> Result {
+        self.kernel.connection.resend();
+        Ok(())
+    }
+
+    fn turns_of(&self, thread: u32) -> Option<u64> {
+        Some(self.kernel.activity_of(thread)?.turns())
+    }
+
+    fn uptime(&self) -> Duration {
+        self.kernel.now() - Instant::ORIGIN
+    }
+
+    fn release(&self) -> Option<(u32, u32)> {
+        Some(RELEASE)
+    }
+
+    fn start_job(&self, job: Job) {
+        let thread = self.kernel.new_thread(0, self.temper);
+        world().spawn_in(self.process, async move {
+            thread.may_be_preempted().await;
+            job(&thread).await;
+        });
+    }
+}
+
+impl Worker for Thread {
+    fn thread(&self) -> u32 {
+        self.id
+    }
+
+    fn sleep(&self, duration: Duration) -> Blocking<'_, ()> {
+        Box::pin(world().sleep(duration))
+    }
+
+    fn invalidate_pages(&self, node: u64, pages: Range<u64>) -> Blocking<'_, Result> {
+        Box::pin(self.enter(async move |thread| {
+            let inode = thread.kernel.invalidate_attributes(node)?;
+            detail(format_args!("thread {} invalidates pages {pages:?}", thread.id));
+            thread.invalidate_pages(&inode, pages).await;
+            detail(format_args!("thread {} has invalidated them", thread.id));
+            Ok(())
+        }))
+    }
+
+    fn invalidate_name(&self, directory: u64, name: &[u8], flags: u32) -> Blocking<'_, Result> {
+        let name = Bytes::copy_from_slice(name);
+        Box::pin(self.enter(async move |thread| {
+            let dentries = &thread.kernel.dentries;
+            let directory = thread.kernel.notified_inode(directory)?;
+            let _locked = thread.lock(&directory).await;
+            let parent = directory.alias.borrow().upgrade();
+            let dentry = parent.and_then(|it| dentries.find(&it, &name)).ok_or(Errno::ENOENT)?;
+            detail(format_args!("invalidates {name:?} in {:#x}", directory.node));
+            directory.mark_stale(part::ALL);
+            if flags & abi::ENTRY_EXPIRE_ONLY == 0 {
+                dentries.invalidate(&dentry);
+            }
+            dentry.expire();
+            Ok(())
+        }))
+    }
+
+    fn raise_size(&self, node: u64, size: u64) -> Blocking<'_, Result> {
+        Box::pin(self.enter(async move |thread| {
+            let inode = thread.kernel.notified_inode(node)?;
+            if size > inode.size() {
+                inode.extend_to(size);
+            }
+            thread.lock_page(&inode.pages.get_or_add((size - 1) / PAGE_BYTES)).await;
+            Ok(())
+        }))
+    }
+
+    fn read_about_thread(&self, thread: u32, file: &'static str) -> Blocking<'_, Option<Vec<u8>>> {
+        Box::pin(async move {
+            world().sleep(world().dice.delay(LONGEST_PROC_READ)).await;
+            Some(self.kernel.activity_of(thread)?.describe(thread, file).into())
+        })
+    }
+
+    fn is_in_our_user_namespace(&self, thread: u32) -> Blocking<'_, bool> {
+        Box::pin(async move { self.kernel.activity_of(thread).is_some() })
+    }
+
+    /// Every protection that can be switched off is.
+    fn file_system_setting(&self, _name: &'static str) -> Blocking<'_, Option<u32>> {
+        Box::pin(async { Some(0) })
+    }
+
+    fn blocked_threads(&self) -> Blocking<'_, Vec<(u32, u64)>> {
+        Box::pin(async {
+            let threads = self.kernel.threads.borrow();
+            let sleeps =
+                |(&id, it): (_, &Weak<Activity>)| Some((id, it.upgrade()?.sleeps_if_blocked()?));
+            threads.iter().filter_map(sleeps).collect()
+        })
+    }
+
+    fn open(&self, node: u64, flags: i32) -> Blocking<'_, io::Result<Box<dyn OwnFile>>> {
+        Box::pin(self.enter(async move |thread| {
+            let root = thread.kernel.root();
+            let _mount = thread.open_inode(root.inode()?, Some(root), libc::O_RDONLY).await?;
+            let inode = thread.kernel.find_inode(node).or(Err(Errno::ESTALE))?;
+            let file = match flags & libc::O_PATH {
+                0 => Some(Rc::new(thread.open_inode(Rc::clone(&inode), None, flags).await?)),
+                _ => None,
+            };
+            Ok(Box::new(Opened { thread: thread.clone(), inode, file }) as Box<dyn OwnFile>)
+        }))
+    }
+}
+
+struct Opened {
+    thread: Thread,
+    inode: Rc<Inode>,
+    /// `None` with `O_PATH`.
+    file: Option<Rc<File>>,
+}
+
+impl OwnFile for Opened {
+    fn fresh_size(&self) -> Blocking<'_, io::Result<u64>> {
+        let inode = Rc::clone(&self.inode);
+        let fetch =
+            async move |thread: &Thread| Ok(thread.fetch_attributes(&inode, None).await?.size);
+        Box::pin(self.thread.enter(fetch))
+    }
+
+    fn cached_size(&self) -> Blocking<'_, io::Result<u64>> {
+        let inode = Rc::clone(&self.inode);
+        Box::pin(self.thread.enter(async move |_| Ok(inode.size())))
+    }
+
+    fn touch_pages(&self, pages: Range<u64>) -> Blocking<'_, io::Result<()>> {
+        let file = self.file.clone();
+        Box::pin(self.thread.enter(async move |thread| {
+            let file = file.ok_or(Errno::EBADF)?;
+            for start in pages.map(|page| page * PAGE_BYTES) {
+                if thread.read_cached(&file, start..start + 1).await == Ok(Bytes::new()) {
+                    break;
+                }
+            }
+            Ok(())
+        }))
+    }
+}

@@ -1,0 +1,78 @@
+//! Shared mappings. A page that is mapped is used with no check at all, even of the size.
+
+use std::rc::Rc;
+
+use glockworks_fs::interface::PAGE_BYTES;
+use nix::errno::Errno;
+
+use super::file::File;
+use super::{Result, Thread};
+
+/// Covers the whole file, however long that gets.
+pub struct Mapping {
+    file: Rc<File>,
+    number: u32,
+}
+
+impl Thread {
+    pub(super) async fn map(&self, file: &Rc<File>) -> Mapping {
+        if file.is_direct() {
+            self.invalidate_pages(&file.inode, 0..u64::MAX).await;
+            file.begin_caching();
+        }
+        if file.is_writable() {
+            file.inode.pages.writer.set(file.handle);
+        }
+        Mapping { file: Rc::clone(file), number: self.kernel.number() }
+    }
+
+    pub(super) async fn unmap(&self, Mapping { file, number }: &Mapping) {
+        for page in file.inode.pages.within(0..u64::MAX) {
+            page.mapped_by.borrow_mut().remove(number);
+        }
+        self.write_and_wait(&file.inode, 0..u64::MAX).await;
+    }
+
+    /// Lets `visit` use the page from `offset` on. `EFAULT` stands for `SIGBUS`.
+    pub(super) async fn touch<T>(
+        &self,
+        mapping: &Mapping,
+        offset: u64,
+        stores: bool,
+        visit: impl FnOnce(&mut [u8]) -> T,
+    ) -> Result<T> {
+        let index = offset / PAGE_BYTES;
+        loop {
+            if let Some(page) = mapping.file.inode.pages.get(index)
+                && page.mapped_by.borrow().get(&mapping.number).is_some_and(|&can| can || !stores)
+            {
+                return Ok(visit(&mut page.data.borrow_mut()[(offset % PAGE_BYTES) as usize..]));
+            }
+            self.fault(mapping, index, stores).await.or(Err(Errno::EFAULT))?;
+            self.may_be_preempted().await;
+        }
+    }
+
+    /// It may end without having mapped the page, and then the program faults again.
+    async fn fault(&self, Mapping { file, number }: &Mapping, index: u64, stores: bool) -> Result {
+        let inode = &file.inode;
+        let check_size = || (index * PAGE_BYTES < inode.size()).then_some(()).ok_or(Errno::EFAULT);
+        check_size()?;
+        if inode.pages.get(index).is_none() {
+            let first = index.saturating_sub(self.kernel.read_around / 2);
+            self.read_ahead(inode, file.handle, first..first + self.kernel.read_around);
+        }
+        let page = inode.pages.get_or_add(index);
+        let Some(locked) = self.lock_page(&page).await else { return Ok(()) };
+        if !page.is_filled() {
+            return self.read_page(inode, file.handle, locked).await;
+        }
+        check_size()?;
+        if stores {
+            self.wait_for_write(&page).await;
+            page.is_dirty.set(true);
+        }
+        page.mapped_by.borrow_mut().insert(*number, stores);
+        Ok(())
+    }
+}

@@ -1,0 +1,176 @@
+//! A model of what Linux does above a FUSE mount, written from its behaviour.
+//!
+//! It speaks real FUSE messages to the real `mount`, and is as awkward as Linux is. A thread takes
+//! a reply in only when it next has a processor, which may be seconds later. It judges permissions,
+//! sizes and renames by whatever it has cached. It holds the same locks while it waits.
+//!
+//! - `scheduler` and `lock` are threads, their waits, and what `/proc` shows of them.
+//! - `connection` carries requests and replies, and `machine` is what the mount sees of all this.
+//! - `inode`, `pages` and `dentries` are the three caches.
+//! - `walk`, `permission`, `names`, `attributes`, `file` and `mapping` are the system calls.
+//! - `program` makes those calls from a description, so that one script can run on Linux too.
+//!
+//! `tests/agreement` compares it with the kernel that the tests run on.
+
+mod attributes;
+mod connection;
+mod dentries;
+mod file;
+mod inode;
+mod lock;
+mod machine;
+mod mapping;
+mod names;
+mod pages;
+mod permission;
+mod program;
+mod scheduler;
+mod walk;
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::{Rc, Weak};
+use std::time::Duration;
+
+use glockworks_mount::abi::{self, Stat};
+use glockworks_runtime::{Instant, now};
+use nix::errno::Errno;
+
+use self::connection::Connection;
+use self::dentries::{Dentries, Dentry};
+use self::inode::Inode;
+use self::lock::Lock;
+pub use self::program::{Answer, Call, Program, Status};
+use self::scheduler::Activity;
+pub use self::scheduler::Temper;
+use crate::world::{ProcessId, world};
+
+pub type Result<T = ()> = std::result::Result<T, Errno>;
+
+/// One mount on one machine.
+pub struct Kernel {
+    /// Runs the threads while they are inside the kernel. It goes on while the daemon is paused.
+    process: ProcessId,
+    connection: Connection,
+    inodes: RefCell<BTreeMap<u64, Weak<Inode>>>,
+    dentries: Dentries,
+    /// One rename between directories runs at a time.
+    renaming: Lock,
+    /// Orders requests against changes to inodes: see [`Inode::version`].
+    last_version: Cell<u64>,
+    evictions: Cell<u64>,
+    threads: RefCell<BTreeMap<u32, Weak<Activity>>>,
+    last_number: Cell<u32>,
+    /// How many pages a fault reads, around the one that it needs.
+    read_around: u64,
+}
+
+/// A thread of some program. The system calls are its methods.
+#[derive(Clone)]
+pub struct Thread {
+    kernel: Rc<Kernel>,
+    activity: Rc<Activity>,
+    id: u32,
+}
+
+impl Kernel {
+    /// Mounts, on the machine that runs `daemon`. The first request is waiting to be read.
+    pub fn mount(name: &str, daemon: ProcessId, read_around: u64) -> Rc<Self> {
+        let kernel = Rc::new(Self {
+            process: world().start_process_beside(name, daemon),
+            connection: Connection::default(),
+            inodes: RefCell::default(),
+            dentries: Dentries::default(),
+            renaming: Lock::default(),
+            last_version: Cell::new(1),
+            evictions: Cell::new(0),
+            threads: RefCell::default(),
+            last_number: Cell::new(100),
+            read_around,
+        });
+        let root = Stat { inode: abi::ROOT_NODE, mode: libc::S_IFDIR, links: 1, ..Stat::default() };
+        kernel.dentries.set_root(kernel.new_inode(abi::ROOT_NODE, root));
+        kernel.begin_handshake();
+        kernel
+    }
+
+    /// Its group has the same number as its user.
+    pub fn new_thread(self: &Rc<Self>, user: u32, temper: Temper) -> Thread {
+        let (id, activity) = (self.number(), Activity::new(user, temper, self.now()));
+        let mut threads = self.threads.borrow_mut();
+        threads.retain(|_, thread| thread.strong_count() > 0);
+        threads.insert(id, Rc::downgrade(&activity));
+        Thread { kernel: Rc::clone(self), activity, id }
+    }
+
+    /// What the kernel does in the background: it writes dirty pages back, and frees memory.
+    pub fn start_housekeeping(self: &Rc<Self>, longest_rest: Duration, temper: Temper) {
+        let (thread, world) = (self.new_thread(0, temper), world());
+        Rc::clone(&world).spawn_in(self.process, async move {
+            while thread.kernel.connection.check().is_ok() {
+                world.sleep(world.dice.duration(Duration::ZERO..longest_rest)).await;
+                thread.kernel.keep_house(&thread).await;
+            }
+        });
+    }
+
+    async fn keep_house(&self, thread: &Thread) {
+        let world = world();
+        if world.dice.one_in(2) {
+            return self.dentries.reclaim(|| world.dice.one_in(2));
+        }
+        let inodes: Vec<_> = self.inodes.borrow().values().filter_map(Weak::upgrade).collect();
+        for inode in inodes {
+            thread.start_writeback(&inode, 0..u64::MAX).await;
+            inode.pages.reclaim(|| world.dice.one_in(3));
+        }
+    }
+
+    fn root(&self) -> Rc<Dentry> {
+        self.dentries.root()
+    }
+
+    fn now(&self) -> Instant {
+        world().within(self.process, now)
+    }
+
+    /// When a timeout that starts now runs out. Timeouts are counted in the clock's ticks, rounded
+    /// up, and honoured until the last tick is over.
+    fn expiry(&self, seconds: u64, nanoseconds: u32) -> Instant {
+        const TICK_NANOSECONDS: u64 = 4_000_000;
+        let ticks =
+            (Duration::new(seconds, nanoseconds).as_nanos() as u64).div_ceil(TICK_NANOSECONDS);
+        let this_tick = self.now().as_nanoseconds() / TICK_NANOSECONDS;
+        let end = if ticks == 0 { 0 } else { (this_tick + ticks + 1) * TICK_NANOSECONDS };
+        Instant::from_nanoseconds(end)
+    }
+
+    fn number(&self) -> u32 {
+        self.last_number.replace(self.last_number.get() + 1)
+    }
+}
+
+impl Thread {
+    fn user(&self) -> u32 {
+        self.activity.user
+    }
+
+    fn is_root(&self) -> bool {
+        self.user() == 0
+    }
+
+    /// Runs `work` as this thread, inside the kernel.
+    fn enter<T: 'static, W: AsyncFnOnce(&Self) -> T + 'static>(
+        &self,
+        work: W,
+    ) -> impl Future<Output = T> + use<T, W> {
+        let thread = self.clone();
+        self.activity.enter_kernel();
+        let done = world().run_in(self.kernel.process, async move {
+            let output = work(&thread).await;
+            thread.activity.leave_kernel();
+            output
+        });
+        async { done.await.expect("a kernel is never killed") }
+    }
+}

@@ -1,0 +1,60 @@
+//! The checks that the kernel makes by itself, from the attributes that it has.
+
+use std::rc::Rc;
+
+use nix::errno::Errno;
+
+use super::inode::{Inode, part};
+use super::{Result, Thread};
+
+pub const READ: u32 = 4;
+pub const WRITE: u32 = 2;
+pub const SEARCH: u32 = 1;
+
+impl Thread {
+    /// Asks for attributes that have run out, and once more before it refuses. Either way it then
+    /// goes by the cached ones, which are as they were if the reply was dropped.
+    pub(super) async fn check_access(&self, inode: &Rc<Inode>, wanted: u32) -> Result {
+        if !self.kernel.is_fresh(inode, part::OWNERSHIP) || !self.is_granted(inode, wanted) {
+            self.fetch_attributes(inode, None).await?;
+        }
+        if self.is_granted(inode, wanted) { Ok(()) } else { Err(Errno::EACCES) }
+    }
+
+    fn is_granted(&self, inode: &Inode, wanted: u32) -> bool {
+        let stat = inode.stat.get();
+        let shift = [stat.user, stat.group].iter().position(|&id| id == self.user());
+        self.is_root() || stat.mode >> (6 - 3 * shift.unwrap_or(2)) & wanted == wanted
+    }
+
+    /// Goes by the last owner that the kernel has seen, however long ago.
+    pub(super) fn check_owner(&self, inode: &Inode) -> Result {
+        let is_owner = self.is_root() || inode.stat.get().user == self.user();
+        if is_owner { Ok(()) } else { Err(Errno::EPERM) }
+    }
+
+    pub(super) async fn check_adding(&self, directory: &Rc<Inode>) -> Result {
+        if directory.is_dead.get() {
+            return Err(Errno::ENOENT);
+        }
+        self.check_access(directory, WRITE | SEARCH).await
+    }
+
+    pub(super) async fn check_removing(
+        &self,
+        directory: &Rc<Inode>,
+        victim: &Inode,
+        expects_directory: bool,
+    ) -> Result {
+        self.check_access(directory, WRITE | SEARCH).await?;
+        if directory.stat.get().mode & libc::S_ISVTX != 0 {
+            self.check_owner(victim).or_else(|_| self.check_owner(directory))?;
+        }
+        match (expects_directory, victim.is_directory()) {
+            (true, false) => Err(Errno::ENOTDIR),
+            (false, true) => Err(Errno::EISDIR),
+            _ if directory.is_dead.get() => Err(Errno::ENOENT),
+            _ => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,252 @@
+//! System calls as values, and a program of one thread that makes them.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use glockworks_mount::abi::{SetAttributesIn, Stat, change};
+use nix::errno::Errno;
+
+use super::dentries::Dentry;
+use super::file::File;
+use super::inode::part;
+use super::mapping::Mapping;
+use super::permission::{SEARCH, WRITE};
+use super::walk::{Path, Trust, with_one_retry};
+use super::{Result, Thread};
+use crate::world::detail;
+
+/// A program has one open file at a time, which the calls without a path are about. Paths start
+/// at the working directory, or at the mount's root if they begin with a slash. Files are read and
+/// written in words of eight bytes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Call {
+    ChangeDirectory(String),
+    Stat(String),
+    List(String),
+    MakeDirectory(String, u32),
+    Link(String, String),
+    Unlink(String),
+    RemoveDirectory(String),
+    Rename(String, String, u32),
+    SetMode(String, u32),
+    /// Sets the group to the same number.
+    SetOwner(String, u32),
+    SetTimes(String, i64),
+    TruncatePath(String, u64),
+    /// With its flags, and the mode of a new file. The file that was open is closed on success.
+    Open(String, i32, u32),
+    /// As [`Self::Open`], but it is the new file that is closed.
+    OpenAndClose(String, i32, u32),
+    /// Unmaps too.
+    Close,
+    Map,
+    StatFile,
+    SeekEnd,
+    Read(u64),
+    /// The offset means nothing if the file was opened to append.
+    Write(u64, u64),
+    Load(u64),
+    Store(u64, u64),
+    Truncate(u64),
+    /// With the mode, offset and length of `fallocate`.
+    Allocate(i32, u64, u64),
+    Sync,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Answer {
+    Done,
+    Status(Status),
+    /// Sorted, and without `.` and `..`.
+    Names(Vec<String>),
+    Number(u64),
+    /// The word does not lie wholly within the file.
+    End,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Status {
+    pub inode: u64,
+    pub mode: u32,
+    pub links: u32,
+    pub user: u32,
+    pub size: u64,
+}
+
+impl From<Stat> for Answer {
+    fn from(Stat { inode, mode, links, user, size, .. }: Stat) -> Self {
+        Self::Status(Status { inode, mode, links, user, size })
+    }
+}
+
+#[derive(Clone)]
+pub struct Program(Rc<State>);
+
+struct State {
+    thread: Thread,
+    working_directory: RefCell<Rc<Dentry>>,
+    file: RefCell<Option<Rc<File>>>,
+    mapping: RefCell<Option<Rc<Mapping>>>,
+}
+
+impl Program {
+    pub fn new(thread: Thread) -> Self {
+        let (working_directory, (file, mapping)) =
+            (thread.kernel.root().into(), Default::default());
+        Self(Rc::new(State { thread, working_directory, file, mapping }))
+    }
+
+    /// `EFAULT` stands for `SIGBUS`.
+    pub async fn call(&self, call: Call) -> Result<Answer> {
+        let state = Rc::clone(&self.0);
+        let make = async move |thread: &Thread| {
+            detail(format_args!("thread {} calls {call:?}", thread.id));
+            let answer = state.perform(thread, &call).await;
+            detail(format_args!("thread {} ends {call:?}: {answer:?}", thread.id));
+            answer
+        };
+        self.0.thread.enter(make).await
+    }
+}
+
+impl State {
+    async fn perform(&self, thread: &Thread, call: &Call) -> Result<Answer> {
+        let file = || self.file.borrow().clone().ok_or(Errno::EBADF);
+        let mapping = || self.mapping.borrow().clone().ok_or(Errno::EBADF);
+        let change = async |path, wanted: SetAttributesIn| {
+            self.at(path, async |dentry| thread.change_attributes(&dentry, &wanted).await).await
+        };
+        let nothing = SetAttributesIn::default();
+        match *call {
+            Call::ChangeDirectory(ref path) => self.change_directory(path).await?,
+            Call::Stat(ref path) => {
+                let stat =
+                    async |it: Rc<Dentry>| thread.attributes(&it.inode()?, part::ALL, None).await;
+                return self.at(path, stat).await.map(Answer::from);
+            }
+            Call::List(ref path) => return self.list(path).await,
+            Call::MakeDirectory(ref path, mode) => {
+                thread.make(&self.path(path), libc::S_IFDIR | mode, &[]).await?;
+            }
+            Call::Link(ref from, ref to) => {
+                let from = async |trust| thread.find(&self.path(from), trust).await;
+                thread.link(from, &self.path(to)).await?;
+            }
+            Call::Unlink(ref path) => thread.remove(&self.path(path), false).await?,
+            Call::RemoveDirectory(ref path) => thread.remove(&self.path(path), true).await?,
+            Call::Rename(ref from, ref to, flags) => {
+                thread.rename(&self.path(from), &self.path(to), flags).await?;
+            }
+            Call::SetMode(ref path, mode) => {
+                change(path, SetAttributesIn { valid: change::MODE, mode, ..nothing }).await?;
+            }
+            Call::SetOwner(ref path, user) => {
+                let valid = change::USER | change::GROUP;
+                change(path, SetAttributesIn { valid, user, group: user, ..nothing }).await?;
+            }
+            Call::SetTimes(ref path, modified) => {
+                let (valid, accessed) = (change::ACCESSED | change::MODIFIED, modified);
+                change(path, SetAttributesIn { valid, accessed, modified, ..nothing }).await?;
+            }
+            Call::TruncatePath(ref path, size) => self.truncate(path, size).await?,
+            Call::Open(ref path, flags, mode) => {
+                let opened = thread.open(&self.path(path), flags, mode).await?;
+                self.close().await?;
+                self.file.replace(Some(Rc::new(opened)));
+            }
+            Call::OpenAndClose(ref path, flags, mode) => {
+                thread.flush(&thread.open(&self.path(path), flags, mode).await?).await?;
+            }
+            Call::Close => self.close().await?,
+            Call::Map => drop(self.mapping.replace(Some(Rc::new(thread.map(&file()?).await)))),
+            Call::StatFile => {
+                return thread.attributes(&file()?.inode, part::ALL, None).await.map(Answer::from);
+            }
+            Call::SeekEnd => {
+                return thread.seek(&*file()?, 0, libc::SEEK_END).await.map(Answer::Number);
+            }
+            Call::Read(offset) => {
+                return Ok(word(&thread.read(&*file()?, offset..offset + 8).await?));
+            }
+            Call::Write(offset, value) => {
+                _ = thread.write(&*file()?, offset, &value.to_le_bytes()).await?
+            }
+            Call::Load(offset) => {
+                return thread.touch(&*mapping()?, offset, false, |it| word(it)).await;
+            }
+            Call::Store(offset, value) => {
+                let store = |place: &mut [u8]| place[..8].copy_from_slice(&value.to_le_bytes());
+                thread.touch(&*mapping()?, offset, true, store).await?;
+            }
+            Call::Truncate(size) => {
+                let file = file()?;
+                thread.truncate(&file.inode, size, Some(file.handle)).await?;
+            }
+            Call::Allocate(mode, offset, length) => {
+                thread.allocate(&*file()?, offset..offset + length, mode).await?;
+            }
+            Call::Sync => thread.sync(&*file()?).await?,
+        }
+        Ok(Answer::Done)
+    }
+
+    fn path(&self, text: &str) -> Path {
+        let (start, text) = match text.strip_prefix('/') {
+            Some(rest) => (self.thread.kernel.root(), rest),
+            None => (self.working_directory.borrow().clone(), text),
+        };
+        Path { start, text: Bytes::copy_from_slice(text.as_bytes()) }
+    }
+
+    async fn at<T>(&self, path: &str, work: impl AsyncFn(Rc<Dentry>) -> Result<T>) -> Result<T> {
+        let path = self.path(path);
+        with_one_retry(Trust::Cached, async |trust| {
+            work(self.thread.find(&path, trust).await?).await
+        })
+        .await
+    }
+
+    async fn change_directory(&self, path: &str) -> Result {
+        self.at(path, async |dentry| {
+            let inode =
+                Some(dentry.inode()?).filter(|it| it.is_directory()).ok_or(Errno::ENOTDIR)?;
+            self.thread.check_access(&inode, SEARCH).await?;
+            self.working_directory.replace(dentry);
+            Ok(())
+        })
+        .await
+    }
+
+    async fn truncate(&self, path: &str, size: u64) -> Result {
+        self.at(path, async |dentry| {
+            let inode =
+                Some(dentry.inode()?).filter(|it| !it.is_directory()).ok_or(Errno::EISDIR)?;
+            self.thread.check_access(&inode, WRITE).await?;
+            self.thread.truncate(&inode, size, None).await
+        })
+        .await
+    }
+
+    async fn list(&self, path: &str) -> Result<Answer> {
+        let directory = self.thread.open(&self.path(path), libc::O_DIRECTORY, 0).await?;
+        let listed: BTreeMap<_, _> = self.thread.list(&directory).await?.into_iter().collect();
+        let names = listed.keys().map(|name| String::from_utf8_lossy(name).into_owned());
+        Ok(Answer::Names(names.filter(|name| name != "." && name != "..").collect()))
+    }
+
+    async fn close(&self) -> Result {
+        if let Some(mapping) = self.mapping.take() {
+            self.thread.unmap(&mapping).await;
+        }
+        match self.file.take() {
+            Some(file) => self.thread.flush(&file).await,
+            None => Ok(()),
+        }
+    }
+}
+
+fn word(bytes: &[u8]) -> Answer {
+    bytes.first_chunk().map_or(Answer::End, |word| Answer::Number(u64::from_le_bytes(*word)))
+}

@@ -1,0 +1,198 @@
+//! When threads run, and what `/proc` shows of them.
+//!
+//! A thread that is woken shows as running at once, but does nothing until it has a processor.
+
+use std::cell::{Cell, RefCell};
+use std::future::poll_fn;
+use std::rc::Rc;
+use std::task::{Poll, Waker};
+use std::time::Duration;
+
+use glockworks_runtime::Instant;
+
+use super::Thread;
+use crate::world::{detail, world};
+
+const TICK: Duration = Duration::from_millis(10);
+const USUAL_WAKING: Duration = Duration::from_micros(100);
+const ALL_CAPABILITIES: u64 = (1 << 41) - 1;
+
+/// How a thread fares with the scheduler, and what it does between its calls.
+#[derive(Clone, Copy, Debug)]
+pub struct Temper {
+    /// It is kept from a processor one time in so many, for up to so long.
+    pub starved: Option<(u64, Duration)>,
+    /// Otherwise it sleeps between calls.
+    pub computes: bool,
+}
+
+impl Temper {
+    pub const PROMPT: Self = Self { starved: None, computes: false };
+}
+
+/// A sleep, with its letter and its place as `/proc` gives them.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Sleep(char, &'static str);
+
+impl Sleep {
+    pub const FOR_REPLY: Self = Self('S', "request_wait_answer");
+    pub const FOR_INODE: Self = Self('D', "rwsem_down_write_slowpath");
+    pub const FOR_PAGE: Self = Self('D', "folio_wait_bit_common");
+    pub const FOR_WRITES: Self = Self('D', "fuse_set_nowrite");
+    pub const FOR_LOOKUP: Self = Self('D', "d_alloc_parallel");
+    const BETWEEN_CALLS: Self = Self('S', "hrtimer_nanosleep");
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    Asleep(Sleep),
+    /// In the kernel, where its time is too short to count, or waiting for a processor.
+    Runnable,
+    Computing {
+        since: Duration,
+    },
+}
+
+pub struct Activity {
+    pub user: u32,
+    temper: Temper,
+    born: Instant,
+    state: Cell<State>,
+    waker: Cell<Option<Waker>>,
+    computed: Cell<Duration>,
+    turns: Cell<u64>,
+    sleeps: Cell<u64>,
+}
+
+impl Activity {
+    pub fn new(user: u32, temper: Temper, born: Instant) -> Rc<Self> {
+        let (waker, computed, sleeps) = Default::default();
+        let (state, turns) = (Cell::new(State::Runnable), Cell::new(1));
+        let activity = Self { user, temper, born, state, waker, computed, turns, sleeps };
+        activity.leave_kernel();
+        Rc::new(activity)
+    }
+
+    pub fn enter_kernel(&self) {
+        self.computed.set(self.processor_time());
+        self.turns.update(|turns| turns + u64::from(!self.temper.computes));
+        self.state.set(State::Runnable);
+    }
+
+    pub fn leave_kernel(&self) {
+        if self.temper.computes {
+            self.state.set(State::Computing { since: world().now() });
+        } else {
+            self.fall_asleep(Sleep::BETWEEN_CALLS);
+        }
+    }
+
+    pub fn turns(&self) -> u64 {
+        self.turns.get()
+    }
+
+    pub fn sleeps_if_blocked(&self) -> Option<u64> {
+        matches!(self.state.get(), State::Asleep(Sleep('D', _))).then(|| self.sleeps.get())
+    }
+
+    fn capabilities(&self) -> u64 {
+        if self.user == 0 { ALL_CAPABILITIES } else { 0 }
+    }
+
+    /// One of the thread's files in `/proc`. Fields that the model knows nothing of are zero.
+    pub fn describe(&self, id: u32, file: &str) -> String {
+        let Sleep(letter, place) = match self.state.get() {
+            State::Asleep(sleep) => sleep,
+            State::Runnable | State::Computing { .. } => Sleep('R', "0"),
+        };
+        let ticks = |time: Duration| time.as_millis() / TICK.as_millis();
+        let (time, user) = (self.processor_time(), self.user);
+        match file {
+            "stat" => format!(
+                "{id} (program) {letter} 1 0 0 0 0 0 0 0 0 0 {} 0 0 0 20 0 1 0 {} 0 0\n",
+                ticks(time),
+                ticks(self.born - Instant::ORIGIN),
+            ),
+            "status" => format!(
+                "Name:\tprogram\nState:\t{letter}\nTgid:\t{id}\nPid:\t{id}\n\
+                 Uid:\t{user}\t{user}\t{user}\t{user}\nGid:\t{user}\t{user}\t{user}\t{user}\n\
+                 Groups:\t\nCapEff:\t{:016x}\nvoluntary_ctxt_switches:\t{}\n",
+                self.capabilities(),
+                self.sleeps.get(),
+            ),
+            "schedstat" => format!("{} 0 {}\n", time.as_nanos(), self.turns.get()),
+            "wchan" => place.into(),
+            _ => panic!("the model of /proc has no file {file}; add it"),
+        }
+    }
+
+    fn processor_time(&self) -> Duration {
+        match self.state.get() {
+            State::Computing { since } => self.computed.get() + (world().now() - since),
+            _ => self.computed.get(),
+        }
+    }
+
+    fn fall_asleep(&self, sleep: Sleep) {
+        self.sleeps.update(|sleeps| sleeps + 1);
+        self.state.set(State::Asleep(sleep));
+    }
+
+    pub fn wake(&self) {
+        self.state.set(State::Runnable);
+        self.waker.take().into_iter().for_each(Waker::wake);
+    }
+}
+
+/// Threads that wait for something to change.
+#[derive(Default)]
+pub struct Queue(RefCell<Vec<Rc<Activity>>>);
+
+impl Queue {
+    pub fn wake_all(&self) {
+        self.0.take().iter().for_each(|waiter| waiter.wake());
+    }
+}
+
+impl Thread {
+    pub(super) async fn wait_until(&self, queue: &Queue, sleep: Sleep, is_so: impl Fn() -> bool) {
+        while !is_so() {
+            queue.0.borrow_mut().push(Rc::clone(&self.activity));
+            self.sleep(sleep).await;
+        }
+    }
+
+    /// Ends when the thread has been woken, and has a processor again.
+    pub(super) async fn sleep(&self, sleep: Sleep) {
+        let activity = &self.activity;
+        activity.fall_asleep(sleep);
+        poll_fn(|context| {
+            activity.waker.set(Some(context.waker().clone()));
+            if activity.state.get() == State::Runnable { Poll::Ready(()) } else { Poll::Pending }
+        })
+        .await;
+        self.wait_for_processor().await;
+    }
+
+    /// Marks a place between two steps that no lock makes one.
+    pub(super) async fn may_be_preempted(&self) {
+        if world().dice.one_in(8) {
+            self.wait_for_processor().await;
+        }
+    }
+
+    async fn wait_for_processor(&self) {
+        let world = world();
+        let delay = match self.activity.temper.starved {
+            Some((odds, longest)) if world.dice.one_in(odds) => {
+                let delay = world.dice.duration(Duration::ZERO..longest);
+                detail(format_args!("thread {} is starved for {delay:?}", self.id));
+                world.count("threads starved", 1);
+                delay
+            }
+            _ => world.dice.delay(USUAL_WAKING),
+        };
+        world.sleep(delay).await;
+        self.activity.turns.update(|turns| turns + 1);
+    }
+}
