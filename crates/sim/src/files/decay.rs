@@ -16,7 +16,7 @@ use libc::{S_IFDIR, S_IFREG};
 
 use super::call::{Answer, Call, Data, Name};
 use super::repair::{Vandal, repair, rot, scribble, use_everything};
-use super::{Shape, Simulation, Volume};
+use super::{Shape, Simulation, Upper, Volume};
 use crate::world::{note, world};
 
 const WORKERS: usize = 3;
@@ -24,7 +24,8 @@ const ROUNDS: usize = 6;
 const NAMES: u64 = 40;
 
 pub async fn simulate() {
-    let simulation = Simulation::prepare(Shape { volume: Volume::ROOMY, ..Shape::draw() }).await;
+    let simulation =
+        Simulation::prepare(Upper::StandIn, Shape { volume: Volume::ROOMY, ..Shape::draw() }).await;
     simulation.is_damaged.set(true);
     simulation.boot().await;
     let empty = simulation.usage().await;

@@ -38,6 +38,21 @@ struct Position {
     programs: Vec<(usize, Progress)>,
 }
 
+impl Position {
+    /// Also says whether the step is harmless: it changes nothing and no later step depends on when
+    /// it was taken, so no order is lost by taking it at once.
+    fn after(&self, event: &Event) -> Option<(Self, bool)> {
+        let mut after = self.clone();
+        let (done, progress) = &mut after.programs[event.program];
+        let turn = after.system.take_step(event, progress)?;
+        if turn == Turn::Ends {
+            (*done, *progress) = (*done + 1, Progress::default());
+        }
+        let is_harmless = turn != Turn::GoesOn && after.system == self.system;
+        Some((after, is_harmless))
+    }
+}
+
 pub fn judge(history: &[Event]) -> Result<(), Verdict<'_>> {
     let count = history.iter().map(|event| event.program + 1).max().unwrap_or(0);
     let calls_of = |program| history.iter().filter(|event| event.program == program).collect();
@@ -51,18 +66,13 @@ pub fn judge(history: &[Event]) -> Result<(), Verdict<'_>> {
         next.sort_by_key(|event| std::cmp::Reverse(event.during.end));
         let Some(&due) = next.last() else { return Ok(()) };
         culprit = culprit.filter(|it| it.during.end >= due.during.end).or(Some(due));
-        for event in next.into_iter().filter(|event| event.during.start <= due.during.end) {
-            let mut after = position.clone();
-            let (done, progress) = &mut after.programs[event.program];
-            match after.system.take_step(event, progress) {
-                Turn::Impossible => continue,
-                Turn::GoesOn => {}
-                Turn::Ends => (*done, *progress) = (*done + 1, Progress::default()),
-            }
-            if seen.insert(FxBuildHasher.hash_one(&after)) {
-                waiting.push(after);
-            }
+        next.retain(|event| event.during.start <= due.during.end);
+        let mut moves: Vec<_> = next.iter().filter_map(|event| position.after(event)).collect();
+        if let Some(harmless) = moves.iter().position(|(_, is_harmless)| *is_harmless) {
+            moves = vec![moves.swap_remove(harmless)];
         }
+        let positions = moves.into_iter().map(|(after, _)| after);
+        waiting.extend(positions.filter(|after| seen.insert(FxBuildHasher.hash_one(after))));
     }
     let culprit = culprit.expect("a history with no calls is explained");
     let mut story: Vec<_> =

@@ -18,13 +18,13 @@ const READ: u32 = 4;
 const WRITE: u32 = 2;
 const SEARCH: u32 = 1;
 
-#[derive(Clone, Hash)]
+#[derive(Clone, Hash, PartialEq, Eq)]
 pub struct System {
     inodes: Vec<Rc<Inode>>,
     programs: Vec<Program>,
 }
 
-#[derive(Clone, Default, Hash)]
+#[derive(Clone, Default, Hash, PartialEq, Eq)]
 struct Inode {
     /// Known once a `stat` has shown it.
     number: Option<u64>,
@@ -40,7 +40,7 @@ struct Inode {
     truncates: u32,
 }
 
-#[derive(Clone, Copy, Default, Hash)]
+#[derive(Clone, Copy, Default, Hash, PartialEq, Eq)]
 struct Program {
     working_directory: usize,
     file: usize,
@@ -61,9 +61,10 @@ pub struct Progress {
     unexplained: BTreeSet<String>,
 }
 
+#[derive(PartialEq, Eq)]
 pub enum Turn {
-    /// The recorded answer rules out that the step was taken now.
-    Impossible,
+    /// A check has passed that the call never failed.
+    Passes,
     GoesOn,
     Ends,
 }
@@ -146,8 +147,8 @@ impl System {
         Self { inodes: vec![Rc::new(root)], programs: vec![Program::default(); programs] }
     }
 
-    /// Takes the next step of `event`'s call.
-    pub fn take_step(&mut self, event: &Event, progress: &mut Progress) -> Turn {
+    /// Takes the next step of `event`'s call. `None` if its answer rules out that this was done now.
+    pub fn take_step(&mut self, event: &Event, progress: &mut Progress) -> Option<Turn> {
         let ((paths, rest), program) = (plan(&event.call), self.programs[event.program]);
         let mut steps = Vec::new();
         for (index, &(path, is_found_first)) in paths.iter().enumerate() {
@@ -165,20 +166,25 @@ impl System {
         let names = [0, 1].map(|index| paths.get(index).map_or("", |(path, _)| last_name(path)));
         let step = steps[progress.steps];
         let mut refusals = self.refusals(step, event, progress, names);
+        let may_fail_here = refusals.iter().any(|&(_, error)| event.answer == Err(error));
         refusals.retain(|(applies, _)| *applies);
         let is_last = progress.steps + 1 == steps.len();
         match &event.answer {
-            Err(error) if refusals.contains(&(true, *error)) => return Turn::Ends,
-            Err(EFAULT) if self.may_fault(program, &event.call) => return Turn::Ends,
-            Err(_) if is_last => return Turn::Impossible,
-            _ if !refusals.is_empty() => return Turn::Impossible,
+            Err(error) if refusals.contains(&(true, *error)) => return Some(Turn::Ends),
+            Err(EFAULT) if self.may_fault(program, &event.call) => return Some(Turn::Ends),
+            Err(_) if is_last => return None,
+            _ if !refusals.is_empty() => return None,
             _ => {}
         }
         if !self.apply(step, event, progress, names) {
-            return Turn::Impossible;
+            return None;
         }
         progress.steps += usize::from(!is_last);
-        if is_last && progress.unexplained.is_empty() { Turn::Ends } else { Turn::GoesOn }
+        Some(match step {
+            Step::Search(_) | Step::Permit(_) if !may_fail_here => Turn::Passes,
+            _ if is_last && progress.unexplained.is_empty() => Turn::Ends,
+            _ => Turn::GoesOn,
+        })
     }
 
     fn may_fault(&self, program: Program, call: &Call) -> bool {
