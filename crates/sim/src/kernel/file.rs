@@ -23,6 +23,8 @@ use super::walk::{Path, Place, Trust, with_one_retry};
 use super::{Result, Thread};
 use crate::world::world;
 
+/// With this capability, it is the `OPEN` that empties a file.
+const ATOMIC_TRUNCATE: u64 = 1 << 3;
 const WRITE_HAS_OWNER: u32 = 1 << 1;
 const LARGEST_TRANSFER: usize = abi::LARGEST_WRITE_BYTES;
 
@@ -151,16 +153,20 @@ impl Thread {
         self.check_access(&inode, wanted).await?;
         self.may_be_preempted().await;
         let opcode = if inode.is_directory() { opcode::OPENDIR } else { opcode::OPEN };
-        let request = OpenIn { flags: (flags & !libc::O_CREAT) as u32, open_flags: 0 };
+        let is_atomic = self.kernel.connection.has_agreed(ATOMIC_TRUNCATE);
+        let flags = flags & !libc::O_CREAT & if is_atomic { !0 } else { !libc::O_TRUNC };
+        let request = OpenIn { flags: flags as u32, open_flags: 0 };
         let reply = parse(&self.ask(opcode, inode.node, &[request.as_bytes()]).await?);
         let file = File::new(Rc::clone(&inode), dentry, flags, reply);
-        if empties {
+        if empties && is_atomic {
             inode.note_change();
             inode.set_size(0);
             inode.mark_stale(part::SIZE | part::TIMES);
         }
         self.settle_pages(&file).await;
-        if empties {
+        if empties && !is_atomic {
+            self.truncate(&inode, 0, None).await?;
+        } else if empties {
             // The kernel goes on to truncate as it would any file, but tells the daemon nothing.
             self.ask_for_capabilities(&inode).await;
             let _locked = self.lock(&inode).await;
@@ -171,7 +177,7 @@ impl Thread {
     }
 
     async fn settle_pages(&self, file: &File) {
-        if file.flags & libc::O_TRUNC != 0 {
+        if file.flags & libc::O_TRUNC != 0 && self.kernel.connection.has_agreed(ATOMIC_TRUNCATE) {
             self.cut_pages(&file.inode, 0..u64::MAX).await;
         } else if file.kind & opened::KEEP_CACHE == 0 {
             self.invalidate_pages(&file.inode, 0..u64::MAX).await;

@@ -33,6 +33,8 @@ pub mod part {
 pub struct Inode {
     pub kernel: Weak<Kernel>,
     pub node: u64,
+    /// How many replies have named it, which the daemon is told when it leaves.
+    lookups: Cell<u64>,
     pub lock: Lock,
     pub stat: Cell<Stat>,
     valid_until: Cell<Instant>,
@@ -115,7 +117,7 @@ impl Drop for Inode {
         if let Some(kernel) = self.kernel.upgrade().filter(|_| crate::world::is_running()) {
             kernel.inodes.borrow_mut().remove(&self.node);
             kernel.evictions.update(|count| count + u64::from(self.stat.get().links > 0));
-            kernel.forget(self.node);
+            kernel.forget(self.node, self.lookups.get());
         }
     }
 }
@@ -129,14 +131,15 @@ impl Kernel {
         self.inodes.borrow().get(&node).and_then(Weak::upgrade).ok_or(Errno::ENOENT)
     }
 
-    pub(super) fn forget(&self, node: u64) {
-        self.connection.send(None, (opcode::FORGET, node), &[1_u64.as_bytes()], None);
+    pub(super) fn forget(&self, node: u64, lookups: u64) {
+        self.connection.send(None, (opcode::FORGET, node), &[lookups.as_bytes()], None);
     }
 
     pub(super) fn new_inode(self: &Rc<Self>, node: u64, stat: Stat) -> Rc<Inode> {
         let inode = Rc::new(Inode {
             kernel: Rc::downgrade(self),
             node,
+            lookups: Cell::new(1),
             lock: Lock::default(),
             stat: Cell::new(stat),
             valid_until: Cell::default(),
@@ -167,6 +170,7 @@ impl Thread {
         let kernel = &self.kernel;
         let valid_until = kernel.expiry(entry.attributes_seconds, entry.attributes_nanoseconds);
         if let Ok(inode) = kernel.find_inode(entry.node) {
+            inode.lookups.update(|count| count + 1);
             self.install(&inode, entry.stat, valid_until, asked).await;
             return inode;
         }

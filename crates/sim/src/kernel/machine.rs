@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
-use glockworks_fs::interface::PAGE_BYTES;
+use glockworks_fs::access::Protection;
+use glockworks_fs::interface::{InodeId, PAGE_BYTES};
 use glockworks_mount::abi;
 use glockworks_mount::machine::{Blocking, Job, Machine, OwnFile, Requests, Worker};
 use glockworks_runtime::Instant;
@@ -214,6 +215,14 @@ impl OwnFile for Opened {
     fn cached_size(&self) -> Blocking<'_, io::Result<u64>> {
         let inode = Rc::clone(&self.inode);
         Box::pin(self.thread.enter(async move |_| Ok(inode.size())))
+    }
+
+    fn cached_protection(&self) -> Blocking<'_, io::Result<Protection>> {
+        let inode = Rc::clone(&self.inode);
+        Box::pin(self.thread.enter(async move |_| {
+            let abi::Stat { inode, mode, user, group, .. } = inode.stat.get();
+            Ok(Protection { inode: InodeId(inode), mode, user, group })
+        }))
     }
 
     fn touch_pages(&self, pages: Range<u64>) -> Blocking<'_, io::Result<()>> {

@@ -55,6 +55,34 @@ pub enum Call {
     Sync,
 }
 
+impl Call {
+    /// As `/proc` shows it. Of a call that is several, this is the first.
+    fn number(&self) -> i64 {
+        match self {
+            Self::ChangeDirectory(_) => libc::SYS_chdir,
+            Self::Stat(_) | Self::StatFile => libc::SYS_statx,
+            Self::List(_) | Self::Open(..) | Self::OpenAndClose(..) => libc::SYS_openat,
+            Self::MakeDirectory(..) => libc::SYS_mkdirat,
+            Self::Link(..) => libc::SYS_linkat,
+            Self::Unlink(_) | Self::RemoveDirectory(_) => libc::SYS_unlinkat,
+            Self::Rename(..) => libc::SYS_renameat2,
+            Self::SetMode(..) => libc::SYS_fchmodat,
+            Self::SetOwner(..) => libc::SYS_fchownat,
+            Self::SetTimes(..) => libc::SYS_utimensat,
+            Self::TruncatePath(..) => libc::SYS_truncate,
+            Self::Close => libc::SYS_close,
+            Self::Map => libc::SYS_mmap,
+            Self::SeekEnd => libc::SYS_lseek,
+            Self::Read(_) => libc::SYS_pread64,
+            Self::Write(..) => libc::SYS_pwrite64,
+            Self::Load(_) | Self::Store(..) => -1,
+            Self::Truncate(_) => libc::SYS_ftruncate,
+            Self::Allocate(..) => libc::SYS_fallocate,
+            Self::Sync => libc::SYS_fsync,
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Answer {
     Done,
@@ -103,6 +131,7 @@ impl Program {
         let state = Rc::clone(&self.0);
         let make = async move |thread: &Thread| {
             detail(format_args!("thread {} calls {call:?}", thread.id));
+            thread.activity.system_call.set(call.number());
             let answer = state.perform(thread, &call).await;
             detail(format_args!("thread {} ends {call:?}: {answer:?}", thread.id));
             answer

@@ -57,6 +57,8 @@ pub struct Activity {
     pub user: u32,
     temper: Temper,
     born: Instant,
+    /// The number of the system call that it is in. A page fault has none, which is -1.
+    pub system_call: Cell<i64>,
     state: Cell<State>,
     waker: Cell<Option<Waker>>,
     computed: Cell<Duration>,
@@ -66,9 +68,10 @@ pub struct Activity {
 
 impl Activity {
     pub fn new(user: u32, temper: Temper, born: Instant) -> Rc<Self> {
-        let (waker, computed, sleeps) = Default::default();
+        let (waker, computed, sleeps, system_call) = Default::default();
         let (state, turns) = (Cell::new(State::Runnable), Cell::new(1));
-        let activity = Self { user, temper, born, state, waker, computed, turns, sleeps };
+        let activity =
+            Self { user, temper, born, system_call, state, waker, computed, turns, sleeps };
         activity.leave_kernel();
         Rc::new(activity)
     }
@@ -80,6 +83,7 @@ impl Activity {
     }
 
     pub fn leave_kernel(&self) {
+        self.system_call.set(libc::SYS_clock_nanosleep);
         if self.temper.computes {
             self.state.set(State::Computing { since: world().now() });
         } else {
@@ -121,6 +125,10 @@ impl Activity {
                 self.sleeps.get(),
             ),
             "schedstat" => format!("{} 0 {}\n", time.as_nanos(), self.turns.get()),
+            "syscall" if letter == 'R' => "running\n".into(),
+            "syscall" => {
+                format!("{} 0x0 0x0 0x0 0x0 0x0 0x0 0x7000 0x4000\n", self.system_call.get())
+            }
             "wchan" => place.into(),
             _ => panic!("the model of /proc has no file {file}; add it"),
         }

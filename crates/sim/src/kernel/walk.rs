@@ -107,7 +107,7 @@ impl Thread {
                     self.start_timeout(&dentry, &entry);
                     return Some(dentry);
                 }
-                Ok(entry) if entry.node != 0 => kernel.forget(entry.node),
+                Ok(entry) if entry.node != 0 => kernel.forget(entry.node, 1),
                 _ => {}
             }
         }
