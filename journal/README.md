@@ -13,6 +13,7 @@ One entry for each decision that mattered: the problem, what was tried, and what
 - [Who writes the view](who-writes-the-view.md), and [when etcd forgets](when-etcd-forgets.md)
 - [Leases from the disk](leases-from-the-disk.md)
 - [Detecting failures without fencing the healthy](detecting-failures.md), and [shortening the stall](shortening-the-stall.md)
+- [A link's health is its progress](health-is-progress.md), and [errors that outlasted their cause](errors-that-outlasted-their-cause.md)
 - [A thousand nodes](a-thousand-nodes.md): what was measured, what only simulated, and what gives out first
 - [Running a cluster on one machine](running-a-cluster-on-one-machine.md)
 

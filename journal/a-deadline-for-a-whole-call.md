@@ -64,4 +64,4 @@ or `write` gets a deadline for each piece or few pieces. A path that goes throug
 
 The supervisor had the same flaw (`overlapping`, seed 2117848746, at f6364fd). It held calls for 20 s from the end of the lease, and a page fault that was 11 s old by then
 took 31.2 s. It now reads the oldest call's age from the daemon's board. That run also showed a node, fenced for a hang, staying out for 19 s after the hang was over: it waits for its
-recalls, and those seem to wait for calls that the supervisor holds. The supervisor's limit ends that. It is not mended.
+recalls, and those seem to wait for calls that the supervisor holds. That is now [mended](errors-that-outlasted-their-cause.md).

@@ -138,3 +138,15 @@ seconds; and when faults overlap, a daemon that ends by itself without a panic g
 
 `format/tests/format/making.rs` checked that a superblock of format 2 is refused as newer. Format 2 now exists
 ([a witness for each group](a-witness-for-each-group.md)), so the same check uses 3. Not yet checked by a second reader.
+
+## With the grading of links
+
+None of these has had a second reader yet.
+
+| The change | Why | As strict? |
+|---|---|---|
+| The raw greetings in `crates/net/tests` are followed by padding | The handshake now has it. Without it they would not reach the frames that they test. | Yes. No assertion changed. |
+| The simulator draws bad links and garbage, and its handshakes and disk requests have sizes | New faults | Stricter, but every seed deals other cards. |
+| `Links::set_lag` is replaced by `Links::spoil`, in `long_scans.rs` too; a simulated connection's `queued_bytes` is zero | One way to flaw a link. Nothing read that count before. | Yes. The same delay on the same routes. |
+| The lock tests unwrap the result of `Client::handle` | Its assertion about a grant during a demote became an error. | Stricter: a grant that lowers the mode fails too. |
+| The audit's `hang-daemon` must be fenced at most once, and be over within 5 s; `audit short` has two bad links | A node stayed out for 19 s, and the audit allowed a minute. | Stricter. |

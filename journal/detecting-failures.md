@@ -74,7 +74,8 @@ renewal was answered, though too late to give it a lease. Healthy nodes got 438 
 Timing the renewals or the pulses was rejected by reasoning: a busy disk, a starved node and an overloaded master all look the same that way, and
 moving an overloaded master's shards overloads the next. The kernel's own measure of a connection's round trip has none of those in it. So a node reports
 the masters that are 0.4 s away or more. If it says so of most masters for 3 s, and at most a third of the nodes do, it is fenced and kept out. If most nodes
-say so of one master, that master stands by. Lost packets do not show in this measure, and are still not acted on.
+say so of one master, that master stands by. Lost packets did not show in this measure. That rule has since been replaced: see
+[health-is-progress.md](health-is-progress.md).
 
 ## Known limits
 

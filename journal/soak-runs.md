@@ -42,7 +42,7 @@ Both are seed 1050396809 (`any --nodes 96`, `defer`), which failed all three tim
 | 54da856, 96 nodes, `bounce`: 1063097095, 3641048469 | **Promise 3.** Calls that began before a long outage took up to 32.4 s | 3b7c697; both then passed |
 | cc8efb1: 2369480204 | **Promise 3.** Three waiters for an `fcntl` lock that nobody held, already queued when all masters died, waited 36.7 s | 9c45da1; it then passed twice |
 | cc8efb1: the same, and 340983294, 3828704852, 3603477087, 1329663417, 672601009, 4174013781, 4053783918, 2112832196, 1157129760. 045c768: 2769725528 | A truncate that waited through a failure gave `EBUSY`, on a healthy node too. It gave up its notice after 2.5 s. The earlier audit excused this | 9c45da1, 33ace5d. Seven of the seeds were run again and passed, and no later run had it |
-| f6364fd: 2117848746 | **Promise 3.** A page fault took 31.2 s on a node that hung and was fenced: the supervisor's 20 s ignored the 11 that it had waited. The node also stayed out for 19 s after it woke | 9548d18; it then passed. The 19 s are not fixed |
+| f6364fd: 2117848746 | **Promise 3.** A page fault took 31.2 s on a node that hung and was fenced: the supervisor's 20 s ignored the 11 that it had waited. The node also stayed out for 19 s after it woke | 9548d18; it then passed. The 19 s were [mended later](errors-that-outlasted-their-cause.md) |
 | cc8efb1: 1050396809 | A healthy node was fenced for keeping a host lock, while another was cut off from the store | 9d15bf5, by reading. The seed fenced nobody wrongly with that fix, but nor did it on 7c17cbc without it |
 
 **What this does not show.** The only hour with 500 faults, on cc8efb1, was not clean. 7c17cbc had 703 faults, but in 22 minutes on seven machines; 9d15bf5,

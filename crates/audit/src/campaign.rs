@@ -8,6 +8,7 @@ use std::thread;
 use anyhow::{Context, Result};
 use rand::seq::IndexedRandom;
 
+use crate::faults::Kind;
 use crate::judge::judge;
 use crate::record::{Record, files_in};
 use crate::run::Plan;
@@ -111,13 +112,15 @@ impl Campaign {
     /// The fixed set of `make test`. A small machine runs it with fewer nodes, one run at a time.
     pub fn short(&self) -> Result<Tally> {
         let (clusters, nodes) =
-            if thread::available_parallelism()?.get() >= 8 { (3, 4) } else { (1, 3) };
+            if thread::available_parallelism()?.get() >= 8 { (4, 4) } else { (1, 3) };
         let named = |name| scenario::named(name).map_err(anyhow::Error::msg);
         let mut plans = Vec::new();
         for (seed, hot_policy) in (1..).zip(HOT_POLICIES) {
             plans.push(self.plan(Scenario { nodes, ..named("short")? }, seed, hot_policy));
         }
         plans.push(self.plan(Scenario { seconds: 15, ..named("lock-faults")? }, 3, "defer"));
+        let faults = vec![Kind::SmallMtuNode, Kind::LossyNode];
+        plans.push(self.plan(Scenario { nodes: 3, faults, ..named("bad-links")? }, 4, "defer"));
         let mut plans = plans.into_iter();
         self.run_all(clusters, || plans.next())
     }

@@ -68,6 +68,21 @@ const CUTS: [Kind; 12] = [
     CutMasterFromNodes,
     CutEtcdMember,
 ];
+const BAD_LINKS: [Kind; 13] = [
+    DelayNode,
+    LongDelayNode,
+    LossyNode,
+    SmallMtuNode,
+    DelayMaster,
+    LongDelayMaster,
+    LossyMaster,
+    SmallMtuMaster,
+    SpoilNodeToMaster,
+    SpoilNodeToStore,
+    SpoilNodeToNodes,
+    ResetConnections,
+    SendGarbage,
+];
 const OUTAGES: [Kind; 3] = [StoreOutage, EtcdOutage, MastersOutage];
 const LONG_OUTAGES: [Kind; 4] = [LongCutNode, LongStoreOutage, LongEtcdOutage, LongMastersOutage];
 const DISKS: [Kind; 6] = [OldEtcdMember, EmptyEtcdMember, OldEtcd, EmptyEtcd, OldStore, EmptyStore];
@@ -85,7 +100,8 @@ pub fn all() -> Vec<Scenario> {
     };
     let locks =
         |per_second, least_per_second, held| Some(LockLoad { per_second, least_per_second, held });
-    let brief = [&KILLS[..], &PAUSES, &CUTS, &OUTAGES, &[JumpClock, SaturateCpus]].concat();
+    let brief =
+        [&KILLS[..], &PAUSES, &CUTS, &BAD_LINKS, &OUTAGES, &[JumpClock, SaturateCpus]].concat();
     vec![
         Scenario { seconds: 20, ..farm("calm", "The main job and the probes, with no fault", &[]) },
         farm(
@@ -96,6 +112,11 @@ pub fn all() -> Vec<Scenario> {
         farm("kills", "Processes and machines are killed and restarted", &KILLS),
         farm("pauses", "Processes and machines freeze, briefly and past the lease", &PAUSES),
         farm("cuts", "Links are cut fully, one way and partly", &CUTS),
+        farm(
+            "bad-links",
+            "Links delay, lose or reset packets, or drop large ones; strangers use the ports",
+            &[&BAD_LINKS[..], &[SquatOnStore]].concat(),
+        ),
         farm(
             "outages",
             "A whole service is away, sometimes for longer than a call may take",

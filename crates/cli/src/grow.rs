@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use glockworks_cluster::{Kind, LockId, Member, Mode, Request, Wait};
 use glockworks_disk::StoreClient;
 use glockworks_format::{Geometry, read_geometry};
-use glockworks_runtime::{block_on, now, timeout};
+use glockworks_runtime::{block_on, now, sleep, timeout};
 use indicatif::HumanBytes;
 
 use crate::config::{Config, ConfigArgument, Store};
@@ -72,8 +72,8 @@ async fn grow_volume(config: &Config, wiring: &Wiring) -> Result<(Geometry, Geom
     // An agent finds a member's machine by its name.
     let name = if config.relies_on_agent() { nix::unistd::gethostname()? } else { "grow".into() };
     let (environment, settings) = wiring.membership(&name.to_string_lossy()).await?;
-    let joining = timeout(PATIENCE, Member::join(&environment, settings)).await;
-    let member = joining.context("cannot join the cluster; see `glockworks status`")??;
+    let joining = Member::join_unless(&environment, settings, sleep(PATIENCE)).await;
+    let member = joining.context("cannot join the cluster; see `glockworks status`")?;
     let grown = async {
         let request = Request::new(Mode::Exclusive, Wait::Until(now() + PATIENCE));
         let _holder = member.acquire(GROWING, request).await?;

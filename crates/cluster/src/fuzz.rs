@@ -91,7 +91,13 @@ async fn pester(fuzzer: &mut Fuzzer, network: &dyn Network, store: &MemoryStore)
         let candidate = fuzzer.invent();
         connection.sender.send(&match fuzzer.one_in(8) {
             true => fuzzer.invent(),
-            false => Opening::Member { to: master, member, candidate, view: view.mark() },
+            false => Opening::Member {
+                to: master,
+                member,
+                candidate,
+                view: view.mark(),
+                is_on_trial: fuzzer.one_in(4),
+            },
         });
         members.push(connection);
         for _ in 0..50 {

@@ -18,6 +18,7 @@ mod deadline;
 mod fencing;
 #[cfg(test)]
 mod fuzz;
+mod gauge;
 mod ledger;
 mod master;
 mod member;

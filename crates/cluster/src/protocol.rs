@@ -4,11 +4,18 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use glockworks_lock::{Incarnation, MasterId};
+use glockworks_net::MAX_FRAME_BYTES;
 use serde::{Deserialize, Serialize};
 
+use crate::gauge::Grade;
 use crate::observer::Question;
 use crate::view::{Candidate, Mark, Update};
 use crate::{Order, View};
+
+/// Of a call or its reply. It leaves room in a frame for the headers.
+pub const MAX_BODY_BYTES: usize = MAX_FRAME_BYTES - 128;
+/// Far more than a view holds, since each needs a shard to be of any use.
+const MOST_MASTERS: usize = 1024;
 
 /// The first message to a master.
 #[derive(Debug, Serialize, Deserialize)]
@@ -18,11 +25,11 @@ pub enum Opening {
         member: Incarnation,
         candidate: Candidate,
         view: Mark,
+        /// The link must prove itself, since it was in trouble before.
+        is_on_trial: bool,
     },
     /// Answered with one `MasterReport`.
-    Inspect {
-        lock_limit: usize,
-    },
+    Inspect { lock_limit: usize },
     /// Answered with the host of each of these inodes that has one in this master's shards.
     Hosts(Vec<u64>),
     /// Answered with `()`.
@@ -41,13 +48,15 @@ pub enum ToMaster {
         to: Incarnation,
         frame: CallFrame,
     },
+    /// Gives the link something to carry. One with padding is answered with as much.
+    Probe(Bytes),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum ToMember {
     Lock(glockworks_lock::ToClient),
-    /// Answers the opening and each pulse, with the epoch of the master's view.
-    Echo(u64),
+    /// Answers the opening and each pulse.
+    Echo(Echo),
     /// Always sent before anything that follows from it.
     View(Update),
     /// The store held this view at some time after the `Confirm` was sent.
@@ -67,6 +76,17 @@ pub enum ToMember {
     RelayBroken(Incarnation),
     /// Answers a wish to leave. The master has read all that came before it, and will remember it.
     Farewell,
+    Probe(Bytes),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Echo {
+    /// Of the master's view.
+    pub epoch: u64,
+    /// Of the link from the master to the member, whose losses only the master can count.
+    pub grade: Grade,
+    /// Another member's link to the disk is bad. Find out whether this one's is too.
+    pub wants_comparison: bool,
 }
 
 /// All that a member wants and has seen. It is repeated in full, so a lost one, or a new master,
@@ -80,8 +100,9 @@ pub struct Pulse {
     pub renewals: u64,
     pub disk_serial: u64,
     pub lost_masters: Vec<Loss>,
-    /// The masters whose links are lagging, and for how long they have been.
-    pub lags: Vec<(MasterId, Duration)>,
+    /// The links to masters that are not good, each by the worse of its two directions.
+    pub troubled_links: Vec<(MasterId, Grade)>,
+    pub disk_link: Grade,
     /// Dead members that it has fenced and replayed.
     pub recovered: Vec<Incarnation>,
     pub swept: bool,
@@ -92,14 +113,23 @@ pub struct Pulse {
 }
 
 impl Pulse {
-    pub fn lag_behind(&self, master: MasterId) -> Option<Duration> {
-        self.lags.iter().find(|&&(other, _)| other == master).map(|&(_, lasted)| lasted)
+    pub fn grade_of(&self, master: MasterId) -> Grade {
+        let found = self.troubled_links.iter().find(|&&(other, _)| other == master);
+        found.map_or(Grade::Good, |&(_, grade)| grade)
     }
 
-    /// Whether its links to most serving masters have lagged for this long.
-    pub fn lags_behind_most(&self, view: &View, lasting: Duration) -> bool {
-        let lagging = view.serving().filter(|&master| self.lag_behind(master) >= Some(lasting));
-        !self.lags.is_empty() && lagging.count() * 2 > view.serving().count()
+    /// Whether its links to most serving masters are in trouble or silent, which puts the fault at
+    /// its own end.
+    pub fn has_trouble_with_most(&self, view: &View) -> bool {
+        let is_lost = |master| self.lost_masters.iter().any(|loss| loss.master == master);
+        let troubled = view.serving().filter(|&it| self.grade_of(it) != Grade::Good || is_lost(it));
+        let is_all_well = self.troubled_links.is_empty() && self.lost_masters.is_empty();
+        !is_all_well && troubled.count() * 2 > view.serving().count()
+    }
+
+    /// False for what no member sends, and would be slow to judge.
+    pub fn is_well_formed(&self) -> bool {
+        self.lost_masters.len().max(self.troubled_links.len()) <= MOST_MASTERS
     }
 
     /// Whether a master should think again at once. What merely grows with time can wait for its
@@ -160,6 +190,21 @@ pub enum CallFrame {
     /// Tells a slow handler from a dead link.
     Ping,
     Pong,
+    /// Gives the link something to carry.
+    Probe,
+}
+
+impl CallFrame {
+    /// False for one that might not fit in a frame when it is passed on, and would then break the
+    /// connection of the member that it is for.
+    pub fn is_well_formed(&self) -> bool {
+        match self {
+            Self::Request { body, .. } | Self::Reply { body: Some(body), .. } => {
+                body.len() <= MAX_BODY_BYTES
+            }
+            Self::Reply { body: None, .. } | Self::Ping | Self::Pong | Self::Probe => true,
+        }
+    }
 }
 
 /// Whether the address's machine answered that no process is there: quick evidence of a death.

@@ -40,11 +40,19 @@ pub const NOTICE: Duration = milliseconds(2_000);
 pub const NODE_SILENCE: Duration = milliseconds(5_000);
 /// A member is fenced when it has renewed no lease for this long, while most others did.
 pub const DISK_SILENCE: Duration = milliseconds(6_000);
-/// A link whose round trips take this long is lagging.
-pub const LAG: Duration = milliseconds(400);
-/// After this long, a member that lags behind most masters is fenced, and a master that lags behind
-/// most members loses its shards.
-pub const LASTING_LAG: Duration = milliseconds(3_000);
+/// A link whose round trips take this long is slow. An acknowledgement that TCP holds back adds up
+/// to 40 ms to a healthy one.
+pub const LAG: Duration = milliseconds(100);
+/// A link is bad when it has been slow, or has kept losing packets or connections, for this long.
+/// By then the other links that have the same trouble are known to have it.
+pub const LASTING_TROUBLE: Duration = milliseconds(2_000);
+/// Links that were in trouble together recover at different times, and the last must not be blamed.
+/// So each counts as being in trouble for this much longer.
+pub const CONVALESCENCE: Duration = milliseconds(5_000);
+/// How often a link in trouble is probed.
+pub const PROBING: Duration = milliseconds(25);
+/// How long the other members get to test their links to the disk, when one's is bad.
+pub const COMPARISON: Duration = milliseconds(1_750);
 /// When many members are in the same trouble, the cause is probably not theirs, and the limits
 /// on silence are multiplied by this.
 pub const CROWD_PATIENCE: u32 = 3;

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::LocalBoxFuture;
+use glockworks_net::Reading;
 use serde::{Deserialize, Serialize};
 
 use crate::DiskError;
@@ -60,6 +61,19 @@ pub trait Disk {
 
     /// How long the disk has left the oldest open request unanswered. Zero when idle.
     fn silent_for(&self) -> Duration;
+
+    /// Whether the handle has failed for good, so that only a new one can reach the disk.
+    fn is_broken(&self) -> bool {
+        false
+    }
+
+    /// How well the network carries this handle's requests, if that can be known just now.
+    fn link_reading(&self) -> Option<Reading> {
+        None
+    }
+
+    /// Sends a small packet that does nothing, for [`Self::link_reading`] to count.
+    fn probe_link(&self) {}
 }
 
 pub(crate) fn check_range(

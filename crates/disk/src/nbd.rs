@@ -3,6 +3,7 @@
 use std::io;
 
 use bytes::{Buf, BufMut};
+use glockworks_net::FULL_SIZE_BYTES;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
@@ -12,7 +13,7 @@ pub const SECTOR_BYTES: usize = 512;
 /// The longest read or write that NBD clients may assume a server takes.
 pub const MAX_PAYLOAD_BYTES: u32 = 32 << 20;
 /// Far more than any option needs, and little for a stranger to make us allocate.
-const MAX_OPTION_BYTES: u32 = 8192;
+const MAX_OPTION_BYTES: u32 = FULL_SIZE_BYTES as u32;
 
 pub const GREETING: [u8; 16] = *b"NBDMAGICIHAVEOPT";
 pub const FIXED_NEWSTYLE: u16 = 1;
@@ -237,6 +238,14 @@ pub async fn read_option_reply(
     require(header.get_u64() == OPTION_REPLY_MAGIC, "not a reply to an NBD option")?;
     let _option = header.get_u32();
     Ok((header.get_u32(), read_negotiation_data(stream).await?))
+}
+
+/// Encodes either half of an attachment, padded so that it fails on a path that drops large packets.
+/// On such a path a client could renew its lease, and keep its locks, but never write back.
+pub fn padded(message: &impl Serialize) -> Vec<u8> {
+    let mut bytes = postcard::to_stdvec(message).expect("plain data can be encoded");
+    bytes.resize(FULL_SIZE_BYTES, 0);
+    bytes
 }
 
 async fn write_negotiation(

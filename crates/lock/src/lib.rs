@@ -27,8 +27,8 @@ mod mode;
 pub mod records;
 
 pub use client::{
-    Acquired, Client, ClientAction, ClientCounters, ClientSettings, GlockDump, LocalWaiterDump,
-    Told,
+    Acquired, Client, ClientAction, ClientCounters, ClientSettings, GlockDump, ImpossibleGrant,
+    LocalWaiterDump, Told,
 };
 pub use id::{
     Epoch, Incarnation, Kind, LockId, MasterId, RequestId, SHARD_COUNT, ShardId, Tenure, Ticket,

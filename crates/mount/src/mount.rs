@@ -93,6 +93,11 @@ impl Mount {
         self.service.upper_cache()
     }
 
+    /// Between two incarnations, fails calls in place of holding them for the next.
+    pub(crate) fn refuse_calls(&self) {
+        self.service.cache.link.refuse_calls();
+    }
+
     /// Serves one incarnation, until it is fenced, or `stop` ends, or somebody unmounts.
     pub async fn serve(
         &mut self,

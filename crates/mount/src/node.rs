@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use glockworks_cluster::{Environment, Member, MemberSettings, RecordLocks};
+use glockworks_cluster::{Environment, JoinError, Member, MemberSettings, RecordLocks};
 use glockworks_fs::interface::Error;
 use glockworks_fs::{Filesystem, StartError};
 use glockworks_runtime::{now, sleep};
@@ -46,11 +46,8 @@ pub async fn run(environment: &Environment, mut settings: NodeSettings) -> Resul
     mount.report_to(&environment.observer);
     let serve = async {
         loop {
-            let node = tokio::select! {
-                biased;
-                () = stop.clone() => return Ok(()),
-                node = Incarnation::begin(environment, &settings, &mount) => node?,
-            };
+            let node = Incarnation::begin(environment, &settings, &mount, stop.clone()).await?;
+            let Some(node) = node else { return Ok(()) };
             match mount.serve(node.filesystem.clone(), &node, stop.clone()).await? {
                 Ended::Stopped => return Ok(()),
                 Ended::Fenced => {
@@ -60,7 +57,7 @@ pub async fn run(environment: &Environment, mut settings: NodeSettings) -> Resul
                         tokio::select! {
                             biased;
                             () = stop.clone() => return Ok(()),
-                            () = outwait_stuck_recalls() => {}
+                            () = outwait_stuck_recalls(&mount) => {}
                         }
                     }
                 }
@@ -76,10 +73,13 @@ pub async fn run(environment: &Environment, mut settings: NodeSettings) -> Resul
 }
 
 /// They would hang the next incarnation too, and each time cost the others a fencing.
-async fn outwait_stuck_recalls() {
+async fn outwait_stuck_recalls(mount: &Mount) {
     let (stuck, mut complain_at) = (blocking::backlog(), now() + RETRY_PAUSE);
     while stuck() > 0 {
         if now() >= complain_at {
+            // A recall may by now be waiting only for a page or a directory that a call has locked,
+            // while that call waits for this node to join again.
+            mount.refuse_calls();
             tracing::error!(
                 calls = stuck(),
                 "staying out until the kernel answers; reboot if it lasts"
@@ -96,18 +96,33 @@ pub struct Incarnation {
 }
 
 impl Incarnation {
+    /// `None` if it was stopped first.
     async fn begin(
         environment: &Environment,
         settings: &NodeSettings,
         mount: &Mount,
-    ) -> Result<Self, MountError> {
+        stop: impl Future<Output = ()> + Clone,
+    ) -> Result<Option<Self>, MountError> {
         loop {
-            let member = Member::join(environment, settings.member.clone()).await?;
+            let joining = Member::join_unless(environment, settings.member.clone(), stop.clone());
+            let member = match joining.await {
+                Err(JoinError::Stopped) => return Ok(None),
+                joined => joined?,
+            };
             let start =
                 Filesystem::start(Rc::clone(&member), mount.upper_cache(), settings.filesystem);
-            let error = match start.await {
-                Ok(filesystem) => return Ok(Self { member, filesystem }),
-                Err(error) => error,
+            let started = tokio::select! {
+                biased;
+                started = start => Some(started),
+                () = stop.clone() => None,
+            };
+            let error = match started {
+                Some(Ok(filesystem)) => return Ok(Some(Self { member, filesystem })),
+                Some(Err(error)) => error,
+                None => {
+                    member.abandon().await;
+                    return Ok(None);
+                }
             };
             let may_pass = matches!(error, StartError::Failed(Error::Unavailable(_)));
             if !may_pass && member.end_reason().is_none() {

@@ -3,13 +3,12 @@
 use std::net::SocketAddr;
 use std::rc::Rc;
 use std::task::{Context, Poll};
-use std::time::Duration;
 
 use futures::future::{LocalBoxFuture, poll_fn};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::NetError;
+use crate::{NetError, Reading};
 
 /// No encoded message may be longer. Sending or receiving a longer one ends the connection.
 pub const MAX_FRAME_BYTES: usize = 4 << 20;
@@ -62,8 +61,8 @@ pub trait FrameSink {
     fn send(&self, encode: &mut dyn FnMut(&mut Vec<u8>));
     /// Bytes that were queued and have not yet left this process.
     fn queued_bytes(&self) -> usize;
-    /// What the network itself has lately taken, there and back, however busy the two processes are.
-    fn round_trip(&self) -> Option<Duration>;
+    /// How well the network carries what is sent, however busy the two processes are.
+    fn reading(&self) -> Option<Reading>;
     /// Ends both directions at once; what is queued may be lost. The local source fails next.
     fn close(&self);
 }
@@ -100,9 +99,9 @@ impl Sender {
         self.0.queued_bytes()
     }
 
-    /// See [`FrameSink::round_trip`].
-    pub fn round_trip(&self) -> Option<Duration> {
-        self.0.round_trip()
+    /// See [`FrameSink::reading`].
+    pub fn reading(&self) -> Option<Reading> {
+        self.0.reading()
     }
 
     /// Ends both directions at once. What is queued may be lost.

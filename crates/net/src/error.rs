@@ -27,6 +27,9 @@ pub enum NetError {
     WrongService(Service),
     #[error("a frame of {0} bytes is over the limit")]
     OversizedFrame(usize),
+    /// A bug of this process. Another connection would meet the same message again.
+    #[error("a message of {0} bytes is over the limit, and cannot be sent")]
+    Unsendable(usize),
     #[error("the peer sent a malformed message: {0}")]
     Malformed(#[from] postcard::Error),
     #[error("the peer has stopped reading, and too much is queued for it")]

@@ -6,9 +6,8 @@ use std::net::SocketAddr;
 use std::pin::Pin;
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker, ready};
-use std::time::Duration;
 
-use glockworks_runtime::Tasks;
+use glockworks_runtime::{Reading, Tasks};
 use tokio::io::{AsyncBufRead, AsyncWrite};
 
 use crate::{
@@ -119,7 +118,7 @@ impl FrameSink for Sink {
             buffer[start..][..LENGTH_BYTES].copy_from_slice(&(length as u32).to_be_bytes());
         });
         if length > MAX_FRAME_BYTES {
-            self.0.close(NetError::OversizedFrame(length));
+            self.0.close(NetError::Unsendable(length));
         } else if self.queued_bytes() > BACKLOG_LIMIT_BYTES {
             self.0.close(NetError::Backlogged);
         }
@@ -129,8 +128,8 @@ impl FrameSink for Sink {
         self.0.outbox.queued_bytes()
     }
 
-    fn round_trip(&self) -> Option<Duration> {
-        self.0.stream.borrow_mut().as_mut()?.socket().round_trip()
+    fn reading(&self) -> Option<Reading> {
+        self.0.stream.borrow_mut().as_mut()?.socket().meter().read()
     }
 
     fn close(&self) {

@@ -1,6 +1,11 @@
-//! The first bytes on a connection, by which each side makes sure that it has the right peer.
+//! The first bytes on a connection, by which each side makes sure that it has the right peer,
+//! and that the path between them carries packets of every size.
 
-use bytes::{Buf, BufMut};
+use std::pin::pin;
+use std::time::Duration;
+
+use bytes::{Buf, BufMut, Bytes};
+use glockworks_runtime::timeout;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::{NetError, Service, Stream};
@@ -11,6 +16,16 @@ pub const PROTOCOL_VERSION: u16 = 7;
 const MAGIC: [u8; 8] = *b"glockwrk";
 /// The layout never changes, so that any two versions can tell each other apart.
 const HELLO_BYTES: usize = 27;
+
+/// More than a jumbo frame, so that TCP sends this much in the largest packets that it uses.
+pub const FULL_SIZE_BYTES: usize = 16 << 10;
+const PADDING_PATIENCE: Duration = Duration::from_secs(2);
+
+/// A path whose MTU is smaller than its ends believe passes greetings and heartbeats, and then
+/// swallows the first long message for good. So no connection is trusted before it has carried this.
+pub fn full_size_padding() -> Bytes {
+    Bytes::from_static(&[0; FULL_SIZE_BYTES])
+}
 
 /// Both sides speak first, so both learn what is wrong and can log it.
 pub async fn exchange(
@@ -36,6 +51,19 @@ pub async fn exchange(
             Err(NetError::WrongCluster { ours: cluster_id, theirs })
         }
         (.., theirs) if theirs != service as u8 => Err(NetError::WrongService(service)),
-        _ => Ok(()),
+        _ => exchange_padding(stream).await,
     }
+}
+
+async fn exchange_padding(stream: &mut Stream) -> Result<(), NetError> {
+    let mut exchange = pin!(async {
+        stream.write_all(&full_size_padding()).await?;
+        stream.flush().await?;
+        stream.read_exact(&mut vec![0; FULL_SIZE_BYTES]).await
+    });
+    if let Ok(outcome) = timeout(PADDING_PATIENCE, &mut exchange).await {
+        return Ok(outcome.map(drop)?);
+    }
+    tracing::warn!("a peer's small packets arrive, but not its large ones; check the path's MTU");
+    Ok(exchange.await.map(drop)?)
 }

@@ -22,7 +22,8 @@ pub use connection::{
     Service,
 };
 pub use error::NetError;
-pub use hello::PROTOCOL_VERSION;
+pub use glockworks_runtime::Reading;
+pub use hello::{FULL_SIZE_BYTES, PROTOCOL_VERSION, full_size_padding};
 pub use outbox::Outbox;
 pub use stream::{SharedStream, Stream};
 pub use tcp::TcpNetwork;

@@ -41,6 +41,9 @@ async fn raw_hello(address: SocketAddr, version: u16) -> TcpStream {
     let hello = [b"glockwrk", &version.to_be_bytes()[..], &CLUSTER.to_be_bytes(), &[1]].concat();
     let mut socket = TcpStream::connect(address).await.unwrap();
     socket.write_all(&hello).await.unwrap();
+    if version == glockworks_net::PROTOCOL_VERSION {
+        socket.write_all(&glockworks_net::full_size_padding()).await.unwrap();
+    }
     socket
 }
 

@@ -13,6 +13,7 @@ const CLUSTER: u128 = 7;
 fn conversation(fuzzer: &mut Fuzzer) -> Vec<u8> {
     let version = PROTOCOL_VERSION.to_be_bytes();
     let mut bytes = [b"glockwrk", &version[..], &CLUSTER.to_be_bytes(), &[1]].concat();
+    bytes.extend(glockworks_net::full_size_padding());
     for _ in 0..fuzzer.few(8) {
         let length = fuzzer.few(10_000);
         let claimed = if fuzzer.one_in(4) { fuzzer.number(32) as u32 } else { length as u32 };

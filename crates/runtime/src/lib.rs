@@ -10,6 +10,7 @@
 mod allocator;
 mod courier;
 mod event_loop;
+mod meter;
 mod socket;
 mod tasks;
 mod time;
@@ -23,6 +24,7 @@ use futures::future::LocalBoxFuture;
 
 pub use allocator::Allocator;
 pub use event_loop::{BusyTime, Source, block_on, next_turn, try_block_on, wake_last};
+pub use meter::{Meter, Reading};
 pub use socket::Socket;
 pub use tasks::{Tasks, spawn, yield_now};
 pub use time::{Instant, TimedOut, now, sleep, sleep_until, timeout, timeout_at, wall_clock};

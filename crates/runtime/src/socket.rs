@@ -5,14 +5,13 @@ use std::os::fd::{AsRawFd, OwnedFd};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
 
 use rustix::net::{self, RecvFlags, SendFlags, Shutdown};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-use crate::Source;
 use crate::courier::Parcel;
 use crate::event_loop::is_crowded_turn;
+use crate::{Meter, Source};
 
 /// The kernel takes no more in one call.
 const MOST_SLICES: usize = 1024;
@@ -22,6 +21,7 @@ const PARCEL_BYTES_MAX: usize = 2048;
 /// It belongs to the loop that polled it last, so it can move between threads.
 pub struct Socket {
     source: Source<Arc<OwnedFd>>,
+    meter: Meter,
     parcel: Option<Arc<Parcel>>,
     /// How many bytes should have come before a reader is woken, and how many the kernel was told.
     low_water: usize,
@@ -30,10 +30,11 @@ pub struct Socket {
 
 impl Socket {
     pub fn new(socket: impl Into<OwnedFd>) -> io::Result<Self> {
-        let socket = socket.into();
+        let socket = Arc::new(socket.into());
         rustix::io::ioctl_fionbio(&socket, true)?;
         Ok(Self {
-            source: Source::new(Arc::new(socket)),
+            meter: Meter::new(&socket),
+            source: Source::new(socket),
             parcel: None,
             low_water: 1,
             kernels_low_water: 1,
@@ -55,18 +56,8 @@ impl Socket {
         self.low_water = bytes;
     }
 
-    /// The kernel's smoothed measure, if this is TCP. A busy process at either end adds nothing to it.
-    #[expect(unsafe_code, reason = "there is no safe wrapper for this option")]
-    pub fn round_trip(&self) -> Option<Duration> {
-        let socket = self.source.get_ref().as_raw_fd();
-        let mut size = size_of::<libc::tcp_info>() as libc::socklen_t;
-        // SAFETY: the structure is all integers, and the call writes no more than `size` bytes of it.
-        let (result, state) = unsafe {
-            let mut state: libc::tcp_info = std::mem::zeroed();
-            let value = (&raw mut state).cast();
-            (libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, value, &mut size), state)
-        };
-        (result == 0).then(|| Duration::from_micros(state.tcpi_rtt.into()))
+    pub fn meter(&self) -> &Meter {
+        &self.meter
     }
 
     /// If enough has come already, the kernel reports that at once.

@@ -13,15 +13,27 @@ pub struct Cut {
 }
 
 impl Cut {
-    /// Packets are dropped on arrival, so that their sender learns nothing.
     pub fn new(from: &[String], to: &[String]) -> Result<Self> {
+        Self::dropping(from, to, "")
+    }
+
+    pub fn of_share(from: &[String], to: &[String], percent: u32) -> Result<Self> {
+        Self::dropping(from, to, &format!("numgen random mod 100 < {percent}"))
+    }
+
+    pub fn of_large_packets(from: &[String], to: &[String], largest_bytes: u32) -> Result<Self> {
+        Self::dropping(from, to, &format!("meta length > {largest_bytes}"))
+    }
+
+    /// Packets are dropped on arrival, so that their sender learns nothing.
+    fn dropping(from: &[String], to: &[String], which: &str) -> Result<Self> {
         let number = CUTS.fetch_add(1, Ordering::Relaxed);
         let table = format!("audit_{}_{number}", std::process::id());
         let (from, to) = (from.join(", "), to.join(", "));
         nft(&format!(
             "add table ip {table}; \
              add chain ip {table} cut {{ type filter hook input priority 0; }}; \
-             add rule ip {table} cut ip saddr {{ {from} }} ip daddr {{ {to} }} drop"
+             add rule ip {table} cut ip saddr {{ {from} }} ip daddr {{ {to} }} {which} drop"
         ))?;
         Ok(Self { table })
     }

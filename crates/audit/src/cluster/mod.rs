@@ -1,6 +1,7 @@
 //! A local cluster, driven only through the `glockworks` command line and the files it documents.
 
 mod cgroup;
+mod delay;
 mod firewall;
 pub mod process;
 
@@ -14,6 +15,7 @@ use std::sync::atomic::AtomicU64;
 
 use anyhow::{Context, Result, bail};
 pub use cgroup::MemoryLimit;
+pub use delay::Delay;
 pub use firewall::Cut;
 use nix::mount::{MntFlags, umount2};
 use nix::sys::signal::Signal;

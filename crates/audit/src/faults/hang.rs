@@ -19,7 +19,8 @@ use crate::time::{Nanos, seconds, wait_until};
 const THREAD_NAME: &str = "notifier";
 
 impl Injection<'_> {
-    pub fn hang(&self, node: Node, length: Nanos) -> Result<()> {
+    pub fn hang(&mut self, node: Node, length: Nanos) -> Result<()> {
+        self.fault.costs_once = true;
         let daemon = Process::Node(node);
         // Another fault may have killed it.
         let Some(pid) = self.stage.cluster.pid(daemon) else { return Ok(()) };

@@ -13,6 +13,7 @@ use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 
+use super::links::Flaw;
 use super::{Draw, Kind, Stage};
 use crate::cluster::process::{self, names};
 use crate::cluster::{Cut, MASTERS, Process};
@@ -143,6 +144,24 @@ impl<'a> Injection<'a> {
             KillOnFullVolume => {
                 self.reach(NobodyElseFenced).fill_volume(number, Self::crash_while_full)
             }
+
+            DelayNode => self.strike(number).spoil_machine(node[0], Flaw::Delay),
+            LongDelayNode => self.strike(number).spoil_machine(node[0], Flaw::LongDelay),
+            LossyNode => self.strike(number).spoil_machine(node[0], Flaw::Loss),
+            SmallMtuNode => self.strike(number).spoil_machine(node[0], Flaw::SmallMtu),
+            DelayMaster => self.spoil_machine(master[0], Flaw::Delay),
+            LongDelayMaster => self.spoil_machine(master[0], Flaw::LongDelay),
+            LossyMaster => self.spoil_machine(master[0], Flaw::Loss),
+            SmallMtuMaster => self.spoil_machine(master[0], Flaw::SmallMtu),
+            SpoilNodeToMaster => self.spoil_between(node[0], &master),
+            SpoilNodeToStore => self.strike(number).spoil_between(node[0], &store),
+            SpoilNodeToNodes => self.spoil_between(node[0], &nodes),
+            ResetConnections => {
+                let process = [node, master, store][self.random.random_range(0..3)];
+                self.reset_connections(process[0])
+            }
+            SendGarbage => self.send_garbage(),
+            SquatOnStore => self.squat_on_store(),
         }
     }
 
@@ -165,7 +184,7 @@ impl<'a> Injection<'a> {
         self.stage.events.note(format!("{}: {text}", self.fault.kind));
     }
 
-    fn length(&mut self, milliseconds: Range<u64>) -> Nanos {
+    pub fn length(&mut self, milliseconds: Range<u64>) -> Nanos {
         self.random.random_range(milliseconds) * MILLISECOND
     }
 

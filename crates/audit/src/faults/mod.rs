@@ -5,6 +5,7 @@
 mod disks;
 mod hang;
 mod inject;
+mod links;
 mod upkeep;
 
 use std::thread;
@@ -81,6 +82,20 @@ pub enum Kind {
     BlinkEtcdMember,
     BlinkEverything,
     KillOnFullVolume,
+    DelayNode,
+    LongDelayNode,
+    LossyNode,
+    SmallMtuNode,
+    DelayMaster,
+    LongDelayMaster,
+    LossyMaster,
+    SmallMtuMaster,
+    SpoilNodeToMaster,
+    SpoilNodeToStore,
+    SpoilNodeToNodes,
+    ResetConnections,
+    SendGarbage,
+    SquatOnStore,
 }
 
 impl Kind {
@@ -106,6 +121,7 @@ impl Kind {
                 | GrowVolume
                 | GrowFullVolume
                 | KillOnFullVolume
+                | SquatOnStore
         )
     }
 }

@@ -53,6 +53,7 @@ pub fn judge(record: &Record, verdict: &mut Verdict) {
             verdict.remarks.push(text);
         }
     }
+    super::links::judge(record, calm, verdict);
     for fault in record.faults.iter().filter(|fault| fault.reach != Reach::Unnoticed) {
         verdict.remarks.push(describe_cost(record, fault, &long));
     }
@@ -89,7 +90,7 @@ fn spares(fault: &Fault, call: &Call) -> bool {
 }
 
 /// A wait for a file lock counts only while no other application holds that lock.
-fn waits(call: &Call, holds: &[Hold]) -> Vec<Span> {
+pub fn waits(call: &Call, holds: &[Hold]) -> Vec<Span> {
     match call.request {
         Request::Lock(_) if call.span.length() > SECOND / 10 => {
             let rivals = holds.iter().filter(|hold| hold.lock.request == call.request);

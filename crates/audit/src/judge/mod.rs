@@ -3,6 +3,7 @@
 mod calls;
 mod contention;
 mod durability;
+mod links;
 mod logs;
 mod modes;
 mod registers;

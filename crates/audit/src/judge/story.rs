@@ -75,6 +75,17 @@ impl Story {
         self.fault(Fault { active, recovered, reach, prevents_fencing: true, ..Fault::default() })
     }
 
+    pub fn bad_link(self, node: Node, from: f64, to: f64, recovered: f64) -> Self {
+        let (active, recovered) = (Span::new(time(from), time(to)), time(recovered));
+        self.fault(Fault {
+            active,
+            recovered,
+            victims: vec![node],
+            costs_once: true,
+            ..Fault::default()
+        })
+    }
+
     pub fn fill(self, from: f64, to: f64) -> Self {
         let (active, reach) = (Span::new(time(from), time(to)), Reach::NobodyElseFenced);
         self.fault(Fault {

@@ -46,6 +46,9 @@ pub struct Fault {
     /// Nobody can be fenced while this fault is active.
     pub prevents_fencing: bool,
     pub fills_volume: bool,
+    /// However long it lasts, it may cost the other nodes only one wait and one fencing.
+    #[serde(default)]
+    pub costs_once: bool,
 }
 
 /// A fence that was decided during a fault may land just after it.

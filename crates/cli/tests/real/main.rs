@@ -12,6 +12,7 @@ mod mishaps;
 mod monitoring;
 mod orders;
 mod permissions;
+mod rejoining;
 mod seeing;
 mod self_checks;
 mod starved;

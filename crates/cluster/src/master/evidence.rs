@@ -7,9 +7,11 @@ use std::time::Duration;
 use glockworks_lock::{Incarnation, MasterId};
 use glockworks_runtime::Instant;
 
+use crate::gauge::{Gauge, Grade};
 use crate::protocol::Pulse;
 use crate::timing::{
-    ABANDONED, CROWD_PATIENCE, DISK_SILENCE, JUDGEMENT, LATE, NODE_SILENCE, NOTICE, PROBATION,
+    ABANDONED, COMPARISON, CONVALESCENCE, CROWD_PATIENCE, DISK_SILENCE, JUDGEMENT, LATE,
+    NODE_SILENCE, NOTICE, PROBATION,
 };
 use crate::view::Candidate;
 use crate::{Cause, View};
@@ -18,6 +20,18 @@ use crate::{Cause, View};
 /// be on its way.
 const STEADY: Duration = Duration::from_secs(3);
 
+/// Which of a member's links are not good.
+#[derive(Clone, Copy)]
+pub enum Trouble {
+    ThisMaster,
+    MostMasters,
+    Disk,
+}
+
+impl Trouble {
+    const ALL: [Self; 3] = [Self::ThisMaster, Self::MostMasters, Self::Disk];
+}
+
 /// A member, or a process that would like to be one.
 #[derive(Default)]
 pub struct Witness {
@@ -25,6 +39,8 @@ pub struct Witness {
     pub pulse: Pulse,
     /// An operator wants it fenced.
     pub is_condemned: bool,
+    /// Grades the link from this master to it.
+    pub gauge: Gauge,
     linked: bool,
     /// It is live in the view, or awaits replay.
     is_member: bool,
@@ -35,6 +51,10 @@ pub struct Witness {
     silence: Duration,
     /// Likewise, and not at all while the disk answers nobody.
     disk_silence: Duration,
+    /// Since when its pulses have said that its link to the disk is bad.
+    disk_link_bad_since: Option<Instant>,
+    /// When it last had each kind of [`Trouble`].
+    troubled_at: [Option<Instant>; Trouble::ALL.len()],
     probing: bool,
     refused: bool,
     blamed: Option<(Cause, Instant)>,
@@ -47,6 +67,28 @@ impl Witness {
 
     pub fn has_disk(&self, now: Instant) -> bool {
         self.renewed_at.is_some_and(|renewed_at| now - renewed_at < LATE)
+    }
+
+    /// The grade of its link with `master`, which must be this one, by the worse direction.
+    pub fn link(&self, master: MasterId) -> Grade {
+        self.gauge.grade().max(self.pulse.grade_of(master))
+    }
+
+    pub fn has(&self, trouble: Trouble, me: MasterId, view: &View) -> bool {
+        match trouble {
+            Trouble::ThisMaster => self.link(me) != Grade::Good,
+            Trouble::MostMasters => self.pulse.has_trouble_with_most(view),
+            Trouble::Disk => self.pulse.disk_link != Grade::Good,
+        }
+    }
+
+    pub fn had_lately(&self, trouble: Trouble, now: Instant) -> bool {
+        self.troubled_at[trouble as usize].is_some_and(|at| now - at < CONVALESCENCE)
+    }
+
+    /// Whether its link to the disk has been bad for so long that the others have tested theirs.
+    pub fn has_a_bad_disk_link(&self, now: Instant) -> bool {
+        self.disk_link_bad_since.is_some_and(|since| now - since >= COMPARISON)
     }
 
     pub fn deserves_notice(&self) -> bool {
@@ -78,6 +120,8 @@ pub struct Evidence {
     /// The view's `disk_serial`, and when it last moved.
     sign_of_life: (u64, Instant),
     last_served_at: Option<Instant>,
+    /// A live member's link to the disk has just gone bad.
+    pub wants_comparison: bool,
 }
 
 impl Evidence {
@@ -88,6 +132,7 @@ impl Evidence {
             ticked_at: now,
             sign_of_life: (view.disk_serial, now),
             last_served_at: None,
+            wants_comparison: false,
         };
         evidence.follow(view, now);
         evidence
@@ -111,6 +156,10 @@ impl Evidence {
         witness.refused = false;
     }
 
+    pub fn gauge(&mut self, member: Incarnation) -> &mut Gauge {
+        &mut self.witnesses.entry(member).or_default().gauge
+    }
+
     pub fn unlinked(&mut self, member: Incarnation) {
         if let Some(witness) = self.witnesses.get_mut(&member) {
             witness.linked = false;
@@ -131,6 +180,8 @@ impl Evidence {
             witness.renewed_at = Some(now);
             witness.disk_silence = Duration::ZERO;
         }
+        let since = witness.disk_link_bad_since.unwrap_or(now);
+        witness.disk_link_bad_since = (pulse.disk_link == Grade::Bad).then_some(since);
         let before = std::mem::replace(&mut witness.pulse, pulse);
         witness.pulse.is_news_after(&before) || witness.is_heard(now) != was_heard
     }
@@ -189,10 +240,19 @@ impl Evidence {
             self.last_served_at = Some(now);
         }
         self.witnesses.retain(|_, witness| witness.linked || witness.is_member);
+        for witness in self.witnesses.values_mut() {
+            for trouble in Trouble::ALL {
+                if witness.has(trouble, self.me, view) {
+                    witness.troubled_at[trouble as usize] = Some(now);
+                }
+            }
+        }
         let live = || self.witnesses.iter().filter(|(id, _)| view.is_live(**id)).map(|(_, it)| it);
         let heard = live().filter(|witness| witness.is_heard(now)).count();
         let silent = live().filter(|witness| !witness.is_heard(now) && !witness.refused).count();
         let with_disk = self.heard(now).filter(|(_, witness)| witness.has_disk(now)).count();
+        self.wants_comparison =
+            live().any(|it| it.disk_link_bad_since.is_some_and(|since| now - since < COMPARISON));
         let patient = passed / CROWD_PATIENCE;
 
         // `None` wipes the slate. One who hears nobody is probably the one who is cut off, and a

@@ -6,14 +6,14 @@
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use glockworks_lock::{Incarnation, MasterId};
 use glockworks_runtime::Instant;
 
-use super::evidence::{Evidence, Witness};
+use super::evidence::{Evidence, Trouble, Witness};
+use crate::gauge::Grade;
 use crate::protocol::{Loss, Wish};
-use crate::timing::{BAD_LINK, FORGET_MASTER, LASTING_LAG, MASTER_SILENCE};
+use crate::timing::{BAD_LINK, FORGET_MASTER, MASTER_SILENCE};
 use crate::view::{Change, Draft};
 use crate::{Cause, MemberState, View};
 
@@ -84,21 +84,47 @@ impl Hearing<'_> {
         self.draft.view()
     }
 
-    /// How many live members have a slow link to this master.
-    fn lagging_members(&self) -> usize {
-        let lagging =
-            self.evidence.heard(self.now).filter(|(_, it)| it.pulse.lag_behind(self.me).is_some());
-        lagging.filter(|&(id, _)| self.view().is_live(id)).count()
+    fn live(&self) -> impl Iterator<Item = (Incarnation, &Witness)> {
+        self.evidence.all().filter(|&(id, _)| self.view().is_live(id))
     }
 
-    /// Whether the fault must be in this member's own link, since few others have it.
-    fn has_a_slow_link(&self, witness: &Witness, lasting: Duration) -> bool {
-        let heard = || self.evidence.heard(self.now).filter(|&(id, _)| self.view().is_live(id));
-        witness.pulse.lags_behind_most(self.view(), lasting)
-            && witness.pulse.lag_behind(self.me).is_some()
-            && witness.is_heard(self.now)
-            && self.lagging_members() * 3 <= heard().count()
-            && heard().count() >= 2
+    fn has_or_had(&self, witness: &Witness, trouble: Trouble) -> bool {
+        witness.has(trouble, self.me, self.view()) || witness.had_lately(trouble, self.now)
+    }
+
+    /// Whether the fault must be at this member's end: there are others to compare it with, and at
+    /// most a third of them are silent or share its trouble.
+    fn stands_out<'a>(
+        &self,
+        member: Incarnation,
+        trouble: Trouble,
+        among: impl Iterator<Item = (Incarnation, &'a Witness)>,
+    ) -> bool {
+        let (mut others, mut troubled) = (0, 0);
+        for (_, other) in among.filter(|&(id, _)| id != member) {
+            others += 1;
+            troubled += usize::from(self.has_or_had(other, trouble) || !other.is_heard(self.now));
+        }
+        others > 0 && troubled * 3 <= others
+    }
+
+    /// Its pulses may be stuck on that link, so it need not be heard.
+    fn has_a_bad_link(&self, member: Incarnation, witness: &Witness) -> bool {
+        witness.link(self.me) == Grade::Bad
+            && self.stands_out(member, Trouble::ThisMaster, self.live())
+    }
+
+    fn has_a_bad_disk_link(&self, member: Incarnation, witness: &Witness) -> bool {
+        witness.has_a_bad_disk_link(self.now) && self.stands_out(member, Trouble::Disk, self.live())
+    }
+
+    /// Whether it might only hold the others up until it was fenced. This goes by what members say
+    /// of most masters, so that a master whose own link is bad decides as the others do.
+    fn should_stay_out(&self, candidate: Incarnation, witness: &Witness) -> bool {
+        [Trouble::MostMasters, Trouble::Disk].into_iter().any(|trouble| {
+            witness.has(trouble, self.me, self.view())
+                && self.stands_out(candidate, trouble, self.evidence.heard(self.now))
+        })
     }
 
     fn judge_masters(&mut self, view: &View) {
@@ -118,12 +144,12 @@ impl Hearing<'_> {
                 let lost = voter.pulse.lost_masters.iter().filter(|it| view.is_serving(it.master));
                 loss.silence >= BAD_LINK && lost.count() * 2 <= serving
             });
-            let lagging = voters.iter().filter(|voter| {
-                voter.is_heard(self.now)
-                    && voter.pulse.lag_behind(master) >= Some(LASTING_LAG)
-                    && !voter.pulse.lags_behind_most(view, Duration::ZERO)
-            });
-            let bad_link = bad_link || lagging.count() * 2 > voters.len();
+            let bad_link = bad_link
+                || voters.iter().any(|voter| {
+                    voter.is_heard(self.now)
+                        && voter.pulse.grade_of(master) == Grade::Bad
+                        && !self.has_or_had(voter, Trouble::MostMasters)
+                });
             if !entry.serving {
                 if most_say(|loss| loss.silence >= FORGET_MASTER) {
                     self.draft.push(Change::RemoveMaster(master));
@@ -184,7 +210,13 @@ impl Hearing<'_> {
             return;
         }
         let in_touch = self.evidence.heard(now).filter(|&(id, _)| view.is_live(id)).count();
-        let is_quick = self.lagging_members() * 2 <= in_touch;
+        // A member that has trouble with the serving masters too would not have this one benched.
+        let grades = || {
+            let well_served = self.live().filter(|(_, it)| !it.pulse.has_trouble_with_most(view));
+            well_served.map(|(_, it)| it.link(self.me))
+        };
+        let is_quick = grades().all(|grade| grade != Grade::Bad)
+            && grades().filter(|&grade| grade != Grade::Good).count() * 2 <= in_touch;
         let ready =
             in_touch == view.members.len() && is_quick && !self.evidence.is_on_probation(now);
         if (ready && self.intent == Intent::Serve) || view.serving().next().is_none() {
@@ -203,8 +235,12 @@ impl Hearing<'_> {
             };
             let accused = entry.accusers.contains(&by);
             let others = entry.accusers.len() - usize::from(accused);
-            let slow_link = self.has_a_slow_link(witness, LASTING_LAG).then_some(Cause::SlowLink);
-            let change = match (witness.conviction(self.now).or(slow_link), witness.suspicion()) {
+            let slow_if = |is_bad: bool| is_bad.then_some(Cause::SlowLink);
+            let conviction = (witness.conviction(self.now))
+                .or_else(|| slow_if(self.has_a_bad_disk_link(member, witness)));
+            let suspicion =
+                witness.suspicion().or_else(|| slow_if(self.has_a_bad_link(member, witness)));
+            let change = match (conviction, suspicion) {
                 (Some(cause), _) => Change::MarkDead { member, cause },
                 (None, Some(cause)) if (others + 1) * 2 > serving => {
                     Change::MarkDead { member, cause }
@@ -223,7 +259,7 @@ impl Hearing<'_> {
                 && !self.view().members.contains_key(&member)
                 // Or else this may be an old wish, from one who has been in and out since.
                 && !self.view().has_removals_after(witness.pulse.epoch)
-                && !self.has_a_slow_link(witness, Duration::ZERO)
+                && !self.should_stay_out(member, witness)
                 && let Some(candidate) = witness.candidate.clone()
             {
                 self.draft.push(Change::Admit { member, candidate });
@@ -271,8 +307,13 @@ fn choose_survivors(
         let trusted = |it: &crate::MemberEntry| it.is_live() && it.accusers.is_empty();
         view.members.get(&id).is_some_and(trusted) && witness.has_disk(now)
     };
-    let mut load: BTreeMap<Incarnation, usize> =
-        evidence.heard(now).filter(|&(id, it)| fit(id, it)).map(|(id, _)| (id, 0)).collect();
+    // One whose links are in trouble would be slow about it, and may be the next to go.
+    let handicap = |Witness { pulse, .. }: &Witness| {
+        let is_troubled = pulse.disk_link != Grade::Good || pulse.has_trouble_with_most(view);
+        usize::from(is_troubled) * view.members.len()
+    };
+    let fit = evidence.heard(now).filter(|&(id, it)| fit(id, it));
+    let mut load: BTreeMap<Incarnation, usize> = fit.map(|(id, it)| (id, handicap(it))).collect();
     for recoverer in view.dead().filter_map(|(victim, _)| recoverer_of(view, victim)) {
         load.entry(recoverer).and_modify(|count| *count += 1);
     }

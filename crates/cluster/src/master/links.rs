@@ -3,18 +3,23 @@
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
+use bytes::Bytes;
 use glockworks_lock::Incarnation;
-use glockworks_net::{Connection, Sender};
-use glockworks_runtime::{random, timeout, yield_now};
+use glockworks_net::{Connection, Sender, full_size_padding};
+use glockworks_runtime::{random, sleep, timeout, yield_now};
 
 use super::{Server, State};
 use crate::View;
-use crate::protocol::{Opening, ToMaster, ToMember, Wish};
-use crate::timing::ABANDONED;
+use crate::gauge::Gauge;
+use crate::protocol::{Echo, Opening, ToMaster, ToMember, Wish};
+use crate::timing::{ABANDONED, PROBING, PULSE};
 
 /// After this many messages with no pulse, the other connections get a turn. The pulse may be
 /// seconds behind in the same stream, so the messages stand in for it, at both ends.
 const FLOOD: u64 = 256;
+/// Calls are not relayed to a member that has this much waiting for it. They would hold up its
+/// grants, and the master's memory would grow with the other members' work.
+const RELAY_BACKLOG_BYTES: usize = 16 << 20;
 
 pub struct Link {
     /// Tells it from a later connection of the same member.
@@ -48,7 +53,7 @@ impl Link {
 pub async fn serve(server: Rc<Server>, connection: Connection) {
     let Connection { sender, mut receiver, peer } = connection;
     let Ok(Ok(opening)) = timeout(ABANDONED, receiver.receive()).await else { return };
-    let (to, member, candidate, mark) = match opening {
+    let (to, member, candidate, mark, is_on_trial) = match opening {
         Opening::Inspect { lock_limit } => return sender.send(&server.report(lock_limit)),
         Opening::Hosts(inodes) => return sender.send(&server.state.borrow().locks.hosts(&inodes)),
         Opening::Order(order) => {
@@ -56,7 +61,12 @@ pub async fn serve(server: Rc<Server>, connection: Connection) {
             server.take_order(order);
             return sender.send(&());
         }
-        Opening::Member { to, member, candidate, view } => (to, member, candidate, view),
+        Opening::Member { candidate, .. } if !candidate.is_well_formed() => {
+            return tracing::warn!(%peer, "refused a member whose name or lease is too long");
+        }
+        Opening::Member { to, member, candidate, view, is_on_trial } => {
+            (to, member, candidate, view, is_on_trial)
+        }
     };
     let token = random();
     let mut link =
@@ -70,10 +80,13 @@ pub async fn serve(server: Rc<Server>, connection: Connection) {
         if to != server.judge.id {
             return link.dismiss();
         }
-        link.send(&ToMember::Echo(state.view.epoch));
         unlink(state, member);
         state.links.insert(member, link);
         state.evidence.linked(member, candidate);
+        if is_on_trial && !state.view.members.contains_key(&member) {
+            *state.evidence.gauge(member) = Gauge::on_trial();
+        }
+        echo(state, member);
         server.drive(state, |locks, now| locks.connected(member, now));
     }
 
@@ -90,7 +103,7 @@ pub async fn serve(server: Rc<Server>, connection: Connection) {
             return;
         }
         if is_flood {
-            state.links[&member].send(&ToMember::Echo(state.view.epoch));
+            echo(&mut state, member);
             state.evidence.flooded_by(member);
         }
         match message {
@@ -119,8 +132,9 @@ fn handle(server: &Server, state: &mut State, member: Incarnation, message: ToMa
         ToMaster::Lock(message) => {
             server.drive(state, |locks, now| locks.handle(member, message, now));
         }
+        ToMaster::Pulse(pulse) if !pulse.is_well_formed() => {}
         ToMaster::Pulse(pulse) => {
-            state.links[&member].send(&ToMember::Echo(state.view.epoch));
+            echo(state, member);
             if matches!(pulse.wish, Wish::Leave { .. }) {
                 state.links[&member].send(&ToMember::Farewell);
             }
@@ -133,16 +147,51 @@ fn handle(server: &Server, state: &mut State, member: Incarnation, message: ToMa
             server.news.notify_one();
         }
         ToMaster::Relay { to, frame } => match state.links.get_mut(&to) {
-            Some(link) => {
+            Some(link)
+                if frame.is_well_formed() && link.sender.queued_bytes() < RELAY_BACKLOG_BYTES =>
+            {
                 link.send(&ToMember::Relayed { from: member, frame });
                 link.relay_peers.insert(member);
                 if let Some(link) = state.links.get_mut(&member) {
                     link.relay_peers.insert(to);
                 }
             }
-            None => state.links[&member].send(&ToMember::RelayBroken(to)),
+            _ => state.links[&member].send(&ToMember::RelayBroken(to)),
         },
+        ToMaster::Probe(padding) if padding.is_empty() => {}
+        ToMaster::Probe(_) => state.links[&member].send(&ToMember::Probe(full_size_padding())),
         ToMaster::View(_) => unreachable!("views are taken by the caller"),
+    }
+}
+
+fn echo(state: &mut State, member: Incarnation) {
+    let State { view, links, evidence, .. } = state;
+    let (grade, wants_comparison) = (evidence.gauge(member).grade(), evidence.wants_comparison);
+    links[&member].send(&ToMember::Echo(Echo { epoch: view.epoch, grade, wants_comparison }));
+}
+
+/// Reads every link once in a pulse, and those in trouble as often as they are probed.
+pub async fn watch(server: Rc<Server>) {
+    let (mut watched, mut next_round) = (Vec::new(), server.clock.now());
+    loop {
+        {
+            let State { links, evidence, .. } = &mut *server.state.borrow_mut();
+            let (now, probe) = (server.clock.now(), ToMember::Probe(Bytes::new()));
+            if now >= next_round {
+                (watched, next_round) = (links.keys().copied().collect(), now + PULSE);
+            }
+            watched.retain(|&member| {
+                let Some(Link { sender, .. }) = links.get(&member) else { return false };
+                let gauge = evidence.gauge(member);
+                let is_troubled = gauge.probe(sender, false, &probe, now);
+                // A master only answers, so with late pulses it would never see how slow a link is.
+                if !is_troubled && gauge.is_idle() {
+                    sender.send(&probe);
+                }
+                is_troubled
+            });
+        }
+        sleep(if watched.is_empty() { PULSE } else { PROBING }).await;
     }
 }
 

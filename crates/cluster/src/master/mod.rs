@@ -95,6 +95,7 @@ pub async fn run_master_until<T>(
     server.tasks.spawn(keeper::keep_view(Rc::clone(&server)));
     server.tasks.spawn(Rc::clone(&server).weigh_evidence());
     server.tasks.spawn(Rc::clone(&server).ring_lock_alarms());
+    server.tasks.spawn(links::watch(Rc::clone(&server)));
     let accepting = Rc::clone(&server);
     server.tasks.spawn(async move {
         loop {

@@ -9,18 +9,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::LocalBoxFuture;
 use glockworks_lock::Incarnation;
-use glockworks_net::MAX_FRAME_BYTES;
-use glockworks_runtime::{Instant, now};
+use glockworks_runtime::{Instant, now, timeout_at};
 use rustc_hash::FxHashMap;
 use tokio::sync::{Mutex, oneshot};
 
 use super::Core;
 use super::peers::{Path, Peer};
 use crate::observer::{Actor, Awaited};
-use crate::protocol::CallFrame;
-
-/// Leaves room in a frame for its header.
-const MAX_BODY_BYTES: usize = MAX_FRAME_BYTES - 128;
+use crate::protocol::{CallFrame, MAX_BODY_BYTES};
 
 pub type CallHandler = Rc<dyn Fn(Incarnation, Bytes) -> LocalBoxFuture<'static, Bytes>>;
 
@@ -98,6 +94,10 @@ impl Calls {
         calls.collect()
     }
 
+    pub fn is_testing_a_route(&self) -> bool {
+        self.peers.borrow().values().any(Peer::is_slow_to_answer_a_ping)
+    }
+
     pub fn fail_all(&self) {
         self.peers.take().values_mut().for_each(|peer| peer.unanswered.fail(CallError::Fenced));
         self.handler.take();
@@ -140,8 +140,13 @@ impl Core {
         Ok(answer)
     }
 
-    /// Whether `frame` may be taken now. The masters bring the view that it lacks within moments;
-    /// if they cannot, this member is about to be fenced.
+    /// Waits until `frame` may be taken, and returns false if that is not so by `deadline`. The
+    /// masters bring the view that it lacks within moments. If they do not, this member is about to
+    /// be fenced, or else there is no such view and the frame must not hold up those behind it.
+    pub(super) async fn await_readiness(&self, frame: &CallFrame, deadline: Instant) -> bool {
+        timeout_at(deadline, self.until(|| self.is_ready_for(frame))).await.is_ok()
+    }
+
     pub(super) fn is_ready_for(&self, frame: &CallFrame) -> bool {
         let epoch = self.view.borrow().epoch;
         match *frame {
@@ -149,7 +154,7 @@ impl Core {
                 epoch >= roster_epoch && self.calls.handler.borrow().is_some()
             }
             CallFrame::Reply { roster_epoch, .. } => epoch >= roster_epoch,
-            CallFrame::Ping | CallFrame::Pong => true,
+            CallFrame::Ping | CallFrame::Pong | CallFrame::Probe => true,
         }
     }
 
@@ -170,6 +175,7 @@ impl Core {
                     path.send(&core, from, CallFrame::Reply { number, roster_epoch, body });
                 });
             }
+            CallFrame::Probe => {}
             CallFrame::Ping => {
                 path.send(self, from, CallFrame::Pong);
                 if let Path::Through(_) = path {

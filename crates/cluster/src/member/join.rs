@@ -1,7 +1,9 @@
 //! How an incarnation begins, and how it ends by choice.
 
 use std::cell::{Cell, RefCell};
+use std::future::pending;
 use std::net::{IpAddr, SocketAddr};
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -12,7 +14,7 @@ use glockworks_runtime::{Tasks, now, random, sleep, timeout};
 use tokio::sync::Notify;
 
 use super::{
-    Anchor, Calls, Core, Duties, Lease, Locks, Masters, Member, Notices, Recovery, Register,
+    Anchor, Calls, Core, Duties, Health, Lease, Locks, Masters, Member, Notices, Recovery, Register,
 };
 use crate::ledger::{self, Ledger, Use};
 use crate::observer::Observer;
@@ -39,6 +41,9 @@ pub struct Environment {
     pub fence_agent: Option<Rc<dyn FenceAgent>>,
     pub trace: Option<Rc<dyn ModeTrace>>,
     pub observer: Rc<Observer>,
+    /// When the last incarnation ended. If so, the next is not admitted until they have proved
+    /// themselves, or a bad link would cost the farm one fencing after another.
+    pub had_troubled_links: Rc<Cell<bool>>,
 }
 
 impl Environment {
@@ -48,8 +53,17 @@ impl Environment {
         open_disk: OpenDisk,
         recovery: Rc<dyn Recovery>,
     ) -> Self {
-        let observer = Rc::default();
-        Self { network, store, open_disk, recovery, fence_agent: None, trace: None, observer }
+        let (observer, had_troubled_links) = Default::default();
+        Self {
+            network,
+            store,
+            open_disk,
+            recovery,
+            fence_agent: None,
+            trace: None,
+            observer,
+            had_troubled_links,
+        }
     }
 }
 
@@ -84,6 +98,8 @@ pub enum JoinError {
     NoSlot(u32),
     #[error("{0} journal slots are more than the ledger can hold")]
     TooManySlots(u32),
+    #[error("it stopped waiting to join")]
+    Stopped,
     #[error(transparent)]
     Disk(#[from] DiskError),
     #[error(transparent)]
@@ -91,15 +107,43 @@ pub enum JoinError {
 }
 
 impl Member {
+    /// Ends an incarnation that is being stopped before its owner is ready for a clean
+    /// [`leave`](Self::leave). The others replay its slot, but its key does not outlast it.
+    pub async fn abandon(&self) {
+        self.give_up("it was stopped while it was starting");
+        withdraw_key(&*self.core.disk, Key(self.incarnation().0)).await;
+    }
+
     /// Waits for as long as the view store, the masters or the disk are away, and for whatever must
     /// be fenced and replayed first.
     pub async fn join(
         environment: &Environment,
         settings: MemberSettings,
     ) -> Result<Rc<Self>, JoinError> {
-        let mut backoff = Backoff::new();
+        Self::join_unless(environment, settings, pending()).await
+    }
+
+    /// As [`Self::join`], but it gives up at `stop`. Dropping the future instead would leave its key
+    /// on the disk, as a crash does, and the volume would seem to be in use.
+    pub async fn join_unless(
+        environment: &Environment,
+        settings: MemberSettings,
+        stop: impl Future<Output = ()>,
+    ) -> Result<Rc<Self>, JoinError> {
+        let (mut stop, mut backoff) = (pin!(stop), Backoff::new());
         loop {
-            match Self::try_to_join(environment, &settings).await {
+            let registered = Cell::new(None);
+            let outcome = tokio::select! {
+                biased;
+                () = &mut stop => Err(JoinError::Stopped),
+                outcome = Self::try_to_join(environment, &settings, &registered) => outcome,
+            };
+            if !matches!(outcome, Ok(Some(_)))
+                && let Some((disk, key)) = registered.take()
+            {
+                withdraw_key(&*disk, key).await;
+            }
+            match outcome {
                 Ok(Some(member)) => return Ok(Rc::new(member)),
                 Ok(None) | Err(JoinError::Disk(DiskError::Fenced)) => {}
                 Err(JoinError::Disk(error @ DiskError::Unreachable(_))) => {
@@ -115,6 +159,7 @@ impl Member {
     async fn try_to_join(
         environment: &Environment,
         settings: &MemberSettings,
+        registered: &Cell<Option<(Rc<dyn Disk>, Key)>>,
     ) -> Result<Option<Self>, JoinError> {
         let began = now();
         let view = first_view(&*environment.store, &settings.name).await;
@@ -123,6 +168,7 @@ impl Member {
             return Err(JoinError::TooManySlots(settings.slots));
         }
         let incarnation = view.era.incarnation(random());
+        registered.set(Some((Rc::clone(&disk), Key(incarnation.0))));
         disk.register(Key(incarnation.0)).await?;
         // The elder keeps the serial up to date, so its record is usually proof enough.
         let mut found =
@@ -131,7 +177,6 @@ impl Member {
             found = Ledger::read(&*disk, settings.slots).await?.serial();
         }
         if found < view.disk_serial {
-            disk.preempt(Key(incarnation.0)).await?;
             return Err(JoinError::StaleDisk { found, expected: view.disk_serial });
         }
 
@@ -155,6 +200,7 @@ impl Member {
             changed: Notify::new(),
             news: Notify::new(),
             masters: Masters::new(),
+            health: Health::new(environment.had_troubled_links.get()),
             lease: Lease::default(),
             anchor: Anchor::default(),
             duties: Duties::new(),
@@ -170,6 +216,7 @@ impl Member {
         core.follow_masters(&core.view());
         core.tasks.spawn(Rc::clone(&core).send_pulses());
         core.tasks.spawn(Rc::clone(&core).search_for_masters());
+        core.tasks.spawn(Rc::clone(&core).watch_links());
         core.tasks.spawn(Rc::clone(&core).renew_lease());
         core.tasks.spawn(Rc::clone(&core).keep_anchored());
         core.tasks.spawn(Rc::clone(&core).run_demotes());
@@ -179,7 +226,14 @@ impl Member {
         // Masters that cannot admit this member cannot free its predecessor's slot either.
         let is_admitted = || core.is_over() || core.view.borrow().is_live(incarnation);
         while timeout(SLOT_PATIENCE, core.until(is_admitted)).await.is_err() {
-            tracing::warn!(node = settings.name, "no master has admitted this node yet");
+            if core.has_troubled_links() {
+                tracing::warn!(
+                    node = settings.name,
+                    "staying out until this node's network is mended"
+                );
+            } else {
+                tracing::warn!(node = settings.name, "no master has admitted this node yet");
+            }
         }
         let ready = || core.anchor.epoch().is_some() && !core.lease.left().is_zero();
         while timeout(SLOT_PATIENCE, core.until(|| core.is_over() || ready())).await.is_err() {
@@ -193,10 +247,23 @@ impl Member {
         }
         let Some(slot) = core.slot().filter(|_| !core.is_over()) else { return Ok(None) };
         member.slot = slot;
+        environment.had_troubled_links.set(false);
         core.become_observed();
         let took_ms = began.elapsed().as_millis();
         tracing::info!(node = settings.name, member = incarnation.0, slot, took_ms, "joined");
         Ok(Some(member))
+    }
+}
+
+/// A key that has no member is never fenced by anyone else. If the disk is away, it has to stay.
+async fn withdraw_key(disk: &dyn Disk, key: Key) {
+    // The preemption could overtake a registration that is still on its way.
+    let withdrawal = async {
+        disk.register(key).await?;
+        disk.preempt(key).await
+    };
+    if timeout(ATTEMPT, withdrawal).await.is_err() {
+        tracing::warn!(%key, "the disk does not answer, so a key that was never used stays on it");
     }
 }
 

@@ -255,7 +255,9 @@ impl Core {
     }
 
     pub(super) fn handle_lock_message(&self, from: MasterId, message: ToClient) {
-        self.drive(|client, now| client.handle(from, message, now));
+        if let Some(Err(error)) = self.drive(|client, now| client.handle(from, message, now)) {
+            self.give_up(&error.to_string());
+        }
     }
 
     /// Gives the client one event, and does what it asks. `None` once the incarnation is over.

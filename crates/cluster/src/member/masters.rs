@@ -4,8 +4,8 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::rc::Rc;
-use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::{AbortHandle, abortable};
 use glockworks_lock::{DEFAULT_WAIT, MasterId, ToClient};
 use glockworks_net::{Connection, NetError, Sender, Service};
@@ -13,8 +13,9 @@ use glockworks_runtime::{Instant, random, sleep, timeout};
 
 use super::Core;
 use crate::clock::AttentiveClock;
-use crate::protocol::{Loss, Opening, Pulse, ToMaster, ToMember, Wish, is_refusal};
-use crate::timing::{ATTEMPT, Backoff, LAG, LATE, MASTER_SILENCE, PULSE};
+use crate::gauge::{Gauge, Grade};
+use crate::protocol::{Echo, Loss, Opening, Pulse, ToMaster, ToMember, Wish, is_refusal};
+use crate::timing::{ATTEMPT, BAD_LINK, Backoff, LATE, MASTER_SILENCE, PULSE};
 use crate::view::{Kinship, Update};
 use crate::{View, read_view};
 
@@ -36,8 +37,9 @@ struct Link {
     /// Only an echo counts, since only that shows both directions to work.
     heard_at: Instant,
     refused: bool,
-    /// Since when it has been lagging, and its longest round trip since then.
-    lag: Option<(Instant, Duration)>,
+    /// Grades the way there. The master's echoes bring the grade of the way back.
+    gauge: Gauge,
+    way_back: Grade,
     said_farewell: bool,
     task: AbortHandle,
 }
@@ -53,16 +55,8 @@ impl Link {
         self.epoch.is_some() && now - self.heard_at < LATE
     }
 
-    /// Returns for how long it has been lagging.
-    fn measure_lag(&mut self, now: Instant) -> Option<Duration> {
-        let round_trip = self.sender.as_ref().and_then(Sender::round_trip);
-        let round_trip = round_trip.filter(|&it| it >= LAG && self.is_in_touch(now));
-        // The measure is smoothed, so after a pause it stays high for a while. But then it falls.
-        self.lag = round_trip.map(|round_trip| match self.lag {
-            Some((since, peak)) if round_trip >= peak * 3 / 4 => (since, peak.max(round_trip)),
-            _ => (now, round_trip),
-        });
-        self.lag.map(|(since, _)| now - since)
+    fn grade(&self) -> Grade {
+        self.gauge.grade().max(self.way_back)
     }
 }
 
@@ -109,9 +103,35 @@ impl Masters {
         self.links.borrow_mut().get_mut(&master).map(edit);
     }
 
-    fn lags(&self) -> Vec<(MasterId, Duration)> {
-        let (mut links, now) = (self.links.borrow_mut(), self.clock.now());
-        links.iter_mut().filter_map(|(&id, link)| Some((id, link.measure_lag(now)?))).collect()
+    /// Of the links that are not good.
+    pub fn grades(&self) -> Vec<(MasterId, Grade)> {
+        let links = self.links.borrow();
+        let grades = links.iter().map(|(&id, link)| (id, link.grade()));
+        grades.filter(|&(_, grade)| grade != Grade::Good).collect()
+    }
+
+    /// Takes a reading of each link, and probes those in trouble. Returns whether it probed any.
+    pub fn probe(&self, even_if_good: bool) -> bool {
+        let (now, mut has_probed) = (self.clock.now(), false);
+        for Link { sender, gauge, .. } in self.links.borrow_mut().values_mut() {
+            if let Some(sender) = sender {
+                has_probed |=
+                    gauge.probe(sender, even_if_good, &ToMaster::Probe(Bytes::new()), now);
+            }
+        }
+        has_probed
+    }
+
+    /// Whether a master has fallen silent, and nobody can have been blamed for it yet.
+    pub fn has_just_lost_one(&self) -> bool {
+        self.losses().iter().any(|loss| !loss.refused && loss.silence < BAD_LINK)
+    }
+
+    /// The serving masters that it hears over good links.
+    pub fn well_connected(&self, view: &View) -> Vec<MasterId> {
+        let mut masters = self.in_touch(view);
+        masters.retain(|master| self.links.borrow()[master].grade() == Grade::Good);
+        masters
     }
 
     fn losses(&self) -> Vec<Loss> {
@@ -139,7 +159,8 @@ impl Core {
                     epoch: None,
                     heard_at,
                     refused: false,
-                    lag: None,
+                    gauge: self.health.new_gauge(),
+                    way_back: Grade::Good,
                     said_farewell: false,
                     task,
                 }
@@ -236,12 +257,20 @@ impl Core {
     async fn talk_to_master(self: &Rc<Self>, master: MasterId, connection: Connection) {
         let Connection { sender, mut receiver, .. } = connection;
         let (member, candidate) = (self.incarnation, self.candidate.clone());
-        sender.send(&Opening::Member { to: master, member, candidate, view: self.view().mark() });
+        let view = self.view().mark();
+        let is_on_trial = self.health.is_on_trial && self.slot().is_none();
+        sender.send(&Opening::Member { to: master, member, candidate, view, is_on_trial });
         self.masters.edit(master, |link| link.sender = Some(sender));
         // These wait for the anchor, and only as long as this connection lasts.
         let held_back = glockworks_runtime::Tasks::default();
 
-        while let Ok(message) = receiver.receive().await {
+        loop {
+            let message = match receiver.receive().await {
+                Ok(message) => message,
+                // A new session would say the same again, to this master and to any other.
+                Err(error @ NetError::Unsendable(_)) => return self.give_up(&error.to_string()),
+                Err(_) => return,
+            };
             match message {
                 _ if self.is_over() => return,
                 ToMember::Lock(message) => match self.unanchored_move(&message) {
@@ -254,7 +283,8 @@ impl Core {
                         });
                     }
                 },
-                ToMember::Echo(epoch) => self.note_echo(master, epoch),
+                ToMember::Echo(echo) => self.note_echo(master, echo),
+                ToMember::Probe(_) => {}
                 ToMember::View(update) => {
                     let epoch = update.epoch();
                     self.masters.edit(master, |link| link.epoch = link.epoch.map(|e| e.max(epoch)));
@@ -276,16 +306,20 @@ impl Core {
         self.owes_anchor(epoch).then_some(epoch)
     }
 
-    fn note_echo(&self, master: MasterId, epoch: u64) {
+    fn note_echo(&self, master: MasterId, echo: Echo) {
         let now = self.masters.clock.now();
         self.masters.edit(master, |link| {
             if !link.is_in_touch(now) {
                 self.news.notify_one();
             }
-            link.epoch = link.epoch.max(Some(epoch));
+            link.epoch = link.epoch.max(Some(echo.epoch));
+            link.way_back = echo.grade;
             link.heard_at = now;
             link.refused = false;
         });
+        if echo.wants_comparison {
+            self.probe_all_links();
+        }
         self.gossip();
     }
 
@@ -313,7 +347,8 @@ impl Core {
             renewals: self.lease.renewals(),
             disk_serial: self.anchor.serial.get(),
             lost_masters: self.masters.losses(),
-            lags: self.masters.lags(),
+            troubled_links: self.masters.grades(),
+            disk_link: self.health.disk_link(),
             recovered: self.duties.recovered(),
             anchoring: self.owes_anchor(view.shard_epoch()),
             swept: self.duties.swept.get(),

@@ -1,12 +1,14 @@
 //! One life of a node or lock client.
 //!
 //! [`Member`] is the handle that its owner holds. Behind it, one [`Core`] is shared by the tasks
-//! of `masters` (connections and pulses), `lease`, `anchor` (the ledger), `duties` and
-//! `notices` (fencing others), `locks` and `calls`. They all stop together when the incarnation ends.
+//! of `masters` (connections and pulses), `health` (grading the links), `lease`, `anchor` (the
+//! ledger), `duties` and `notices` (fencing others), `locks` and `calls`. They all stop together when
+//! the incarnation ends.
 
 mod anchor;
 mod calls;
 mod duties;
+mod health;
 mod inspect;
 mod join;
 mod lease;
@@ -35,6 +37,7 @@ use self::anchor::Anchor;
 use self::calls::Calls;
 pub use self::calls::{CallError, CallHandler};
 use self::duties::Duties;
+use self::health::Health;
 use self::inspect::Register;
 pub use self::join::{Environment, JoinError, MemberSettings, OpenDisk};
 use self::lease::Lease;
@@ -270,6 +273,7 @@ struct Core {
     /// Asks for a pulse ahead of time.
     news: Notify,
     masters: Masters,
+    health: Health,
     lease: Lease,
     anchor: Anchor,
     duties: Duties,
@@ -327,7 +331,12 @@ impl Core {
         match view.members.get(&self.incarnation).map(|entry| &entry.state) {
             _ if leaving => {}
             Some(MemberState::Dead { cause, .. }) => {
-                return self.end(&format!("it was marked dead, because {cause}"));
+                self.end(&format!("it was marked dead, because {cause}"));
+                // The masters may know more about its links than they have been able to tell it.
+                return self
+                    .environment
+                    .had_troubled_links
+                    .update(|had| had || *cause == Cause::SlowLink);
             }
             None if was_member => {
                 return self.end("it was fenced while it was out of touch");
@@ -343,9 +352,11 @@ impl Core {
         self.announce();
     }
 
-    /// Ends the incarnation if `error` means that its key is of no more use.
+    /// Ends the incarnation if `error` means that its key or its handle is of no more use.
     fn note_disk_error(&self, error: &DiskError) {
-        if matches!(error, DiskError::Fenced | DiskError::Reserved | DiskError::Replaced(_)) {
+        if matches!(error, DiskError::Fenced | DiskError::Reserved | DiskError::Replaced(_))
+            || self.disk.is_broken()
+        {
             self.give_up(&error.to_string());
         }
     }
@@ -363,6 +374,7 @@ impl Core {
             let (node, member) = (&self.candidate.name, self.incarnation.0);
             tracing::warn!(node, member, reason, "this incarnation is over");
             self.trace(TraceEvent::Over);
+            self.environment.had_troubled_links.set(self.has_troubled_links());
             self.stop(reason);
         }
     }

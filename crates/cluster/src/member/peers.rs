@@ -1,5 +1,5 @@
 //! Routes between members. A call goes straight to its peer if it can, and through a master if it
-//! cannot, so that a bad link between two healthy nodes costs neither of them its life.
+//! cannot or the link is bad, so that a bad link between two healthy nodes costs neither of them its life.
 
 use std::collections::hash_map::Entry;
 use std::net::SocketAddr;
@@ -14,6 +14,7 @@ use glockworks_runtime::{Instant, now, random, sleep, timeout};
 use super::calls::Unanswered;
 use super::{CallError, Core};
 use crate::View;
+use crate::gauge::{Gauge, Grade};
 use crate::protocol::{CallFrame, CallOpening, ToMaster};
 use crate::timing::{ABANDONED, ATTEMPT, Backoff, MASTER_SILENCE, PULSE};
 
@@ -60,6 +61,9 @@ pub struct Peer {
     heard_through: Option<(MasterId, Instant)>,
     /// The direct route is to be tested even while no call is waiting.
     is_suspect: bool,
+    /// Grades the direct link. It is read only while that is in use or in trouble.
+    gauge: Gauge,
+    is_in_use: bool,
     dialler: AbortHandle,
 }
 
@@ -71,6 +75,7 @@ impl Drop for Peer {
 
 impl Peer {
     pub fn send(&mut self, core: &Core, to: Incarnation, frame: CallFrame) {
+        self.is_in_use = true;
         match &self.route {
             Some(path) => path.send(core, to, frame),
             None => self.backlog.push(frame),
@@ -90,12 +95,27 @@ impl Peer {
         self.is_suspect = matches!(self.route, Some(Path::Direct(_)));
     }
 
+    pub fn is_slow_to_answer_a_ping(&self) -> bool {
+        self.heard_through.is_some()
+    }
+
+    /// Returns whether the direct link is being probed.
+    fn probe(&mut self, now: Instant) -> bool {
+        let sender = match &self.route {
+            Some(Path::Direct(sender)) => Some(sender),
+            _ => self.direct.as_ref(),
+        };
+        let is_watched = std::mem::take(&mut self.is_in_use) || self.gauge.grade() != Grade::Good;
+        is_watched && sender.is_some_and(|it| self.gauge.probe(it, false, &CallFrame::Probe, now))
+    }
+
     fn end_test(&mut self) {
         (self.pinged_at, self.heard_through, self.is_suspect) = (None, None, false);
     }
 
     fn prefer_direct(&mut self) {
         if self.unanswered.oldest().is_none()
+            && (self.route.is_none() || self.gauge.grade() != Grade::Bad)
             && let Some(direct) = self.direct.take()
         {
             self.route = Some(Path::Direct(direct));
@@ -132,6 +152,8 @@ impl Core {
             pinged_at: None,
             heard_through: None,
             is_suspect: false,
+            gauge: Gauge::default(),
+            is_in_use: false,
             dialler,
         }
     }
@@ -216,8 +238,8 @@ impl Core {
             }
             _ => return,
         };
-        self.until(|| self.view.borrow().epoch >= roster_epoch).await;
-        if !self.view.borrow().is_live(from) {
+        let caught_up = timeout(ABANDONED, self.until(|| self.view.borrow().epoch >= roster_epoch));
+        if caught_up.await.is_err() || !self.view.borrow().is_live(from) {
             return;
         }
         connection.sender.send(&CallFrame::Pong);
@@ -231,18 +253,23 @@ impl Core {
 
     async fn take_frames(self: &Rc<Self>, from: Incarnation, receiver: &mut Receiver, path: Path) {
         while let Ok(frame) = receiver.receive().await {
-            self.until(|| self.is_ready_for(&frame)).await;
+            // Most frames are ready, and need no timer.
+            if !self.is_ready_for(&frame) && !self.await_readiness(&frame, now() + ABANDONED).await
+            {
+                return;
+            }
             self.take_frame(from, frame, &path);
         }
     }
 
     /// It cannot wait in the master's connection, which may be the one to bring the view.
     pub(super) fn take_relayed(self: &Rc<Self>, by: MasterId, from: Incarnation, frame: CallFrame) {
-        let core = Rc::clone(self);
+        let (core, deadline) = (Rc::clone(self), now() + ABANDONED);
         self.tasks.spawn(async move {
             let _in_order = core.calls.relay_order.lock().await;
-            core.until(|| core.is_ready_for(&frame)).await;
-            core.take_frame(from, frame, &Path::Through(by));
+            if core.is_ready_for(&frame) || core.await_readiness(&frame, deadline).await {
+                core.take_frame(from, frame, &Path::Through(by));
+            }
         });
     }
 
@@ -255,6 +282,23 @@ impl Core {
                 peer.break_route(CallError::Broken);
             }
         }
+    }
+
+    /// Moves calls off bad links, if a master offers a better way. Returns whether it probed any.
+    pub(super) fn probe_peers(&self, now: Instant) -> bool {
+        let mut has_probed = false;
+        for (&to, peer) in self.calls.peers.borrow_mut().iter_mut() {
+            has_probed |= peer.probe(now);
+            if peer.gauge.grade() == Grade::Bad
+                && matches!(peer.route, Some(Path::Direct(_)))
+                && let relays @ [_, ..] = &self.masters.well_connected(&self.view())[..]
+            {
+                tracing::warn!(peer = %to, "the link to a peer is bad; calling through a master");
+                peer.break_route(CallError::Rerouted);
+                peer.route = Some(Path::Through(relays[random() as usize % relays.len()]));
+            }
+        }
+        has_probed
     }
 
     /// Called with each pulse. Calls that are answered promptly cause no pings.

@@ -66,6 +66,13 @@ pub(crate) struct Candidate {
     pub volume_slots: u32,
 }
 
+impl Candidate {
+    /// Every view would carry its name, and a survivor would have to wait out its lease.
+    pub fn is_well_formed(&self) -> bool {
+        self.name.len() <= 255 && self.lease <= Duration::from_secs(3600)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MemberEntry {
     pub name: String,
@@ -115,7 +122,7 @@ impl fmt::Display for Cause {
             Self::Silent => formatter.write_str("most masters cannot hear it"),
             Self::LostDisk => formatter.write_str("it cannot reach the disk, though others can"),
             Self::SlowLink => {
-                formatter.write_str("its network link is too slow, though others' are not")
+                formatter.write_str("its network link is slow or loses packets, and others' do not")
             }
             Self::GaveUp => formatter.write_str("it gave up; its own log says why"),
             Self::LeftDuringRebuild => formatter.write_str("it left while shards were moving"),

@@ -67,7 +67,7 @@ impl FrameSink for Backlog {
         self.queue.borrow().iter().map(|frame| frame.0.len()).sum()
     }
 
-    fn round_trip(&self) -> Option<Duration> {
+    fn reading(&self) -> Option<glockworks_net::Reading> {
         None
     }
 

@@ -73,8 +73,7 @@ pub async fn attach(
         }
     }
     let mut stream = transport.secure_outgoing(socket, READ_BUFFER_BYTES).await?;
-    let request = postcard::to_stdvec(&attach).expect("plain data can be encoded");
-    nbd::write_option(&mut stream, option::ATTACH, &request).await?;
+    nbd::write_option(&mut stream, option::ATTACH, &nbd::padded(&attach)).await?;
     match nbd::read_option_reply(&mut stream).await? {
         (option_reply::ATTACH, data) => {
             let answer: Result<Attached, Refusal> = postcard::from_bytes(&data)

@@ -15,7 +15,7 @@ use std::time::Duration;
 use bytes::{Buf, Bytes};
 use futures::future::{ready, try_join_all};
 use futures::{FutureExt, TryFutureExt};
-use glockworks_net::Transport;
+use glockworks_net::{Reading, Transport};
 use glockworks_runtime::Tasks;
 
 use self::requests::Operation;
@@ -166,6 +166,18 @@ impl Disk for StoreDisk {
 
     fn silent_for(&self) -> Duration {
         self.session.silent_for()
+    }
+
+    fn is_broken(&self) -> bool {
+        self.session.has_failed()
+    }
+
+    fn link_reading(&self) -> Option<Reading> {
+        self.session.reading()
+    }
+
+    fn probe_link(&self) {
+        self.session.ping();
     }
 }
 

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use glockworks_net::{NetError, Outbox, Stream};
-use glockworks_runtime::{Instant, now, random, sleep, timeout, when_woken};
+use glockworks_net::{Outbox, Stream};
+use glockworks_runtime::{Instant, Meter, Reading, now, random, sleep, timeout, when_woken};
 use tokio::sync::oneshot;
 
 use super::StoreClient;
@@ -21,7 +21,8 @@ use crate::extents::Content;
 use crate::nbd::{self, Attach, Attached, Reply, Request, Witness, command, command_flag};
 use crate::{DiskError, Key};
 
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Short enough that calls work within five seconds of the end of whatever held an attempt up.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
 const FIRST_RETRY_PAUSE: Duration = Duration::from_millis(5);
 const LONGEST_RETRY_PAUSE: Duration = Duration::from_millis(100);
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(5);
@@ -47,6 +48,8 @@ pub struct Session {
     requests: RefCell<Requests<Caller>>,
     outbox: RefCell<Rc<Outbox>>,
     signs: Arc<Signs>,
+    /// Of the latest connection. There is none until the store has answered once.
+    meter: RefCell<Option<Meter>>,
     /// Asked for in long transfers, since the watchdog's last tick.
     bulk_bytes: Cell<u64>,
 }
@@ -61,6 +64,7 @@ impl Session {
             requests: RefCell::new(Requests::new()),
             outbox: RefCell::default(),
             signs: Arc::default(),
+            meter: RefCell::default(),
             bulk_bytes: Cell::new(0),
         }
     }
@@ -86,6 +90,24 @@ impl Session {
         self.requests.borrow().oldest().map_or(Duration::ZERO, Instant::elapsed)
     }
 
+    pub fn has_failed(&self) -> bool {
+        self.requests.borrow().failure().is_some()
+    }
+
+    pub fn reading(&self) -> Option<Reading> {
+        self.meter.borrow().as_ref()?.read()
+    }
+
+    /// The store answers it without touching its disk. Behind a backlog, it would show nothing new.
+    pub fn ping(&self) {
+        let outbox = self.outbox.borrow();
+        if outbox.queued_bytes() == 0 {
+            let ping =
+                Request { command: command::PING, cookie: PING_COOKIE, ..Default::default() };
+            outbox.append(|buffer| ping.encode(buffer));
+        }
+    }
+
     pub fn close(&self) {
         self.step(|requests| requests.fail(closed()));
     }
@@ -107,13 +129,21 @@ impl Session {
             let attempt =
                 timeout(HANDSHAKE_TIMEOUT, handshake::attach(transport, *address, attach));
             let error = match attempt.await {
-                Ok(Ok((stream, attached))) => {
+                Ok(Ok((mut stream, attached))) => {
+                    self.meter.replace(Some(stream.socket().meter().clone()));
                     self.client.observe(attached.witness);
                     return Ok((stream, attached));
                 }
+                // The address and the settings have worked before, so this is a stranger, and anyone
+                // can be one while the store restarts. Only the store's own refusal is final.
+                Ok(Err(HandshakeError::Lasting(DiskError::Unreachable(why))))
+                    if self.meter.borrow().is_some() =>
+                {
+                    why
+                }
                 Ok(Err(HandshakeError::Lasting(error))) => return Err(error),
-                Ok(Err(HandshakeError::Passing(error))) => error,
-                Err(_) => NetError::Broken(io::ErrorKind::TimedOut.into()),
+                Ok(Err(HandshakeError::Passing(error))) => error.to_string(),
+                Err(_) => "it is frozen, or the path to it drops large packets".to_owned(),
             };
             if now() >= next_complaint {
                 let address = self.client.address;
@@ -130,7 +160,7 @@ impl Session {
         loop {
             let error = self.converse(stream, run).await;
             self.step(Requests::handle_disconnected);
-            if self.requests.borrow().failure().is_some() {
+            if self.has_failed() {
                 return;
             }
             tracing::warn!(%error, "lost the connection to the block store");

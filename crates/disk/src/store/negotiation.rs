@@ -120,8 +120,7 @@ pub async fn answer_attach(
     let gate = export.attach(attach).await;
     let attached =
         Attached { size_bytes: export.volume.size_bytes(), witness: export.volume.witness() };
-    let answer =
-        postcard::to_stdvec(&gate.as_ref().map(|_| attached)).expect("plain data can be encoded");
+    let answer = nbd::padded(&gate.as_ref().map(|_| attached));
     nbd::write_option_reply(stream, option::ATTACH, option_reply::ATTACH, &answer).await?;
     gate.map_err(|refusal| io::Error::other(format!("told the client that {refusal}")))
 }

@@ -7,4 +7,5 @@ mod growing;
 mod moving;
 mod rig;
 mod standard_tools;
+mod strangers;
 mod streaming;

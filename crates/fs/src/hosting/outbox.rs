@@ -11,7 +11,7 @@ use std::time::Duration;
 use glockworks_runtime::sleep;
 use tokio::sync::oneshot;
 
-use super::{Deferred, Segment, Work, answer};
+use super::{Answer, Deferred, Segment, Work};
 use crate::data::pages_of;
 use crate::interface::{Error, Result};
 use crate::locking::InodeState;
@@ -86,9 +86,11 @@ impl Node {
             // Never gives up: the pages' locks must not move while a write to them is in doubt.
             let outcomes = loop {
                 match self.perform_at_host(&state, &deferred, &work).await {
-                    Ok(outcomes) => break answer!(Written, outcomes),
+                    Ok(Answer::Written(outcomes)) if outcomes.len() == waiters.len() => {
+                        break outcomes;
+                    }
                     Err(Setback::Failed(Error::Fenced)) => return,
-                    Err(_) => {
+                    Ok(_) | Err(_) => {
                         // Otherwise the first copy could arrive late, and undo newer writes.
                         self.end_doubt(state.id, &deferred).await;
                         sleep(RETRY_PAUSE).await;

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::glimpse::Glimpse;
 use crate::data::Layout;
-use crate::interface::{AttributeChanges, Attributes, InodeId, Listed, Result};
+use crate::interface::{AttributeChanges, Attributes, Error, InodeId, Listed, Result};
 use crate::names::Child;
 use crate::setback::Attempt;
 
@@ -184,12 +184,19 @@ pub(crate) enum Answer {
     Written(Vec<Result<()>>),
 }
 
-/// Unpacks the kind of [`Answer`] that a piece of work is known to have.
+impl Answer {
+    pub(crate) fn unexpected(self, wanted: &str) -> Error {
+        tracing::error!(wanted, "a host gave the wrong kind of answer");
+        Error::Unavailable("a host gave the wrong kind of answer".into())
+    }
+}
+
+/// Unpacks the kind of [`Answer`] that a piece of work is known to have, or returns an error.
 macro_rules! answer {
     ($variant:ident, $answer:expr) => {
         match $answer {
             $crate::hosting::Answer::$variant(value) => value,
-            other => panic!("a host sent {other:?} for {}", stringify!($variant)),
+            other => return Err(other.unexpected(stringify!($variant)).into()),
         }
     };
 }

@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 
 use super::hold::RecentHandoffs;
 use super::links::Links;
-use super::{ClientAction, ClientCounters, ClientSettings, Told};
+use super::{ClientAction, ClientCounters, ClientSettings, ImpossibleGrant, Told};
 use crate::message::{FromGlock, Session};
 use crate::{LockId, ShardId, ToMaster};
 
@@ -29,6 +29,8 @@ pub(super) struct Context {
     pub handoffs: RecentHandoffs,
     pub counters: ClientCounters,
     pub last_number: u64,
+    /// What was wrong with the message being handled.
+    pub impossible_grant: Option<ImpossibleGrant>,
 }
 
 impl Context {
@@ -45,6 +47,7 @@ impl Context {
             handoffs: RecentHandoffs::default(),
             counters: ClientCounters::default(),
             last_number: 0,
+            impossible_grant: None,
         }
     }
 

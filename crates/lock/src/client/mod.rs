@@ -75,6 +75,15 @@ pub enum Told {
     Wanted,
 }
 
+/// The grant was not taken. But the master's record can no longer be trusted to match the client's,
+/// so the incarnation should end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a master granted {lock} in mode {mode}, which it cannot have meant; check its log")]
+pub struct ImpossibleGrant {
+    pub lock: LockId,
+    pub mode: Mode,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum ClientAction {
     /// Drop it if that master is not connected. Never resend it.
@@ -198,7 +207,12 @@ impl Client {
         self.shed_where(count, None, now);
     }
 
-    pub fn handle(&mut self, from: MasterId, message: ToClient, now: Instant) {
+    pub fn handle(
+        &mut self,
+        from: MasterId,
+        message: ToClient,
+        now: Instant,
+    ) -> Result<(), ImpossibleGrant> {
         self.context.now = now;
         match message {
             ToClient::Invite { sessions } => self.accept_invitation(from, &sessions, now),
@@ -231,6 +245,7 @@ impl Client {
             }
         }
         self.plan_excuses(now);
+        self.context.impossible_grant.take().map_or(Ok(()), Err)
     }
 
     pub fn next_timeout(&self) -> Option<Instant> {

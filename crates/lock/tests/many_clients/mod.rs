@@ -61,7 +61,7 @@ impl Farm {
         self.carry_out(client);
         while let Some(action) = self.master.poll_action() {
             if let MasterAction::Send { to: Incarnation(to), message } = action {
-                self.clients[to as usize].handle(MasterId(self.epoch), message, self.now);
+                self.clients[to as usize].handle(MasterId(self.epoch), message, self.now).unwrap();
                 self.carry_out(to as usize);
             }
         }

@@ -1,13 +1,14 @@
-//! No member can bring a master down, whatever it says in its sessions.
+//! No member can bring a master down, whatever it says in its sessions, and no master a member.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use glockworks_fuzz::{Fuzzer, run};
-use glockworks_lock::message::{Report, Session};
+use glockworks_lock::message::{FromGlock, Outcome, Report, Session, ToGlock};
 use glockworks_lock::{
-    Epoch, Incarnation, Kind, LockId, Master, MasterAction, MasterSettings, MasterView, ShardId,
-    ToClient, ToMaster,
+    Acquired, Client, ClientAction, ClientSettings, Deferral, Epoch, Incarnation, Kind, LockId,
+    Master, MasterAction, MasterId, MasterSettings, MasterView, Mode, Request, ShardId, ToClient,
+    ToMaster, Wait,
 };
 use glockworks_runtime::Instant;
 
@@ -80,4 +81,63 @@ fn a_master() {
         master.dump_records(now, 10);
     });
     assert!(answers > 0, "the master ignored everything");
+}
+
+#[test]
+fn a_client() {
+    const MODES: [Mode; 4] = [Mode::Unlocked, Mode::Shared, Mode::Exclusive, Mode::Deferred];
+    let (master, lock) = (MasterId(1), LockId::new(Kind::Inode, OBJECT, 0));
+    let (mut grants, mut impossible) = (0, 0);
+    run(2000, 16 << 20, |fuzzer| {
+        let mut client = Client::new(ClientSettings::default());
+        let (mut now, session) = (Instant::ORIGIN, Session { epoch: Epoch(1), number: 1 });
+        client.handle(master, ToClient::Invite { sessions: vec![(SHARD, session)] }, now).unwrap();
+        let (mut asked, mut holders, mut is_demoting) = (None, 0, false);
+        for _ in 0..300 {
+            while let Some(action) = client.poll_action() {
+                match action {
+                    ClientAction::Send {
+                        message: ToMaster::Glock { message: FromGlock::Request { id, .. }, .. },
+                        ..
+                    } => asked = Some(id),
+                    ClientAction::Granted { .. } => (holders, grants) = (holders + 1, grants + 1),
+                    ClientAction::Demote { .. } => is_demoting = true,
+                    _ => {}
+                }
+            }
+            now = now + Duration::from_millis(fuzzer.few(2000) as u64);
+            let message = match (fuzzer.below(10), asked) {
+                (0 | 1, _) => {
+                    let request = Request::new(*fuzzer.pick(&MODES[1..3]), Wait::Try);
+                    let wait =
+                        *fuzzer.pick(&[Wait::Try, Wait::Until(now + Duration::from_secs(5))]);
+                    let request = Request { wait, ..request.with_deferral(Deferral::Accept) };
+                    holders +=
+                        u32::from(matches!(client.acquire(lock, request, now), Acquired::Held(_)));
+                    continue;
+                }
+                (2, _) if holders > 0 => {
+                    holders -= 1;
+                    client.unhold(lock, now);
+                    continue;
+                }
+                (3, _) if std::mem::take(&mut is_demoting) => {
+                    client.demoted(lock, now);
+                    continue;
+                }
+                (4, _) => {
+                    client.handle_timeout(now);
+                    continue;
+                }
+                (5 | 6, Some(id)) => {
+                    let outcome = Outcome::Granted(*fuzzer.pick(&MODES));
+                    ToClient::Glock { session, lock, message: ToGlock::Outcome { id, outcome } }
+                }
+                (7, _) => fuzzer.invent(),
+                _ => ToClient::Glock { session, lock, message: fuzzer.invent() },
+            };
+            impossible += u32::from(client.handle(master, message, now).is_err());
+        }
+    });
+    assert!(grants > 0 && impossible > 0, "the client ignored everything");
 }

@@ -78,7 +78,7 @@ impl Node {
     }
 
     pub fn receive(&mut self, from: MasterId, message: ToClient) {
-        self.client.handle(from, message, self.now);
+        self.client.handle(from, message, self.now).unwrap();
     }
 
     pub fn set_clock(&mut self, now: Instant) {

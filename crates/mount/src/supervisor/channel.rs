@@ -25,6 +25,8 @@ pub enum Order {
     Take(Passed),
     /// Cover for the daemon, empty the kernel's cache afresh, and say [`Report::Purged`].
     Purge,
+    /// Fail the calls that you hold, and those that come, until you hand back.
+    Refuse,
     /// Stop covering, send what you hold, and say [`Report::HandedBack`].
     HandBack,
 }

@@ -141,6 +141,11 @@ impl Link {
         }
     }
 
+    /// Has the supervisor fail calls from now on, while it covers, as it would in the end anyway.
+    pub fn refuse_calls(&self) {
+        self.order(Order::Refuse);
+    }
+
     /// Then come [`Self::next_kept`] until it runs dry, and [`Self::resume`].
     pub async fn take_back(&self) {
         self.0.catching_up.set(true);

@@ -182,7 +182,7 @@ impl Supervisor {
         let mut cover = Cover::begin(self.machine.clone(), &self.board);
         let mut reader = Some(self.machine.requests());
         // One deadline serves for all the calls, since they all wait for the same lease.
-        let refuse_at = now() + Deadline::LIMIT.saturating_sub(self.board.age_of_oldest_call());
+        let mut refuse_at = now() + Deadline::LIMIT.saturating_sub(self.board.age_of_oldest_call());
         let mut purges_owed = 0;
         self.report(Report::Covering);
         loop {
@@ -193,6 +193,7 @@ impl Supervisor {
                     cover.purge_afresh(&self.board);
                     purges_owed += 1;
                 }
+                Some(Order::Refuse) => refuse_at = now(),
                 Some(Order::HandBack) => {
                     self.board.set_covering(false);
                     cover.into_reports().for_each(|report| self.report(report));

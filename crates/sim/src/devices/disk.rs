@@ -14,9 +14,11 @@ use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::try_join;
 use glockworks_disk::{Disk, DiskError, DiskFuture, Key, MemoryDisk, MemoryMedium};
+use glockworks_net::{FULL_SIZE_BYTES, Reading};
 use rustc_hash::{FxBuildHasher, FxHashSet};
 
-use super::links::{Host, Links};
+use super::flaws::Meter;
+use super::links::{Host, Links, Packet, Route};
 use crate::world::{ProcessId, detail, world};
 
 const LATEST_WRITE_OF_THE_DEAD: Duration = Duration::from_secs(20);
@@ -57,6 +59,9 @@ impl SharedDisk {
             key: Cell::new(None),
             in_flight: Cell::new(0),
             last_progress: Cell::default(),
+            meter: self.links.new_meter(),
+            stores_meter: self.links.new_meter(),
+            needs_handshake: Cell::new(true),
         })))
     }
 
@@ -103,11 +108,38 @@ struct Client {
     key: Cell<Option<Key>>,
     in_flight: Cell<usize>,
     last_progress: Cell<Duration>,
+    meter: Rc<Meter>,
+    stores_meter: Rc<Meter>,
+    /// It is new, or has had a large packet stuck, so nothing passes unless large packets do.
+    needs_handshake: Cell<bool>,
 }
 
 impl Client {
+    fn carry(self: &Rc<Self>, route: Route, bytes: usize, arrive: impl FnOnce() + 'static) {
+        let bytes = if self.needs_handshake.get() { FULL_SIZE_BYTES } else { bytes };
+        let is_lost = self.disk.links.loses(route, bytes);
+        let (client, is_large) = (Rc::clone(self), bytes > self.session.sector_bytes());
+        self.needs_handshake.update(|needs| needs || (is_lost && is_large));
+        let is_request = route.0 == self.address;
+        let meter = Rc::clone(if is_request { &self.meter } else { &self.stores_meter });
+        self.disk.links.deliver(Packet { route, bytes, meter }, is_lost.into(), move || {
+            // A small answer may have been on its way since before.
+            client.needs_handshake.update(|needs| needs && (is_request || !is_large));
+            arrive();
+        });
+    }
+
     fn submit<T: 'static>(
         self: &Rc<Self>,
+        perform: impl FnOnce(&Self) -> DiskFuture<T> + 'static,
+    ) -> DiskFuture<T> {
+        self.transfer(0, 0, perform)
+    }
+
+    fn transfer<T: 'static>(
+        self: &Rc<Self>,
+        request_bytes: usize,
+        answer_bytes: usize,
         perform: impl FnOnce(&Self) -> DiskFuture<T> + 'static,
     ) -> DiskFuture<T> {
         let world = world();
@@ -120,7 +152,7 @@ impl Client {
         let (answer, answered) = oneshot::channel();
         let serve = Box::new(move |client: Rc<Self>| {
             let result = perform(&client).now_or_never().expect("memory answers at once");
-            let links = Rc::clone(&client.disk.links);
+            let carrier = Rc::clone(&client);
             let route = (Host::Disk.address(), client.address);
             let is_fenced = matches!(result, Err(DiskError::Fenced));
             let deliver = move || {
@@ -132,13 +164,13 @@ impl Client {
                 // Only the lease stops a node that is slow to learn of its fencing.
                 let world = crate::world::world();
                 let wait = world.dice.duration(Duration::ZERO..LATEST_NEWS_OF_FENCING);
-                world.after(wait, move || links.carry(route, deliver));
+                world.after(wait, move || carrier.carry(route, 0, deliver));
             } else {
-                links.carry(route, deliver);
+                carrier.carry(route, answer_bytes, deliver);
             }
         });
         let client = Rc::clone(self);
-        self.disk.links.carry((self.address, Host::Disk.address()), move || {
+        self.carry((self.address, Host::Disk.address()), request_bytes, move || {
             let service = crate::world::world().dice.delay(client.disk.longest_service);
             client.serve_after(service, serve);
         });
@@ -175,7 +207,7 @@ impl Client {
         self.disk.links.traffic.borrow_mut().disk_bytes += data.len() as u64;
         world.trace(FxBuildHasher.hash_one((offset, &data)));
         detail(format_args!("disk: write {offset:#x}+{:#x}, forced: {forced}", data.len()));
-        self.submit(move |client| {
+        self.transfer(data.len(), 0, move |client| {
             let written = match forced {
                 true => client.session.write_forced(offset, data),
                 false => client.session.write(offset, data),
@@ -201,7 +233,7 @@ impl Disk for Handle {
         self.0.disk.reads.update(|reads| reads + 1);
         detail(format_args!("disk: read {offset:#x}+{length:#x}"));
         self.0.disk.links.traffic.borrow_mut().disk_bytes += length as u64;
-        self.0.submit(move |client| client.session.read(offset, length))
+        self.0.transfer(0, length, move |client| client.session.read(offset, length))
     }
 
     fn write(&self, offset: u64, data: Bytes) -> DiskFuture<()> {
@@ -241,6 +273,14 @@ impl Disk for Handle {
 
     fn keys(&self) -> DiskFuture<Vec<Key>> {
         self.0.submit(|client| client.session.keys())
+    }
+
+    fn link_reading(&self) -> Option<Reading> {
+        Some(self.0.meter.read())
+    }
+
+    fn probe_link(&self) {
+        self.0.carry((self.0.address, Host::Disk.address()), 0, || ());
     }
 
     fn silent_for(&self) -> Duration {

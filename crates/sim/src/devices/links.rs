@@ -1,4 +1,4 @@
-//! The wires between machines, which delay everything and can be cut in either direction.
+//! The wires between machines, which delay everything, and can be cut or flawed in either direction.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -6,6 +6,7 @@ use std::net::{IpAddr, Ipv4Addr};
 use std::rc::Rc;
 use std::time::Duration;
 
+use super::flaws::{FIRST_TIMEOUT, Flaw, Meter};
 use crate::world::world;
 
 /// After a cut, TCP takes up to this long to try again.
@@ -45,6 +46,12 @@ impl std::fmt::Display for Host {
 /// One direction of one link.
 pub type Route = (IpAddr, IpAddr);
 
+pub struct Packet {
+    pub route: Route,
+    pub bytes: usize,
+    pub meter: Rc<Meter>,
+}
+
 #[derive(Default)]
 struct Cut {
     /// Overlapping faults may cut the same route.
@@ -71,8 +78,9 @@ pub struct Links {
     /// While this is above zero, a packet may take up to `CONGESTED_DELAY`.
     congestions: Cell<u32>,
     cuts: RefCell<BTreeMap<Route, Cut>>,
-    /// A machine, and how long all that it sends is held up.
-    lag: Cell<Option<(IpAddr, Duration)>>,
+    /// Overlapping faults may give one route several.
+    flaws: RefCell<BTreeMap<Route, Vec<Flaw>>>,
+    meters_made: Cell<u64>,
 }
 
 const CONGESTED_DELAY: Duration = Duration::from_millis(100);
@@ -85,7 +93,8 @@ impl Links {
             odds_of_straggling,
             congestions: Cell::new(0),
             cuts: RefCell::default(),
-            lag: Cell::default(),
+            flaws: RefCell::default(),
+            meters_made: Cell::new(0),
         })
     }
 
@@ -109,10 +118,10 @@ impl Links {
         );
     }
 
-    /// [`Links::carry`] for a task to wait on.
-    pub fn cross(self: &Rc<Self>, route: Route) -> impl Future<Output = ()> + use<> {
+    /// [`Links::send`] for a task to wait on.
+    pub fn cross(self: &Rc<Self>, route: Route, bytes: usize) -> impl Future<Output = ()> + use<> {
         let (arrived, arrival) = futures::channel::oneshot::channel();
-        self.carry(route, move || _ = arrived.send(()));
+        self.send(Packet { route, bytes, meter: self.new_meter() }, move || _ = arrived.send(()));
         async { _ = arrival.await }
     }
 
@@ -138,12 +147,76 @@ impl Links {
         }
     }
 
-    pub fn set_lag(&self, lag: Option<(IpAddr, Duration)>) {
-        self.lag.set(lag);
+    pub fn spoil(&self, route: Route, flaw: Flaw) {
+        self.flaws.borrow_mut().entry(route).or_default().push(flaw);
     }
 
-    pub fn lag_of(&self, (from, _): Route) -> Duration {
-        self.lag.get().filter(|&(slow, _)| slow == from).map_or(Duration::ZERO, |(_, lag)| lag)
+    pub fn restore(&self, route: Route, flaw: Flaw) {
+        let mut routes = self.flaws.borrow_mut();
+        let flaws = routes.entry(route).or_default();
+        flaws.remove(flaws.iter().position(|&it| it == flaw).expect("the route has that flaw"));
+    }
+
+    fn lag_of(&self, route: Route) -> Duration {
+        let lag =
+            |flaw: &Flaw| if let Flaw::Delay(milliseconds) = *flaw { milliseconds } else { 0 };
+        Duration::from_millis(self.flaws.borrow().get(&route).into_iter().flatten().map(lag).sum())
+    }
+
+    /// Draws the fate of one packet.
+    pub fn loses(&self, route: Route, bytes: usize) -> bool {
+        self.flaws.borrow().get(&route).into_iter().flatten().any(|flaw| match *flaw {
+            Flaw::Delay(_) => false,
+            Flaw::Loss(percent) => world().dice.percent(percent),
+            Flaw::SmallMtu(largest) => bytes > largest,
+        })
+    }
+
+    pub fn new_meter(&self) -> Rc<Meter> {
+        self.meters_made.update(|count| count + 1);
+        Rc::new(Meter::new(self.meters_made.get()))
+    }
+
+    /// [`Links::carry`] for a packet that has been lost so many times already, as [`Links::loses`]
+    /// decides. It is sent again until it gets through, and its sender's meter learns of that.
+    pub fn deliver(self: &Rc<Self>, packet: Packet, losses: u32, arrive: impl FnOnce() + 'static) {
+        let links = Rc::clone(self);
+        if losses == 0 {
+            return self.carry(packet.route, move || links.acknowledge(packet, 0, arrive));
+        }
+        if losses == 1 {
+            packet.meter.note_timeout();
+        }
+        // Real waits grow longer still, but a new connection takes over before they do.
+        world().after(FIRST_TIMEOUT * (1 << (losses - 1).min(3)), move || {
+            if links.loses(packet.route, packet.bytes) {
+                return links.deliver(packet, losses + 1, Box::new(arrive) as Box<dyn FnOnce()>);
+            }
+            Rc::clone(&links)
+                .carry(packet.route, move || links.acknowledge(packet, losses, arrive));
+        });
+    }
+
+    fn acknowledge(
+        &self,
+        Packet { route, bytes, meter }: Packet,
+        losses: u32,
+        arrive: impl FnOnce(),
+    ) {
+        let way_back = self.lag_of((route.1, route.0));
+        let round_trip = self.lag_of(route) + way_back;
+        if way_back.is_zero() {
+            meter.note_delivery(bytes, losses, round_trip);
+        } else {
+            world().after(way_back, move || meter.note_delivery(bytes, losses, round_trip));
+        }
+        arrive();
+    }
+
+    /// [`Links::deliver`] for a packet that keeps no order with others.
+    pub fn send(self: &Rc<Self>, packet: Packet, arrive: impl FnOnce() + 'static) {
+        let losses = self.loses(packet.route, packet.bytes).into();
+        self.deliver(packet, losses, arrive);
     }
 
     pub fn congest(&self) {

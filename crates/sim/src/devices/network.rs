@@ -14,16 +14,18 @@ use futures::StreamExt;
 use futures::channel::mpsc;
 use futures::future::LocalBoxFuture;
 use glockworks_net::{
-    Connection, FrameSink, FrameSource, Listener, MAX_FRAME_BYTES, NetError, Network, Receiver,
-    Sender, Service,
+    Connection, FULL_SIZE_BYTES, FrameSink, FrameSource, Listener, MAX_FRAME_BYTES, NetError,
+    Network, Reading, Receiver, Sender, Service,
 };
 use glockworks_runtime::timeout;
 use rustc_hash::FxBuildHasher;
 
-use super::links::{Host, Links, Route};
+use super::flaws::Meter;
+use super::links::{Host, Links, Packet, Route};
 use crate::world::{ProcessId, world};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+const SHARED_PACKET_BYTES: usize = 500;
 
 /// All the listeners and connections in the world.
 pub struct Switch {
@@ -65,6 +67,25 @@ impl Switch {
         }
     }
 
+    /// Has every listener of `host` accept a connection that then says what no peer would.
+    pub fn send_garbage(&self, host: Host) {
+        let dice = &world().dice;
+        for (&address, port) in self.ports.borrow().iter() {
+            if address.ip() == host.address() && port.is_open() {
+                let route = (address.ip(), address.ip());
+                let (there, back) = (Pipe::new(&self.links, route), Pipe::new(&self.links, route));
+                for _ in 0..dice.within(1..4) {
+                    // The first byte of a real opening is small, and one that is is parsed further.
+                    let first = [dice.pick(&[0, 1, 2, 200])].into_iter();
+                    let rest = (0..dice.magnitude(0..2000)).map(|_| dice.roll() as u8);
+                    there.push(Some(first.chain(rest).collect()));
+                }
+                there.push(None);
+                _ = port.backlog.unbounded_send(self.socket(port.owner, [&back, &there], address));
+            }
+        }
+    }
+
     fn open_sockets(&self) -> Vec<Rc<Socket>> {
         self.sockets.borrow().values().flatten().filter_map(Weak::upgrade).collect()
     }
@@ -94,8 +115,11 @@ impl Interface {
     async fn handshake(&self, peer: SocketAddr, service: Service) -> Result<Connection, NetError> {
         let (switch, there, back) =
             (&self.switch, (self.address, peer.ip()), (peer.ip(), self.address));
-        switch.links.cross(there).await;
-        switch.links.cross(back).await;
+        // A refusal is small, and a real handshake is padded.
+        let is_open = switch.ports.borrow().get(&peer).is_some_and(Port::is_open);
+        let bytes = if is_open { FULL_SIZE_BYTES } else { 0 };
+        switch.links.cross(there, bytes).await;
+        switch.links.cross(back, bytes).await;
         let ports = switch.ports.borrow();
         let port = ports.get(&peer).filter(|port| port.is_open()).ok_or_else(|| {
             NetError::Connect { address: peer, source: ErrorKind::ConnectionRefused.into() }
@@ -167,6 +191,7 @@ struct Pipe {
     links: Rc<Links>,
     route: Route,
     stream: RefCell<Stream>,
+    meter: Rc<Meter>,
 }
 
 #[derive(Default)]
@@ -176,13 +201,20 @@ struct Stream {
     last_sent: Option<Duration>,
     /// What was sent up to this time has arrived, which keeps order though packets overtake.
     arrived: Option<Duration>,
+    /// When the packets were sent that are lost for now. What follows them cannot be read yet.
+    gaps: Vec<Duration>,
     has_ended: bool,
     reader: Option<Waker>,
 }
 
 impl Pipe {
     fn new(links: &Rc<Links>, route: Route) -> Rc<Self> {
-        Rc::new(Self { links: Rc::clone(links), route, stream: RefCell::default() })
+        Rc::new(Self {
+            links: Rc::clone(links),
+            route,
+            stream: RefCell::default(),
+            meter: links.new_meter(),
+        })
     }
 
     fn push(self: &Rc<Self>, frame: Option<Bytes>) {
@@ -192,10 +224,20 @@ impl Pipe {
             return;
         }
         stream.has_ended = frame.is_none();
+        let bytes = frame.as_ref().map_or(0, Bytes::len);
         stream.frames.push_back((now, frame));
-        if stream.last_sent.replace(now) != Some(now) {
-            let pipe = Rc::clone(self);
-            self.links.carry(self.route, move || pipe.arrive(now));
+        // What is sent in one moment shares a packet, unless it is too long for that.
+        if stream.last_sent.replace(now) != Some(now) || bytes > SHARED_PACKET_BYTES {
+            let (pipe, is_lost) = (Rc::clone(self), self.links.loses(self.route, bytes));
+            stream.gaps.extend(is_lost.then_some(now));
+            let packet = Packet { route: self.route, bytes, meter: Rc::clone(&self.meter) };
+            self.links.deliver(packet, is_lost.into(), move || {
+                if is_lost {
+                    let gaps = &mut pipe.stream.borrow_mut().gaps;
+                    gaps.iter().position(|&sent| sent == now).map(|place| gaps.remove(place));
+                }
+                pipe.arrive(now);
+            });
         }
     }
 
@@ -231,6 +273,7 @@ impl Socket {
         let unread = self.outgoing.stream.borrow().frames.len();
         self.outgoing.end_after(world().dice.index(unread + 1));
         self.incoming.end_after(0);
+        self.incoming.stream.borrow_mut().gaps.clear();
         self.incoming.arrive(world().now());
     }
 }
@@ -252,15 +295,13 @@ impl FrameSink for Sink {
         }
     }
 
+    /// What is sent goes straight to the kernel, whose buffers have no limit here.
     fn queued_bytes(&self) -> usize {
-        let stream = self.0.outgoing.stream.borrow();
-        let waiting = stream.frames.iter().rev().take_while(|(at, _)| Some(*at) > stream.arrived);
-        waiting.map(|(_, frame)| frame.as_ref().map_or(0, Bytes::len)).sum()
+        0
     }
 
-    fn round_trip(&self) -> Option<Duration> {
-        let Socket { outgoing, incoming, .. } = &*self.0;
-        Some([outgoing, incoming].map(|pipe| pipe.links.lag_of(pipe.route)).into_iter().sum())
+    fn reading(&self) -> Option<Reading> {
+        Some(self.0.outgoing.meter.read())
     }
 
     fn close(&self) {
@@ -284,7 +325,10 @@ impl FrameSource for Source {
     ) -> Poll<Result<(), NetError>> {
         let stream = &mut *self.0.incoming.stream.borrow_mut();
         match stream.frames.front_mut() {
-            Some((sent, frame)) if Some(*sent) <= stream.arrived => {
+            Some((sent, frame))
+                if Some(*sent) <= stream.arrived
+                    && stream.gaps.first().is_none_or(|gap| *sent < *gap) =>
+            {
                 let frame = frame.take().ok_or(NetError::Closed)?;
                 stream.frames.pop_front();
                 decode(&frame);

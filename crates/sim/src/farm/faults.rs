@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 
 use super::{Farm, eventually};
-use crate::devices::{Host, Route};
+use crate::devices::{Flaw, Host, Route};
 use crate::world::{fault, world};
 
 /// How long the workers hurry before a fault, and after it begins or ends.
@@ -25,8 +25,13 @@ pub enum Fault {
     Pause(Host),
     /// The node's demotes make no progress, though it goes on sending heartbeats.
     Hang(Host),
-    /// All that the host sends takes this many milliseconds longer. Only scripts use it.
+    /// All that the host sends takes this many milliseconds longer.
     Lag(Host, u64),
+    /// All of the host's links have a flaw.
+    Spoil(Host, Direction, Flaw),
+    SpoilLink(Host, Host, Flaw),
+    /// Each of the host's ports gets a connection that talks nonsense.
+    Garbage(Host),
     Isolate(Host),
     /// The host hears everyone, and nobody hears it.
     Mute(Host),
@@ -56,6 +61,17 @@ pub enum Fault {
     ForkView,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Direction {
+    Out,
+    In,
+    Both,
+}
+
+/// A sector and its header pass, and so do most messages about locks.
+pub const SMALL_MTU: Flaw = Flaw::SmallMtu(1400);
+pub const FLAWS: [Flaw; 4] = [Flaw::Delay(200), Flaw::Delay(3000), Flaw::Loss(25), SMALL_MTU];
+
 impl Fault {
     pub fn draw(farm: &Farm) -> Self {
         let world = world();
@@ -64,7 +80,7 @@ impl Fault {
         let master = || Host::Master(dice.below(farm.plan.masters.into()) as u8);
         let process = || if dice.percent(55) { node() } else { master() };
         let machine = || dice.pick(&[node(), master(), master(), Host::Disk, Host::ViewStore]);
-        match dice.below(36) {
+        match dice.below(41) {
             0..4 => Self::Kill(process()),
             4 => Self::PowerOff(process()),
             5..8 => Self::Pause(process()),
@@ -86,7 +102,17 @@ impl Fault {
             30 => Self::EraseView,
             31 => Self::RestoreOldView,
             32..34 => Self::ForkView,
-            _ => Self::Hang(node()),
+            34..36 => Self::Hang(node()),
+            36..39 => {
+                let direction = dice.pick(&[Direction::Out, Direction::In, Direction::Both]);
+                Self::Spoil(process(), direction, dice.pick(&FLAWS))
+            }
+            39 => Self::SpoilLink(
+                node(),
+                dice.pick(&[node(), master(), Host::Disk]),
+                dice.pick(&FLAWS),
+            ),
+            _ => Self::Garbage(process()),
         }
     }
 
@@ -98,8 +124,11 @@ impl Fault {
         world.sleep(run_up).await;
         fault(format_args!("{self:?}, for {duration:?}"));
         world.count("faults", 1);
-        let routes = self.routes_cut(farm);
-        routes.iter().for_each(|&route| farm.links.cut(route));
+        let routes = self.routes_struck(farm);
+        routes.iter().for_each(|&route| match self.flaw() {
+            Some(flaw) => farm.links.spoil(route, flaw),
+            None => farm.links.cut(route),
+        });
         let wait = world.sleep(duration);
         match self {
             Self::Kill(host) | Self::PowerOff(host) => kill_for(farm, host, duration).await,
@@ -123,11 +152,8 @@ impl Fault {
                     world.sleep(world.dice.delay(duration / 5)).await;
                 }
             }
-            Self::Lag(host, milliseconds) => {
-                farm.links.set_lag(Some((host.address(), Duration::from_millis(milliseconds))));
-                wait.await;
-                farm.links.set_lag(None);
-            }
+            Self::Lag(..) | Self::Spoil(..) | Self::SpoilLink(..) => wait.await,
+            Self::Garbage(host) => farm.switch.send_garbage(host),
             Self::Congestion => {
                 farm.links.congest();
                 wait.await;
@@ -160,12 +186,24 @@ impl Fault {
                 farm.view_store.regain_quorum();
             }
         }
-        routes.iter().for_each(|&route| farm.links.mend(route));
+        routes.iter().for_each(|&route| match self.flaw() {
+            Some(flaw) => farm.links.restore(route, flaw),
+            None => farm.links.mend(route),
+        });
         farm.tempo.hurry_for(AFTERMATH);
         fault(format_args!("{self:?} is over"));
     }
 
-    fn routes_cut(self, farm: &Farm) -> Vec<Route> {
+    /// What is wrong with the routes that it strikes, if they are not simply cut.
+    pub fn flaw(self) -> Option<Flaw> {
+        match self {
+            Self::Lag(_, milliseconds) => Some(Flaw::Delay(milliseconds)),
+            Self::Spoil(.., flaw) | Self::SpoilLink(.., flaw) => Some(flaw),
+            _ => None,
+        }
+    }
+
+    fn routes_struck(self, farm: &Farm) -> Vec<Route> {
         let machines: Vec<Host> =
             farm.nodes().chain(farm.masters()).chain([Host::Disk, Host::ViewStore]).collect();
         let mut side = machines.clone();
@@ -174,10 +212,16 @@ impl Fault {
             fault(format_args!("one side is {side:?}"));
         }
         let is_cut = |from: Host, to: Host| match self {
-            Self::PowerOff(host) | Self::Isolate(host) => from == host || to == host,
-            Self::Mute(host) => from == host,
-            Self::Deafen(host) => to == host,
-            Self::CutLink(one, other) => [(one, other), (other, one)].contains(&(from, to)),
+            Self::PowerOff(host) | Self::Isolate(host) | Self::Spoil(host, Direction::Both, _) => {
+                from == host || to == host
+            }
+            Self::Mute(host) | Self::Lag(host, _) | Self::Spoil(host, Direction::Out, _) => {
+                from == host
+            }
+            Self::Deafen(host) | Self::Spoil(host, Direction::In, _) => to == host,
+            Self::CutLink(one, other) | Self::SpoilLink(one, other, _) => {
+                [(one, other), (other, one)].contains(&(from, to))
+            }
             Self::CutOneWay(one, other) => (one, other) == (from, to),
             Self::Partition => side.contains(&from) != side.contains(&to),
             _ => false,

@@ -20,7 +20,7 @@ use glockworks_cluster::{
 };
 use glockworks_disk::{Disk, DiskFuture, MemoryMedium};
 
-pub use faults::Fault;
+pub use faults::{Direction, FLAWS, Fault, SMALL_MTU};
 pub use lives::{Life, Lives, Stage};
 pub use nemesis::Alibis;
 pub use tempo::Tempo;

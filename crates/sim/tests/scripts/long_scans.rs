@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::join;
 use glockworks_fs::interface::ExtendedAttributeMode::Set;
 use glockworks_fs::interface::{Error, InodeId, Seek, SpaceChange};
-use glockworks_sim::devices::Host;
+use glockworks_sim::devices::{Flaw, Host};
 use glockworks_sim::files::call::{Call, Data, Name};
 use glockworks_sim::files::mount::Failure;
 use glockworks_sim::files::{Shape, Simulation};
@@ -46,7 +46,8 @@ async fn beside<T>(
     bystander: impl Future,
     patience: Duration,
 ) -> T {
-    simulation.farm.links.set_lag(Some((Host::Disk.address(), Duration::from_millis(20))));
+    let answers = || simulation.farm.nodes().map(|node| (Host::Disk.address(), node.address()));
+    answers().for_each(|route| simulation.farm.links.spoil(route, Flaw::Delay(20)));
     let wait = async {
         seconds(1).await;
         let start = world().now();
@@ -54,7 +55,7 @@ async fn beside<T>(
         assert!(world().now() - start < patience, "waited {:?}", world().now() - start);
     };
     let (output, ()) = join!(work, wait);
-    simulation.farm.links.set_lag(None);
+    answers().for_each(|route| simulation.farm.links.restore(route, Flaw::Delay(20)));
     output
 }
 

@@ -2,6 +2,7 @@
 //!
 //! After each, everything is deleted, the space must come back, and fsck must find nothing.
 
+mod bad_links;
 mod contention;
 mod crashes;
 mod crowds;

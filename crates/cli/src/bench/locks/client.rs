@@ -36,8 +36,8 @@ pub async fn run(plan: &'static Plan, number: u16, messages: &Sender<Message>) -
     let (environment, mut settings) = wiring.membership(&name).await?;
     settings.locks.max_cached_locks += plan.held[usize::from(number)].keys.len();
     let join = async || {
-        let joining = timeout(JOIN_TIME, Member::join(&environment, settings.clone())).await;
-        let member = joining.context("cannot join; see `glockworks status`")??;
+        let joining = Member::join_unless(&environment, settings.clone(), sleep(JOIN_TIME)).await;
+        let member = joining.context("cannot join; see `glockworks status`")?;
         let ledger = Ledger::attach(number, &member, file.clone());
         anyhow::Ok(Rc::new(Client { plan, number, member, ledger, state: RefCell::default() }))
     };

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use glockworks_runtime::Instant;
 
+use super::ImpossibleGrant;
 use super::context::Context;
 use super::hold::Forecast;
 use super::{Acquired, ClientAction, GlockDump, LocalWaiterDump};
@@ -283,9 +284,14 @@ impl Glock {
         };
         self.claim = Claim::None;
         match outcome {
+            // No right can come while others are being given up, and none can go without a demote.
+            Outcome::Granted(mode)
+                if self.demote.is_some() || mode == Mode::Unlocked || !mode.covers(self.mode) =>
+            {
+                context.impossible_grant = Some(ImpossibleGrant { lock: self.lock, mode });
+            }
             // Even if we cancelled: the master already counts us as a holder.
             Outcome::Granted(mode) => {
-                assert!(self.demote.is_none(), "{} was granted during a demote", self.lock);
                 self.tenure = id;
                 (self.granted_at, self.warm_at) = (context.now, None);
                 if let Some(first) = self.waiters.front() {

@@ -1,0 +1,115 @@
+//! Watches a member's links to the masters, the disk and other members. The masters decide what to
+//! do about the first two, from the grades in its pulses. `peers` routes calls around the third.
+//!
+//! One fault often spoils all of a machine's links, and the traffic shows it on one at a time. If
+//! each were found in its own time, masters would be benched in turn before the member was fenced.
+//! So trouble on any link has the member test the others at once.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use glockworks_net::full_size_padding;
+use glockworks_runtime::{Instant, sleep};
+
+use super::Core;
+use crate::gauge::{Gauge, Grade};
+use crate::protocol::ToMaster;
+use crate::timing::{LASTING_TROUBLE, PROBING, PULSE};
+
+/// A wait for the disk that is this long may be a large packet that cannot pass.
+const LONG_WAIT: Duration = Duration::from_secs(1);
+
+pub struct Health {
+    /// Its links start out bad, because the incarnation before it ended with them in trouble.
+    pub is_on_trial: bool,
+    disk: RefCell<Gauge>,
+    /// These two are on the attentive clock.
+    probing_all_until: Cell<Instant>,
+    next_size_test: Cell<Instant>,
+}
+
+impl Health {
+    pub fn new(is_on_trial: bool) -> Self {
+        let (disk, probing_all_until, next_size_test) = Default::default();
+        Self { is_on_trial, disk, probing_all_until, next_size_test }
+    }
+
+    pub fn new_gauge(&self) -> Gauge {
+        if self.is_on_trial { Gauge::on_trial() } else { Gauge::default() }
+    }
+
+    pub fn disk_link(&self) -> Grade {
+        self.disk.borrow().grade()
+    }
+}
+
+impl Core {
+    pub(super) async fn watch_links(self: Rc<Self>) {
+        // A SAN's link cannot be read, and so could never pass a trial.
+        if self.disk.link_reading().is_some() {
+            self.health.disk.replace(self.health.new_gauge());
+        }
+        let grades = || (self.masters.grades(), self.health.disk_link());
+        let troubles =
+            |(masters, disk): &(Vec<_>, _)| masters.len() + usize::from(*disk != Grade::Good);
+        let mut before = grades();
+        loop {
+            let now = self.masters.clock.now();
+            let probes_all = now < self.health.probing_all_until.get();
+            let is_probing = self.masters.probe(probes_all)
+                | self.probe_disk_link(probes_all, now)
+                | self.probe_peers(now);
+
+            let after = grades();
+            let has_new_trouble = troubles(&after) > troubles(&before);
+            if has_new_trouble {
+                self.probe_all_links();
+            }
+            if has_new_trouble || self.is_kept_waiting() {
+                self.test_large_packets(now);
+            }
+            if after != before {
+                self.news.notify_one();
+            }
+            before = after;
+            sleep(if is_probing || has_new_trouble { PROBING } else { PULSE }).await;
+        }
+    }
+
+    /// For long enough to put a link in doubt, if it deserves that.
+    pub(super) fn probe_all_links(&self) {
+        self.health.probing_all_until.set(self.masters.clock.now() + 2 * PULSE);
+    }
+
+    /// Returns whether it sent a probe.
+    fn probe_disk_link(&self, even_if_good: bool, now: Instant) -> bool {
+        let Some(reading) = self.disk.link_reading() else { return false };
+        self.health.disk.borrow_mut().take(reading, now);
+        let is_wanted = even_if_good || self.health.disk_link() != Grade::Good;
+        if is_wanted {
+            self.disk.probe_link();
+        }
+        is_wanted
+    }
+
+    /// What is stuck on its way *to* this member shows in no reading here, only as a wait.
+    fn is_kept_waiting(&self) -> bool {
+        self.disk.silent_for() >= LONG_WAIT
+            || self.masters.has_just_lost_one()
+            || self.calls.is_testing_a_route()
+    }
+
+    /// Each master answers in kind. A link that cannot carry either packet falls silent.
+    fn test_large_packets(&self, now: Instant) {
+        if now >= self.health.next_size_test.get() {
+            self.health.next_size_test.set(now + LASTING_TROUBLE);
+            self.masters.broadcast(&ToMaster::Probe(full_size_padding()));
+        }
+    }
+
+    /// Whether a link was in trouble that a later incarnation should not simply trust.
+    pub(super) fn has_troubled_links(&self) -> bool {
+        self.health.disk_link() != Grade::Good || !self.masters.grades().is_empty()
+    }
+}

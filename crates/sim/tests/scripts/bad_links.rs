@@ -1,0 +1,144 @@
+//! A link that works badly costs the others one wait, and then nothing for as long as it lasts.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use futures::future::join_all;
+use futures::join;
+use glockworks_sim::devices::{Flaw, Host};
+use glockworks_sim::farm::{Direction, FLAWS, Fault, SMALL_MTU, eventually};
+use glockworks_sim::files::call::{Call, Data};
+use glockworks_sim::files::mount::Mount;
+use glockworks_sim::world::world;
+
+use crate::stage::{Node, ROOMY, bytes, heat, seconds, tell, tell_once};
+
+const VICTIM: Host = Host::Node(0);
+const LENGTH: Duration = Duration::from_secs(30);
+const ONE_FAILURE: Duration = Duration::from_secs(10);
+const RECOVERY: Duration = Duration::from_secs(5);
+
+/// All three nodes work on the same files, in messages both short and long, while `fault` lasts.
+/// The two that it spares must see no error, and no slow call once its cost has been paid.
+fn costs_once(fault: Fault) {
+    tell(ROOMY, async move |simulation, [a, b, c]| {
+        let farm = &simulation.farm;
+        let mut files = Vec::new();
+        for name in 0..8 {
+            files.push(a.make_file(name, bytes(1, 100)).await);
+            // Either of the two becomes the host.
+            heat(files[name], if name % 2 == 0 { [&a, &b] } else { [&b, &a] }).await;
+            a.does(Call::Sync(files[name])).await;
+        }
+        let (start, longest) = (world().now(), Cell::new(Duration::ZERO));
+        let turns = || (0..).take_while(|_| world().now() - start < LENGTH);
+        let work = async |node: &Node, reader: &Node| {
+            for turn in turns() {
+                let began = world().now();
+                node.append(files[turn % 8], bytes(2, 2000)).await.unwrap();
+                reader
+                    .read(node.make_file(format!("{}-{turn}", node.host), bytes(4, 10)).await)
+                    .await;
+                let took = world().now() - began;
+                longest.set(longest.get().max(took));
+                assert!(
+                    took < Duration::from_secs(1) || world().now() - start < ONE_FAILURE,
+                    "{fault:?}: after {:?}, a call took {took:?}",
+                    began - start
+                );
+                world().sleep(Duration::from_millis(100)).await;
+            }
+        };
+        let victims_work = async {
+            for turn in turns() {
+                let mount = simulation.mount_where(|it: &Mount| it.life.host == VICTIM).await;
+                let at = glockworks_fs::interface::WriteAt::End;
+                _ = mount.call(Call::Write(files[turn % 8], at, Data(bytes(3, 2000)))).await;
+                world().sleep(Duration::from_millis(100)).await;
+            }
+        };
+        // Only a new session has much to say to a master at once.
+        let reconnect = async {
+            if fault.flaw() == Some(SMALL_MTU) {
+                seconds(1).await;
+                farm.switch.reset_connections(Host::Master(1), 100);
+            }
+        };
+        let recovery = async {
+            // It begins within 200 ms, and is over when the last packet that it delayed has come.
+            let delay = if let Some(Flaw::Delay(delay)) = fault.flaw() { delay } else { 0 };
+            world().sleep(LENGTH + Duration::from_millis(200 + delay)).await;
+            let all_work =
+                || farm.lives.unfinished().iter().filter(|it| it.is_working()).count() == 3;
+            eventually(&format!("all work after {fault:?}"), RECOVERY, all_work).await;
+        };
+        join!(
+            farm.suffer(fault, LENGTH),
+            work(&b, &c),
+            work(&c, &b),
+            victims_work,
+            reconnect,
+            recovery
+        );
+        println!("{fault:?}: the longest wait was {:.1?}", longest.get());
+    });
+}
+
+#[test]
+fn a_node_whose_link_is_bad_is_fenced_once_and_stays_out() {
+    for direction in [Direction::Out, Direction::In, Direction::Both] {
+        FLAWS.into_iter().for_each(|flaw| costs_once(Fault::Spoil(VICTIM, direction, flaw)));
+    }
+}
+
+#[test]
+fn so_is_one_whose_link_to_the_disk_is_bad() {
+    FLAWS.into_iter().for_each(|flaw| costs_once(Fault::SpoilLink(VICTIM, Host::Disk, flaw)));
+}
+
+#[test]
+fn a_master_whose_link_is_bad_stands_by_and_nobody_is_fenced() {
+    for direction in [Direction::Out, Direction::In, Direction::Both] {
+        FLAWS.into_iter().for_each(|it| costs_once(Fault::Spoil(Host::Master(1), direction, it)));
+    }
+}
+
+#[test]
+fn so_does_one_whose_link_to_a_single_node_is_bad() {
+    FLAWS
+        .into_iter()
+        .for_each(|it| costs_once(Fault::SpoilLink(Host::Node(1), Host::Master(1), it)));
+}
+
+#[test]
+fn calls_go_around_a_bad_link_between_two_nodes() {
+    FLAWS.into_iter().for_each(|it| costs_once(Fault::SpoilLink(Host::Node(1), VICTIM, it)));
+}
+
+/// The busy node finds out first, and must not be blamed before the idle ones have.
+#[test]
+fn a_flaw_that_all_links_share_gets_nobody_fenced() {
+    let everyone = (0..3).map(Host::Node).collect::<Vec<_>>();
+    for hosts in [everyone, vec![Host::Disk]] {
+        for flaw in
+            [Flaw::Delay(3), Flaw::Delay(60), Flaw::Delay(200), Flaw::Loss(5), Flaw::Loss(15)]
+        {
+            let hosts = hosts.clone();
+            tell_once(ROOMY, async move |simulation, [a, ..]| {
+                let farm = &simulation.farm;
+                let file = a.make_file("file", bytes(1, 100)).await;
+                seconds(10).await;
+                let spoil = |&host| Fault::Spoil(host, Direction::Both, flaw).inflict(farm, LENGTH);
+                let trouble = farm.episode(Vec::new(), true, join_all(hosts.iter().map(spoil)));
+                let work = async {
+                    let start = world().now();
+                    while world().now() - start < LENGTH {
+                        _ = a.append(file, bytes(2, 100)).await;
+                        _ = a.mount.call(Call::Sync(file)).await;
+                    }
+                };
+                join!(trouble, work);
+            });
+        }
+    }
+}
