@@ -250,8 +250,10 @@ impl Planner<'_> {
         let mut held = vec![store.clone(), List(Slot::Directory), Getcwd];
         let mut preparation = prepare(&held, "mapper");
         // Times that are set show whether a later change moves them.
-        for name in ["/a/f", "/a"].into_iter().filter(|_| self.draw.one_in(2)) {
-            held.insert(1, Utimes(On::Path(Path::new(name)), Some(0)));
+        for (name, by) in [("/a/f", "utimes"), ("/a", "utimes-directory")] {
+            if self.draw.one_in(2) && self.menu.allows(by) {
+                held.insert(1, Utimes(On::Path(Path::new(name)), Some(0)));
+            }
         }
         preparation.extend(held);
         let mut script = Script::default();
