@@ -5,6 +5,7 @@ use std::io;
 use std::os::unix::fs::PermissionsExt;
 
 use super::client::{Client, Step};
+use super::errands::{self, ERRANDS};
 use super::idle::PLUGIN_MICROSECONDS;
 use super::{OWNED, stamp};
 use crate::record::{Chore, Guard, Label, Margin, Node, Object, SHADER_HOME};
@@ -47,6 +48,7 @@ pub fn path(object: Object) -> String {
         Object::Word(CANVAS..) | Object::Margin(_) => "probes/canvas".into(),
         Object::Word(_) => "probes/words".into(),
         Object::Swatch(node, number) => format!("swatches/{node}-{number}"),
+        Object::Errand(node, errand) => format!("errands/{node}-{errand:?}"),
         Object::Label(_) => path(LABELLED_LOG),
         Object::Plugin(number) => format!("{}/{number}", plugin_folder(number)),
         Object::Size(node) => format!("probes/size-{node}"),
@@ -119,6 +121,7 @@ pub fn changeable(nodes: Node, microseconds: u64) -> Vec<Object> {
         objects.extend([Object::Pages, Object::Size, Object::Replaced].map(|it| it(QUIET + node)));
         objects.extend([Object::Pages, Object::Size].map(|kind| kind(PRIVATE + node)));
         objects.push(Object::Word(CANVAS + node));
+        objects.extend(ERRANDS.map(|errand| Object::Errand(node, errand)));
         objects.extend((0..SWATCHES).map(|number| Object::Swatch(node, number)));
     }
     let turns_per_plugin = (PLUGIN_MICROSECONDS / TURN_MICROSECONDS) as u32;
@@ -134,8 +137,9 @@ pub fn changeable(nodes: Node, microseconds: u64) -> Vec<Object> {
 
 /// Gives every object its initial value, durably.
 pub fn prepare(client: &Client) -> Step<()> {
-    let mut folders =
-        ["probes", "frames", "textures", "claims", "swatches", SHARED].map(String::from).to_vec();
+    let mut folders = ["probes", "frames", "textures", "claims", "swatches", "errands", SHARED]
+        .map(String::from)
+        .to_vec();
     folders.extend((0..=SHADER_HOME).map(|folder| format!("shaders-{folder}")));
     folders.extend((0..PLUGIN_FOLDERS).map(plugin_folder));
 
@@ -176,6 +180,10 @@ pub fn prepare(client: &Client) -> Step<()> {
         folders.iter().try_for_each(|folder| fs::create_dir(folder).inspect(|()| client.lap()))?;
         for object in objects {
             create(&path(object), &stamp::encode(object, object.initial_value(), length(object)))?;
+        }
+        for (node, errand) in (0..client.nodes).flat_map(|node| ERRANDS.map(|it| (node, it))) {
+            client.lap();
+            errands::prepare(node, errand)?;
         }
         create(&path(Object::Word(0)), &[0; 4096])?;
         create(&path(Object::Word(CANVAS)), &[0; 2048])?;

@@ -7,6 +7,7 @@ mod board;
 pub mod client;
 mod contend;
 mod crew;
+mod errands;
 mod hot;
 mod idle;
 pub mod layout;
@@ -53,6 +54,7 @@ pub enum Probe {
     Own,
     Revise,
     Save,
+    RunErrands,
     Roam,
     Stare(Object, Via, Access),
     CountInMapping,
@@ -94,6 +96,7 @@ impl Probe {
             Self::Own => write::own(client),
             Self::Revise => write::revise(client),
             Self::Save => write::save(client),
+            Self::RunErrands => errands::run(client),
             Self::Roam => read::roam(client),
             Self::Stare(object, via, access) => read::stare(client, object, via, access),
             Self::CountInMapping => contend::count_in_a_mapping(client),
@@ -168,6 +171,7 @@ impl Workload {
             Probe::Review(next),
             Probe::Install,
             Probe::Search,
+            Probe::RunErrands,
         ];
         farm.extend((next == 0).then_some(Probe::Crop));
         match self {

@@ -4,6 +4,7 @@ use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::Path;
 
 use nix::sys::memfd::{MFdFlags, memfd_create};
 use nix::sys::sendfile::sendfile;
@@ -11,7 +12,7 @@ use nix::sys::sendfile::sendfile;
 use super::client::{Client, Step};
 use super::mapping::Mapping;
 use super::stamp::{self, LINE_LENGTH};
-use super::{Access, OWNED, layout};
+use super::{Access, OWNED, errands, layout};
 use crate::record::{Chore, Label, Object, Reply, Request, Via};
 
 pub const ATTRIBUTE: &str = "user.audit";
@@ -66,16 +67,21 @@ pub fn by_handle(object: Object, file: &File) -> io::Result<Reply> {
     })
 }
 
+pub fn attribute(object: Object, path: &Path) -> io::Result<Reply> {
+    Ok(match xattr::get(path, ATTRIBUTE)? {
+        Some(bytes) => stamp::decode(object, &bytes, 64),
+        None => Reply::value(0),
+    })
+}
+
 fn by_name(client: &Client, object: Object) -> io::Result<Reply> {
     let path = layout::path(object);
     match object {
         Object::Size(_) => Ok(Reply::value(fs::metadata(path)?.len())),
         Object::Label(label) => Ok(label_of(label, &fs::metadata(path)?)),
         Object::ModifiedTime(_) => Ok(Reply::value(fs::metadata(path)?.mtime() as u64)),
-        Object::ExtendedAttribute(_) => Ok(match xattr::get(path, ATTRIBUTE)? {
-            Some(bytes) => stamp::decode(object, &bytes, 64),
-            None => Reply::value(0),
-        }),
+        Object::ExtendedAttribute(_) => attribute(object, path.as_ref()),
+        Object::Errand(_, errand) => errands::value(object, errand),
         Object::Flag(_)
         | Object::Entry(_)
         | Object::Claim(_)

@@ -31,6 +31,8 @@ pub enum Object {
     Label(Label),
     /// Part of a file that every node stores to: filled with a value, or cut off (0).
     Margin(Margin),
+    /// A name or an attribute that only its own node looks at until the end.
+    Errand(Node, Errand),
     /// A name on a search path: long absent (0), and then there for good (1).
     Plugin(u32),
     /// A render task's part of a frame: unwritten (0) or written (1).
@@ -55,6 +57,17 @@ pub enum Label {
     Owner,
     Group,
     Permissions,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Errand {
+    Rename,
+    /// A file that is created (1) and unlinked (0).
+    Unlink,
+    /// A directory that is made (1) and removed (0).
+    Mkdir,
+    Chmod,
+    SetAttribute,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -1,0 +1,123 @@
+//! A probe that changes a name or an attribute, and syncs it a moment later in one of several ways.
+//!
+//! A fence that comes between the two undoes the change, and the sync must then fail. No other node
+//! looks at these objects before the end, since that would make them durable by itself.
+
+use std::fs::{self, File, Permissions};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::Path;
+
+use super::client::{Client, Step};
+use super::{layout, read, stamp};
+use crate::record::{Chore, Errand, Node, Object, Reply, Request};
+
+pub const ERRANDS: [Errand; 5] =
+    [Errand::Rename, Errand::Unlink, Errand::Mkdir, Errand::Chmod, Errand::SetAttribute];
+
+/// The entry that comes and goes in an errand's directory.
+const VISITOR: &str = "visitor";
+
+/// Each errand has a directory or a file to itself, and that is what is synced.
+pub fn prepare(node: Node, errand: Errand) -> io::Result<()> {
+    let path = layout::path(Object::Errand(node, errand));
+    match errand {
+        Errand::Chmod | Errand::SetAttribute => {
+            File::create(&path)?.set_permissions(Permissions::from_mode(0))?;
+        }
+        Errand::Rename | Errand::Unlink | Errand::Mkdir => fs::create_dir(&path)?,
+    }
+    if errand == Errand::Rename {
+        File::create(format!("{path}/0"))?;
+    }
+    File::open(path)?.sync_all()
+}
+
+/// The renamed file is alone in its directory, and its name is its value.
+fn only_name(directory: &Path) -> io::Result<u64> {
+    let names = fs::read_dir(directory)?.map(|entry| Ok(entry?.file_name()));
+    match &names.collect::<io::Result<Vec<_>>>()?[..] {
+        [name] => name.to_string_lossy().parse().map_err(io::Error::other),
+        names => Err(io::Error::other(format!("one name should be there, not {names:?}"))),
+    }
+}
+
+pub fn value(object: Object, errand: Errand) -> io::Result<Reply> {
+    let path = layout::path(object);
+    let path = Path::new(&path);
+    Ok(match errand {
+        Errand::Rename => Reply::value(only_name(path)?),
+        Errand::Unlink | Errand::Mkdir => Reply::value(fs::exists(path.join(VISITOR))?.into()),
+        Errand::Chmod => Reply::value((fs::metadata(path)?.mode() & 0o777).into()),
+        Errand::SetAttribute => read::attribute(object, path)?,
+    })
+}
+
+/// A fence may have undone an earlier change since `old` was read, which is no error here.
+fn change(object: Object, errand: Errand, old: u64, new: u64) -> io::Result<()> {
+    let path = layout::path(object);
+    let (path, visitor) = (Path::new(&path), format!("{path}/{VISITOR}"));
+    let rename = |old: u64| fs::rename(path.join(old.to_string()), path.join(new.to_string()));
+    let toggled = match (errand, new) {
+        (Errand::Rename, _) => {
+            return match rename(old) {
+                Err(error) if error.kind() == ErrorKind::NotFound => rename(only_name(path)?),
+                renamed => renamed,
+            };
+        }
+        (Errand::Chmod, _) => return fs::set_permissions(path, Permissions::from_mode(new as u32)),
+        (Errand::SetAttribute, _) => {
+            return xattr::set(path, read::ATTRIBUTE, &stamp::encode(object, new, 64));
+        }
+        (Errand::Unlink, 0) => fs::remove_file(visitor),
+        (Errand::Unlink, _) => File::create(visitor).map(drop),
+        (Errand::Mkdir, 0) => fs::remove_dir(visitor),
+        (Errand::Mkdir, _) => fs::create_dir(visitor),
+    };
+    toggled.or_else(|error| match error.kind() {
+        ErrorKind::NotFound | ErrorKind::AlreadyExists => Ok(()),
+        _ => Err(error),
+    })
+}
+
+/// `docs/semantics.md` promises nothing of `syncfs` on other machines.
+fn machine_passes_syncfs_on() -> bool {
+    let release = fs::read_to_string("/proc/sys/kernel/osrelease").unwrap_or_default();
+    let version: Vec<u32> = release.split(['.', '-']).map_while(|it| it.parse().ok()).collect();
+    version[..] >= [6, 18][..] && File::open("/dev/loop-control").is_ok()
+}
+
+pub fn run(client: &Client) -> Step<()> {
+    let objects = ERRANDS.map(|errand| Object::Errand(client.node, errand));
+    let mut values = [0; ERRANDS.len()];
+    let mut handles = Vec::new();
+    let look = |object| match read::read(client, object)? {
+        Reply::Values(value, _) => Ok(value),
+        _ => Ok(0),
+    };
+    for (value, object) in values.iter_mut().zip(objects) {
+        *value = look(object)?;
+        handles.push(client.chore(Chore::Open, || File::open(layout::path(object)))?);
+    }
+    let ways_to_sync = if machine_passes_syncfs_on() { 4 } else { 2 };
+    loop {
+        let place = client.below(ERRANDS.len() as u64) as usize;
+        let (errand, object, old) = (ERRANDS[place], objects[place], values[place]);
+        let new = match errand {
+            Errand::Rename | Errand::SetAttribute => client.fresh_value(),
+            Errand::Unlink | Errand::Mkdir => 1 - old,
+            Errand::Chmod => (old + 1) % 0o1000,
+        };
+        client.act(Request::Write(object, new), || change(object, errand, old, new))?;
+        client.think(3)?;
+        let open_afterwards = |path: &str| File::open(path).inspect(|_| client.lap());
+        client.act(Request::Sync(object), || match client.below(ways_to_sync) {
+            0 => handles[place].sync_all(),
+            1 => open_afterwards(&layout::path(object))?.sync_all(),
+            2 => Ok(nix::unistd::syncfs(&handles[place])?),
+            _ => Ok(nix::unistd::syncfs(open_afterwards(".")?)?),
+        })?;
+        // At once, because the next change would hide the loss of this one.
+        values[place] = look(object)?;
+    }
+}
