@@ -1,9 +1,9 @@
 //! Carries out runs and judges them: one, the short fixed set, or a soak of fresh seeds.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::thread;
+use std::{fmt, fs};
 
 use anyhow::{Context, Result};
 use rand::seq::IndexedRandom;
@@ -13,7 +13,7 @@ use crate::judge::judge;
 use crate::record::{Record, files_in};
 use crate::run::Plan;
 use crate::scenario::{self, Scenario};
-use crate::time::{SECOND, interrupted, now};
+use crate::time::{Nanos, SECOND, interrupted, now, seconds};
 use crate::timeline::Timeline;
 
 pub const HOT_POLICIES: [&str; 2] = ["defer", "bounce"];
@@ -33,9 +33,55 @@ pub struct Campaign {
 
 #[derive(Default)]
 pub struct Tally {
-    pub runs: usize,
-    pub faults: usize,
-    pub failures: Vec<PathBuf>,
+    clean_runs: usize,
+    /// Only those of the clean runs.
+    faults: usize,
+    length: Nanos,
+    /// The timelines of the runs that broke a promise.
+    failed: Vec<PathBuf>,
+    /// The timelines of those that broke none, but were too slow to be held to the limit of 10 s.
+    overloaded: Vec<PathBuf>,
+}
+
+impl Tally {
+    fn add(&mut self, other: Self) {
+        self.clean_runs += other.clean_runs;
+        self.faults += other.faults;
+        self.length += other.length;
+        self.failed.extend(other.failed);
+        self.overloaded.extend(other.overloaded);
+    }
+
+    /// An overloaded run is no success, or slowing the machine down would be a way to pass.
+    pub fn exit_code(&self) -> u8 {
+        match (&self.failed[..], &self.overloaded[..]) {
+            ([], []) => 0,
+            ([], _) => 3,
+            _ => 1,
+        }
+    }
+}
+
+impl fmt::Display for Tally {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let Self { clean_runs, faults, length, failed, overloaded } = self;
+        let minutes = seconds(*length) / 60.0;
+        write!(
+            out,
+            "{clean_runs} runs were clean, with {faults} faults in {minutes:.1} minutes; "
+        )?;
+        write!(out, "{} failed, and {} were overloaded", failed.len(), overloaded.len())?;
+        for timeline in failed.iter().chain(overloaded) {
+            write!(out, "\nsee {}", timeline.display())?;
+        }
+        if !overloaded.is_empty() {
+            out.write_str(
+                "\nAn overloaded run does not count. Either the file system stalls with no fault, \
+                 or this machine is too busy for so many nodes.",
+            )?;
+        }
+        Ok(())
+    }
 }
 
 /// Judges the record in `folder`, and writes its timeline there.
@@ -46,8 +92,13 @@ pub fn judge_folder(folder: &Path) -> Result<Tally> {
     let path = folder.join("timeline.txt");
     fs::write(&path, timeline.in_full())?;
     println!("{}", timeline.summary());
-    let failures = if verdict.violations.is_empty() { vec![] } else { vec![path] };
-    Ok(Tally { runs: 1, faults: record.faults.len(), failures })
+    let end = record.events.iter().map(|(at, _)| *at).max().unwrap_or(0);
+    let (faults, length) = (record.faults.len(), end.saturating_sub(record.header.began));
+    Ok(match (&verdict.violations[..], verdict.overload) {
+        ([], None) => Tally { clean_runs: 1, faults, length, ..Tally::default() },
+        ([], Some(_)) => Tally { overloaded: vec![path], ..Tally::default() },
+        _ => Tally { failed: vec![path], ..Tally::default() },
+    })
 }
 
 impl Campaign {
@@ -75,7 +126,7 @@ impl Campaign {
         println!("{} in {}", plan.command(), folder.display());
         plan.carry_out(&folder)?;
         let tally = judge_folder(&folder)?;
-        if tally.failures.is_empty() && !self.keep {
+        if tally.clean_runs == 1 && !self.keep {
             fs::remove_dir_all(&folder)?;
         } else {
             drop_disks(&folder)?;
@@ -95,10 +146,7 @@ impl Campaign {
                 && !interrupted()
             {
                 let tally = self.run(&plan?)?;
-                let mut total = total.lock().expect("not poisoned");
-                total.runs += tally.runs;
-                total.faults += tally.faults;
-                total.failures.extend(tally.failures);
+                total.lock().expect("not poisoned").add(tally);
             }
             anyhow::Ok(())
         };

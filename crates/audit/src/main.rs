@@ -123,7 +123,6 @@ fn main() -> Result<ExitCode> {
         Command::Soak { minutes, clusters, nodes } => campaign.soak(minutes, clusters, &nodes)?,
         Command::Judge { folder } => campaign::judge_folder(&folder)?,
     };
-    println!("{} runs, {} faults, {} runs failed", tally.runs, tally.faults, tally.failures.len());
-    tally.failures.iter().for_each(|timeline| println!("see {}", timeline.display()));
-    Ok(ExitCode::from(u8::from(!tally.failures.is_empty())))
+    println!("{tally}");
+    Ok(ExitCode::from(tally.exit_code()))
 }

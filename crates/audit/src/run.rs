@@ -74,6 +74,7 @@ impl Plan {
             began,
             began_unix_milliseconds: SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64,
             overloaded: nodes >= 96 && self.hot_policy == "bounce",
+            bounces: self.hot_policy == "bounce",
             traced: true,
         }));
         let mut cluster = Cluster::new(&self.program, folder.join("cluster"), nodes, 3);

@@ -56,10 +56,13 @@ impl Timeline<'_> {
     }
 
     pub fn summary(&self) -> String {
-        let Verdict { violations, checked, remarks } = self.verdict;
-        let outcome = match violations.len() {
-            0 => "PASSED".into(),
-            count => format!("FAILED with {count} violations"),
+        let Verdict { violations, checked, remarks, overload } = self.verdict;
+        let outcome = match (violations.len(), overload) {
+            (0, None) => "PASSED".into(),
+            (0, Some(wait)) => {
+                format!("OVERLOADED, with a wait of {:.1} s and no fault", seconds(*wait))
+            }
+            (count, _) => format!("FAILED with {count} violations"),
         };
         let mut lines = vec![format!("{outcome}: {}", self.record.header.command)];
         let checked: Vec<_> =

@@ -7,6 +7,9 @@ use crate::time::{Nanos, SECOND, Span, seconds};
 
 const LONGEST_CALL: Nanos = 30 * SECOND;
 const LONGEST_ADDED_WAIT: Nanos = 10 * SECOND;
+/// A fault's 10 s are added to the longest wait without one, so a farm that is slow all the time
+/// would loosen that limit for itself.
+const LONGEST_CALM_WAIT: Nanos = 3 * SECOND;
 const LONGEST_STARVED_TRUNCATE: Nanos = 5 * SECOND / 2;
 
 pub fn judge(record: &Record, verdict: &mut Verdict) {
@@ -41,6 +44,7 @@ pub fn judge(record: &Record, verdict: &mut Verdict) {
     if !record.calls.is_empty() {
         verdict.remarks.push(format!("longest wait without a fault: {:.2} s", seconds(calm)));
     }
+    verdict.overload = (calm > LONGEST_CALM_WAIT && !record.header.bounces).then_some(calm);
     for fault in record.faults.iter().filter(|fault| fault.reach == Reach::Unnoticed) {
         // A wait that spans two faults is put down to the later one.
         let cause = |wait| record.faults_during(wait).map(|fault| fault.active).max();
@@ -188,6 +192,15 @@ mod tests {
     fn one_failure_may_add_ten_seconds_to_a_wait_elsewhere() {
         Story::new().crash(1, 1.0).slow(0, 1.0, 10.0, SYNC).passes();
         Story::new().crash(1, 1.0).slow(0, 1.0, 12.0, SYNC).breaks(Promise::Containment);
+    }
+
+    #[test]
+    fn a_run_that_waits_three_seconds_without_a_fault_is_overloaded() {
+        let calm_until = |to| Story::new().slow(0, 1.0, to, SYNC);
+        assert!(!calm_until(3.9).is_overloaded());
+        assert!(calm_until(4.1).is_overloaded());
+        assert!(!calm_until(4.1).bouncing().is_overloaded());
+        assert!(!calm_until(9.0).crash(1, 1.0).is_overloaded());
     }
 
     #[test]

@@ -58,6 +58,8 @@ pub struct Verdict {
     /// How much each judge had to look at, so that an empty record cannot pass unseen.
     pub checked: BTreeMap<&'static str, u64>,
     pub remarks: Vec<String>,
+    /// The longest wait without a fault, if it was so long that the run cannot count as clean.
+    pub overload: Option<Nanos>,
 }
 
 impl Verdict {

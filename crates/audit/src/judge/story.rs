@@ -2,7 +2,7 @@
 
 use std::io::Write;
 
-use super::{Promise, judge};
+use super::{Promise, Verdict, judge};
 use crate::record::*;
 use crate::time::{Nanos, SECOND, Span};
 
@@ -123,11 +123,24 @@ impl Story {
         self
     }
 
-    fn broken(mut self) -> Vec<Promise> {
+    pub fn bouncing(mut self) -> Self {
+        self.record.header.bounces = true;
+        self
+    }
+
+    fn verdict(mut self) -> Verdict {
         self.record.calls.sort_by_key(|call| call.span.from);
         self.record.traces = files_in(self.traces.path());
         self.record.fences = trace::fences(&self.record.traces).unwrap();
-        judge(&self.record).unwrap().violations.iter().map(|it| it.promise).collect()
+        judge(&self.record).unwrap()
+    }
+
+    fn broken(self) -> Vec<Promise> {
+        self.verdict().violations.iter().map(|it| it.promise).collect()
+    }
+
+    pub fn is_overloaded(self) -> bool {
+        self.verdict().overload.is_some()
     }
 
     #[track_caller]

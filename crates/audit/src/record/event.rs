@@ -15,6 +15,9 @@ pub struct Header {
     pub began_unix_milliseconds: u64,
     /// The farm bounces its locks between 96 nodes, so only the four promises apply.
     pub overloaded: bool,
+    /// Its hot policy is `bounce`, under which long waits are to be expected.
+    #[serde(default)]
+    pub bounces: bool,
     /// The cluster was told to trace its locks, so empty traces mean that nothing was checked.
     pub traced: bool,
 }
