@@ -2,12 +2,12 @@
 
 use std::fmt::Write;
 
-use super::call::{Entry, Reply, error_name};
+use super::call::{Call, Entry, Reply, error_name};
 use super::conduct::role;
-use super::model::Protections;
+use super::model::{Protections, Refusal};
 use super::plan::Plan;
 use super::search::{Impasse, Judgement, judge};
-use crate::time::{MILLISECOND, Nanos};
+use crate::time::{MILLISECOND, Nanos, Span};
 
 const MOST_STATES: usize = 400_000;
 const MOST_STATES_WHILE_SHRINKING: usize = 5000;
@@ -50,6 +50,62 @@ pub fn find(history: &[Entry], protections: Protections) -> Vec<Finding> {
     findings
 }
 
+/// Local calls are so quick that few overlap. Reading a coarser clock makes many do so, and a legal
+/// history must stay legal, which tries the search where it has the most to choose from.
+pub fn find_by_a_coarse_clock(history: &[Entry], protections: Protections) -> Vec<Finding> {
+    let (mut history, tick) = (history.to_vec(), rand::random_range(1..MILLISECOND));
+    for Entry { span, .. } in &mut history {
+        *span = Span::new(span.from / tick * tick, span.to.next_multiple_of(tick));
+    }
+    match judge(&history, protections, MOST_STATES_WHILE_SHRINKING) {
+        Judgement::Legal | Judgement::Undecided => Vec::new(),
+        Judgement::Illegal(_) => find(&history, protections),
+    }
+}
+
+/// What a call is about, so that a story can leave out the calls that have no bearing on it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Topic {
+    Data,
+    Names,
+    Rights,
+    Times,
+    Attributes,
+    Locks,
+}
+
+fn topic(call: &Call) -> Option<Topic> {
+    use Call::*;
+    Some(match call {
+        Stat(_) | Lstat(_) | Open(..) => return None,
+        Read(..) | ReadAll(_) | Write(..) | Append(..) | Truncate(..) | Fallocate(..) => {
+            Topic::Data
+        }
+        SeekEnd(_) | SeekData(..) | Fsync(_) | Msync(_) | Map(_) | Unmap(_) => Topic::Data,
+        Become { .. } | Access(..) | Chmod(..) | Chown(..) | Chgrp(..) => Topic::Rights,
+        Utimes(..) => Topic::Times,
+        GetXattr(_) | ListXattr(_) | SetXattr(..) | RemoveXattr(_) => Topic::Attributes,
+        Lock(..) | TestLock(_) | Close(_) => Topic::Locks,
+        Chdir(_) | Getcwd | Mknod(_) | Mkdir(_) | Symlink(_) | Readlink(_) | Link(..) => {
+            Topic::Names
+        }
+        Unlink(_) | Rmdir(_) | Rename(..) | List(_) => Topic::Names,
+    })
+}
+
+fn topics(culprit: &Entry, refusal: Refusal) -> Vec<Topic> {
+    let is_denial = |error| error == libc::EPERM || error == libc::EACCES;
+    match (refusal, &culprit.reply) {
+        (Refusal::Differs("size"), _) => vec![Topic::Data],
+        (Refusal::Differs("mode" | "owner" | "group"), _) => vec![Topic::Rights, Topic::Names],
+        (Refusal::Differs("mtime"), _) => vec![Topic::Times, Topic::Data, Topic::Names],
+        (Refusal::ShouldFail(error), _) | (_, &Reply::Error(error)) if is_denial(error) => {
+            vec![Topic::Rights, Topic::Names]
+        }
+        _ => vec![topic(&culprit.call).unwrap_or(Topic::Names)],
+    }
+}
+
 impl Finding {
     pub fn trouble(error: &anyhow::Error, history: &[Entry]) -> Self {
         Self { symptom: format!("{error:#}"), history: history.into(), impasse: None }
@@ -87,21 +143,23 @@ impl Finding {
     pub fn story(&self, plan: &Plan, start: Nanos) -> String {
         let culprit = self.impasse.as_ref().map(|impasse| &self.history[impasse.culprit]);
         let end = culprit.map_or(Nanos::MAX, |entry| entry.span.to);
+        let topics = culprit.zip(self.impasse.as_ref()).map(|(it, why)| topics(it, why.refusal));
         let is_told = |entry: &&Entry| {
-            use super::call::Call::{Become, Close, Open};
             let is_a_survey = role(plan, entry.racer) == "keeper" && entry.span.from > start;
-            let is_routine = matches!(entry.call, Become { .. })
-                || is_a_survey && matches!(entry.call, Open(..) | Close(_)) && entry.span.to < end;
-            entry.span.from < end && !is_routine
+            let is_routine = matches!(entry.call, Call::Become { .. })
+                || is_a_survey && matches!(entry.call, Call::Open(..) | Call::Close(_));
+            let bears_on_it = (topic(&entry.call).zip(topics.as_ref()))
+                .is_none_or(|(topic, topics)| topics.contains(&topic));
+            entry.span.to == end || entry.span.from < end && bears_on_it && !is_routine
         };
-        let before: Vec<_> = self.history.iter().filter(is_told).collect();
+        let mut told: Vec<_> = self.history.iter().filter(is_told).collect();
+        told.sort_by_key(|entry| (entry.span.to == end, entry.span.to));
+        told.drain(..told.len().saturating_sub(LINES_IN_A_STORY));
+        told.sort_by_key(|entry| entry.span.from);
         let mut text = String::new();
-        for (place, entry) in before.iter().enumerate() {
-            let is_culprit = culprit.is_some_and(|it| it.span == entry.span);
-            if is_culprit || place + LINES_IN_A_STORY >= before.len() {
-                let mark = if is_culprit { "=>" } else { "  " };
-                let _ = writeln!(text, "{mark}{}", line(entry, plan, start));
-            }
+        for entry in told {
+            let mark = if entry.span.to == end { "=>" } else { "  " };
+            let _ = writeln!(text, "{mark}{}", line(entry, plan, start));
         }
         if let Some(Impasse { refusal, world, .. }) = &self.impasse {
             let _ = write!(text, "  No order explains the marked call: {refusal}. ");

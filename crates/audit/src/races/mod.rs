@@ -198,6 +198,9 @@ impl Run<'_> {
                 vec![Finding::trouble(&error, &race.history)]
             }
         };
+        if self.options.local.is_some() && findings.is_empty() {
+            findings = findings::find_by_a_coarse_clock(&race.history, self.protections);
+        }
         if !self.is_stuck.load(Relaxed)
             && let Err(error) = race.clean_up()
             && findings.is_empty()

@@ -100,10 +100,10 @@ impl Search {
                 let progress = model::advance(&mut next.world, log, case, self.protections);
                 let is_inevitable = match progress {
                     Progress::Stepped { is_inevitable } => is_inevitable,
-                    Progress::Finished => {
+                    Progress::Finished { is_inevitable } => {
                         *finished += 1;
                         log.clear();
-                        true
+                        is_inevitable
                     }
                     Progress::Refused(refusal) => {
                         let depth = (case.entry.span.to, taken, refusal != Refusal::Waits);

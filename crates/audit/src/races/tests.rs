@@ -141,6 +141,12 @@ fn a_chmod_binds_every_later_open() {
 }
 
 #[test]
+fn a_change_that_would_change_nothing_at_first_may_take_effect_last() {
+    let both = History::new().then(0, Chmod(FILE, 0o600), OK).during(1, 1, Chmod(FILE, 0o666), OK);
+    both.then(0, Stat(FILE), file_with(|_| ())).is_legal();
+}
+
+#[test]
 fn appends_are_neither_zeroed_nor_laid_over_each_other() {
     let both =
         History::new().then(0, Append(ReadWrite, 1), OK).during(1, 1, Append(ReadWrite, 2), OK);

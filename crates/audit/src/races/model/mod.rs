@@ -58,7 +58,9 @@ pub enum Progress {
     Stepped {
         is_inevitable: bool,
     },
-    Finished,
+    Finished {
+        is_inevitable: bool,
+    },
     /// The step cannot be taken now, for this reason.
     Refused(Refusal),
 }
@@ -90,8 +92,9 @@ pub fn advance(
     protections: Protections,
 ) -> Progress {
     let mut steps = Steps::new(world, log, case, protections);
-    match (steps.run(), &case.entry.reply) {
-        (Err(Stop::Later), _) => return Progress::Stepped { is_inevitable: steps.was_inevitable },
+    let (outcome, is_inevitable) = (steps.run(), steps.was_inevitable);
+    match (outcome, &case.entry.reply) {
+        (Err(Stop::Later), _) => return Progress::Stepped { is_inevitable },
         (Err(Stop::Waits), _) => return Progress::Refused(Refusal::Waits),
         (Err(Stop::Fails(error)), Reply::Error(given)) if error == *given => {}
         (Err(Stop::Fails(error)), _) => return Progress::Refused(Refusal::ShouldFail(error)),
@@ -100,7 +103,9 @@ pub fn advance(
         (Ok(()), _) => {}
     }
     world.release(case.entry.racer);
-    Progress::Finished
+    // A change that finds its value already there could still make a difference later.
+    let only_looked = case.entry.call.only_looks() || matches!(case.entry.reply, Reply::Error(_));
+    Progress::Finished { is_inevitable: is_inevitable || only_looked }
 }
 
 impl Steps<'_> {
