@@ -197,10 +197,10 @@ mod tests {
     #[test]
     fn a_run_that_waits_three_seconds_without_a_fault_is_overloaded() {
         let calm_until = |to| Story::new().slow(0, 1.0, to, SYNC);
-        assert!(!calm_until(3.9).is_overloaded());
-        assert!(calm_until(4.1).is_overloaded());
-        assert!(!calm_until(4.1).bouncing().is_overloaded());
-        assert!(!calm_until(9.0).crash(1, 1.0).is_overloaded());
+        assert!(!calm_until(3.9).counts_as_overloaded());
+        assert!(calm_until(4.1).counts_as_overloaded());
+        assert!(!calm_until(4.1).bouncing().counts_as_overloaded());
+        assert!(!calm_until(9.0).crash(1, 1.0).counts_as_overloaded());
     }
 
     #[test]

@@ -139,7 +139,7 @@ impl Story {
         self.verdict().violations.iter().map(|it| it.promise).collect()
     }
 
-    pub fn is_overloaded(self) -> bool {
+    pub fn counts_as_overloaded(self) -> bool {
         self.verdict().overload.is_some()
     }
 

@@ -99,13 +99,19 @@ impl Client {
         Stop
     }
 
-    pub fn call(&self, request: Request, work: impl FnOnce() -> io::Result<Reply>) -> Step<Reply> {
+    /// A call after which the probe may go on even if it fails.
+    pub fn attempt(&self, request: Request, work: impl FnOnce() -> io::Result<Reply>) -> Reply {
         self.begin(request);
         let reply = work().unwrap_or_else(|error| match error.raw_os_error() {
             Some(number) => Reply::Error(number),
             None => Reply::Garbled(error.to_string()),
         });
         self.recorder.append(&Line::End(now(), reply.clone()));
+        reply
+    }
+
+    pub fn call(&self, request: Request, work: impl FnOnce() -> io::Result<Reply>) -> Step<Reply> {
+        let reply = self.attempt(request, work);
         if reply.is_failure() || matches!(reply, Reply::Garbled(_)) {
             return Err(self.stop());
         }

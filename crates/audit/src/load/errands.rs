@@ -11,6 +11,7 @@ use std::path::Path;
 use super::client::{Client, Step};
 use super::{layout, read, stamp};
 use crate::record::{Chore, Errand, Node, Object, Reply, Request};
+use crate::time::{SECOND, now};
 
 pub const ERRANDS: [Errand; 5] =
     [Errand::Rename, Errand::Unlink, Errand::Mkdir, Errand::Chmod, Errand::SetAttribute];
@@ -23,7 +24,7 @@ pub fn prepare(node: Node, errand: Errand) -> io::Result<()> {
     let path = layout::path(Object::Errand(node, errand));
     match errand {
         Errand::Chmod | Errand::SetAttribute => {
-            File::create(&path)?.set_permissions(Permissions::from_mode(0))?;
+            File::create(&path)?.set_permissions(Permissions::from_mode(0o0))?;
         }
         Errand::Rename | Errand::Unlink | Errand::Mkdir => fs::create_dir(&path)?,
     }
@@ -100,24 +101,39 @@ pub fn run(client: &Client) -> Step<()> {
         handles.push(client.chore(Chore::Open, || File::open(layout::path(object)))?);
     }
     let ways_to_sync = if machine_passes_syncfs_on() { 4 } else { 2 };
+    let open_afterwards = |path: &str| File::open(path).inspect(|_| client.lap());
+    let mut places = (0..ERRANDS.len()).cycle();
     loop {
-        let place = client.below(ERRANDS.len() as u64) as usize;
-        let (errand, object, old) = (ERRANDS[place], objects[place], values[place]);
-        let new = match errand {
-            Errand::Rename | Errand::SetAttribute => client.fresh_value(),
-            Errand::Unlink | Errand::Mkdir => 1 - old,
-            Errand::Chmod => (old + 1) % 0o1000,
-        };
-        client.act(Request::Write(object, new), || change(object, errand, old, new))?;
-        client.think(3)?;
-        let open_afterwards = |path: &str| File::open(path).inspect(|_| client.lap());
-        client.act(Request::Sync(object), || match client.below(ways_to_sync) {
-            0 => handles[place].sync_all(),
-            1 => open_afterwards(&layout::path(object))?.sync_all(),
-            2 => Ok(nix::unistd::syncfs(&handles[place])?),
-            _ => Ok(nix::unistd::syncfs(open_afterwards(".")?)?),
-        })?;
-        // At once, because the next change would hide the loss of this one.
-        values[place] = look(object)?;
+        // A fence seldom loses more than the last few changes, since another probe keeps syncing.
+        // So the changes follow each other closely, and stop as soon as one fails or is held up.
+        let count = if client.one_in(2) { 1 } else { 100 };
+        let mut changed = Vec::new();
+        for place in places.by_ref().take(count) {
+            let (errand, object, old) = (ERRANDS[place], objects[place], values[place]);
+            let new = match errand {
+                Errand::Rename | Errand::SetAttribute => client.fresh_value(),
+                Errand::Unlink | Errand::Mkdir => 1 - old,
+                Errand::Chmod => (old + 1) % 0o1000,
+            };
+            let began = now();
+            let work = || change(object, errand, old, new).map(|()| Reply::Done);
+            let reply = client.attempt(Request::Write(object, new), work);
+            values[place] = new;
+            changed.push(place);
+            client.think(1)?;
+            if reply != Reply::Done || now() - began > SECOND {
+                break;
+            }
+        }
+        for &place in changed.iter().rev().take(ERRANDS.len()) {
+            client.act(Request::Sync(objects[place]), || match client.below(ways_to_sync) {
+                0 => handles[place].sync_all(),
+                1 => open_afterwards(&layout::path(objects[place]))?.sync_all(),
+                2 => Ok(nix::unistd::syncfs(&handles[place])?),
+                _ => Ok(nix::unistd::syncfs(open_afterwards(".")?)?),
+            })?;
+            // Now, because the next change would hide the loss of this one.
+            values[place] = look(objects[place])?;
+        }
     }
 }
