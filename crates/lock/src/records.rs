@@ -16,10 +16,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Incarnation, RequestId, ShardId};
 
-/// How many separate ranges of a file one owner may hold. It bounds the size of a message.
-pub const MAX_RANGES: usize = 4096;
-/// How many of one owner's calls for a file may be waiting at once.
-pub const MAX_CALLS: usize = 256;
+/// The most segments that one message restates. A longer lowering goes in steps.
+pub const MAX_KEEPS: usize = 256;
 
 /// Locks of different families never conflict.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -128,7 +126,7 @@ pub enum RecordError {
     Deadlock,
     #[error("the wait was interrupted")]
     Interrupted,
-    #[error("this user or process has too many locks, or too many calls waiting for them")]
+    #[error("this user has too many locks on this node, or too many calls waiting for them")]
     TooMany,
     #[error("no lock master answered; `glockworks status` shows which is missing")]
     TimedOut,
@@ -176,7 +174,7 @@ impl FromOwner {
             Self::Raise { range, .. } | Self::Test { range, .. } => range.is_valid(),
             Self::Lower { range, keeps, .. } => {
                 let is_within = |(kept, _): &Segment| kept.is_valid() && range.contains(*kept);
-                range.is_valid() && keeps.len() <= MAX_RANGES && keeps.iter().all(is_within)
+                range.is_valid() && keeps.len() <= MAX_KEEPS && keeps.iter().all(is_within)
             }
             Self::Withdraw { .. } => true,
         }

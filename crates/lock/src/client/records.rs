@@ -8,8 +8,8 @@ use super::allowances::{Allowances, Key};
 use super::context::Context;
 use super::{Client, ClientAction};
 use crate::records::{
-    Answer, Family, FromOwner, HeldRecord, Holding, Operation, Owner, Range, RecordError,
-    RecordMode, RecordResult, Target,
+    Answer, Family, FromOwner, HeldRecord, Holding, MAX_KEEPS, Operation, Owner, Range,
+    RecordError, RecordMode, RecordResult, Target,
 };
 use crate::{DEFAULT_WAIT, MasterId, RequestId, ShardId, Ticket, ToMaster};
 
@@ -20,7 +20,7 @@ pub(super) struct Records {
     /// Sets and tests that await an answer. Each is numbered as its caller's ticket.
     questions: BTreeMap<RequestId, Question>,
     /// Lowerings that the master has not acknowledged.
-    lowerings: BTreeMap<RequestId, Lowering>,
+    lowerings: BTreeMap<RequestId, Step>,
     deadlines: BTreeSet<(Instant, Ticket)>,
     /// Callers that have had no outcome yet, and the deadlines that they started with.
     callers: BTreeMap<Ticket, Instant>,
@@ -49,6 +49,13 @@ struct Lowering {
     owner: u64,
     range: Range,
     caller: Option<Ticket>,
+}
+
+/// The part of a lowering that has been sent.
+#[derive(Clone, Copy, Debug, Hash)]
+struct Step {
+    lowering: Lowering,
+    last_byte: u64,
 }
 
 impl Client {
@@ -154,7 +161,7 @@ impl Records {
                 Some(holding) if holding.would_split(range) => {
                     self.allowances.allows_more_ranges(key)
                 }
-                Some(_) => self.allowances.allows_another_call(key),
+                Some(_) => self.allowances.allows_fewer_ranges(key),
                 None => true,
             },
         }
@@ -165,9 +172,14 @@ impl Records {
     }
 
     pub fn handle(&mut self, id: RequestId, answer: Answer, context: &mut Context) {
-        if let Some(lowering) = self.lowerings.remove(&id) {
+        if let Some(Step { lowering, last_byte }) = self.lowerings.remove(&id) {
             self.allowances.end_call(lowering.key());
-            self.finish_lowering(lowering, context);
+            if last_byte < lowering.range.last {
+                let rest = Range { first: last_byte + 1, ..lowering.range };
+                self.lower(Lowering { range: rest, ..lowering }, context);
+            } else {
+                self.finish_lowering(lowering, context);
+            }
             self.settle(lowering.key());
         } else if let Some(question) = self.take_question(id) {
             self.on_answer(id, question, answer, context);
@@ -202,9 +214,9 @@ impl Records {
 
     /// The report has gone out. Says again all that the old session left unanswered.
     pub fn start_sessions(&mut self, shards: &BTreeSet<ShardId>, context: &mut Context) {
-        for (&id, lowering) in &self.lowerings {
-            if shards.contains(&lowering.target.shard()) {
-                self.send_lowering(id, lowering, context);
+        for (&id, step) in &mut self.lowerings {
+            if shards.contains(&step.lowering.target.shard()) {
+                *step = step.lowering.send(id, &self.held, context);
             }
         }
         for (&id, question) in &self.questions {
@@ -231,10 +243,9 @@ impl Records {
         let Question { target, owner, mode, range, .. } = question;
         // Answers come in order. So an unacknowledged lowering, by another thread of this owner,
         // reached the master after this grant was made, and has taken some of it away again.
-        let crossed = self
-            .lowerings
-            .values()
-            .any(|lowering| lowering.key() == question.key() && lowering.range.overlaps(range));
+        let crossed = self.lowerings.values().any(|Step { lowering, .. }| {
+            lowering.key() == question.key() && lowering.range.overlaps(range)
+        });
         if crossed {
             return self.ask(id, Question { repeated: true, ..question }, context);
         }
@@ -299,18 +310,8 @@ impl Records {
     /// Brings the master's record of the range down to ours.
     fn lower(&mut self, lowering: Lowering, context: &mut Context) {
         let id = RequestId(context.next_number());
-        self.send_lowering(id, &lowering, context);
-        self.lowerings.insert(id, lowering);
+        self.lowerings.insert(id, lowering.send(id, &self.held, context));
         self.allowances.begin_call(lowering.key());
-    }
-
-    fn send_lowering(&self, id: RequestId, lowering: &Lowering, context: &mut Context) {
-        let Lowering { target, owner, range, .. } = *lowering;
-        let keeps = (self.held.get(&(target, owner)).into_iter())
-            .flat_map(|holding| holding.overlapping(range))
-            .map(|(held, mode)| (held.intersection(range), mode))
-            .collect();
-        send(target, FromOwner::Lower { id, owner, range, keeps }, context);
     }
 
     fn finish_lowering(&mut self, lowering: Lowering, context: &mut Context) {
@@ -330,6 +331,21 @@ impl Records {
 impl Lowering {
     fn key(&self) -> Key {
         (self.target, self.owner)
+    }
+
+    /// Restates as much of the range as fits one message. Until the rest follows, the master has
+    /// more on record than we believe in, which is safe.
+    fn send(self, id: RequestId, held: &BTreeMap<Key, Holding>, context: &mut Context) -> Step {
+        let Self { target, owner, mut range, .. } = self;
+        let mut segments = (held.get(&self.key()).into_iter())
+            .flat_map(|holding| holding.overlapping(self.range))
+            .map(|(held, mode)| (held.intersection(self.range), mode));
+        let keeps = segments.by_ref().take(MAX_KEEPS).collect();
+        if let Some((next, _)) = segments.next() {
+            range.last = next.first - 1;
+        }
+        send(target, FromOwner::Lower { id, owner, range, keeps }, context);
+        Step { lowering: self, last_byte: range.last }
     }
 }
 

@@ -2,8 +2,8 @@
 
 use glockworks_lock::records::RecordMode::{Read, Write};
 use glockworks_lock::records::{
-    Conflict, Family, MAX_CALLS, MAX_RANGES, Operation, Owner, Range, RecordError, RecordMode,
-    RecordResult, Target,
+    Conflict, Family, MAX_KEEPS, Operation, Owner, Range, RecordError, RecordMode, RecordResult,
+    Target,
 };
 use proptest::prelude::*;
 
@@ -159,13 +159,17 @@ fn a_dead_nodes_locks_are_freed_by_its_replay() {
 
 const TOO_MANY: Option<RecordResult> = Some(Err(RecordError::TooMany));
 
+/// Frees the third byte of each piece.
+fn split(piece: usize) -> Operation {
+    Operation::Unlock { range: bytes(3 * piece as u64 + 2, 3 * piece as u64 + 2) }
+}
+
 #[test]
 fn unlocks_cannot_split_a_lock_without_end() {
     let mut rig = Rig::new(1);
     rig.call(A, set(Read, Range::WHOLE));
-    let split = |n: usize| Operation::Unlock { range: bytes(3 * n as u64 + 2, 3 * n as u64 + 2) };
-    let splits = (0..=MAX_RANGES).take_while(|&n| rig.call(A, split(n)) == DONE).count();
-    assert!((MAX_RANGES - 4..MAX_RANGES).contains(&splits), "{splits}");
+    let splits = (0..300_000).take_while(|&piece| rig.call(A, split(piece)) == DONE).count();
+    assert!((250_000..300_000).contains(&splits), "{splits}");
     assert_eq!(rig.call(A, split(splits)), TOO_MANY);
     assert_eq!(rig.master().record_holdings().count(), splits + 1, "a refusal changes nothing");
     assert_eq!(rig.call(A, Operation::Unlock { range: bytes(0, 0) }), DONE, "this only shortens");
@@ -173,18 +177,40 @@ fn unlocks_cannot_split_a_lock_without_end() {
     rig.finish();
 }
 
+/// A master takes no message with more than `MAX_KEEPS` segments.
+#[test]
+fn an_interrupt_undoes_a_grant_over_many_ranges_in_steps() {
+    for replaces_master in [false, true] {
+        let mut rig = Rig::new(2);
+        rig.call(A, set(Read, Range::WHOLE));
+        (0..3 * MAX_KEEPS).for_each(|piece| assert_eq!(rig.call(A, split(piece)), DONE));
+        rig.start(A, wait(Write, Range::WHOLE));
+        rig.master_hears(A);
+        rig.on_node(A, |node| node.client.interrupt_record(node.record_calls[0]));
+        rig.master_hears(A);
+        if replaces_master {
+            rig.replace_master();
+        }
+        assert_eq!(rig.outcome(A), Some(Err(RecordError::Interrupted)));
+        let on_record: Vec<_> = rig.master().record_holdings().map(|(_, held)| held).collect();
+        assert!(on_record == rig.nodes[A].client.held_records().collect::<Vec<_>>());
+        assert_eq!(rig.call(B, set(Read, Range::WHOLE)), DONE);
+        rig.finish();
+    }
+}
+
 #[test]
 fn interrupted_waits_do_not_pile_up_while_the_master_is_silent() {
     let mut rig = Rig::new(1);
-    for _ in 0..4 * MAX_CALLS {
+    let mut wait_briefly = || {
         rig.start(A, wait(Write, Range::WHOLE));
-        rig.on_node(A, |node| {
-            node.record_calls.clone().into_iter().for_each(|it| node.client.interrupt_record(it))
-        });
-    }
-    let is_taken = |result: &&RecordResult| **result == Err(RecordError::Interrupted);
-    assert_eq!(rig.nodes[A].record_results.iter().filter(is_taken).count(), MAX_CALLS);
-    assert_eq!(rig.outcome(A), TOO_MANY);
+        if let Some(&ticket) = rig.nodes[A].record_calls.first() {
+            rig.on_node(A, |node| node.client.interrupt_record(ticket));
+        }
+        rig.nodes[A].record_results.last().copied()
+    };
+    assert!((0..200_000).any(|_| wait_briefly() == TOO_MANY));
+    rig.run();
     assert_eq!(rig.call(A, set(Write, Range::WHOLE)), DONE);
     rig.finish();
 }
@@ -198,7 +224,7 @@ fn a_user_who_has_spent_their_allowance_takes_nothing_from_others() {
         rig.outcome(A)
     };
     let refused = (2..100_000).find(|&id| lock(&mut rig, id, 1000) != DONE).unwrap();
-    assert!(refused > 40_000);
+    assert!(refused > 80_000);
     assert_eq!(lock(&mut rig, refused, 1000), TOO_MANY);
     assert_eq!(lock(&mut rig, refused, 1001), DONE);
     rig.on_node(A, |node| node.record(FCNTL, Owner { id: 2, pid: 100 }, UNLOCK_ALL));
