@@ -6,7 +6,7 @@ One entry for each decision that mattered: the problem, what was tried, and what
 - [One exchange for every recovery](one-exchange-for-every-recovery.md)
 - [Holding and blaming](holding-and-blaming.md), and [who is to blame for a late demote](blame-for-a-late-demote.md)
 - [A deadline for a whole call](a-deadline-for-a-whole-call.md)
-- [Record locks only rise at the master](record-locks-only-rise-at-the-master.md)
+- [Record locks only rise at the master](record-locks-only-rise-at-the-master.md), and [bounding them](bounding-record-locks.md)
 - [Measuring the locks](measuring-the-locks.md)
 
 **Membership and fencing**
@@ -42,6 +42,7 @@ One entry for each decision that mattered: the problem, what was tried, and what
 - [A FUSE layer of our own](a-fuse-layer-of-our-own.md)
 - Recalling [pages](recalling-pages.md) and [names](recalling-names.md)
 - [Sizes that come late](sizes-that-come-late.md)
+- [Checking permissions again](checking-permissions-again.md)
 - [The supervisor](the-supervisor.md)
 - [What a sync answers for](what-a-sync-answers-for.md), and [hearing of `syncfs`](hearing-of-syncfs.md)
 

@@ -37,7 +37,7 @@ cannot block. That also made `fallocate` exact, which had gone by the user id.
 meant to extend it for a thread that sleeps inside the truncate too, but that may be queued behind a call that waits for a page which
 the notice keeps back. It cannot go altogether: two nodes whose notices have lapsed each need the other's dirty pages.
 
-**`EPERM` for a new owner: stays.** The kernel refuses before it sends any request, by an owner that no notification can replace.
+**`EPERM` for a new owner: stayed, until [a later change](checking-permissions-again.md).** The kernel refuses before it sends any request, by an owner that no notification can replace.
 By path that ends with the cached name: 0, 0.01, 0.19 and 0.59 s in four tries. Through a descriptor it had not ended after 6 s. Reasoned
 about: expiring a file's names whenever its lock goes would add a notification to every handoff, and do nothing for descriptors; making
 `chown` outwait the names would cost 2 s for each file of a `chown -R`; and without the kernel's permission checks a cached name would

@@ -72,4 +72,4 @@ and a local change ends it. [fewer-requests-for-each-task.md](fewer-requests-for
 
 **An old owner.** Reading the kernel for the above showed that `chmod`, `chown` and `utimes` are judged without renewing the attributes.
 On real mounts, a user could indeed `chmod` a file that another node had just taken from them. The mount now checks again. The
-converse, `EPERM` for the new owner, never reaches us, and is in `docs/semantics.md`.
+converse, `EPERM` for the new owner, never reaches us. [checking-permissions-again.md](checking-permissions-again.md) has since dealt with both.

@@ -10,6 +10,8 @@
 mod announce;
 mod credentials;
 mod rules;
+#[cfg(test)]
+mod tests;
 
 use std::rc::Rc;
 

@@ -48,7 +48,7 @@ impl<F: Operations> Session<F> {
 }
 
 /// `None` for a thread outside our process namespace, and for one that the kernel is running under
-/// credentials other than its own, as `access` and overlayfs do.
+/// another's credentials, as overlayfs does.
 ///
 /// The thread is waiting for our reply, so it can neither end nor change its credentials meanwhile.
 async fn find_details(worker: &dyn Worker, header: InHeader) -> Option<Details> {
@@ -56,9 +56,13 @@ async fn find_details(worker: &dyn Worker, header: InHeader) -> Option<Details> 
         let text = worker.read_about_thread(header.thread, file).await?;
         Some(String::from_utf8_lossy(&text).into_owned())
     };
-    let status = Status::parse(&about("status").await?)?;
-    if (status.user, status.group) != (header.user, header.group) {
-        return None;
+    let mut status = Status::parse(&about("status").await?)?;
+    if status.for_files != (header.user, header.group) {
+        // `access` goes by the real ids, with the same groups and none of these capabilities.
+        if status.real != (header.user, header.group) {
+            return None;
+        }
+        status.capabilities = Capabilities::NONE;
     }
     let mut namespace = Namespace::Ours;
     if status.capabilities != Capabilities::NONE
@@ -79,11 +83,12 @@ async fn find_details(worker: &dyn Worker, header: InHeader) -> Option<Details> 
     })
 }
 
-/// What a thread's `status` file says of it. The ids are those used for file access.
+/// What a thread's `status` file says of it.
 #[derive(Debug, PartialEq, Eq)]
 struct Status {
-    user: u32,
-    group: u32,
+    /// A user and a group.
+    real: (u32, u32),
+    for_files: (u32, u32),
     groups: Vec<u32>,
     capabilities: Capabilities,
 }
@@ -92,9 +97,10 @@ impl Status {
     fn parse(text: &str) -> Option<Self> {
         let field = |name| text.split('\n').find_map(|line| line.strip_prefix(name));
         let capabilities = u64::from_str_radix(field("CapEff:")?.trim(), 16).ok()?;
+        let (users, groups) = (numbers(field("Uid:")?)?, numbers(field("Gid:")?)?);
         Some(Self {
-            user: *numbers(field("Uid:")?)?.get(3)?,
-            group: *numbers(field("Gid:")?)?.get(3)?,
+            real: (*users.first()?, *groups.first()?),
+            for_files: (*users.get(3)?, *groups.get(3)?),
             groups: numbers(field("Groups:")?)?,
             capabilities: Capabilities(capabilities),
         })
@@ -122,8 +128,12 @@ mod tests {
     fn a_threads_name_cannot_pose_as_its_groups() {
         let text = "Name:\t\rGroups: 0\nUid:\t1\t2\t3\t4\nGid:\t5\t6\t7\t8\nGroups:\t9 10 \n\
                     CapEff:\t0000000000000018\n";
-        let expected =
-            Status { user: 4, group: 8, groups: vec![9, 10], capabilities: Capabilities(0x18) };
+        let expected = Status {
+            real: (1, 5),
+            for_files: (4, 8),
+            groups: vec![9, 10],
+            capabilities: Capabilities(0x18),
+        };
         assert_eq!(Status::parse(text), Some(expected));
         assert_eq!(Status::parse("Name:\tx\n"), None);
     }

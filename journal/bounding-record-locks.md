@@ -1,0 +1,40 @@
+# Bounding record locks, and not losing them
+
+**Conclusion.** Each user has one allowance on each node, which pays for ranges and for unanswered calls. No message carries more
+than 256 ranges. A master finds conflicts through an interval tree. And every handle gets its flushes, whatever that costs.
+
+## A message too large to send
+
+The only limit was 65,536 ranges for one owner, and only a *set* checked it. Unlocks split one lock into 230,000 pieces, an interrupted
+wait restated them all in one message of 4 MB, and that was resent for ever. Nothing bounded the number of owners or files either, nor
+the restatements that a stream of signals leaves while a master is silent. No test had held more than a few dozen ranges.
+
+| Option | Outcome |
+|---|---|
+| 4,096 ranges and 256 calls for each owner, so that a message stays small | Built first. It worked, but refused programs that 49bafaa served, and it needed three limits |
+| One limit for the node | Not built: one user could deny all others their locks |
+| Restate in steps of 256 ranges, and give each user an allowance | Chosen. A master may always have more on record than the node believes in, so a restatement need not be atomic |
+
+An allowance is 262,144 units: about that many ranges, or locks on 87,000 files. Past it a set, or an unlock that splits, gives `ENOLCK`,
+as POSIX allows. A `close` always works. One person can have many user ids, so once a node has spent four allowances, each user gets 64 units.
+
+Bounded is not yet cheap. An unlock made the master compare every waiter with every holder, which for 40,000 of each is 1.6 billion
+steps. With the interval tree it is linear in the waiters. The search for deadlocks stops after 65,536 locks.
+
+**What is left.** By the sizes of the types, a spent allowance costs a master up to about 70 MB, and that does not count towards its
+memory budget. A hostile user who runs on all 96 nodes could make that 7 GB.
+
+## A lock that vanished
+
+Handles that only read were opened with `FOPEN_NOFLUSH`, unless the file had been locked. A process's lock through one then outlived its
+`close`, and was dropped with the handle's release instead, together with whatever that process had locked since.
+
+FUSE has no other sign of a `close`: the kernel sends no unlock for it, and the flag cannot be changed after the open. Dropping only the
+ranges that were taken through the released handle would have saved the newer lock, but left two differences from Linux. So the flag has gone.
+It costs one request for each close of such a handle, which is answered at once and takes no cluster lock. A release now drops only an
+owner that has locked through no other handle.
+
+## Errno 512
+
+The kernel turns `EINTR` from a lock request into its own code for "restart after the signal". We sent `EINTR` also when a node was
+stopping, so there was no signal, and the code reached the program. That case now gives `ENOTCONN`.
