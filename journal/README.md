@@ -6,6 +6,7 @@ One entry for each decision that mattered: the problem, what was tried, and what
 - [One exchange for every recovery](one-exchange-for-every-recovery.md)
 - [Holding and blaming](holding-and-blaming.md), and [who is to blame for a late demote](blame-for-a-late-demote.md)
 - [A deadline for a whole call](a-deadline-for-a-whole-call.md)
+- [One deadline, passed down with the call](one-deadline.md)
 - [Record locks only rise at the master](record-locks-only-rise-at-the-master.md), and [bounding them](bounding-record-locks.md)
 - [Measuring the locks](measuring-the-locks.md)
 
@@ -49,6 +50,7 @@ One entry for each decision that mattered: the problem, what was tried, and what
 **Running it**
 - [Mounting from fstab](mounting-from-fstab.md)
 - [What an ordinary user could do](what-an-ordinary-user-could-do.md)
+- [A hostile user](a-hostile-user.md)
 - [Looking into a stuck farm](looking-into-a-stuck-farm.md)
 
 **Speed**

@@ -1,5 +1,7 @@
 # A deadline for a whole call
 
+How calls are ended has changed since: see [one deadline](one-deadline.md). The head starts are as told here.
+
 ## The problem
 
 Each request had 26 s, and system calls still took 30 to 35 s: `audit run calm --nodes 96 --seconds 60 --hot-policy bounce

@@ -150,3 +150,14 @@ None of these has had a second reader yet.
 | `Links::set_lag` is replaced by `Links::spoil`, in `long_scans.rs` too; a simulated connection's `queued_bytes` is zero | One way to flaw a link. Nothing read that count before. | Yes. The same delay on the same routes. |
 | The lock tests unwrap the result of `Client::handle` | Its assertion about a grant during a demote became an error. | Stricter: a grant that lowers the mode fails too. |
 | The audit's `hang-daemon` must be fenced at most once, and be over within 5 s; `audit short` has two bad links | A node stayed out for 19 s, and the audit allowed a minute. | Stricter. |
+
+## One deadline, and the hostile user
+
+Not yet checked by a second reader.
+
+| Change | Why |
+|---|---|
+| The mount tests' double has no `hurry`. Its slow lookups end at the call's deadline instead. | `hurry` has gone. The tests that use those lookups are unchanged. |
+| The unit tests of `session::ages` were rewritten. A stranger's age is bounded by a census and not by its birth, and time in its own code is no longer a case. | The roll call has gone. The two tests of counting requests keep their figures. |
+| `Farm::supervisor_threads` finds the supervisors as the daemons' children. | The same processes; another test needed their numbers. |
+| The audit has four more faults, so a seed of `any`, `overlapping` or `kills` draws other faults than before. `audit short` has a fourth run, `hostile`; its first three are unchanged. | Only added. |

@@ -28,6 +28,7 @@ conflicting grant or left an unclean volume. With 96 nodes on 8 cores, calls wai
 
 ### Open
 
+The deadlines have been [redone](one-deadline.md) since.
 Both are seed 1050396809 (`any --nodes 96`, `defer`), which failed all three times that it was run, each time differently.
 
 | Commit | What was seen | Guess |

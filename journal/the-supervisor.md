@@ -10,7 +10,7 @@ must answer, and the daemon may yet wake unfenced and want it.
    mechanisms, and the notifications would block on every dirty page.
 2. *The supervisor takes over the device* whenever the lease has 250 ms left, for whatever reason (cfb23f7).
    It keeps the written pages, holds all other calls, and hands both back in order. After fencing, the
-   daemon asks it for the same purge and discards the pages. After 20 s it fails calls, even those that the
+   daemon asks it for the same purge and discards the pages. When the oldest is 25 s old it fails calls, even those that the
    daemon has read, by having the kernel send them again.
 
 The daemon tells it the lease and the cached files through shared memory, so they cost no system call.
@@ -30,3 +30,30 @@ before it hears their owners again, and a close or unlock that was failed is sti
 
 **Still open.** A page whose write a frozen daemon has read but not yet listed stays visible to `sendfile`
 until calls are failed. A supervisor that dies is not replaced: its node stops.
+
+## When both are killed
+
+**A third process, the undertaker, waits for the daemon and the supervisor to die, and then does the supervisor's last job.**
+
+A notification that waits for a page cannot be killed. Its thread keeps the device open, so the kernel does not end the connection,
+and the read that holds the page is never answered. Programs then hung for good, even against `SIGKILL`. No test saw it, because
+the audit always forced the mount off after killing both. Mappings also stayed readable, with nobody left to purge them.
+
+We looked for a way that needs no survivor, and found none that we would want to keep.
+
+| Option | Why not |
+|---|---|
+| Notify through a cloned descriptor | Closing the other ends only the requests that were read. Those still in the queue need the last close. |
+| The kernel's request timeout | It also counts a wait for a record lock, which may rightly last for hours. |
+| A thread that blocks in the middle of a system call which goes on to abort the connection once it is killed | It can be arranged, with `userfaultfd` and a file's position lock. But it cannot know whether the other process is dying too, and an early abort loses dirty pages. |
+
+So the undertaker only keeps away from what kills processes together. It has no parent among them, and a session, a name and a control
+group of its own, and the supervisor replaces it if it dies. Whoever kills all three within the same moment, as the end of a
+container does, can still leave a mount that needs `umount -f`.
+
+## An append done twice
+
+To fail the calls that a frozen daemon has read, the supervisor has the kernel send them again. If the daemon asked for its mount back
+before the supervisor had read them all, the daemon read the rest itself, and carried them out a second time. The kernel marks a request that
+it sends again, and the daemon now fails such a one, unless it is a close, an unlock or writeback
+(`an_append_that_is_sent_again_as_the_mount_is_handed_back_is_done_once`).

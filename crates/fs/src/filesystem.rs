@@ -144,6 +144,11 @@ impl Filesystem {
         self.0.node.end();
     }
 
+    /// For how long a recall from the upper cache has stood still, with nothing here in its way.
+    pub fn longest_stall(&self) -> Duration {
+        self.node().recalls.longest_stall()
+    }
+
     fn node(&self) -> &Rc<Node> {
         &self.0.node
     }

@@ -89,6 +89,12 @@ impl Mount {
         self.service.observer = Rc::clone(observer);
     }
 
+    /// Tells whether some caller has long failed to take its answer in.
+    pub(crate) fn has_stragglers(&self) -> impl Fn() -> bool + use<> {
+        let cache = Rc::clone(&self.service.cache);
+        move || cache.has_stragglers()
+    }
+
     pub fn upper_cache(&self) -> Rc<dyn UpperCache> {
         self.service.upper_cache()
     }

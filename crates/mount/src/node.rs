@@ -7,15 +7,17 @@ use futures::FutureExt;
 use glockworks_cluster::{Environment, JoinError, Member, MemberSettings, RecordLocks};
 use glockworks_fs::interface::Error;
 use glockworks_fs::{Filesystem, StartError};
-use glockworks_runtime::{now, sleep};
+use glockworks_runtime::{Tasks, now, sleep};
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::machine::blocking;
+use crate::machine::{blocking, starvation};
 use crate::{Ended, Membership, Mount, MountError, MountSettings};
 
 /// Of the node's memory: once for data read ahead, and once for the kernel's dirty pages, which it
 /// may hand us all at once.
 const BUFFER_SHARE: u64 = 16;
+/// A recall that stands still for this long may be waiting for a program that gets no processor.
+const SUSPICIOUS_STALL: Duration = Duration::from_millis(400);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(30);
 
@@ -48,7 +50,9 @@ pub async fn run(environment: &Environment, mut settings: NodeSettings) -> Resul
         loop {
             let node = Incarnation::begin(environment, &settings, &mount, stop.clone()).await?;
             let Some(node) = node else { return Ok(()) };
-            match mount.serve(node.filesystem.clone(), &node, stop.clone()).await? {
+            let (relief, filesystem) = (Tasks::default(), node.filesystem.clone());
+            relief.spawn(relieve_the_starved(filesystem.clone(), mount.has_stragglers()));
+            match mount.serve(filesystem, &node, stop.clone()).await? {
                 Ended::Stopped => return Ok(()),
                 Ended::Fenced => {
                     let reason = node.member.end_reason();
@@ -70,6 +74,16 @@ pub async fn run(environment: &Environment, mut settings: NodeSettings) -> Resul
         Err(_) => mount.fail().await,
     }
     outcome
+}
+
+/// Runs for as long as its incarnation.
+async fn relieve_the_starved(filesystem: Filesystem, has_stragglers: impl Fn() -> bool) {
+    loop {
+        let is_held_up = filesystem.longest_stall() >= SUSPICIOUS_STALL || has_stragglers();
+        if !(is_held_up && blocking::start(starvation::relieve).await) {
+            sleep(SUSPICIOUS_STALL).await;
+        }
+    }
 }
 
 /// They would hang the next incarnation too, and each time cost the others a fencing.

@@ -13,7 +13,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, join_all, ready};
 use glockworks_fs::interface::InodeId;
-use glockworks_runtime::{Instant, now, spawn};
+use glockworks_runtime::{Instant, now, sleep, spawn};
 use rangemap::RangeSet;
 use tokio::sync::oneshot;
 
@@ -28,6 +28,10 @@ const MINIMUM_HOLD: Duration = Duration::from_millis(1);
 /// times. So pages that took this long to come stay until their thread has run. So do read-only ones,
 /// which have no hold, if the same thread has just had them.
 const DEAR: Duration = Duration::from_millis(150);
+/// Each cut leaves a thread blocked. Once a piece has been cut this often, a read is given
+/// [`CUT_DELAY`] to end first, so that a flood of reads cannot take all the threads.
+const PROMPT_CUTS: u8 = 4;
+const CUT_DELAY: Duration = Duration::from_millis(20);
 /// Beyond this many runs, one run that covers them all is remembered instead.
 const MOST_RUNS: usize = 1024;
 
@@ -60,6 +64,7 @@ struct Piece {
     pages: Range<u64>,
     may_be_dirty: bool,
     not_before: Instant,
+    cuts: u8,
 }
 
 impl Piece {
@@ -69,6 +74,7 @@ impl Piece {
         if touches {
             self.pages.end = self.pages.end.max(next.pages.end);
             self.recall = self.recall.min(next.recall);
+            self.cuts = self.cuts.max(next.cuts);
             self.may_be_dirty |= next.may_be_dirty;
             self.not_before = self.not_before.max(next.not_before);
         }
@@ -126,7 +132,7 @@ impl Pages {
             spans.reduce(|one, other| one.start.min(other.start)..one.end.max(other.end))?;
         let hold = self.held.iter().rfind(|(held, _)| overlap(held, &pages));
         let not_before = hold.map_or(Instant::ORIGIN, |(_, end)| *end);
-        Some(Piece { notification: None, recall, pages, may_be_dirty, not_before })
+        Some(Piece { notification: None, recall, pages, may_be_dirty, not_before, cuts: 0 })
     }
 }
 
@@ -188,11 +194,13 @@ impl KernelCache {
             pages.read_only.remove(read.clone());
             pages.writable.remove(read.clone());
             pages.unanswered_reads.push(read.clone());
-            let cut = pages.pieces.extract_if(.., |piece| overlap(&piece.pages, &read));
-            for piece in cut.collect::<Vec<_>>() {
-                self.plan(inode, pages, &piece);
+            self.cut(inode, pages, |piece| {
+                let is_covered = read.start <= piece.pages.start && piece.pages.end <= read.end;
+                overlap(&piece.pages, &read) && (piece.cuts < PROMPT_CUTS || is_covered)
+            });
+            if pages.pieces.iter().any(|piece| overlap(&piece.pages, &read)) {
+                spawn(self.shared().cut_if_it_lasts(inode, read.clone()));
             }
-            pages.wake_finished();
         });
         let listing = self.link.list_read(inode.0, &read);
         UnansweredRead {
@@ -202,6 +210,29 @@ impl KernelCache {
             arrived: now(),
             _listing: listing,
         }
+    }
+
+    /// Whether reads keep getting in the way of a recall of the file's pages.
+    pub fn is_recall_hampered(&self, inode: InodeId) -> bool {
+        let is_hampered = |pages: &Pages| pages.pieces.iter().any(|it| it.cuts >= PROMPT_CUTS);
+        self.existing(inode, |cached| cached.pages.as_deref().is_some_and(is_hampered))
+            == Some(true)
+    }
+
+    async fn cut_if_it_lasts(self: Rc<Self>, inode: InodeId, read: Range<u64>) {
+        sleep(CUT_DELAY).await;
+        self.change_pages(inode, |pages| {
+            if pages.unanswered_reads.contains(&read) {
+                self.cut(inode, pages, |piece| overlap(&piece.pages, &read));
+            }
+        });
+    }
+
+    fn cut(&self, inode: InodeId, pages: &mut Pages, is_hit: impl Fn(&Piece) -> bool) {
+        for piece in pages.pieces.extract_if(.., |piece| is_hit(piece)).collect::<Vec<_>>() {
+            self.plan(inode, pages, &Piece { cuts: piece.cuts.saturating_add(1), ..piece });
+        }
+        pages.wake_finished();
     }
 
     /// Whether this incarnation can have handed out such a page to be changed.

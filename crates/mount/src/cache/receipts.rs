@@ -53,6 +53,10 @@ impl Answer {
 }
 
 impl KernelCache {
+    pub fn has_stragglers(&self) -> bool {
+        self.receipts.awaited.borrow().values().any(|answer| answer.watch.is_straggler())
+    }
+
     /// Call for every request.
     pub fn heard_from(&self, thread: u32) {
         let answer = self.receipts.awaited.borrow_mut().remove(&thread);

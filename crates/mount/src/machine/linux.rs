@@ -105,11 +105,11 @@ impl Worker for Linux {
     }
 
     fn blocked_threads(&self) -> Blocking<'_, Vec<(u32, u64)>> {
-        Box::pin(async {
-            let threads_of = |process| numbers_in(format!("/proc/{process}/task"));
-            let threads = numbers_in("/proc".into()).flat_map(threads_of);
-            threads.filter_map(|thread| Some((thread, sleeps_if_blocked(thread)?))).collect()
-        })
+        let sight = |thread| {
+            let [state, sleeps] = status_of(thread, ["State:", "voluntary_ctxt_switches:"])?;
+            state.starts_with('D').then_some((thread, sleeps.parse().ok()?))
+        };
+        Box::pin(async move { all_threads().filter_map(sight).collect() })
     }
 
     fn is_in_our_user_namespace(&self, thread: u32) -> Blocking<'_, bool> {
@@ -170,8 +170,12 @@ fn size_of_file(file: &OwnedFd, how: AtFlags) -> io::Result<u64> {
     Ok(statx(file, "", AtFlags::EMPTY_PATH | how, StatxFlags::SIZE)?.stx_size)
 }
 
-fn read_about_thread(thread: u32, file: &str) -> Option<Vec<u8>> {
+pub(super) fn read_about_thread(thread: u32, file: &str) -> Option<Vec<u8>> {
     std::fs::read(format!("/proc/{thread}/task/{thread}/{file}")).ok()
+}
+
+pub(super) fn all_threads() -> impl Iterator<Item = u32> {
+    numbers_in("/proc".into()).flat_map(|process| numbers_in(format!("/proc/{process}/task")))
 }
 
 fn numbers_in(directory: String) -> impl Iterator<Item = u32> {
@@ -180,12 +184,14 @@ fn numbers_in(directory: String) -> impl Iterator<Item = u32> {
 }
 
 /// Unlike `stat`, this file does not wait for a process that is in the middle of an `exec`.
-fn sleeps_if_blocked(thread: u32) -> Option<u64> {
+pub fn status_of<const COUNT: usize>(
+    thread: u32,
+    fields: [&str; COUNT],
+) -> Option<[String; COUNT]> {
     let status = read_about_thread(thread, "status")?;
     let status = String::from_utf8_lossy(&status);
-    let field = |name| status.lines().find_map(|line| line.strip_prefix(name)).map(str::trim);
-    field("State:").filter(|state| state.starts_with('D'))?;
-    field("voluntary_ctxt_switches:")?.parse().ok()
+    let field = |name| status.lines().find_map(|line| line.strip_prefix(name)).unwrap_or_default();
+    Some(fields.map(|name| field(name).trim().to_owned()))
 }
 
 /// Opens an inode that the kernel has cached, with no need for a name.

@@ -6,6 +6,7 @@
 
 pub mod blocking;
 mod linux;
+pub mod starvation;
 
 use std::io;
 use std::ops::Range;
@@ -17,7 +18,7 @@ use glockworks_fs::access::Protection;
 use nix::errno::Errno;
 use tokio::sync::oneshot;
 
-pub use self::linux::{Linux, open_node};
+pub use self::linux::{Linux, open_node, status_of};
 use crate::kernel::Request;
 
 /// On Linux this blocks its thread when it is polled. In the simulator it waits on the seeded clock.

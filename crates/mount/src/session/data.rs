@@ -40,7 +40,7 @@ impl<F: Operations> Session<F> {
                     break (parts, false);
                 }
                 Found::Coming(fetch) => {
-                    let _it_may_be_recalled_by_then = fetch.await;
+                    let _it_may_be_recalled_by_then = in_time(fetch).await?;
                     continue;
                 }
                 Found::Data(_) | Found::Nothing => {}
@@ -134,15 +134,18 @@ impl<F: Operations> Session<F> {
     pub(super) async fn read(&self, call: &mut Call) -> Outcome {
         let TransferIn { handle, offset, length, .. } = call.request.take()?;
         self.handles.borrow().check(handle)?;
+        let _room = self.shares.admit_read(call.request.header.user, length).await?;
         let data = self.filesystem.read(call.inode, offset, length).await?;
         call.reply(&*data)
     }
 
     pub(super) async fn write(&self, call: &mut Call) -> Outcome {
-        let TransferIn { handle, offset, length, transfer_flags, flags, .. } =
-            call.request.take()?;
+        let TransferIn { handle, offset, transfer_flags, flags, .. } = call.request.take()?;
         self.handles.borrow().check(handle)?;
         let appends = flags & libc::O_APPEND as u32 != 0;
+        let (user, data) = (call.request.header.user, std::mem::take(&mut call.request.body));
+        let (data, _room) = self.shares.admit_write(user, data, appends)?;
+        let length = data.len() as u32;
         let at = if appends { WriteAt::End } else { WriteAt::Offset(offset) };
         let drop_privileges = transfer_flags & abi::WRITE_DROPS_PRIVILEGES != 0;
         if let Some(install) = self.cache.install_under_way(call.inode) {
@@ -154,7 +157,6 @@ impl<F: Operations> Session<F> {
         if drop_privileges && shown.is_some_and(|(file, _)| has_idle_bit(file.mode)) {
             Box::pin(self.drop_privileges(call)).await?;
         }
-        let data = std::mem::take(&mut call.request.body);
         self.filesystem.write(call.inode, at, data, drop_privileges).await?;
         if drop_privileges {
             self.cache.attributes_changed(call.inode);

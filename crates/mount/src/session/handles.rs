@@ -7,6 +7,9 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::losses::Losses;
 
+/// For each user but root. An open file keeps about 2 KiB of the daemon's memory in use.
+const MOST_HANDLES: usize = 1 << 17;
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Access {
     Read,
@@ -36,6 +39,7 @@ pub struct Locker {
 pub struct Handles {
     handles: FxHashMap<u64, Handle>,
     last_handle: u64,
+    count_by_user: FxHashMap<u32, usize>,
     files: FxHashMap<InodeId, OpenFile>,
     /// Inodes whose changes the last incarnation took with it.
     fenced_with_changes: FxHashSet<InodeId>,
@@ -45,6 +49,7 @@ pub struct Handles {
 struct Handle {
     inode: InodeId,
     access: Access,
+    user: u32,
     /// Not open in this incarnation, and never will be.
     broken: bool,
 }
@@ -58,12 +63,17 @@ struct OpenFile {
 }
 
 impl Handles {
-    pub fn add(&mut self, inode: InodeId, access: Access) -> u64 {
+    pub fn has_room_for(&self, user: u32) -> bool {
+        user == 0 || self.count_by_user.get(&user).is_none_or(|&count| count < MOST_HANDLES)
+    }
+
+    pub fn add(&mut self, inode: InodeId, access: Access, user: u32) -> u64 {
+        *self.count_by_user.entry(user).or_default() += 1;
         let file = self.files.entry(inode).or_default();
         file.handles += 1;
         file.mappable += usize::from(access == Access::Both);
         let number = self.next_number();
-        self.handles.insert(number, Handle { inode, access, broken: false });
+        self.handles.insert(number, Handle { inode, access, user, broken: false });
         number
     }
 
@@ -75,7 +85,12 @@ impl Handles {
 
     /// Returns the inode to close.
     pub fn remove(&mut self, handle: u64) -> Option<InodeId> {
-        let Handle { inode, access, broken, .. } = self.handles.remove(&handle)?;
+        let Handle { inode, access, user, broken, .. } = self.handles.remove(&handle)?;
+        let count = self.count_by_user.get_mut(&user).expect("every handle is counted");
+        *count -= 1;
+        if *count == 0 {
+            self.count_by_user.remove(&user);
+        }
         let file = self.files.get_mut(&inode).expect("every handle is counted");
         file.handles -= 1;
         file.mappable -= usize::from(access == Access::Both);

@@ -12,6 +12,7 @@ mod locks;
 mod losses;
 mod names;
 mod opening;
+mod shares;
 mod stale;
 mod syncing;
 mod truncates;
@@ -35,6 +36,7 @@ use self::call::{Call, Failure};
 pub use self::deadlines::Deadlines;
 use self::deadlines::Timing;
 pub use self::handles::Handles;
+use self::shares::Shares;
 use self::stale::Retries;
 use self::truncates::Truncates;
 use crate::cache::KernelCache;
@@ -48,6 +50,7 @@ pub struct Session<F> {
     handles: Rc<RefCell<Handles>>,
     observer: Rc<Observer>,
     deadlines: Rc<Deadlines>,
+    shares: Shares,
     retries: RefCell<Retries>,
     truncates: RefCell<Truncates>,
     /// By request. Sending tells the wait of a signal, and dropping the sender just ends it.
@@ -77,6 +80,7 @@ impl<F: Operations> Session<F> {
             handles,
             observer,
             deadlines,
+            shares: Shares::default(),
             retries: RefCell::default(),
             truncates: RefCell::default(),
             lock_waiters: RefCell::default(),
@@ -119,6 +123,11 @@ impl<F: Operations> Session<F> {
             return call.fail(Errno::ENOTCONN);
         }
 
+        let opens = matches!(code, opcode::OPEN | opcode::CREATE);
+        if opens && !self.handles.borrow().has_room_for(call.request.header.user) {
+            return call.fail(Errno::ENFILE);
+        }
+
         let Some(mut call) = self.unless_in_doubt(call) else { return };
 
         let changed = call.request.nodes_to_change();
@@ -128,8 +137,8 @@ impl<F: Operations> Session<F> {
             ($handler:ident $(, $argument:expr)?) => {{
                 let session = Rc::clone(self);
                 let errand = call.errand();
-let timing = self.deadlines.start(&call.request, &errand);
-self.start(Some((errand, timing)), async move {
+                let timing = self.deadlines.start(&call.request, &errand);
+                self.start(Some((errand, timing)), async move {
                     if let Err(failure) = session.$handler(&mut call $(, $argument)?).await {
                         return session.fail(&mut call, failure);
                     }
@@ -162,7 +171,9 @@ self.start(Some((errand, timing)), async move {
             opcode::OPENDIR => start!(open_directory),
             opcode::RELEASEDIR => drop(call.deliver(&[], &[])),
 
-            opcode::READ if call.request.pages_to_fill().is_some() => start!(fill),
+            opcode::READ if call.request.pages_to_fill().is_some() => {
+                start!(fill_while_there_is_room)
+            }
             opcode::READ => start!(read),
             opcode::WRITE if call.request.is_write_back() => start!(write_back),
             opcode::WRITE => start!(write),
@@ -185,6 +196,7 @@ self.start(Some((errand, timing)), async move {
         self.collect_losses();
         self.handles.borrow_mut().losses.sweep(|inode| !self.filesystem.is_durable(inode));
         self.truncates.borrow_mut().sweep();
+        self.shares.sweep();
         let unpinned = self.retries.borrow_mut().sweep();
         unpinned.into_iter().for_each(|inode| self.filesystem.close(inode));
     }

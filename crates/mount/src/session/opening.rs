@@ -42,7 +42,7 @@ impl<F: Operations> Session<F> {
         let rights = rights_to_open(flags);
         let open = async |caller: &_| self.filesystem.open(caller, call.inode, rights).await;
         let opened = self.on_behalf_of(call, &[call.inode], open).await?;
-        let handle = self.make_handle(call.inode, flags, opened).await;
+        let handle = self.make_handle(call, call.inode, flags, opened).await;
         // Last, so that no greater size can be shown between this and the reply.
         if has_flag(flags, libc::O_TRUNC) {
             self.empty(call, call.inode).await.inspect_err(|_| self.drop_handle(handle.handle))?;
@@ -73,7 +73,7 @@ impl<F: Operations> Session<F> {
                 break found;
             }
         };
-        let handle = self.make_handle(InodeId(entry.stat.inode), flags, opened).await;
+        let handle = self.make_handle(call, InodeId(entry.stat.inode), flags, opened).await;
         if !call.deliver(entry.as_bytes(), handle.as_bytes()) {
             self.drop_handle(handle.handle);
         }
@@ -143,9 +143,9 @@ impl<F: Operations> Session<F> {
 
     /// Writes bypass the page cache: there, a write holds its page locked while it waits, and an
     /// append goes where the kernel believes the end to be.
-    async fn make_handle(&self, inode: InodeId, flags: u32, file: Opened) -> OpenOut {
+    async fn make_handle(&self, call: &Call, inode: InodeId, flags: u32, file: Opened) -> OpenOut {
         let access = Access::of(flags);
-        let handle = self.handles.borrow_mut().add(inode, access);
+        let handle = self.handles.borrow_mut().add(inode, access, call.request.header.user);
         let can_map_direct = self.cache.kernel.get().maps_direct_handles;
         if access == Access::Both && can_map_direct {
             self.cache.recall_read_only_pages(inode).await;

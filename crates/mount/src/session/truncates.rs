@@ -11,7 +11,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{LocalBoxFuture, Shared};
+use futures::future::{LocalBoxFuture, Shared, WeakShared};
 use glockworks_fs::interface::{InodeId, Operations, UpperCache};
 use glockworks_runtime::{Instant, now, sleep, timeout};
 use nix::errno::Errno;
@@ -32,16 +32,21 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(10);
 /// For a recall that may be stuck behind the very call that waits for it.
 const DOUBT_PATIENCE: Duration = Duration::from_millis(500);
 
+type Turn = Rc<OwnedRwLockWriteGuard<()>>;
+
 /// While it lives, the file gets no writable pages.
 pub struct Notice {
     given: Instant,
-    _turn: OwnedRwLockWriteGuard<()>,
+    _turn: Turn,
 }
 
 #[derive(Default)]
 pub struct Truncates {
     /// Writable fills share a file's lock. It is fair, so neither they nor truncates starve.
     turns: FxHashMap<InodeId, Weak<RwLock<()>>>,
+    /// Any user can ask the kernel's question. So all who wait for notice share one turn, and a
+    /// crowd of them holds the fills back no longer than one does.
+    next_turns: FxHashMap<InodeId, WeakShared<LocalBoxFuture<'static, Turn>>>,
     /// By thread.
     notices: FxHashMap<u32, Notice>,
     /// The recalls that failed truncates have left unfinished.
@@ -55,7 +60,17 @@ impl Truncates {
 
     pub fn sweep(&mut self) {
         self.turns.retain(|_, turn| turn.strong_count() > 0);
+        self.next_turns.retain(|_, turn| turn.upgrade().is_some());
         self.doubts.retain(|_, recall| recall.peek().is_none());
+    }
+
+    fn next_turn(&mut self, inode: InodeId) -> Shared<LocalBoxFuture<'static, Turn>> {
+        let awaited = self.next_turns.get(&inode).and_then(WeakShared::upgrade);
+        awaited.filter(|turn| turn.peek().is_none()).unwrap_or_else(|| {
+            let turn = self.turn(inode).write_owned().map(Rc::new).boxed_local().shared();
+            self.next_turns.extend(turn.downgrade().map(|turn| (inode, turn)));
+            turn
+        })
     }
 
     fn turn(&mut self, inode: InodeId) -> Arc<RwLock<()>> {
@@ -75,9 +90,9 @@ impl<F: Operations> Session<F> {
 
     /// The thread's next request takes the notice, whatever that request is.
     pub(super) async fn expect_truncate(self: &Rc<Self>, inode: InodeId, thread: u32) {
-        let turn = self.truncates.borrow_mut().turn(inode);
+        let next_turn = || self.truncates.borrow_mut().next_turn(inode);
         let clear_the_way = async {
-            let turn = turn.write_owned().await;
+            let turn = next_turn().await;
             self.cache.recall_pages(inode, 0..u64::MAX, true).await;
             turn
         };

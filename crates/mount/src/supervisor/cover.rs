@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use nix::errno::Errno;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::board::Board;
 use super::channel::{Passed, Report};
@@ -17,10 +17,14 @@ use crate::machine::Machine;
 /// How long a truncate may hold up the writeback, and so the purge, of its file.
 const TRUNCATE_PATIENCE: Duration = Duration::from_millis(100);
 
+/// For each user. The kernel has room for 65,535 requests in the background, and a purge needs some.
+const MOST_FILLS: usize = 8192;
+
 pub struct Cover {
     machine: Rc<dyn Machine>,
     pub purge: Purge,
     held: Vec<Request>,
+    fills_by_user: FxHashMap<u32, usize>,
     kept: Vec<Request>,
     /// What the failed requests among `held` say, so that retries do not pile up.
     unlocks: FxHashSet<(u64, Bytes)>,
@@ -36,6 +40,7 @@ impl Cover {
             machine,
             purge,
             held: Vec::new(),
+            fills_by_user: FxHashMap::default(),
             kept: Vec::new(),
             unlocks: FxHashSet::default(),
             refusal: None,
@@ -67,6 +72,11 @@ impl Cover {
             (opcode::DESTROY, _) => self.machine.fail(unique, Errno::ENOSYS),
             (opcode::RELEASE, _) | (_, None) => {
                 if let Some(pages) = request.pages_to_fill() {
+                    let fills = self.fills_by_user.entry(request.header.user).or_default();
+                    if *fills == MOST_FILLS {
+                        return self.machine.fail(unique, Errno::EIO);
+                    }
+                    *fills += 1;
                     self.purge.read_arrived(node, pages);
                 }
                 self.held.push(request);

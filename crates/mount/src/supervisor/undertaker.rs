@@ -20,7 +20,7 @@ use super::board::Board;
 use super::cover::Cover;
 use super::{channel, next_request, start_as};
 use crate::kernel::{Device, mount_table};
-use crate::machine::{Linux, Machine, blocking};
+use crate::machine::{Linux, Machine, blocking, status_of};
 
 /// Its first argument, by which this program knows its part.
 pub const NAME: &str = "undertaker";
@@ -126,13 +126,10 @@ async fn refuse(machine: &Rc<dyn Machine>, cover: &mut Cover, is_done: fn(&Cover
 }
 
 fn life_of(process: u32) -> Life {
-    let Ok(status) = std::fs::read(format!("/proc/{process}/status")) else { return Life::Gone };
-    let status = String::from_utf8_lossy(&status);
-    let field = |name| status.lines().find_map(|line| line.strip_prefix(name)).map(str::trim);
-    match (field("State:").is_some_and(|state| state.starts_with(['Z', 'X'])), field("Threads:")) {
-        (false, _) => Life::Running,
-        (true, Some("0" | "1")) => Life::Gone,
-        (true, _) => Life::Stuck,
+    match status_of(process, ["State:", "Threads:"]) {
+        Some([state, _]) if !state.starts_with(['Z', 'X']) => Life::Running,
+        Some([_, threads]) if threads.parse().is_ok_and(|threads: u32| threads > 1) => Life::Stuck,
+        _ => Life::Gone,
     }
 }
 

@@ -1,0 +1,91 @@
+//! Lending a processor to the threads that a recall is waiting for.
+//!
+//! A program's thread holds a page's lock for a moment in each fault. Any user can make that moment
+//! last for many seconds, by giving the thread the lowest priority on a busy processor. A recall
+//! then stands still, and the node would be fenced. The kernel's page locks pass on no priority, so
+//! we do: each starved thread is put ahead of all programs for an instant, one at a time.
+
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use super::linux::{all_threads, read_about_thread, status_of};
+
+/// A thread that can run, and has not for this long, is starved.
+const STARVED_AFTER: Duration = Duration::from_millis(100);
+/// Enough to leave the kernel, and too little to be worth having for anything else.
+const LOAN: Duration = Duration::from_micros(100);
+const ROUND: Duration = Duration::from_millis(400);
+
+/// Blocks for up to half a second, and says whether anybody was helped. That needs `CAP_SYS_NICE`.
+pub fn relieve() -> bool {
+    let state = |thread| status_of(thread, ["State:"]).and_then(|[it]| it.chars().next());
+    let (mut runnable, mut blocked) = (Vec::new(), Vec::new());
+    for thread in all_threads() {
+        match state(thread) {
+            Some('R') => runnable.push((thread, read_about_thread(thread, "schedstat"))),
+            Some('D') => blocked.push(thread),
+            _ => {}
+        }
+    }
+    sleep(STARVED_AFTER);
+    runnable.retain(|(thread, before)| read_about_thread(*thread, "schedstat") == *before);
+    if runnable.is_empty() {
+        return false;
+    }
+    // Those that are queued for the same lock will be just as starved when their turn comes.
+    let suspects: Vec<_> = runnable.into_iter().map(|(thread, _)| thread).chain(blocked).collect();
+    // This thread must be able to end a loan on its own processor.
+    let (Some(_lender), began) = (Precedence::give(0, 2), Instant::now()) else { return false };
+    while began.elapsed() < ROUND {
+        for &thread in suspects.iter().filter(|&&thread| state(thread) == Some('R')) {
+            if let Some(_loan) = Precedence::give(thread, 1) {
+                sleep(LOAN);
+            }
+        }
+        sleep(10 * LOAN);
+    }
+    true
+}
+
+/// A real-time priority, for as long as this lives. The thread's children do not inherit it.
+struct Precedence {
+    thread: u32,
+    usual_policy: i32,
+}
+
+const LENT_POLICY: i32 = libc::SCHED_FIFO | libc::SCHED_RESET_ON_FORK;
+
+impl Precedence {
+    /// Zero is the calling thread. A program that is in real time already is left alone.
+    fn give(thread: u32, priority: i32) -> Option<Self> {
+        let usual_policy = policy_of(thread);
+        let ordinary = [libc::SCHED_OTHER, libc::SCHED_BATCH, libc::SCHED_IDLE];
+        let is_eligible = ordinary.contains(&(usual_policy & !libc::SCHED_RESET_ON_FORK));
+        ((is_eligible || thread == 0) && set_policy(thread, LENT_POLICY, priority))
+            .then(|| Self { thread, usual_policy })
+    }
+}
+
+impl Drop for Precedence {
+    fn drop(&mut self) {
+        // It may have chosen another policy meanwhile.
+        if policy_of(self.thread) == LENT_POLICY {
+            let is_real_time = [libc::SCHED_RR, libc::SCHED_FIFO].contains(&self.usual_policy);
+            set_policy(self.thread, self.usual_policy, is_real_time.into());
+        }
+    }
+}
+
+#[expect(unsafe_code, reason = "there is no safe wrapper for this call")]
+fn policy_of(thread: u32) -> i32 {
+    // SAFETY: the call takes no pointers.
+    unsafe { libc::sched_getscheduler(thread as i32) }
+}
+
+/// The thread's niceness is kept.
+#[expect(unsafe_code, reason = "there is no safe wrapper for this call")]
+fn set_policy(thread: u32, policy: i32, sched_priority: i32) -> bool {
+    let parameters = libc::sched_param { sched_priority };
+    // SAFETY: the call only reads `parameters`, which outlives it.
+    unsafe { libc::sched_setscheduler(thread as i32, policy, &parameters) == 0 }
+}

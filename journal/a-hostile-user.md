@@ -1,0 +1,52 @@
+# A hostile user
+
+**Four of thirteen attacks by a user with no rights did harm, and two of them got a healthy node fenced. The daemon now limits what one
+user's requests hold, and lends a processor to starved threads that a recall may be waiting for.** The audit's `hostile` scenario
+makes these attacks, and is part of `make test`.
+
+## What was tried
+
+Each ran for 10 to 30 s on one of four nodes. Meanwhile root stored to a mapped page, synced, and changed names, on that node and another.
+
+| Attack | At 49bafaa | Now |
+|---|---|---|
+| 90,000 reads ahead (`POSIX_FADV_WILLNEED`) of single pages, while another node takes the file's lock | **Fenced**; 461 threads; root got `SIGBUS` and `EIO` | No error; 19 threads; root waited up to 6.6 s |
+| 40 threads of idle priority fault and look up, on a core that 30 others keep busy | **Fenced twice in 30 s**; root got `SIGBUS` and `EIO` | No error; root waited up to 10.6 s for a directory's kernel lock |
+| 200 threads ask for `security.capability`, as the kernel does before a truncate | **Root's page fault waited 26 s**, and all calls on the node were failed | They share one notice |
+| 1,500 threads each write the same megabyte | **The daemon grew by 1,050 MiB** | By 321 MiB |
+| 80,000 open files | 140 MiB, with no limit | At most 131,072 for each user |
+| Missing names; 8,000 waiters for a `flock`; 1,500 readers; stopped processes; pages kept in pipes; buffers behind `userfaultfd`; a file's own mapping as its buffer; offsets up to 2^63 | Nothing | |
+
+A buffer on another FUSE mount was not tried apart. It blocks where one behind `userfaultfd` does.
+
+## Reads ahead
+
+The kernel has room for 65,535 requests in the background, and writeback needs some. So the daemon keeps at most 1,024 reads that
+nobody is waiting for, and fails the oldest. A read is surely such a one once its thread has asked for another.
+
+**That alone changed nothing**: the node was still fenced, with 498 threads. Each read that lands in a recall cuts it, and the rest is
+notified again by a new thread. The old thread is still there, and goes on when the read is answered. So a flood made a crowd of threads
+that all walked the same file, and other files' recalls queued behind them. Now a piece that has been cut four times waits 20 ms to see
+whether the read goes away, and reads ahead in such a file are failed at once.
+
+The flood still fills the kernel's queue, which is one for all users, so every request waits up to a second. A smaller queue would
+mend that. But the supervisor must hold each `close`, and those could then crowd out the writeback that a purge needs.
+
+## Starved threads
+
+A fault holds its page's lock until the thread has run again, and the kernel's page locks pass on no priority.
+
+- *Excuse the recall to the master.* The other nodes would wait instead, and fail.
+- *Kill the thread.* It needs a processor to die.
+- *Give it ordinary priority and all processors.* The user can undo that.
+- *Lend it real-time priority*, chosen: for 100 µs at a time and one thread at a time, while a recall has stood still for 400 ms or
+  an answer has not been taken in for a second. We cannot tell who holds the lock, so every thread that has been starved for 100 ms gets a loan.
+
+A thread that changes its own policy during a loan gets `EPERM`, because the loan is marked so that children do not inherit it. The attack's
+own script met that, in 28 of its 40 threads, so its result above is weaker than it looks. The audit's version does not.
+
+## What is left
+
+- Limits are for each user number. Somebody who may use a range of them, in a user namespace, has the limits that many times over.
+- A user can slow the node for others, and can hold a directory's kernel lock with a starved thread, as on a local file system.
+- A thread that is starved by a frozen control group, or by real-time programs, is not helped. Both need privileges.

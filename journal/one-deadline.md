@@ -1,0 +1,59 @@
+# One deadline, passed down with the call
+
+**A system call has 25 s. Each of its requests gets what is left, as a `Deadline` that every wait beneath it finds. When a call that is
+queued in the kernel runs out, only the request ahead of it is failed.** This replaces the second half of
+[a deadline for a whole call](a-deadline-for-a-whole-call.md).
+
+## The problem
+
+Five mechanisms shared the job: 26 s for each call into the file system, 25 s for each lock, 20 s for the mount's own waits, 20 s for the
+supervisor's hold, and a watcher that failed every waiting call on the node when any thread seemed to be 26 s old. For the next three
+seconds all calls then had 20 ms.
+
+That watcher took any thread in an uninterruptible sleep for a call in a kernel queue. So an ordinary user could `stat` a file, block in
+`posix_spawn`, and fail root's `fsync` on a healthy cluster. Under `bounce`, one slow call took all its neighbours with it. No test
+looked at the neighbours of a call that ran out of time.
+
+## What was built
+
+| Question | Answer |
+|---|---|
+| How does a deadline reach a wait? | It is set while the call's future is polled, as the head start was, and the head start is now part of it. An argument would have changed about a hundred signatures, to be forgotten in the next. |
+| How old is the call? | As before, from the requests of its thread. |
+| How old is a thread that comes out of a kernel queue? | As old as the call ahead, but no older than the last *census* that did not find it blocked. A census reads `/proc` for every thread of the machine. It is taken every 3 s, and only while a call of 3 s or more is waiting. It replaces the roll call, and what that knew of user time and birth. |
+| What if an old call queues behind a young one? | The young one is failed, if it was under way when the old one fell silent, and is about an inode that the old one had just asked about. If the old one is still queued 2 s later, the other requests that were under way go too; for that only waits that we have seen count, and no guesses. |
+| And the supervisor? | A request carries its age between the two processes. The supervisor fails its calls when the oldest is 25 s old. |
+
+A wrong guess about a thread's age now costs only that thread's own call, and only if the call has to wait.
+
+Options that were not built:
+
+- *Fail a request from outside at its deadline*, by dropping its handler. That needs no care in the handlers, but one that has changed
+  something must tell the kernel's caches so before it answers.
+- *Take an arrival just after a failure for a queued call*, with no census. That is what failed the neighbours. It remains for
+  callers in another process namespace, whose threads have no number.
+- *Find out which lock a thread waits for.* `/proc` gives the function, and not the object.
+
+## The page fault of 34.5 s
+
+We could not tell from the old record which of these it was. All were real, by reading, and each lets a fault start afresh.
+
+1. A fault is many requests. The kernel hides the failure of a window, asks for the page alone, and tries that twice. A Rust program
+   then catches `SIGBUS` and faults once more. After it had failed all calls, the watcher forgot every age, and only the three seconds
+   of 20 ms kept those retries short. Now a thread keeps its age through twelve failed reads.
+2. The fifth read of one inode was taken for a new call, failed or not.
+3. Time in the supervisor's hold did not count once the daemon had the mount back, and ages did not outlive a fencing. A read that
+   was held for 15 s then got 25 more.
+4. A fill waited for its turn behind a truncate's notice, and for data that was being read ahead, with no limit at all.
+
+The audit also ends a call that died of `SIGBUS` only when it has reaped the process, and it starts each replacement before it looks at
+the next. With 96 nodes on 8 cores that adds to the figure. We left it so.
+
+`deadlines::each_call_ends_in_time_and_fails_only_what_it_waited_behind` has a case for the neighbour, the old call behind a young one,
+the fault and the hold.
+
+## What is left
+
+- A loop of lookups or `stat`s that each take over 3 s can still be taken for one call, and then one of them fails.
+- An old call may really queue behind another user's young one, and that one then gets as little as 3 s.
+- A node without a lease fails all its calls together. They do all wait for the same thing.
