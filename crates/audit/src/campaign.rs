@@ -169,6 +169,7 @@ impl Campaign {
         plans.push(self.plan(Scenario { seconds: 15, ..named("lock-faults")? }, 3, "defer"));
         let faults = vec![Kind::SmallMtuNode, Kind::LossyNode];
         plans.push(self.plan(Scenario { nodes: 3, faults, ..named("bad-links")? }, 4, "defer"));
+        plans.push(self.plan(Scenario { nodes, ..named("hostile")? }, 4, "defer"));
         let mut plans = plans.into_iter();
         self.run_all(clusters, || plans.next())
     }

@@ -83,6 +83,8 @@ enum Command {
     #[command(hide = true)]
     Client { orders: String },
     #[command(hide = true)]
+    Hostile { orders: String },
+    #[command(hide = true)]
     Racer { identity: String },
 }
 
@@ -92,6 +94,10 @@ fn main() -> Result<ExitCode> {
         time::catch_interrupts()?;
     }
     let tally = match command {
+        Command::Hostile { orders } => {
+            return faults::hostile::run(serde_json::from_str(&orders)?)
+                .map(|()| ExitCode::SUCCESS);
+        }
         Command::Client { orders } => {
             let succeeded = load::client::run(serde_json::from_str(&orders)?)?;
             return Ok(ExitCode::from(u8::from(!succeeded)));

@@ -29,7 +29,7 @@ pub struct Scenario {
     pub overlap: bool,
 }
 
-const KILLS: [Kind; 8] = [
+const KILLS: [Kind; 9] = [
     KillDaemon,
     KillMachine,
     KillMaster,
@@ -38,6 +38,7 @@ const KILLS: [Kind; 8] = [
     KillEverything,
     KillMasterAndHolder,
     KillReplayer,
+    KillDaemonAndSupervisor,
 ];
 const PAUSES: [Kind; 13] = [
     BlinkDaemon,
@@ -132,6 +133,11 @@ pub fn all() -> Vec<Scenario> {
             "exhaustion",
             "The volume fills, and a node dies then; the CPUs are saturated",
             &[FillVolume, SaturateCpus, KillOnFullVolume],
+        ),
+        farm(
+            "hostile",
+            "A user with no rights floods a node, stalls in its calls, and makes odd ones",
+            &[HostileFlood, HostileStall, HostileOddities],
         ),
         farm(
             "upkeep",

@@ -62,6 +62,10 @@ pub fn private_kilobytes(pid: u32) -> Option<u64> {
     status(pid, "RssAnon")?.parse().ok()
 }
 
+pub fn threads(pid: u32) -> Option<u64> {
+    status(pid, "Threads")?.parse().ok()
+}
+
 pub fn command_line(pid: u32) -> String {
     fs::read_to_string(format!("/proc/{pid}/cmdline")).unwrap_or_default()
 }

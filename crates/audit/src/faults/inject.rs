@@ -13,6 +13,7 @@ use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 
+use super::hostile::Style;
 use super::links::Flaw;
 use super::{Draw, Kind, Stage};
 use crate::cluster::process::{self, names};
@@ -73,6 +74,7 @@ impl<'a> Injection<'a> {
         match self.draw.kind {
             KillDaemon => self.strike(number).restart(&node, DOWNTIME),
             KillMachine => self.strike(number).crash(&[], &[number]),
+            KillDaemonAndSupervisor => self.strike(number).kill_daemon_and_supervisor(number),
             KillMaster => self.restart(&master, DOWNTIME),
             RestartStore => self.restart(&store, 0..1),
             KillEtcdMember => self.restart(&member, ANY),
@@ -138,6 +140,10 @@ impl<'a> Injection<'a> {
             RollMasters => masters.iter().try_for_each(|&master| self.replace_gently(master)),
             GrowVolume => self.grow(),
             GrowFullVolume => self.reach(NobodyElseFenced).fill_volume(number, Self::grow_and_work),
+
+            HostileFlood => self.let_a_hostile_user_loose(number, Style::Flood),
+            HostileStall => self.let_a_hostile_user_loose(number, Style::Stall),
+            HostileOddities => self.let_a_hostile_user_loose(number, Style::Odd),
 
             BlinkEtcdMember => self.freeze(&member, BLINK),
             BlinkEverything => self.freeze(&all, BLINK),
@@ -229,6 +235,20 @@ impl<'a> Injection<'a> {
         machines.iter().for_each(|&node| self.stage.cluster.force_unmount(node));
         pause(self.length(DOWNTIME))?;
         self.start(&processes)
+    }
+
+    /// The applications go on. Nothing is unmounted or started until both processes have ended,
+    /// since that would free whatever is stuck.
+    fn kill_daemon_and_supervisor(&mut self, node: Node) -> Result<()> {
+        self.note(format!("kill node-{node} and its supervisor"));
+        let pids = self.stage.cluster.node_pids(node);
+        process::signal(&pids, SIGSTOP);
+        self.kill_pids(&pids)?;
+        if pids.iter().any(|&pid| process::is_alive(pid)) {
+            self.stage.events.trouble(format!("node-{node}'s processes cannot be killed"));
+        }
+        pause(self.length(DOWNTIME))?;
+        self.start(&[Process::Node(node)])
     }
 
     /// Kills a node, and then the first node that logs that it is replaying a journal.

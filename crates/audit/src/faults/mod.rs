@@ -4,6 +4,7 @@
 
 mod disks;
 mod hang;
+pub mod hostile;
 mod inject;
 mod links;
 mod upkeep;
@@ -96,6 +97,10 @@ pub enum Kind {
     ResetConnections,
     SendGarbage,
     SquatOnStore,
+    KillDaemonAndSupervisor,
+    HostileFlood,
+    HostileStall,
+    HostileOddities,
 }
 
 impl Kind {
@@ -122,6 +127,9 @@ impl Kind {
                 | GrowFullVolume
                 | KillOnFullVolume
                 | SquatOnStore
+                | HostileFlood
+                | HostileStall
+                | HostileOddities
         )
     }
 }
