@@ -31,7 +31,8 @@ Handles that only read were opened with `FOPEN_NOFLUSH`, unless the file had bee
 
 FUSE has no other sign of a `close`: the kernel sends no unlock for it, and the flag cannot be changed after the open. Dropping only the
 ranges that were taken through the released handle would have saved the newer lock, but left two differences from Linux. So the flag has gone.
-It costs one request for each close of such a handle, which is answered at once and takes no cluster lock. A release now drops only an
+It costs one request for each close of such a handle, which is answered at once and takes no cluster lock: in one run on a busy machine,
+an open and close went from 92 to 200 µs. A release now drops only an
 owner that has locked through no other handle.
 
 ## Errno 512

@@ -56,8 +56,22 @@ have seen; a file that has never left its maker, as under `tar` or `cp -a`, cost
 - A thread outside the daemon's process namespace has no entry in `/proc` that we can read. For an inode that another node has changed
   since this kernel first saw it, such a caller gets only what its user and primary group allow.
 - A node that does not answer an announcement within 3 s is not waited for. It may refuse the new owner until its next `stat` of the file.
-- The kernel installs the reply to a `utimes` or a link however late its thread runs. For 30 s after such a reply, a changed inode
-  is therefore installed afresh for each `stat`. By reading, that reply can still land in the microseconds between an install and the
+- The kernel installs the reply to a `utimes` or a link however late its thread runs. For 30 s after such a reply, an inode that has
+  changed since is therefore installed afresh for each `stat`. By reading, that reply can still land in the microseconds between an install and the
   verdict that it was for. It matters only for the verdicts that are not checked again.
 
 pjdfstest passes as before: 8,798 checks.
+
+## What it costs
+
+One run each, with four nodes on a machine whose load was 60 on 32 cores, so only large differences mean anything.
+
+| µs | 49bafaa | Now |
+|---|---|---|
+| A group member's lookup, in a directory that has not changed | 95 | 39 |
+| The same, in one whose mode has changed while this kernel had it | 103 | 350 |
+| `chown` of a file that no other node has seen | 166 | 228 |
+| `chown` of a file that three other nodes have cached | 2,105 | 5,649 |
+
+Beside four writers on the asking node, `access` was wrong after 39 of 200 remote `chmod`s at 49bafaa, and is now after none. Its longest wait
+went from 25 to 45 ms.

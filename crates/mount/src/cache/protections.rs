@@ -19,6 +19,8 @@ pub struct Protections {
     records: FxHashMap<InodeId, Record>,
     /// When each inode's last reply was sent that the kernel installs however late it comes.
     imposed: FxHashMap<InodeId, Instant>,
+    /// The same, for those whose protection another node has changed since.
+    outdated: FxHashMap<InodeId, Instant>,
 }
 
 #[derive(Clone, Copy)]
@@ -80,6 +82,9 @@ impl Protections {
                 other => other,
             };
             *record = Record { lookups: record.lookups, history, certainty, ..first };
+            if if_different == History::ChangedElsewhere {
+                self.outdated.extend(self.imposed.remove_entry(&inode));
+            }
         }
     }
 
@@ -109,8 +114,10 @@ impl Protections {
     }
 
     pub fn sweep(&mut self) {
-        self.imposed.retain(|_, sent| sent.elapsed() < LONGEST_CALL);
-        self.imposed.shrink_to(4 * self.imposed.len());
+        for replies in [&mut self.imposed, &mut self.outdated] {
+            replies.retain(|_, sent| sent.elapsed() < LONGEST_CALL);
+            replies.shrink_to(4 * replies.len());
+        }
     }
 
     /// Returns false if the kernel does not have the inode.
@@ -138,7 +145,7 @@ impl Protections {
         let is_newest =
             record.certainty == Certainty::Installing && record.protection(kept.inode) == kept;
         // An older reply may yet undo this, so the next use must look again.
-        let will_last = is_newest && !self.imposed.contains_key(&kept.inode);
+        let will_last = is_newest && !self.outdated.contains_key(&kept.inode);
         record.certainty = if will_last { Certainty::Certain } else { Certainty::Doubtful };
         is_newest
     }
@@ -146,5 +153,48 @@ impl Protections {
     /// The one that the kernel was shown last.
     pub fn get(&self, inode: InodeId) -> Option<(Protection, History)> {
         self.records.get(&inode).map(|record| (record.protection(inode), record.history))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const INODE: InodeId = InodeId(7);
+
+    fn with_mode(mode: u32) -> Protection {
+        Protection { inode: INODE, mode, user: 0, group: 0 }
+    }
+
+    fn look_up(protections: &mut Protections, mode: u32) {
+        protections.show(with_mode(mode), History::ChangedElsewhere);
+        protections.count_lookup(INODE);
+    }
+
+    #[test]
+    fn a_forget_that_crosses_a_new_lookup_leaves_the_record() {
+        let mut protections = Protections::default();
+        look_up(&mut protections, 0o644);
+        look_up(&mut protections, 0o644);
+        protections.forget(INODE, 1);
+        assert!(protections.must_install(with_mode(0o600)));
+        protections.forget(INODE, 1);
+        assert!(protections.records.is_empty());
+    }
+
+    #[test]
+    fn an_install_lasts_unless_an_older_reply_may_still_undo_it() {
+        for is_older in [false, true] {
+            let mut protections = Protections::default();
+            look_up(&mut protections, 0o644);
+            if is_older {
+                protections.impose(INODE);
+            }
+            look_up(&mut protections, 0o600);
+            protections.impose(INODE);
+            assert!(protections.begin_install(INODE) && !protections.end_install(with_mode(0o644)));
+            assert!(protections.begin_install(INODE) && protections.end_install(with_mode(0o600)));
+            assert_eq!(protections.must_install(with_mode(0o600)), is_older);
+        }
     }
 }
