@@ -16,7 +16,7 @@ use crate::interface::{
     AttributeChanges, Attributes, Cacheable, Error, ExtendedAttributeMode, InodeId, NewTime,
     Timestamp,
 };
-use crate::locking::{InodeState, lock_of};
+use crate::locking::{ALL_PAGES, InodeState, lock_of};
 use crate::names::require_sure;
 use crate::node::Node;
 use crate::setback::{Attempt, Setback};
@@ -75,17 +75,26 @@ pub(crate) fn describe_as_stored(reading: &mut Transaction, inode: InodeId) -> S
     Ok(Description { attributes: attributes_of(&stored), parent: InodeId(stored.parent.get()) })
 }
 
+/// Writing a mapped page back stamps the file, which would undo such a change. So every node's
+/// earlier stores must be written back first.
+fn sets_a_date(changes: &AttributeChanges) -> bool {
+    matches!(changes.modified, Some(NewTime::At(_)))
+}
+
 /// Stops with [`Setback::Changed`] if the change is one that needs an exclusive lock.
 pub(crate) fn change_hosted(
     change: &mut Transaction,
     inode: InodeId,
     changes: &AttributeChanges,
+    last_page: Option<u64>,
 ) -> Step<()> {
     let stored = require_sure(change, inode)?;
     let changes_access = changes.permissions.or(changes.user).or(changes.group).is_some();
-    if changes.size.is_some_and(|size| size < stored.size.get()) || changes_access {
+    let (old, new) = (stored.size.get(), changes.size.unwrap_or(stored.size.get()));
+    if new < old || changes_access || sets_a_date(changes) && !is_directory(&stored) {
         return Err(Setback::Changed.into());
     }
+    data::require_last_page(old, new, |page| last_page == Some(page))?;
     apply(change, inode, changes).map(drop)
 }
 
@@ -175,12 +184,11 @@ impl Node {
         let mut before = self.protection(&access.state).await?;
         let mut changes = caller.may_change(&before, asked)?;
         if access.state.is_deferred() {
-            let work = |serial| Work::SetAttributes(changes, serial);
-            match self.perform_once(&access.state, work).await {
+            match self.change_at_host(&access.state, changes).await {
                 // A host needs room for a receipt, which the holder of the exclusive lock does not.
                 Err(Setback::Changed | Setback::Failed(Error::NoSpace)) => {}
                 outcome => {
-                    let mut attributes = answer!(Description, outcome?).attributes;
+                    let mut attributes = outcome?.attributes;
                     if let Some(deferred) = access.state.deferred() {
                         attributes = deferred.last_seen.note(attributes);
                     }
@@ -191,6 +199,9 @@ impl Node {
             access = self.lock_to_change(inode, resizes, false).await?;
             before = self.protection(&access.state).await?;
             changes = caller.may_change(&before, asked)?;
+        }
+        if sets_a_date(&changes) && !resizes {
+            self.recall_pages(&access.state, ALL_PAGES, true).await;
         }
         loop {
             let done = self.transact(|change| {
@@ -206,6 +217,24 @@ impl Node {
             }
             // Nobody may see a truncate half done, so the lock stays. Each step frees extents.
             self.member.note_progress(lock_of(Kind::Inode, inode), self.next_number());
+        }
+    }
+
+    async fn change_at_host(
+        self: &Rc<Self>,
+        state: &InodeState,
+        changes: AttributeChanges,
+    ) -> Attempt<Description> {
+        let mut last_page: Option<u64> = None;
+        loop {
+            let pages = last_page.map_or(0..0, |page| page..page + 1);
+            let locked = self.lock_pages(state, pages, Mode::Exclusive);
+            let _pages = self.unless_stuck(state.id, locked).await??;
+            let work = |serial| Work::SetAttributes { changes, last_page, serial };
+            match self.perform_once(state, work).await {
+                Err(Setback::EndsIn(page)) => last_page = Some(page),
+                outcome => return Ok(answer!(Description, outcome?)),
+            }
         }
     }
 

@@ -17,7 +17,7 @@ use crate::Settings;
 use crate::access::{Credentials, Protection, Rights};
 use crate::interface::{
     AttributeChanges, Attributes, Cacheable, Entry, Error, ExtendedAttributeMode, InodeId, Listed,
-    NewInode, Opened, Operations, RenameMode, Result, Seek, SpaceChange, UpperCache, Usage,
+    NewInode, Opened, Operations, RenameMode, Result, Seek, SizeHold, SpaceChange, UpperCache, Usage,
     WriteAt,
 };
 use crate::locking::{Demotions, lock_of, patient};
@@ -229,6 +229,10 @@ impl Operations for Filesystem {
             Err(Error::Stale) => Ok(Cacheable { keep_for: Duration::ZERO, ..attributes }),
             fresh => fresh,
         }
+    }
+
+    async fn hold_size(&self, inode: InodeId, writable: bool) -> Result<SizeHold> {
+        call!(self.hold_size(inode, writable))
     }
 
     async fn create(

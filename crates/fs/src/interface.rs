@@ -3,6 +3,7 @@
 //! Calls go down through [`Operations`]. The caller may cache what they return, and the file
 //! system calls back up through [`UpperCache`] before any of it can go stale.
 
+use std::any::Any;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -133,6 +134,13 @@ pub enum ExtendedAttributeMode {
 pub struct Opened {
     /// Many nodes are changing the file, so reads should bypass the page cache.
     pub contended: bool,
+}
+
+/// See [`Operations::hold_size`].
+pub struct SizeHold {
+    pub attributes: Attributes,
+    /// Dropping this ends the hold.
+    pub lock: Box<dyn Any>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -279,6 +287,11 @@ pub trait Operations: 'static {
         changes: AttributeChanges,
     ) -> Result<Cacheable<Attributes>>;
 
+    /// Keeps every node, this one too, from changing the file until the result is dropped. That must
+    /// be soon. Meanwhile this node's fills wait for no other node: read-only ones, and with
+    /// `writable` all of them.
+    async fn hold_size(&self, inode: InodeId, writable: bool) -> Result<SizeHold>;
+
     /// Makes an inode of any type, or fails with [`Error::Exists`]. With `open`, it also counts
     /// as one [`Operations::open`].
     async fn create(
@@ -341,6 +354,7 @@ pub trait Operations: 'static {
     /// Reads pages for the upper cache, which may keep them until they are recalled, and may
     /// change them if `writable`. Short only at the end of the file. The caller must note that
     /// it has them before it next yields. Several pages may get [`Error::OnePageAtATime`].
+    /// A page in which the file ends is recalled before the file grows.
     async fn fill(&self, inode: InodeId, pages: Range<u64>, writable: bool) -> Result<Bytes>;
 
     /// Takes changes to pages that were filled writable and whose recall has not ended. It never

@@ -17,6 +17,8 @@ pub(crate) enum Setback {
     Unsure(InodeId),
     /// The node that was asked is not, or no longer, the inode's host.
     NotHost,
+    /// The file may not grow until this page, its last, has been taken. See [`crate::data`].
+    EndsIn(u64),
 }
 
 pub(crate) type Attempt<T> = Result<T, Setback>;

@@ -8,7 +8,7 @@ use bytes::{Bytes, BytesMut};
 use glockworks_format::extents::{self, Extent};
 use glockworks_format::inline;
 
-use super::{PAGE, SIZE_MAX, pages_of, regular_file};
+use super::{PAGE, SIZE_MAX, pages_of, regular_file, require_last_page};
 use crate::attributes::{drop_privileges, touch};
 use crate::hosting::Segment;
 use crate::interface::{Error, InodeId, PAGE_BYTES};
@@ -137,6 +137,8 @@ pub(super) fn write_segment(
     }
     let end = offset.checked_add(data.len() as u64).filter(|&end| end <= SIZE_MAX);
     let new_size = end.ok_or(Error::FileTooLarge)?.max(size);
+    let written = pages_of(offset, data.len());
+    require_last_page(size, new_size, |it| written.contains(&it) || segment.last_page == Some(it))?;
     let tree = change.tree(inode);
     if new_size <= INLINE_BYTES_MAX && extents::floor(change, tree, 0)?.is_none() {
         let mut bytes = inline::read(change, tree)?;

@@ -125,10 +125,20 @@ impl Node {
         writable: bool,
     ) -> Attempt<Bytes> {
         let mode = if writable { Mode::Exclusive } else { Mode::Shared };
-        match pages.end - pages.start {
-            1 => self.fill_one_page(inode, pages.start, mode).await,
-            _ => self.lock_and_fill(inode, pages, mode).await,
-        }
+        let usual = async {
+            match pages.end - pages.start {
+                1 => self.fill_one_page(inode, pages.start, mode).await,
+                _ => self.lock_and_fill(inode, pages.clone(), mode).await,
+            }
+        };
+        // A file that is being filled is open, so its state outlives its lock.
+        let Some(state) = self.inodes.get(inode) else { return usual.await };
+        let held = tokio::select! {
+            biased;
+            held = state.size_holds.borrow_lock(mode) => held,
+            filled = usual => return filled,
+        };
+        Box::pin(self.read_pages(&held, pages, None)).await
     }
 
     pub(super) async fn lock_and_fill(

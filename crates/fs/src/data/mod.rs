@@ -8,6 +8,7 @@
 
 mod contents;
 mod fill;
+mod growth;
 mod open;
 mod read;
 mod seek;
@@ -21,6 +22,7 @@ use std::ops::Range;
 use glockworks_format::{FileType, Inode};
 
 pub(crate) use self::fill::Guesses;
+pub(crate) use self::growth::require_last_page;
 pub(crate) use self::read::Layout;
 pub(crate) use self::shape::{drop_last_extents, resize};
 pub(crate) use self::straddles::Straddles;

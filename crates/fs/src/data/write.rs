@@ -11,7 +11,7 @@ use glockworks_cluster::{Holder, Kind, Mode};
 use super::contents::write_segment;
 use super::{pages_of, regular_file};
 use crate::hosting::{Segment, Serial, Site, Work, answer};
-use crate::interface::{Error, InodeId, PAGE_BYTES, Result, WriteAt};
+use crate::interface::{Error, InodeId, PAGE_BYTES, WriteAt};
 use crate::locking::{InodeState, lock_of};
 use crate::node::Node;
 use crate::setback::{Attempt, Setback};
@@ -37,7 +37,7 @@ impl Node {
                 answer!(Offset, self.perform_once(&held, append).await?)
             }
             WriteAt::Offset(offset) => {
-                let segment = Segment { offset, data, may_grow: true, drop_privileges };
+                let segment = Segment { offset, data, may_grow: true, last_page: None, drop_privileges };
                 self.overwrite(&held.state, segment).await?;
                 offset
             }
@@ -48,15 +48,28 @@ impl Node {
         Ok(offset)
     }
 
-    async fn overwrite(self: &Rc<Self>, state: &Rc<InodeState>, segment: Segment) -> Attempt<()> {
-        let pages = pages_of(segment.offset, segment.data.len());
-        let _pages = self.lock_pages(state, pages.clone(), Mode::Exclusive).await?;
-        self.recall_pages(state, pages, false).await;
-        match state.deferred() {
-            Some(deferred) => {
-                Ok(self.post(state, &deferred, segment).await.or(Err(Error::Fenced))??)
+    async fn overwrite(
+        self: &Rc<Self>,
+        state: &Rc<InodeState>,
+        mut segment: Segment,
+    ) -> Attempt<()> {
+        loop {
+            let last = segment.last_page.map(|page| page..page + 1);
+            let mut holders = Vec::new();
+            for pages in last.into_iter().chain([pages_of(segment.offset, segment.data.len())]) {
+                holders.extend(self.lock_pages(state, pages.clone(), Mode::Exclusive).await?);
+                self.recall_pages(state, pages, false).await;
             }
-            None => self.transact(|change| write_segment(change, state.id, &segment)).await,
+            let written = match state.deferred() {
+                Some(deferred) => {
+                    self.post(state, &deferred, segment.clone()).await.or(Err(Error::Fenced))?
+                }
+                None => self.transact(|change| write_segment(change, state.id, &segment)).await,
+            };
+            match written {
+                Err(Setback::EndsIn(page)) => segment.last_page = Some(page),
+                outcome => return outcome,
+            }
         }
     }
 
@@ -68,7 +81,7 @@ impl Node {
         offset: u64,
         data: Bytes,
     ) -> Attempt<()> {
-        let segment = Segment { offset, data, may_grow: false, drop_privileges: false };
+        let segment = Segment { offset, data, may_grow: false, last_page: None, drop_privileges: false };
         self.member.note_progress(lock_of(Kind::Inode, inode), offset);
         self.recalls.page_came_down(inode, offset);
         let _hindrance = self.recalls.hinder((inode, self.next_number()));
@@ -117,7 +130,7 @@ impl Site<'_> {
                 self.inspect(View::Current, |at| regular_file(at, inode)).await?.size.get();
             let pages = pages_of(offset, data.len());
             let _pages = self.take_pages(pages.clone(), Mode::Exclusive).await?;
-            let segment = Segment { offset, data: data.clone(), may_grow: true, drop_privileges };
+            let segment = Segment { offset, data: data.clone(), may_grow: true, last_page: None, drop_privileges };
             let append = |change: &mut Transaction| {
                 if change.inode(inode)?.size != offset {
                     return Err(Setback::Changed.into());
@@ -142,7 +155,7 @@ impl Site<'_> {
     }
 
     /// One segment's lack of space is not the others', so each has its own outcome.
-    pub(crate) async fn write(&self, segments: &[Segment]) -> Attempt<Vec<Result<()>>> {
+    pub(crate) async fn write(&self, segments: &[Segment]) -> Attempt<Vec<Attempt<()>>> {
         let mut outcomes = Vec::with_capacity(segments.len());
         let mut search = Search::Always;
         for segment in segments {
@@ -151,7 +164,7 @@ impl Site<'_> {
                 write_segment(change, self.inode(), segment)
             };
             match self.transact(write).await {
-                Ok(()) => outcomes.push(Ok(())),
+                outcome @ (Ok(()) | Err(Setback::EndsIn(_))) => outcomes.push(outcome),
                 Err(Setback::Failed(error))
                     if !matches!(error, Error::Fenced | Error::Unavailable(_)) =>
                 {
@@ -159,7 +172,7 @@ impl Site<'_> {
                     if error == Error::NoSpace && segment.may_grow {
                         search = Search::Never;
                     }
-                    outcomes.push(Err(error));
+                    outcomes.push(Err(error.into()));
                 }
                 Err(setback) => return Err(setback),
             }

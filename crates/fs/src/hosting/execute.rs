@@ -82,9 +82,9 @@ impl<'a> Site<'a> {
         let inode = self.state.id;
         Ok(match work {
             Work::Describe => Answer::Description(attributes::describe(at, inode)?),
-            Work::SetAttributes(changes, serial) => {
+            Work::SetAttributes { changes, last_page, serial } => {
                 self.once(at, *serial, |at| {
-                    attributes::change_hosted(at, inode, changes).map(|()| 0)
+                    attributes::change_hosted(at, inode, changes, *last_page).map(|()| 0)
                 })?;
                 Answer::Description(attributes::describe_as_stored(at, inode)?)
             }

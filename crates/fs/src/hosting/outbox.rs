@@ -13,10 +13,10 @@ use tokio::sync::oneshot;
 
 use super::{Answer, Deferred, Segment, Work};
 use crate::data::pages_of;
-use crate::interface::{Error, Result};
+use crate::interface::Error;
 use crate::locking::InodeState;
 use crate::node::Node;
-use crate::setback::Setback;
+use crate::setback::{Attempt, Setback};
 use crate::signal::Signal;
 
 const BATCH_BYTES: usize = 1 << 20;
@@ -25,7 +25,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(crate) struct Outbox {
-    queue: RefCell<VecDeque<(Segment, oneshot::Sender<Result<()>>)>>,
+    queue: RefCell<VecDeque<(Segment, oneshot::Sender<Attempt<()>>)>>,
     bytes: Cell<usize>,
     posted: Cell<u64>,
     delivered: Cell<u64>,
@@ -47,7 +47,7 @@ impl Outbox {
         self.progress.until(|| self.bytes.get() < QUEUE_BYTES).await;
     }
 
-    fn next_batch(&self) -> (Vec<Segment>, Vec<oneshot::Sender<Result<()>>>) {
+    fn next_batch(&self) -> (Vec<Segment>, Vec<oneshot::Sender<Attempt<()>>>) {
         let (mut queue, mut bytes) = (self.queue.borrow_mut(), 0);
         let fitting = queue.iter().take_while(|(segment, _)| {
             bytes += segment.data.len();
@@ -65,7 +65,7 @@ impl Node {
         state: &Rc<InodeState>,
         deferred: &Rc<Deferred>,
         segment: Segment,
-    ) -> oneshot::Receiver<Result<()>> {
+    ) -> oneshot::Receiver<Attempt<()>> {
         let (outbox, (sender, outcome)) = (&deferred.outbox, oneshot::channel());
         deferred.guesses.spoil(pages_of(segment.offset, segment.data.len()));
         outbox.bytes.update(|bytes| bytes + segment.data.len());
@@ -101,7 +101,7 @@ impl Node {
             outbox.delivered.update(|delivered| delivered + waiters.len() as u64);
             for ((waiter, outcome), is_mapped) in waiters.into_iter().zip(outcomes).zip(are_mapped)
             {
-                if let Err(Err(error)) = waiter.send(outcome)
+                if let Err(Err(Setback::Failed(error))) = waiter.send(outcome)
                     && is_mapped
                 {
                     self.refusals.note(state.id, error);

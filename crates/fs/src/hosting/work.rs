@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::glimpse::Glimpse;
 use crate::data::Layout;
-use crate::interface::{AttributeChanges, Attributes, Error, InodeId, Listed, Result};
+use crate::interface::{AttributeChanges, Attributes, Error, InodeId, Listed};
 use crate::names::Child;
 use crate::setback::Attempt;
 
@@ -54,6 +54,8 @@ pub(crate) struct Segment {
     pub(crate) data: Bytes,
     /// False for pages from a mapping, whose bytes past the end of the file are dropped.
     pub(crate) may_grow: bool,
+    /// The sender holds this page's lock too, because the file was seen to end in it.
+    pub(crate) last_page: Option<u64>,
     pub(crate) drop_privileges: bool,
 }
 
@@ -70,8 +72,13 @@ pub(crate) struct Move {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Work {
     Describe,
-    /// Anything but making a file shorter, or changing owners or permissions.
-    SetAttributes(AttributeChanges, Option<Serial>),
+    /// Anything but making a file shorter, dating its data, or changing owners or permissions.
+    SetAttributes {
+        changes: AttributeChanges,
+        /// As in [`Segment`].
+        last_page: Option<u64>,
+        serial: Option<Serial>,
+    },
     ExtendedAttribute(Bytes),
     /// One stretch of them.
     ExtendedAttributeNames {
@@ -124,7 +131,7 @@ impl Work {
     pub(super) fn changes_inode(&self) -> bool {
         matches!(
             self,
-            Self::SetAttributes(..)
+            Self::SetAttributes { .. }
                 | Self::Insert { .. }
                 | Self::Remove { .. }
                 | Self::Rename { .. }
@@ -181,7 +188,7 @@ pub(crate) enum Answer {
     Layout(Layout),
     Offset(u64),
     /// One outcome for each segment.
-    Written(Vec<Result<()>>),
+    Written(Vec<Attempt<()>>),
 }
 
 impl Answer {

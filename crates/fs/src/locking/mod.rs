@@ -6,6 +6,7 @@ mod name_timeouts;
 mod pages;
 mod recalls;
 mod resize;
+mod size_hold;
 mod state;
 mod values;
 

@@ -48,11 +48,35 @@ impl Node {
             let pass = state.overtake_recall(modes).await;
             Access { state: Rc::clone(state), _held: None, _pass: Some(pass) }
         };
+        let acquire = self.acquire_inode(inode, request);
+        let acquired = async {
+            match resizes && !may_defer {
+                true => Ok(self.unless_stuck(inode, acquire).await??),
+                false => acquire.await.map_err(Error::from),
+            }
+        };
+        tokio::select! {
+            biased;
+            held = acquired => {
+                let held = held?;
+                Ok(Access { state: Rc::clone(&held.state), _held: Some(held), _pass: None })
+            }
+            access = overtaken => Ok(access),
+        }
+    }
+
+    /// For a wait, within a change of size, that may need this node's own pages to be recalled.
+    pub(crate) async fn unless_stuck<T>(
+        &self,
+        inode: InodeId,
+        wait: impl Future<Output = T>,
+    ) -> Result<T> {
         let stuck = async {
-            let Some(state) = open.as_ref().filter(|_| !may_defer) else { return pending().await };
             // With no page that could be dirty, a recall is only slow.
-            let suspect =
-                || state.oldest_page_recall().filter(|_| self.upper.may_have_dirty_pages(inode));
+            let suspect = || {
+                let oldest = self.inodes.get(inode)?.oldest_page_recall();
+                oldest.filter(|_| self.upper.may_have_dirty_pages(inode))
+            };
             let (mut watched, mut since) = (suspect(), now());
             while watched.is_none() || since.elapsed() < OWN_RECALL_PATIENCE {
                 sleep(LOOK_INTERVAL).await;
@@ -63,11 +87,7 @@ impl Node {
         };
         tokio::select! {
             biased;
-            held = self.acquire_inode(inode, request) => {
-                let held = held?;
-                Ok(Access { state: Rc::clone(&held.state), _held: Some(held), _pass: None })
-            }
-            access = overtaken => Ok(access),
+            output = wait => Ok(output),
             () = stuck => Err(Error::Busy),
         }
     }

@@ -8,6 +8,7 @@ use glockworks_cluster::{Holder, Mode};
 use glockworks_runtime::{Instant, now};
 use rustc_hash::FxHashMap;
 
+use super::size_hold::SizeHolds;
 use crate::data::Straddles;
 use crate::hosting::Deferred;
 use crate::interface::InodeId;
@@ -67,6 +68,7 @@ pub(crate) struct InodeState {
     pub(crate) name: KnownName,
     pub(crate) scout: Scout,
     pub(crate) straddles: Straddles,
+    pub(crate) size_holds: SizeHolds,
     deferred: RefCell<Option<Rc<Deferred>>>,
 }
 
@@ -90,6 +92,7 @@ impl InodeState {
             name: KnownName::default(),
             scout: Scout::default(),
             straddles: Straddles::default(),
+            size_holds: SizeHolds::default(),
             deferred: RefCell::default(),
         }
     }
