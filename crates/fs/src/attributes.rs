@@ -16,7 +16,7 @@ use crate::interface::{
     AttributeChanges, Attributes, Cacheable, Error, ExtendedAttributeMode, InodeId, NewTime,
     Timestamp,
 };
-use crate::locking::{ALL_PAGES, InodeState, lock_of};
+use crate::locking::{ALL_PAGES, Held, InodeState, lock_of};
 use crate::names::require_sure;
 use crate::node::Node;
 use crate::setback::{Attempt, Setback};
@@ -152,12 +152,17 @@ pub(crate) fn extended_names(
 
 impl Node {
     pub(crate) async fn describe(self: &Rc<Self>, state: &InodeState) -> Attempt<Description> {
-        let description = match state.deferred().and_then(|deferred| deferred.glimpses.current()) {
-            Some(description) => description,
-            None => answer!(Description, self.perform(state, Work::Describe).await?),
-        };
+        let mut description =
+            match state.deferred().and_then(|deferred| deferred.glimpses.current()) {
+                Some(description) => description,
+                None => answer!(Description, self.perform(state, Work::Describe).await?),
+            };
         if let Some(deferred) = state.deferred() {
-            deferred.last_seen.note(description.attributes);
+            let seen = deferred.last_seen.note(description.attributes);
+            // A host does make a directory smaller.
+            if seen.mode & libc::S_IFMT == libc::S_IFREG {
+                description.attributes = seen;
+            }
         }
         Ok(description)
     }
@@ -166,9 +171,14 @@ impl Node {
         self: &Rc<Self>,
         inode: InodeId,
     ) -> Attempt<Cacheable<Attributes>> {
-        let held = self.lock(inode, Mode::Shared).await?;
-        let attributes = self.describe(&held).await?.attributes;
-        Ok(self.cacheable_attributes(&held, attributes))
+        let describe = async |held: &Held| {
+            let attributes = self.describe(held).await?.attributes;
+            Ok(self.cacheable_attributes(held, attributes))
+        };
+        match self.unless_size_is_held(inode, Mode::Shared, self.lock(inode, Mode::Shared)).await {
+            Ok(held) => describe(&held?).await,
+            Err(lent) => describe(&lent).await,
+        }
     }
 
     /// Also returns whether the change must be announced.

@@ -17,8 +17,8 @@ use crate::Settings;
 use crate::access::{Credentials, Protection, Rights};
 use crate::interface::{
     AttributeChanges, Attributes, Cacheable, Entry, Error, ExtendedAttributeMode, InodeId, Listed,
-    NewInode, Opened, Operations, RenameMode, Result, Seek, SizeHold, SpaceChange, UpperCache, Usage,
-    WriteAt,
+    NewInode, Opened, Operations, RenameMode, Result, Seek, SizeHold, SpaceChange, UpperCache,
+    Usage, WriteAt,
 };
 use crate::locking::{Demotions, lock_of, patient};
 use crate::node::Node;

@@ -273,6 +273,7 @@ pub trait Operations: 'static {
     /// What a name stands for just now. Unlike a lookup, it leaves that inode's lock alone.
     async fn resolve(&self, directory: InodeId, name: &[u8]) -> Result<Option<InodeId>>;
 
+    /// A file's size is less than an earlier call through this node has shown only if it has shrunk.
     async fn attributes(&self, inode: InodeId) -> Result<Cacheable<Attributes>>;
 
     /// The owners and the mode. Unlike the other attributes, they seldom need a hot inode's host.

@@ -98,7 +98,9 @@ impl Node {
                 match outcome {
                     Ok(output) => return Ok(output),
                     Err(Setback::Failed(error)) => return Err(error),
-                    Err(Setback::Changed | Setback::NotHost | Setback::EndsIn(_)) => yield_now().await,
+                    Err(Setback::Changed | Setback::NotHost | Setback::EndsIn(_)) => {
+                        yield_now().await
+                    }
                     Err(Setback::Unsure(inode)) => {
                         match Box::pin(self.settle_link_count(inode)).await {
                             // Another node may have settled it first, and freed the inode. Only a

@@ -15,6 +15,7 @@ mod permissions;
 mod rejoining;
 mod seeing;
 mod self_checks;
+mod sizes;
 mod starved;
 mod strangers;
 mod unprivileged;

@@ -131,14 +131,10 @@ impl Node {
                 _ => self.lock_and_fill(inode, pages.clone(), mode).await,
             }
         };
-        // A file that is being filled is open, so its state outlives its lock.
-        let Some(state) = self.inodes.get(inode) else { return usual.await };
-        let held = tokio::select! {
-            biased;
-            held = state.size_holds.borrow_lock(mode) => held,
-            filled = usual => return filled,
-        };
-        Box::pin(self.read_pages(&held, pages, None)).await
+        match self.unless_size_is_held(inode, mode, usual).await {
+            Ok(filled) => filled,
+            Err(held) => Box::pin(self.read_pages(&held, pages, None)).await,
+        }
     }
 
     pub(super) async fn lock_and_fill(
@@ -202,11 +198,14 @@ impl Node {
         pages: Range<u64>,
         foreseen: Option<Layout>,
     ) -> Attempt<Bytes> {
-        let length = (pages.end - pages.start) * PAGE_BYTES;
+        let (offset, length) = (pages.start * PAGE_BYTES, (pages.end - pages.start) * PAGE_BYTES);
         let data = match state.deferred().zip(foreseen) {
             Some((deferred, layout)) => self.read_foreseen((state, &deferred), pages, layout).await,
-            None => self.read_locked(state, pages.start * PAGE_BYTES, length).await,
+            None => self.read_locked(state, offset, length).await,
         }?;
+        if let Some(deferred) = state.deferred().filter(|_| !data.is_empty()) {
+            deferred.last_seen.note_data_up_to(offset + data.len() as u64);
+        }
         // Pages have no timeout, so they must not be handed out after the lease has lapsed.
         self.confirm_lease().await;
         Ok(data)

@@ -37,13 +37,14 @@ impl Node {
                 answer!(Offset, self.perform_once(&held, append).await?)
             }
             WriteAt::Offset(offset) => {
-                let segment = Segment { offset, data, may_grow: true, last_page: None, drop_privileges };
+                let segment =
+                    Segment { offset, data, may_grow: true, last_page: None, drop_privileges };
                 self.overwrite(&held.state, segment).await?;
                 offset
             }
         };
         if let Some(deferred) = held.deferred().filter(|_| length > 0) {
-            deferred.last_seen.note_written_up_to(offset + length);
+            deferred.last_seen.note_data_up_to(offset + length);
         }
         Ok(offset)
     }
@@ -81,7 +82,8 @@ impl Node {
         offset: u64,
         data: Bytes,
     ) -> Attempt<()> {
-        let segment = Segment { offset, data, may_grow: false, last_page: None, drop_privileges: false };
+        let segment =
+            Segment { offset, data, may_grow: false, last_page: None, drop_privileges: false };
         self.member.note_progress(lock_of(Kind::Inode, inode), offset);
         self.recalls.page_came_down(inode, offset);
         let _hindrance = self.recalls.hinder((inode, self.next_number()));
@@ -130,7 +132,13 @@ impl Site<'_> {
                 self.inspect(View::Current, |at| regular_file(at, inode)).await?.size.get();
             let pages = pages_of(offset, data.len());
             let _pages = self.take_pages(pages.clone(), Mode::Exclusive).await?;
-            let segment = Segment { offset, data: data.clone(), may_grow: true, last_page: None, drop_privileges };
+            let segment = Segment {
+                offset,
+                data: data.clone(),
+                may_grow: true,
+                last_page: None,
+                drop_privileges,
+            };
             let append = |change: &mut Transaction| {
                 if change.inode(inode)?.size != offset {
                     return Err(Setback::Changed.into());

@@ -9,13 +9,16 @@ use std::cell::Cell;
 use crate::interface::Attributes;
 
 #[derive(Default)]
-pub(crate) struct LastSeen(Cell<Option<Attributes>>);
+pub(crate) struct LastSeen {
+    attributes: Cell<Option<Attributes>>,
+    size: Cell<u64>,
+}
 
 impl LastSeen {
-    /// The size is the greatest that this node has seen, since an upper cache that is told a
-    /// smaller one drops its pages beyond it.
+    /// The size is the greatest that this node has seen, since the upper cache takes a smaller one
+    /// to mean that the file has shrunk.
     pub(crate) fn get(&self) -> Option<Attributes> {
-        self.0.get()
+        self.attributes.get().map(|seen| Attributes { size: self.size.get(), ..seen })
     }
 
     /// As [`Self::get`], but only for a file whose whole mode is still certain: a write clears the
@@ -26,13 +29,13 @@ impl LastSeen {
     }
 
     /// Answers can come in any order. Returns this one, with the greatest size so far.
-    pub(crate) fn note(&self, mut attributes: Attributes) -> Attributes {
-        attributes.size = self.get().map_or(0, |seen| seen.size).max(attributes.size);
-        self.0.set(Some(attributes));
-        attributes
+    pub(crate) fn note(&self, attributes: Attributes) -> Attributes {
+        self.attributes.set(Some(attributes));
+        self.note_data_up_to(attributes.size);
+        Attributes { size: self.size.get(), ..attributes }
     }
 
-    pub(crate) fn note_written_up_to(&self, end: u64) {
-        self.0.update(|seen| seen.map(|seen| Attributes { size: seen.size.max(end), ..seen }));
+    pub(crate) fn note_data_up_to(&self, end: u64) {
+        self.size.update(|size| size.max(end));
     }
 }

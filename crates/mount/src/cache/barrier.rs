@@ -4,37 +4,25 @@
 //! invalidation we read each page through our own mount, and the session refuses those reads.
 
 use std::ops::Range;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use crate::machine::Worker;
+use glockworks_fs::interface::InodeId;
 
-#[derive(Clone, Default)]
-pub struct Barrier {
-    threads: Arc<Mutex<Vec<u32>>>,
-}
+use super::own_calls::{OwnCalls, Purpose};
+use crate::machine::{OwnFile, Worker};
 
-impl Barrier {
-    /// Whether a request from `thread` is the barrier's own, and so must never wait for a lock.
-    pub fn is_caller(&self, thread: u32) -> bool {
-        self.threads().contains(&thread)
-    }
-
-    /// Blocks on pages with an unanswered read, just as the invalidation does.
-    pub async fn await_writeback(&self, worker: &dyn Worker, node: u64, pages: Range<u64>) {
-        let thread = worker.thread();
-        self.threads().push(thread);
-        let outcome =
-            async { worker.open(node, libc::O_RDONLY).await?.touch_pages(pages).await }.await;
-        self.threads().retain(|&other| other != thread);
-        // An inode that has left the kernel has no writeback under way.
-        if let Err(error) = outcome
-            && error.raw_os_error() != Some(libc::ESTALE)
-        {
-            tracing::error!(node, %error, "cannot wait for writeback; use Linux 6.16 or newer");
-        }
-    }
-
-    fn threads(&self) -> MutexGuard<'_, Vec<u32>> {
-        self.threads.lock().unwrap_or_else(PoisonError::into_inner)
+/// Blocks on pages with an unanswered read, just as the invalidation does.
+pub async fn await_writeback(
+    own: &OwnCalls,
+    worker: &dyn Worker,
+    (inode, node): (InodeId, u64),
+    pages: Range<u64>,
+) {
+    let read = async |file: &dyn OwnFile| file.touch_pages(pages).await;
+    let outcome = own.make(worker, (inode, node), (Purpose::Probe, libc::O_RDONLY), read).await;
+    // An inode that has left the kernel has no writeback under way.
+    if let Err(error) = outcome
+        && error.raw_os_error() != Some(libc::ESTALE)
+    {
+        tracing::error!(node, %error, "cannot wait for writeback; use Linux 6.16 or newer");
     }
 }

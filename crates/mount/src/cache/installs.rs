@@ -16,8 +16,8 @@ use glockworks_fs::access::Protection;
 use glockworks_fs::interface::InodeId;
 use glockworks_runtime::{now, sleep, spawn};
 
-use super::KernelCache;
-use crate::machine::Worker;
+use super::{KernelCache, Purpose};
+use crate::machine::OwnFile;
 
 /// Only a program that keeps changing the inode on this node can have every reply dropped.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -57,10 +57,11 @@ impl KernelCache {
     async fn ask_until_kept(&self, inode: InodeId) -> io::Result<()> {
         let began = now();
         while self.protections.borrow_mut().begin_install(inode) {
-            let (own, node) = (self.lowerer.clone(), self.node_of(inode));
-            let asked = self.machine.start(async move |worker| {
-                own.with_thread_listed(worker, ask_once(worker, node, inode)).await
-            });
+            let ask = async move |file: &dyn OwnFile| {
+                file.fresh_size().await?;
+                Ok(Protection { inode, ..file.cached_protection().await? })
+            };
+            let asked = self.through_own_mount(inode, Purpose::Refresh, ask);
             match asked.await {
                 Ok(kept) if self.protections.borrow_mut().end_install(kept) => break,
                 Ok(_) if began.elapsed() < PATIENCE => {}
@@ -77,11 +78,4 @@ impl KernelCache {
         }
         Ok(())
     }
-}
-
-/// Returns what the kernel has afterwards.
-async fn ask_once(worker: &dyn Worker, node: u64, inode: InodeId) -> io::Result<Protection> {
-    let file = worker.open(node, libc::O_PATH).await?;
-    file.fresh_size().await?;
-    Ok(Protection { inode, ..file.cached_protection().await? })
 }

@@ -248,9 +248,7 @@ impl KernelCache {
             attributes.is_some() && self.machine.invalidate_attributes(node) == Err(Errno::ENOENT);
         let (with_names, mut awaited): (Vec<_>, _) =
             awaited.into_iter().partition(|answer| answer.has_name_in(inode));
-        if arriving {
-            self.existing(inode, |cached| cached.size.doubt());
-        } else {
+        if !arriving {
             awaited.clear();
         }
         self.lapse(inode, lasting, with_names.clone());

@@ -4,16 +4,15 @@ mod absences;
 mod barrier;
 mod callers;
 mod changes;
-mod excess;
 mod familiarity;
-mod imposed;
 mod installs;
 mod lapses;
 mod metadata;
+mod own_calls;
 mod pages;
 mod protections;
 mod receipts;
-mod size;
+mod sizes;
 mod streams;
 
 use std::cell::{Cell, RefCell};
@@ -29,20 +28,20 @@ use glockworks_runtime::{Instant, now};
 use nix::errno::Errno;
 use rustc_hash::FxHashMap;
 
-use self::barrier::Barrier;
 pub use self::callers::{Caller, Watch};
 pub use self::changes::Place;
-use self::excess::Lowerer;
 use self::familiarity::Familiarity;
-use self::imposed::Imposed;
 use self::installs::Install;
 pub use self::lapses::Lapsed;
 use self::metadata::Metadata;
+use self::own_calls::OwnCalls;
+pub use self::own_calls::Purpose;
 use self::pages::Pages;
 pub use self::protections::History;
 use self::protections::Protections;
 use self::receipts::Receipts;
-use self::size::Size;
+use self::sizes::Sizes;
+pub use self::sizes::{Bounds, Effect, Pending};
 pub use self::streams::Found;
 use self::streams::Streams;
 use crate::kernel::abi;
@@ -63,8 +62,8 @@ pub struct KernelCache {
     pub link: Link,
     pub kernel: Cell<Kernel>,
     pub root: Cell<InodeId>,
-    pub barrier: Barrier,
-    pub lowerer: Lowerer,
+    pub own_calls: OwnCalls,
+    sizes: Sizes,
     pub protections: RefCell<Protections>,
     pub streams: RefCell<Streams>,
     /// Boxed, because a scan adds 100,000 records, and a table has room for two to four times its own.
@@ -80,8 +79,6 @@ pub struct KernelCache {
 #[derive(Default)]
 struct Cached {
     metadata: Metadata,
-    size: Size,
-    imposed: Option<Imposed>,
     pages: Option<Box<Pages>>,
     /// The thread and first page of the latest fill, and when it was.
     last_fill: (u32, u64, Instant),
@@ -97,8 +94,8 @@ impl KernelCache {
             link,
             kernel: Cell::default(),
             root: Cell::new(InodeId(abi::ROOT_NODE)),
-            barrier: Barrier::default(),
-            lowerer: Lowerer::default(),
+            own_calls: OwnCalls::default(),
+            sizes: Sizes::default(),
             protections: RefCell::default(),
             receipts: Receipts::default(),
             streams: Streams::new(stream_bytes).into(),
@@ -121,6 +118,9 @@ impl KernelCache {
     /// The kernel has dropped this inode, though it may have looked it up again since.
     pub fn forgotten(&self, inode: InodeId, lookups: u64) {
         self.protections.borrow_mut().forget(inode, lookups);
+        if self.protections.borrow().get(inode).is_none() {
+            self.forget_size(inode);
+        }
         if self.has_pages(inode)
             && self.machine.invalidate_attributes(self.node_of(inode)) == Err(Errno::ENOENT)
         {
@@ -132,18 +132,15 @@ impl KernelCache {
         self.existing(inode, |cached| cached.pages.is_some()) == Some(true)
     }
 
-    /// Drops the records that have run out. An open file's stays, for what it knows of the size.
-    pub fn sweep(&self, is_open: impl Fn(InodeId) -> bool) {
+    /// Drops the records that have run out.
+    pub fn sweep(&self) {
         self.streams.borrow_mut().drop_idle();
         self.protections.borrow_mut().sweep();
         let now = now();
         let (mut inodes, mut reviews) = (self.inodes.borrow_mut(), self.reviews.borrow_mut());
         while let Some((_, inode)) = reviews.pop_front_if(|(due, _)| *due <= now) {
             let cached = inodes.get_mut(&inode).expect("only a review removes a record");
-            let is_in_use = now - cached.last_used < LINGER
-                || is_open(inode)
-                || cached.imposed.is_some_and(|imposed| self.is_unseen(inode, imposed));
-            if cached.metadata.prune(now) || is_in_use {
+            if cached.metadata.prune(now) || now - cached.last_used < LINGER {
                 reviews.push_back((now + LINGER, inode));
             } else if cached.pages.is_some() {
                 cached.awaits_review = false;
@@ -182,12 +179,10 @@ impl KernelCache {
 
 impl UpperCache for KernelCache {
     fn recall_metadata(&self, inode: InodeId) -> LocalBoxFuture<'static, ()> {
-        self.doubt_assumed_size(inode);
         self.take_back_metadata(inode)
     }
 
     fn refresh_attributes(&self, inode: InodeId) {
-        self.doubt_assumed_size(inode);
         self.attributes_changed(inode);
     }
 

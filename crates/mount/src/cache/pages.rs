@@ -17,6 +17,7 @@ use glockworks_runtime::{Instant, now, sleep, spawn};
 use rangemap::RangeSet;
 use tokio::sync::oneshot;
 
+use super::barrier::await_writeback;
 use super::callers::Sleeper;
 use super::{Cached, KernelCache};
 use crate::runs::{overlap, without};
@@ -245,6 +246,11 @@ impl KernelCache {
         dirty.flatten().unwrap_or(false)
     }
 
+    pub(super) fn has_unanswered_reads(&self, inode: InodeId) -> bool {
+        let has_any = |pages: &Pages| !pages.unanswered_reads.is_empty();
+        self.existing(inode, |cached| cached.pages.as_deref().is_some_and(has_any)) == Some(true)
+    }
+
     pub(super) fn has_writable_pages(&self, inode: InodeId) -> bool {
         let has_any = |pages: &Pages| {
             !pages.writable.is_empty() || pages.pieces.iter().any(|piece| piece.may_be_dirty)
@@ -345,7 +351,7 @@ impl KernelCache {
     fn notify(&self, inode: InodeId, piece: Piece, sleepers: Vec<Sleeper>) {
         let Piece { notification, pages, may_be_dirty, not_before, .. } = piece;
         let needs_barrier = may_be_dirty && !self.kernel.get().invalidation_awaits_writeback;
-        let barrier = needs_barrier.then(|| self.barrier.clone());
+        let barrier = needs_barrier.then(|| self.own_calls.clone());
         let node = self.node_of(inode);
         let notified = self.machine.start(async move |worker| {
             for sleeper in sleepers {
@@ -355,7 +361,7 @@ impl KernelCache {
             if worker.invalidate_pages(node, pages.clone()).await.is_ok()
                 && let Some(barrier) = barrier
             {
-                barrier.await_writeback(worker, node, pages).await;
+                await_writeback(&barrier, worker, (inode, node), pages).await;
             }
         });
         let cache = self.shared();

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, Shared, join, join_all};
 use glockworks_fs::interface::InodeId;
-use glockworks_runtime::{Instant, now, sleep, spawn};
+use glockworks_runtime::{now, sleep, spawn};
 use rustc_hash::FxHashMap;
 
 use super::KernelCache;
@@ -38,8 +38,6 @@ pub(super) struct Answer {
     /// With its directory.
     pub name: Option<(InodeId, Bytes, Given)>,
     pub attributes: Option<(InodeId, Given)>,
-    /// The file whose size it sets: see [`super::imposed`].
-    pub imposes_on: Option<InodeId>,
 }
 
 impl Answer {
@@ -86,28 +84,12 @@ impl KernelCache {
     }
 
     pub(super) fn await_receipt_of(&self, caller: Caller, fill: impl FnOnce(&mut Answer)) {
-        let blank = || Answer {
-            watch: Watch::new(caller, now()),
-            name: None,
-            attributes: None,
-            imposes_on: None,
-        };
+        let blank = || Answer { watch: Watch::new(caller, now()), name: None, attributes: None };
         fill(self.receipts.awaited.borrow_mut().entry(caller.thread).or_insert_with(blank));
         if !self.receipts.is_reviewing.replace(true) {
             let cache = self.shared();
             spawn(async move { cache.review_quiet_callers().await });
         }
-    }
-
-    /// The thread has taken in whatever it had been given by `then`.
-    pub(super) fn note_receipt(&self, thread: u32, then: Instant) {
-        if self.is_awaited(thread, |answer| answer.watch.answered <= then) {
-            self.heard_from(thread);
-        }
-    }
-
-    pub(super) fn is_awaited(&self, thread: u32, matters: impl FnOnce(&Answer) -> bool) -> bool {
-        self.receipts.awaited.borrow().get(&thread).is_some_and(matters)
     }
 
     /// The answers that `matter`. Their timeouts may not have begun, so they are recorded afresh.

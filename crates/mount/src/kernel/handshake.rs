@@ -8,10 +8,11 @@ use super::Request;
 use super::abi::{self, InitIn, InitOut, capability};
 use crate::machine::Machine;
 
+/// An open with `O_TRUNC` is left to be an open and a truncate. As one request, it would empty the
+/// file in the kernel twice, and once under no lock.
 const WANTED: u64 = capability::ASYNC_READ
     | capability::POSIX_LOCKS
     | capability::FLOCK_LOCKS
-    | capability::ATOMIC_TRUNCATE
     | capability::BIG_WRITES
     | capability::MAX_PAGES
     | capability::PARALLEL_DIRECTORY_OPERATIONS

@@ -15,7 +15,9 @@ use nix::errno::Errno;
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 use nix::sys::sendfile::sendfile;
 use nix::time::ClockId;
-use rustix::fs::{AtFlags, StatxFlags, statx};
+use rustix::fs::{
+    AtFlags, StatxFlags, Timespec, Timestamps, UTIME_NOW, UTIME_OMIT, statx, utimensat,
+};
 
 use super::{Blocking, Job, Machine, OwnFile, Requests, Worker, blocking};
 use crate::kernel::{Device, Reader, handshake};
@@ -149,6 +151,13 @@ impl OwnFile for OwnedFd {
             let (inode, mode) = (InodeId(it.stx_ino), it.stx_mode.into());
             Ok(Protection { inode, mode, user: it.stx_uid, group: it.stx_gid })
         })
+    }
+
+    fn touch(&self) -> Blocking<'_, io::Result<()>> {
+        let time = |tv_nsec| Timespec { tv_sec: 0, tv_nsec };
+        let times =
+            Timestamps { last_access: time(UTIME_NOW), last_modification: time(UTIME_OMIT) };
+        Box::pin(async move { Ok(utimensat(self, "", &times, AtFlags::EMPTY_PATH)?) })
     }
 
     fn touch_pages(&self, pages: Range<u64>) -> Blocking<'_, io::Result<()>> {

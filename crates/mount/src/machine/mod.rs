@@ -126,6 +126,10 @@ pub trait OwnFile {
     /// The owners and the mode that the kernel has, which cost no request.
     fn cached_protection(&self) -> Blocking<'_, io::Result<Protection>>;
 
+    /// Sets the access time. This takes the kernel's lock on the inode exclusively, and sends one
+    /// `SETATTR`, whose reply is installed like any other's.
+    fn touch(&self) -> Blocking<'_, io::Result<()>>;
+
     /// Reads each page that lies within the kernel's size into the page cache, one at a time and
     /// without asking for attributes. It goes on past reads that fail.
     fn touch_pages(&self, pages: Range<u64>) -> Blocking<'_, io::Result<()>>;

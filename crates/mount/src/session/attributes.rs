@@ -28,17 +28,14 @@ pub fn has_type(attributes: &Attributes, file_type: u32) -> bool {
     attributes.mode & libc::S_IFMT == file_type
 }
 
-fn attributes_out(stat: Stat, timeout: Duration) -> AttributesOut {
+pub fn attributes_out(stat: Stat, timeout: Duration) -> AttributesOut {
     let (keep_seconds, keep_nanoseconds) = (timeout.as_secs(), timeout.subsec_nanos());
     AttributesOut { keep_seconds, keep_nanoseconds, padding: 0, stat }
 }
 
 impl<F: Operations> Session<F> {
-    /// Prepares attributes to be shown to the kernel.
+    /// Prepares attributes to be shown to the kernel. Their size has been through [`super::sizes`].
     pub(super) fn show(&self, attributes: &Attributes) -> Stat {
-        if has_type(attributes, libc::S_IFREG) {
-            self.cache.report_size(attributes.inode, attributes.size);
-        }
         self.cache.protections.borrow_mut().show(attributes.into(), History::ChangedElsewhere);
         let Attributes { accessed, modified, changed, .. } = attributes;
         Stat {
@@ -61,59 +58,23 @@ impl<F: Operations> Session<F> {
         }
     }
 
-    /// Call before a reply whose attributes the kernel takes unconditionally.
-    pub(super) fn impose(&self, attributes: &Attributes, call: &Call) {
-        self.cache.protections.borrow_mut().impose(attributes.inode);
-        if has_type(attributes, libc::S_IFREG) {
-            self.cache.impose_size(attributes.inode, attributes.size, call.caller());
-        }
-    }
-
     pub(super) async fn get_attributes(&self, call: &mut Call) -> Outcome {
-        // A thread of our own walks nowhere, and gets no timeout that another could use.
-        let is_ours = self.cache.lowerer.is_caller(call.thread());
-        if !is_ours && let Some(guard) = self.cache.guard_of(call.inode, call.thread()) {
+        if let Some(guard) = self.cache.guard_of(call.inode, call.thread()) {
             in_time(guard).await?;
         }
-        if !is_ours && let Some(lapsed) = self.cache.lapsed_in(call.inode) {
+        if let Some(lapsed) = self.cache.lapsed_in(call.inode) {
             Box::pin(self.see_past(call.inode, lapsed)).await?;
         }
-        let attributes = match is_ours {
-            true => self.filesystem.attributes(call.inode).await,
-            false => self.attributes_to_judge_by(call.inode).await,
-        };
+        let attributes = self.attributes_to_judge_by(call.inode).await;
         // A cached read comes here first. Its file may have been freed while this node was fenced.
         if let Err(Error::Stale) = attributes {
             self.handles.borrow().check(call.request.peek::<GetAttributesIn>()?.handle)?;
         }
         let attributes = attributes?;
-        let (inode, size) = (call.inode, attributes.value.size);
-        let is_open = self.handles.borrow().is_open(inode);
-        let may_revert = self.cache.may_revert_from(inode, size);
-        let may_exceed = is_open && !is_ours && self.cache.may_exceed(inode, size);
-        // A timeout would start late, or bring a recall that gets the reply dropped.
-        let is_plain = !(may_revert || may_exceed || is_ours);
-        let keep_for = if is_plain { attributes.keep_for } else { Duration::ZERO };
+        let may_keep = self.admit_shown(&attributes.value).await?;
+        let keep_for = if may_keep { attributes.keep_for } else { Duration::ZERO };
         let timeout = self.cache.give_attributes(call.inode, keep_for, call.caller());
-        if has_type(&attributes.value, libc::S_IFREG) {
-            self.cache.note_known(call.inode);
-        }
-        let stat = self.show(&attributes.value);
-        if may_revert || may_exceed {
-            let settled = Box::pin(async {
-                if may_revert {
-                    self.cache.see_imposed_size_in(inode).await;
-                }
-                if may_exceed {
-                    self.cache.lower_size(inode).await;
-                }
-            });
-            in_time(settled).await?;
-        }
-        if !is_ours && self.handles.borrow().is_open(inode) {
-            self.cache.enforce_size(call.inode).await;
-        }
-        call.reply(&attributes_out(stat, timeout))
+        call.reply(&attributes_out(self.show(&attributes.value), timeout))
     }
 
     /// The attributes, once the kernel would judge rightly even if it dropped them.
@@ -172,9 +133,9 @@ impl<F: Operations> Session<F> {
             self.handles.borrow().check(wanted.handle)?;
         }
         let change = async |caller: &_| self.change_attributes(caller, call.inode, changes).await;
-        let attributes = self.on_behalf_of(call, &[call.inode], change).await?;
+        let mut attributes = self.on_behalf_of(call, &[call.inode], change).await?;
+        self.admit_imposed(&mut attributes, call.thread()).await?;
         self.cache.protections.borrow_mut().show((&attributes).into(), History::ChangedHere);
-        self.impose(&attributes, call);
         // The kernel would install these even after a recall, so it may not keep them.
         call.reply(&attributes_out(self.show(&attributes), Duration::ZERO))
     }

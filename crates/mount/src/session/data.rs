@@ -8,7 +8,7 @@ use bytes::Bytes;
 use glockworks_fs::interface::{
     Error, InodeId, Operations, PAGE_BYTES, Seek, SpaceChange, WriteAt,
 };
-use glockworks_runtime::sleep;
+use glockworks_runtime::{sleep, timeout};
 use nix::errno::Errno;
 use scopeguard::ScopeGuard;
 
@@ -19,25 +19,68 @@ use crate::cache::Found;
 use crate::kernel::Request;
 use crate::kernel::abi::{self, AllocateIn, LengthOut, SeekIn, TransferIn};
 
+/// A raise of the kernel's size that takes longer is waiting for a caller that has no processor.
+const USUAL_RAISE: Duration = Duration::from_millis(50);
+
 impl<F: Operations> Session<F> {
     pub(super) async fn fill(self: &Rc<Self>, call: &mut Call) -> Outcome {
         let inode = call.inode;
         let pages = call.request.pages_to_fill().ok_or(Errno::EPROTO)?;
         let TransferIn { handle, offset, length, .. } = call.request.peek()?;
-        let read = self.cache.read_arrived(inode, pages.clone());
+        let mut read = self.cache.read_arrived(inode, pages.clone());
         self.handles.borrow().check(handle)?;
-        let can_be_changed = || {
-            self.cache.kernel.get().maps_direct_handles && self.handles.borrow().is_mappable(inode)
-        };
-        if !can_be_changed() {
+        if !self.fills_writable(inode) {
             self.read_ahead(inode, &pages);
         }
-        let ([data, more], writable) = loop {
-            let writable = can_be_changed();
-            let found = self.cache.streams.borrow().find(inode, &pages);
+        let mut passed = Vec::new();
+        let [data, more] = loop {
+            let (parts, writable) = self.fetch_pages(inode, &pages).await?;
+            let given = (parts[0].len() + parts[1].len()).min(length as usize) as u64;
+            let end = offset + given;
+            if given < length.into() && end < self.cache.ceiling_without(inode, &passed) {
+                Box::pin(self.lower_for_fill(inode, &mut passed)).await?;
+                continue;
+            }
+            if given == u64::from(length) && end > self.cache.size_bounds(inode).floor {
+                Box::pin(self.raise_for_fill(inode)).await?;
+                continue;
+            }
+            read.hand_out(writable, call.thread());
+            if given == 0 || end <= self.cache.size_bounds(inode).floor {
+                break parts;
+            }
+            // A recall that comes meanwhile blocks on the pages, so this must not take long.
+            let mut raise = self.cache.raise_size(inode, end);
+            if timeout(USUAL_RAISE, &mut raise).await.is_ok() {
+                break parts;
+            }
+            read = self.cache.read_arrived(inode, pages.clone());
+            Box::pin(self.await_raise(inode, raise)).await?;
+        };
+        // Checked last: either the supervisor has seen these pages listed, or we see it covering.
+        if self.cache.link.is_covering() {
+            self.cache.link.pass_on(&call.request);
+            call.leave_unanswered();
+            return Ok(());
+        }
+        // At the very last offset, the kernel asks for one byte less than a page.
+        call.deliver(&data[..data.len().min(length as usize)], &more);
+        Ok(())
+    }
+
+    /// Any page in the kernel can be changed through a mapping, however it was filled.
+    pub(super) fn fills_writable(&self, inode: InodeId) -> bool {
+        self.cache.kernel.get().maps_direct_handles && self.handles.borrow().is_mappable(inode)
+    }
+
+    /// Also says whether they may be changed. They must be handed out in the same poll.
+    async fn fetch_pages(&self, inode: InodeId, pages: &Range<u64>) -> Outcome<([Bytes; 2], bool)> {
+        loop {
+            let writable = self.fills_writable(inode);
+            let found = self.cache.streams.borrow().find(inode, pages);
             match found {
                 Found::Data(parts) if !writable && self.cache.link.has_lease() => {
-                    break (parts, false);
+                    return Ok((parts, false));
                 }
                 Found::Coming(fetch) => {
                     let _it_may_be_recalled_by_then = in_time(fetch).await?;
@@ -49,32 +92,14 @@ impl<F: Operations> Session<F> {
                 if writable { Some(in_time(self.turn_to_fill(inode)).await?) } else { None };
             // Failing a read of several pages makes the kernel ask for just the one that it needs.
             let data = self.filesystem.fill(inode, pages.clone(), writable).await?;
-            if writable || !can_be_changed() {
-                break ([data, Bytes::new()], writable);
+            if writable || !self.fills_writable(inode) {
+                return Ok(([data, Bytes::new()], writable));
             }
-        };
-        read.hand_out(writable, call.thread());
-        if writable && !data.is_empty() {
-            // A recall that comes meanwhile blocks on the pages, but only until our reply.
-            let given = data.len().min(length as usize);
-            self.cache.stretch_size(inode, offset + given as u64, given < length as usize).await;
         }
-        // Checked last: either the supervisor has seen these pages listed, or we see it covering.
-        if self.cache.link.is_covering() {
-            self.cache.link.pass_on(&call.request);
-            call.leave_unanswered();
-            return Ok(());
-        }
-        if data.len() + more.len() < length as usize {
-            self.cache.report_end_before(inode, offset + data.len() as u64);
-        }
-        // At the very last offset, the kernel asks for one byte less than a page.
-        call.deliver(&data[..data.len().min(length as usize)], &more);
-        Ok(())
     }
 
     fn read_ahead(self: &Rc<Self>, inode: InodeId, read: &Range<u64>) {
-        let size = self.cache.reported_size(inode);
+        let size = self.cache.size_bounds(inode).floor;
         let wanted = self.cache.streams.borrow_mut().advance(inode, read, size);
         for (pages, place) in wanted {
             let session = Rc::clone(self);
@@ -157,14 +182,20 @@ impl<F: Operations> Session<F> {
         if drop_privileges && shown.is_some_and(|(file, _)| has_idle_bit(file.mode)) {
             Box::pin(self.drop_privileges(call)).await?;
         }
-        self.filesystem.write(call.inode, at, data, drop_privileges).await?;
+        let placed = self.filesystem.write(call.inode, at, data, drop_privileges).await?;
+        let (end, syncs) = (offset + u64::from(length), flags & libc::O_DSYNC as u32 != 0);
+        let _announced =
+            (syncs || placed < offset).then(|| self.announce_extension(call.inode, end));
+        if placed < offset {
+            self.correct_append(call.inode, placed + u64::from(length)).await?;
+        }
         if drop_privileges {
             self.cache.attributes_changed(call.inode);
         }
-        if flags & libc::O_DSYNC as u32 != 0 {
+        if syncs {
             self.make_durable(call.inode).await?;
         }
-        self.cache.written_up_to(call.inode, offset + u64::from(length));
+        self.admit_extension(call.inode, end, call.thread());
         call.reply(&LengthOut { length, padding: 0 })
     }
 
@@ -181,7 +212,8 @@ impl<F: Operations> Session<F> {
         self.drop_privileges(call).await?;
         self.filesystem.change_space(call.inode, offset..offset + length, change).await?;
         if !keep_size {
-            self.cache.allocated_up_to(call.inode, offset + length);
+            // The kernel clears its pages from its own size up to this one, whatever is in them by then.
+            self.keep_size(call.inode, offset + length, call.thread()).await?;
         }
         call.reply(&())
     }

@@ -8,6 +8,7 @@ use nix::errno::Errno;
 
 use super::Session;
 use super::call::{Call, Outcome};
+use super::truncates::Notice;
 use crate::kernel::abi::{GetExtendedAttributeIn, LengthOut, SetExtendedAttributeIn};
 
 const CAPABILITIES: &[u8] = b"security.capability";
@@ -32,11 +33,17 @@ fn reply_within(call: &mut Call, room: u32, value: &[u8]) -> Outcome {
 }
 
 impl<F: Operations> Session<F> {
-    pub(super) async fn get_extended(self: &Rc<Self>, call: &mut Call) -> Outcome {
+    pub(super) async fn get_extended(
+        self: &Rc<Self>,
+        call: &mut Call,
+        notice: Option<Notice>,
+    ) -> Outcome {
         let GetExtendedAttributeIn { room, .. } = call.request.take()?;
-        if room == 0 && call.request.body.strip_suffix(&[0]) == Some(CAPABILITIES) {
-            self.expect_truncate(call.inode, call.thread()).await;
-            self.cache.impose_again(call.inode, call.caller());
+        if room == 0
+            && call.request.body.strip_suffix(&[0]) == Some(CAPABILITIES)
+            && self.heed_notice(call, notice).await
+        {
+            return call.reply(&LengthOut { length: 1, padding: 0 });
         }
         let name = take_supported_name(call, Errno::ENODATA)?;
         let get =

@@ -12,7 +12,9 @@ mod locks;
 mod losses;
 mod names;
 mod opening;
+mod own_calls;
 mod shares;
+mod sizes;
 mod stale;
 mod syncing;
 mod truncates;
@@ -108,10 +110,10 @@ impl<F: Operations> Session<F> {
         self.observer.note_call(code, inode.0);
         self.cache.heard_from(call.thread());
         let notice = self.truncates.borrow_mut().take_notice(call.thread());
-        if !self.cache.kernel.get().invalidation_awaits_writeback
-            && self.cache.barrier.is_caller(call.thread())
-            && self.answer_barrier(&mut call)
-        {
+        self.cache.note_landings(&call.request, inode);
+        let purpose = self.cache.own_calls.purpose(call.thread(), inode);
+        let is_ours = purpose.is_some();
+        if purpose.is_some_and(|purpose| self.answer_at_once(&mut call, purpose)) {
             return;
         }
         // The supervisor has calls sent again only to fail them, but may hand the mount back first.
@@ -147,6 +149,7 @@ impl<F: Operations> Session<F> {
             }};
         }
         match code {
+            opcode::GETATTR | opcode::SETATTR if is_ours => start!(refresh),
             opcode::LOOKUP => start!(look_up),
             opcode::MKNOD | opcode::MKDIR | opcode::SYMLINK => start!(make_node),
             opcode::LINK => start!(link),
@@ -159,7 +162,7 @@ impl<F: Operations> Session<F> {
             opcode::GETATTR => start!(get_attributes),
             opcode::SETATTR => start!(set_attributes, notice),
             opcode::STATFS => start!(usage),
-            opcode::GETXATTR => start!(get_extended),
+            opcode::GETXATTR => start!(get_extended, notice),
             opcode::LISTXATTR => start!(list_extended),
             opcode::SETXATTR => start!(set_extended),
             opcode::REMOVEXATTR => start!(remove_extended),
@@ -192,7 +195,7 @@ impl<F: Operations> Session<F> {
 
     /// Drops what has run out. Call about once a second, and only within the lease.
     pub fn sweep(&self) {
-        self.cache.sweep(|inode| self.handles.borrow().is_open(inode));
+        self.cache.sweep();
         self.collect_losses();
         self.handles.borrow_mut().losses.sweep(|inode| !self.filesystem.is_durable(inode));
         self.truncates.borrow_mut().sweep();

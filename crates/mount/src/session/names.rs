@@ -56,6 +56,7 @@ impl<F: Operations> Session<F> {
     /// inode, which tells a recall to wait.
     pub(super) fn new_entry(&self, call: &Call, name: &Bytes, entry: &Entry) -> EntryOut {
         let Cacheable { value, keep_for } = entry.value;
+        self.admit_new(&value, call.thread());
         let timeout = self.cache.give_attributes(value.inode, keep_for, call.caller());
         keeping_attributes(self.new_link(call, name, entry), timeout)
     }
@@ -81,7 +82,7 @@ impl<F: Operations> Session<F> {
         loop {
             let look = async |caller: &_| self.filesystem.lookup(caller, call.inode, &name).await;
             let found = self.on_behalf_of(call, &[call.inode], look).await?;
-            let attributes = match found.value {
+            let mut attributes = match found.value {
                 Some(attributes) => attributes,
                 None => {
                     let timeout = self.cache.give_name(
@@ -94,35 +95,24 @@ impl<F: Operations> Session<F> {
                 }
             };
             let inode = attributes.value.inode;
-            let is_too_early = self.hide_if_too_early(&attributes.value);
             if self.retries.borrow().expects(thread) && !has_type(&attributes.value, libc::S_IFDIR)
             {
                 if !self.pin(thread, inode).await? {
                     continue;
                 }
-                // We have yielded, so the size may be old by now, and an old size costs pages.
-                let attributes = self.filesystem.attributes(inode).await?;
-                self.hide_if_too_early(&attributes.value);
+                let mut attributes = self.filesystem.attributes(inode).await?;
+                self.admit_unseen(&mut attributes.value);
                 return call.reply(&self.entry(&attributes.value, Duration::ZERO));
             }
             let caller = Caller { may_block: self.cache.has_pages(inode), ..call.caller() };
             let name_timeout =
                 self.cache.give_name((call.inode, &name), Some(inode), found.keep_for, caller);
-            let keep_for = if is_too_early { Duration::ZERO } else { attributes.keep_for };
+            let may_keep = self.admit_unseen(&mut attributes.value);
+            let keep_for = if may_keep { attributes.keep_for } else { Duration::ZERO };
             let timeout = self.cache.give_attributes(inode, keep_for, caller);
             let entry = self.entry(&attributes.value, name_timeout);
             return call.reply(&keeping_attributes(entry, timeout));
         }
-    }
-
-    /// Makes the kernel disregard the attributes in a lookup's reply, if an older size may yet undo
-    /// theirs. A `stat` waits instead, but a lookup would hold up its directory.
-    fn hide_if_too_early(&self, attributes: &Attributes) -> bool {
-        let is_too_early = self.cache.may_fall_below(attributes.inode, attributes.size);
-        if is_too_early {
-            let _is_cached = self.cache.machine.invalidate_attributes(attributes.inode.0);
-        }
-        is_too_early
     }
 
     pub(super) async fn make_node(&self, call: &mut Call) -> Outcome {
@@ -149,10 +139,16 @@ impl<F: Operations> Session<F> {
         let inode = self.cache.inode_of(call.request.take()?);
         let name = call.request.take_name()?;
         let link = async |caller: &_| self.filesystem.link(caller, inode, call.inode, &name).await;
-        let linked = self.on_behalf_of(call, &[inode, call.inode], link).await;
+        let mut linked = self.on_behalf_of(call, &[inode, call.inode], link).await;
+        if let Ok(entry) = &mut linked {
+            // The name's lock may have gone by the end of this.
+            entry.keep_for = Duration::ZERO;
+            if self.admit_imposed(&mut entry.value.value, call.thread()).await.is_err() {
+                linked = Err(Error::Unavailable("the kernel does not take the file's size".into()));
+            }
+        }
         self.cache.attributes_changed(inode);
         let entry = self.note_change(call, &[(call.inode, &name)], linked)?;
-        self.impose(&entry.value.value, call);
         let entry = self.new_link(call, &name, &entry);
         call.reply(&entry)
     }

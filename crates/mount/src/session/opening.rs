@@ -7,7 +7,6 @@ use futures::future::join_all;
 use glockworks_cluster::records::Family;
 use glockworks_fs::access::{Credentials, Rights};
 use glockworks_fs::interface::{AttributeChanges, Error, InodeId, NewTime, Opened, Operations};
-use nix::errno::Errno;
 use zerocopy::IntoBytes;
 
 use super::Session;
@@ -15,10 +14,7 @@ use super::attributes::has_type;
 use super::call::{Call, Outcome};
 use super::handles::{Access, Locker};
 use super::names::new_inode;
-use crate::kernel::abi::{
-    self, AttributesOut, CreateIn, EntryOut, FlushIn, InHeader, OpenIn, OpenOut, Stat, opcode,
-    opened,
-};
+use crate::kernel::abi::{self, CreateIn, EntryOut, FlushIn, OpenIn, OpenOut, opened};
 
 const REOPENED_AT_ONCE: usize = 256;
 
@@ -42,12 +38,11 @@ impl<F: Operations> Session<F> {
         let rights = rights_to_open(flags);
         let open = async |caller: &_| self.filesystem.open(caller, call.inode, rights).await;
         let opened = self.on_behalf_of(call, &[call.inode], open).await?;
-        let handle = self.make_handle(call, call.inode, flags, opened).await;
-        // Last, so that no greater size can be shown between this and the reply.
-        if has_flag(flags, libc::O_TRUNC) {
-            self.empty(call, call.inode).await.inspect_err(|_| self.drop_handle(handle.handle))?;
-            self.cache.impose_size(call.inode, 0, call.caller());
+        if let Err(errno) = self.admit_open(call.inode, Access::of(flags)).await {
+            self.filesystem.close(call.inode);
+            return Err(errno.into());
         }
+        let handle = self.make_handle(call, call.inode, flags, opened).await;
         if !call.deliver(handle.as_bytes(), &[]) {
             self.drop_handle(handle.handle);
         }
@@ -91,7 +86,7 @@ impl<F: Operations> Session<F> {
         let Some(found) = self.on_behalf_of(call, &[call.inode], look).await?.value else {
             return Ok(None);
         };
-        let mut file = found.value;
+        let file = found.value;
         // The kernel takes a file that it believes to be new for a regular one, and its size on
         // trust, dropping dirty pages beyond it. So it must take any harder case from the top.
         if !has_type(&file, libc::S_IFREG) || self.handles.borrow().is_open(file.inode) {
@@ -118,13 +113,14 @@ impl<F: Operations> Session<F> {
             Err(Error::Stale) => return Ok(None),
             opened => opened?,
         };
-        if has_flag(flags, libc::O_TRUNC) {
-            file.size = 0;
-        } else if found.keep_for.is_zero() {
-            let fresh = self.filesystem.attributes(file.inode).await;
-            file = fresh.inspect_err(|_| self.filesystem.close(file.inode))?.value;
+        match self.admit_rival(file.inode, call.thread()).await {
+            Ok(Some(file)) => Ok(Some((self.entry(&file, Duration::ZERO), opened))),
+            refused => {
+                self.filesystem.close(file.inode);
+                refused?;
+                Err(self.start_over(call.thread(), None).into())
+            }
         }
-        Ok(Some((self.entry(&file, Duration::ZERO), opened)))
     }
 
     async fn empty(&self, call: &Call, inode: InodeId) -> Result<(), Error> {
@@ -136,7 +132,6 @@ impl<F: Operations> Session<F> {
         };
         let change = async |caller: &_| self.change_attributes(caller, inode, changes).await;
         self.on_behalf_of(call, &[call.inode], change).await?;
-        self.cache.report_size(inode, 0);
         self.cache.attributes_changed(inode);
         Ok(())
     }
@@ -149,9 +144,6 @@ impl<F: Operations> Session<F> {
         let can_map_direct = self.cache.kernel.get().maps_direct_handles;
         if access == Access::Both && can_map_direct {
             self.cache.recall_read_only_pages(inode).await;
-        }
-        if access != Access::Write {
-            self.cache.enforce_size(inode).await;
         }
         let bypass = has_flag(flags, libc::O_DIRECT) || file.contended && can_map_direct;
         let kind = match access {
@@ -215,26 +207,5 @@ impl<F: Operations> Session<F> {
             };
             join_all(some.iter().map(reopen)).await;
         }
-    }
-
-    /// Lets the writeback barrier open a file without any lock. Returns whether it has answered.
-    pub(super) fn answer_barrier(&self, call: &mut Call) -> bool {
-        let InHeader { opcode, node, .. } = call.request.header;
-        match opcode {
-            opcode::GETATTR => {
-                // This makes the kernel disregard the reply, except for the file's type.
-                let _not_cached = self.cache.machine.invalidate_attributes(node);
-                let mode = if node == abi::ROOT_NODE { libc::S_IFDIR } else { libc::S_IFREG };
-                let stat = Stat { mode, ..Stat::default() };
-                call.deliver(AttributesOut { stat, ..AttributesOut::default() }.as_bytes(), &[]);
-            }
-            opcode::OPEN => {
-                let flags = opened::KEEP_CACHE | opened::NO_FLUSH;
-                call.deliver(OpenOut { flags, ..OpenOut::default() }.as_bytes(), &[]);
-            }
-            opcode::READ => call.fail(Errno::EIO),
-            _ => return false,
-        }
-        true
     }
 }

@@ -3,8 +3,12 @@
 //! While a change of size is unanswered, the kernel writes none of the file's pages back. A recall
 //! of them would wait for the answer, which may be waiting for the recall. But just before, the
 //! kernel asks whether the file has capabilities to lose. We take that as *notice*: we recall the
-//! writable pages then, and hand out no more until the truncate is over. This costs little, since a
-//! change of size makes the kernel write back and drop all of the file's pages anyway.
+//! writable pages then, and hand out no more until the truncate is over.
+//!
+//! The question comes before the truncate has the kernel's lock on the file, and whoever has that
+//! lock may need a page that the notice would keep back. But if the answer is yes, the kernel asks
+//! again under the lock. So a thread that `/proc` shows to be truncating is told yes, and only its
+//! second question is its notice. Any other thread gets the truth, and a notice that soon lapses.
 
 use std::rc::Rc;
 use std::sync::{Arc, Weak};
@@ -12,7 +16,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, Shared, WeakShared};
-use glockworks_fs::interface::{InodeId, Operations, UpperCache};
+use glockworks_fs::interface::{Deadline, InodeId, Operations, UpperCache};
 use glockworks_runtime::{Instant, now, sleep, timeout};
 use nix::errno::Errno;
 use rustc_hash::FxHashMap;
@@ -23,11 +27,12 @@ use super::call::Call;
 use super::deadlines::in_time;
 use crate::cache::{Caller, Watch};
 use crate::kernel::abi::{SetAttributesIn, change, opcode};
+use crate::machine::Worker;
 
 /// A few other calls ask the same question, and their threads may then fall silent.
 const NOTICE_LIFE: Duration = Duration::from_millis(250);
 /// For a thread with notice to get a processor.
-const NOTICE_PATIENCE: Duration = Duration::from_millis(2500);
+const NOTICE_PATIENCE: Duration = Duration::from_secs(10);
 const LOOK_INTERVAL: Duration = Duration::from_millis(10);
 /// For a recall that may be stuck behind the very call that waits for it.
 const DOUBT_PATIENCE: Duration = Duration::from_millis(500);
@@ -37,7 +42,8 @@ type Turn = Rc<OwnedRwLockWriteGuard<()>>;
 /// While it lives, the file gets no writable pages.
 pub struct Notice {
     given: Instant,
-    _turn: Turn,
+    /// `None` if the thread has been told to ask again.
+    turn: Option<Turn>,
 }
 
 #[derive(Default)]
@@ -59,6 +65,7 @@ impl Truncates {
     }
 
     pub fn sweep(&mut self) {
+        self.notices.retain(|_, it| it.turn.is_some() || it.given.elapsed() < Deadline::LIMIT);
         self.turns.retain(|_, turn| turn.strong_count() > 0);
         self.next_turns.retain(|_, turn| turn.upgrade().is_some());
         self.doubts.retain(|_, recall| recall.peek().is_none());
@@ -81,6 +88,19 @@ impl Truncates {
     }
 }
 
+/// For a thread that is waiting for our reply. The kernel says nothing of it until it is asleep.
+async fn is_truncating(worker: &dyn Worker, thread: u32) -> bool {
+    for look in 0..8 {
+        let Some(text) = worker.read_about_thread(thread, "syscall").await else { break };
+        if !text.starts_with(b"running") {
+            let calls = [libc::SYS_ftruncate, libc::SYS_truncate, libc::SYS_openat];
+            return calls.iter().any(|call| text.starts_with(format!("{call} ").as_bytes()));
+        }
+        worker.sleep(Duration::from_micros(20 << look)).await;
+    }
+    false
+}
+
 impl<F: Operations> Session<F> {
     /// Keep the result until the pages have been handed out.
     pub(super) async fn turn_to_fill(&self, inode: InodeId) -> OwnedRwLockReadGuard<()> {
@@ -88,17 +108,42 @@ impl<F: Operations> Session<F> {
         turn.read_owned().await
     }
 
+    /// For the question whether a file has capabilities, with the notice that the thread's last
+    /// request left. Returns whether to say yes.
+    pub(super) async fn heed_notice(self: &Rc<Self>, call: &Call, last: Option<Notice>) -> bool {
+        let (inode, thread) = (call.inode, call.thread());
+        if last.is_some_and(|last| last.turn.is_none()) {
+            self.cache.note_locked(inode);
+        } else if self.fills_writable(inode) && thread != 0 {
+            let look = async move |worker: &dyn Worker| is_truncating(worker, thread).await;
+            if self.cache.machine.start(look).await {
+                let notice = Notice { given: now(), turn: None };
+                self.truncates.borrow_mut().notices.insert(thread, notice);
+                return true;
+            }
+        }
+        self.expect_truncate(inode, thread).await;
+        false
+    }
+
     /// The thread's next request takes the notice, whatever that request is.
-    pub(super) async fn expect_truncate(self: &Rc<Self>, inode: InodeId, thread: u32) {
+    async fn expect_truncate(self: &Rc<Self>, inode: InodeId, thread: u32) {
         let next_turn = || self.truncates.borrow_mut().next_turn(inode);
         let clear_the_way = async {
-            let turn = next_turn().await;
+            // A cut would wait for the fills that the notice holds back.
+            let turn = loop {
+                self.see_cuts_in(inode).await;
+                let turn = next_turn().await;
+                if !self.cache.is_pending(inode, |it| it.effect.cuts()) {
+                    break turn;
+                }
+            };
             self.cache.recall_pages(inode, 0..u64::MAX, true).await;
             turn
         };
         let Ok(turn) = in_time(clear_the_way).await else { return };
         let (session, given) = (Rc::clone(self), now());
-        self.truncates.borrow_mut().notices.insert(thread, Notice { given, _turn: turn });
+        self.truncates.borrow_mut().notices.insert(thread, Notice { given, turn: Some(turn) });
         self.parked.spawn(async move {
             let stands = || {
                 let notices = &session.truncates.borrow().notices;

@@ -9,7 +9,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,7 +19,7 @@ use glockworks_fs::access::{Credentials, Protection, Rights};
 use glockworks_fs::interface::*;
 use glockworks_mount::{Membership, MountError};
 use glockworks_runtime::{Instant, now, sleep};
-use tokio::sync::{Mutex, OwnedMutexGuard};
+use tokio::sync::{Mutex, Notify, OwnedMutexGuard};
 
 const ROOT: InodeId = InodeId(2);
 const LEASE: Duration = Duration::from_secs(2);
@@ -30,9 +30,12 @@ pub const SLOW_SIZE: u64 = 17;
 
 /// A file of this size takes a moment to link, or to change the attributes of.
 pub const SLOW_TO_CHANGE: u64 = 18;
-/// An allocation at this offset takes a second.
+/// A truncate to this size is refused if the file may have dirty pages, as that of a hot file is.
+pub const SIZE_OF_A_CLEAN_FILE: u64 = 16;
+/// An allocation at this offset lasts until the root has the name [`GO_ON`].
 pub const SLOW_OFFSET: u64 = 19;
-/// So does writing back a page that starts with this.
+pub const GO_ON: &str = "go-on";
+/// Writing back a page that starts with this takes a second.
 pub const SLOW_WORD: u64 = u64::from_ne_bytes(*b"slowpage");
 /// The pages of a file that starts with this never come.
 pub const UNREACHABLE: &[u8] = b"unreachable";
@@ -96,6 +99,9 @@ struct State {
     fenced: Cell<bool>,
     /// The lookups that found nothing, which `statfs` shows as the number of inodes.
     misses: Cell<u64>,
+    /// Fills need no lock of their own while the size is held.
+    holds: RefCell<BTreeMap<InodeId, Weak<Held>>>,
+    hold_began: Notify,
 }
 
 async fn dawdle(name: &[u8]) {
@@ -131,6 +137,8 @@ impl Node {
             frozen_since,
             fenced: Cell::new(false),
             misses: Cell::new(0),
+            holds: RefCell::default(),
+            hold_began: Notify::new(),
         }))
     }
 
@@ -152,6 +160,15 @@ impl Node {
             _ if self.0.fenced.get() => Err(Error::Fenced),
             true => Err(Error::Stale),
             false => Ok(holders),
+        }
+    }
+
+    async fn borrow_lock(&self, inode: InodeId) -> Rc<Held> {
+        loop {
+            if let Some(lent) = self.0.holds.borrow().get(&inode).and_then(Weak::upgrade) {
+                return lent;
+            }
+            self.0.hold_began.notified().await;
         }
     }
 
@@ -258,7 +275,11 @@ impl Operations for Node {
         if self.0.volume.with(inode, |it| it.data.len() as u64 == SLOW_SIZE) {
             dawdle(b"slower").await;
         }
-        self.lock(inode, false).await.map(|_held| self.stat(inode))
+        tokio::select! {
+            biased;
+            _lent = self.borrow_lock(inode) => Ok(self.stat(inode)),
+            held = self.lock(inode, false) => held.map(|_held| self.stat(inode)),
+        }
     }
 
     async fn protection(&self, inode: InodeId) -> Result<Protection> {
@@ -272,6 +293,9 @@ impl Operations for Node {
         changes: AttributeChanges,
     ) -> Result<Cacheable<Attributes>> {
         self.dawdle_over(inode).await;
+        if changes.size == Some(SIZE_OF_A_CLEAN_FILE) && self.0.upper.may_have_dirty_pages(inode) {
+            return Err(Error::Busy);
+        }
         let _held = self.lock(inode, true).await?;
         caller.may_change(&Protection::from(&self.stat(inode).value), changes)?;
         self.0.volume.with(inode, |it| changes.size.map(|size| it.data.resize(size as usize, 0)));
@@ -280,6 +304,17 @@ impl Operations for Node {
             return Err(no_answer());
         }
         Ok(self.stat(inode))
+    }
+
+    async fn hold_size(&self, inode: InodeId, writable: bool) -> Result<SizeHold> {
+        let lent = tokio::select! {
+            biased;
+            lent = self.borrow_lock(inode) => lent,
+            held = self.lock(inode, writable) => Rc::new(held?),
+        };
+        self.0.holds.borrow_mut().insert(inode, Rc::downgrade(&lent));
+        self.0.hold_began.notify_waiters();
+        Ok(SizeHold { attributes: self.stat(inode).value, lock: Box::new(lent) })
     }
 
     async fn create(
@@ -367,7 +402,11 @@ impl Operations for Node {
         if self.0.volume.with(inode, |it| it.data.starts_with(UNREACHABLE)) {
             Deadline::current().limit(std::future::pending::<()>()).await?;
         }
-        let _held = self.lock(inode, writable).await?;
+        tokio::select! {
+            biased;
+            _lent = self.borrow_lock(inode) => {}
+            held = self.lock(inode, writable) => drop(held?),
+        }
         Ok(self.bytes(inode, pages.start * PAGE_BYTES..pages.end * PAGE_BYTES))
     }
 
@@ -422,8 +461,9 @@ impl Operations for Node {
         Err(Error::NotPermitted)
     }
     async fn change_space(&self, _: InodeId, bytes: Range<u64>, change: SpaceChange) -> Result<()> {
-        if bytes.start == SLOW_OFFSET {
-            sleep(Duration::from_secs(1)).await;
+        let may_go_on = || self.0.volume.with(ROOT, |it| it.names.contains_key(GO_ON.as_bytes()));
+        while bytes.start == SLOW_OFFSET && !may_go_on() {
+            sleep(Duration::from_millis(5)).await;
         }
         matches!(change, SpaceChange::Allocate { .. }).then_some(()).ok_or(Error::NotPermitted)
     }

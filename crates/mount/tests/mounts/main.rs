@@ -40,6 +40,7 @@ fn main() {
         pages::a_truncate_that_fails_part_way_leaves_nothing_old_cached,
         pages::a_truncate_that_fails_part_way_leaves_no_dirty_page_behind,
         pages::a_truncate_that_outlives_its_notice_and_fails_leaves_no_dirty_page_behind,
+        pages::a_truncate_that_queues_in_the_kernel_still_finds_no_dirty_page,
         pages::no_page_is_dirtied_while_a_truncate_waits_for_a_processor,
         pages::a_store_survives_a_reply_that_is_taken_in_after_the_file_has_grown,
         pages::a_mapped_last_page_keeps_what_another_node_has_added_to_it,

@@ -4,17 +4,22 @@ use std::fs::{self, File, Permissions};
 use std::io::{Read, Write};
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::Path;
-use std::sync::atomic::AtomicU64;
+use std::sync::OnceLock;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicI32, AtomicU64};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use nix::fcntl::{FallocateFlags, fallocate};
 use rustix::fs::{AtFlags, StatxFlags, statx};
 
-use crate::double::{SIZE_IN_DOUBT, SLOW_OFFSET, SLOW_SIZE, SLOW_TO_CHANGE, SLOW_WORD};
+use crate::double::{
+    GO_ON, SIZE_IN_DOUBT, SIZE_OF_A_CLEAN_FILE, SLOW_OFFSET, SLOW_SIZE, SLOW_TO_CHANGE, SLOW_WORD,
+};
 use crate::farm::Farm;
-use crate::tools::{Mapping, PAGE, open_both, rounds, starve_within, together, turn_to_starve};
+use crate::tools::{
+    Mapping, PAGE, eventually, open_both, rounds, starve_within, together, turn_to_starve,
+};
 
 fn word_at(file: &File, offset: usize) -> u64 {
     let mut bytes = [0; 8];
@@ -146,23 +151,64 @@ pub fn a_truncate_that_fails_part_way_leaves_no_dirty_page_behind() {
     }
 }
 
-/// The truncate queues in the kernel behind an allocation, until its notice has run out.
+/// Has an allocation hold the kernel's lock on `file` while a truncate to `size` queues behind it, and
+/// `meanwhile` runs. Returns how the truncate ended.
+fn truncate_behind_an_allocation(
+    farm: &Farm,
+    file: &File,
+    size: u64,
+    meanwhile: impl Fn() + Sync,
+) -> std::io::Result<()> {
+    let threads = [AtomicI32::new(0), AtomicI32::new(0)];
+    let sleeps_in = |part: usize, call: i64, for_a_reply: bool| {
+        let about =
+            |file| fs::read_to_string(format!("/proc/{}/{file}", threads[part].load(SeqCst)));
+        about("syscall").is_ok_and(|it| it.starts_with(&format!("{call} ")))
+            && about("wchan").is_ok_and(|it| it != "0" && it.contains("request") == for_a_reply)
+    };
+    let mut outcomes = together(3, |part| {
+        threads.get(part).inspect(|it| it.store(nix::unistd::gettid().as_raw(), SeqCst));
+        match part {
+            0 => fallocate(file, FallocateFlags::empty(), SLOW_OFFSET as i64, 1).unwrap(),
+            1 => {
+                eventually("the allocation has begun", || sleeps_in(0, libc::SYS_fallocate, true));
+                return file.set_len(size);
+            }
+            _ => {
+                eventually("the truncate has queued", || sleeps_in(1, libc::SYS_ftruncate, false));
+                meanwhile();
+                fs::write(farm.path(0, GO_ON), []).unwrap();
+            }
+        }
+        Ok(())
+    });
+    outcomes.swap_remove(1)
+}
+
+/// Its notice comes only once it has the kernel's lock, so the store neither waits nor is in its way.
+pub fn a_truncate_that_queues_in_the_kernel_still_finds_no_dirty_page() {
+    let farm = Farm::start(1);
+    fs::write(farm.path(0, "file"), [1; 2 * PAGE]).unwrap();
+    let file = open_both(farm.path(0, "file"));
+    let mapping = Mapping::of(&file);
+    let store = || mapping.word(0).store(7, SeqCst);
+    truncate_behind_an_allocation(&farm, &file, SIZE_OF_A_CLEAN_FILE, store).unwrap();
+    assert_eq!(word_at(&file, 0), 7);
+}
+
+/// A file that is not mapped yet gets its notice before the truncate queues, and that runs out.
 pub fn a_truncate_that_outlives_its_notice_and_fails_leaves_no_dirty_page_behind() {
     const PAGES: usize = 512;
     let farm = Farm::start(1);
     fs::write(farm.path(0, "file"), vec![1; PAGES * PAGE]).unwrap();
-    let file = open_both(farm.path(0, "file"));
-    let mapping = Mapping::of(&file);
-    let memory = File::options().write(true).open("/proc/self/mem").unwrap();
-    together(3, |part| {
-        sleep(Duration::from_millis(100) * part as u32);
-        match part {
-            0 => fallocate(&file, FallocateFlags::empty(), SLOW_OFFSET as i64, 1).unwrap(),
-            1 => drop(file.set_len(SIZE_IN_DOUBT).unwrap_err()),
-            // A store that comes after the truncate fails, and this way raises no signal.
-            _ => drop(memory.write_all_at(&[2; PAGES * PAGE], mapping.address())),
-        }
-    });
+    let file = File::options().write(true).open(farm.path(0, "file")).unwrap();
+    let mapping = OnceLock::new();
+    let store = || {
+        let mapping = mapping.get_or_init(|| Mapping::of(&open_both(farm.path(0, "file"))));
+        (0..PAGES).for_each(|page| mapping.word(page * PAGE).store(2, SeqCst));
+    };
+    truncate_behind_an_allocation(&farm, &file, SIZE_IN_DOUBT, store).unwrap_err();
+    let mapping = mapping.get().unwrap();
     // It is refused for as long as the dirty pages are on their way out.
     let failed = Instant::now();
     while let Err(error) = file.set_len((PAGES * PAGE) as u64) {

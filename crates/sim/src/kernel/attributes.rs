@@ -26,8 +26,9 @@ impl Thread {
     }
 
     /// The kernel asks this before a change that would cost a file its privileges.
-    pub(super) async fn ask_for_capabilities(&self, inode: &Inode) {
-        let _has_none = self.get_extended(inode, b"security.capability", 0).await;
+    /// Returns whether it has any.
+    pub(super) async fn ask_for_capabilities(&self, inode: &Inode) -> bool {
+        self.get_extended(inode, b"security.capability", 0).await.is_ok()
     }
 
     pub(super) async fn truncate(
@@ -36,8 +37,11 @@ impl Thread {
         size: u64,
         handle: Option<u64>,
     ) -> Result {
-        self.ask_for_capabilities(inode).await;
+        let has_capabilities = self.ask_for_capabilities(inode).await;
         let _locked = self.lock(inode).await;
+        if has_capabilities {
+            assert!(!self.ask_for_capabilities(inode).await, "their removal is not modelled");
+        }
         let valid = change::SIZE | handle.map_or(0, |_| change::HANDLE);
         let handle = handle.unwrap_or(0);
         let wanted = SetAttributesIn { valid, size, handle, ..SetAttributesIn::default() };
@@ -71,6 +75,12 @@ impl Thread {
             dentry.expire();
         }
         Ok(())
+    }
+
+    pub(super) async fn set_access_time(&self, inode: &Rc<Inode>) -> Result {
+        let _locked = self.lock(inode).await;
+        let valid = change::ACCESSED | change::ACCESSED_NOW;
+        self.send_changes(inode, &SetAttributesIn { valid, ..SetAttributesIn::default() }).await
     }
 
     async fn send_changes(&self, inode: &Rc<Inode>, wanted: &SetAttributesIn) -> Result {

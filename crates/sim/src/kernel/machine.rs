@@ -225,6 +225,11 @@ impl OwnFile for Opened {
         }))
     }
 
+    fn touch(&self) -> Blocking<'_, io::Result<()>> {
+        let inode = Rc::clone(&self.inode);
+        Box::pin(self.thread.enter(async move |thread| Ok(thread.set_access_time(&inode).await?)))
+    }
+
     fn touch_pages(&self, pages: Range<u64>) -> Blocking<'_, io::Result<()>> {
         let file = self.file.clone();
         Box::pin(self.thread.enter(async move |thread| {

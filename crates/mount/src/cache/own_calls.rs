@@ -1,0 +1,74 @@
+//! Calls that our own threads make through the mount, to learn or change what no notification can.
+//!
+//! Their requests come to the session like anybody's. It tells them apart by their threads, because
+//! another call is waiting for them, and they must not queue behind that call.
+
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use glockworks_fs::interface::{Attributes, InodeId};
+
+use super::KernelCache;
+use crate::machine::{OwnFile, Worker};
+
+#[derive(Clone, Copy)]
+pub enum Purpose {
+    /// To look at what the kernel has, or to wait for one of its locks. No reply may change anything.
+    Probe,
+    /// To `stat` the file, so that the kernel takes these attributes and their smaller size.
+    Lower(Attributes),
+    /// To have the kernel take the file's present attributes.
+    Refresh,
+}
+
+#[derive(Clone, Default)]
+pub struct OwnCalls(Arc<Mutex<Vec<(u32, InodeId, Purpose)>>>);
+
+impl OwnCalls {
+    /// Why `thread` asks about `inode`, if it is ours. On its way it passes the root.
+    pub fn purpose(&self, thread: u32, inode: InodeId) -> Option<Purpose> {
+        let &(_, target, purpose) = self.list().iter().find(|(own, ..)| *own == thread)?;
+        Some(if target == inode { purpose } else { Purpose::Probe })
+    }
+
+    pub fn is_refreshing(&self, inode: InodeId) -> bool {
+        self.list().iter().any(|it| matches!(it, (_, target, Purpose::Refresh) if *target == inode))
+    }
+
+    /// Opens the inode with `flags`, and runs `work` on it.
+    pub(super) async fn make<T>(
+        &self,
+        worker: &dyn Worker,
+        (inode, node): (InodeId, u64),
+        (purpose, flags): (Purpose, i32),
+        work: impl AsyncFnOnce(&dyn OwnFile) -> io::Result<T>,
+    ) -> io::Result<T> {
+        let thread = worker.thread();
+        self.list().push((thread, inode, purpose));
+        let outcome = async { work(&*worker.open(node, flags).await?).await }.await;
+        self.list().retain(|(own, ..)| *own != thread);
+        outcome
+    }
+
+    fn list(&self) -> MutexGuard<'_, Vec<(u32, InodeId, Purpose)>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl KernelCache {
+    /// Starts `work` on another thread. Fails with `ESTALE` if the kernel does not have the inode.
+    pub fn through_own_mount<T, W>(
+        &self,
+        inode: InodeId,
+        purpose: Purpose,
+        work: W,
+    ) -> impl Future<Output = io::Result<T>> + use<T, W>
+    where
+        T: Send + 'static,
+        W: AsyncFnOnce(&dyn OwnFile) -> io::Result<T> + Send + 'static,
+    {
+        let (own, file) = (self.own_calls.clone(), (inode, self.node_of(inode)));
+        self.machine
+            .start(async move |worker| own.make(worker, file, (purpose, libc::O_PATH), work).await)
+    }
+}

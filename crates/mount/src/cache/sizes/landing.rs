@@ -1,0 +1,128 @@
+//! Finding out that the kernel is done with a size that a reply gave it.
+//!
+//! The usual proofs cost nothing: the caller's next request, or any request that needs the kernel's
+//! lock on the file, which the caller held. If somebody cannot wait for those, a thread of ours makes
+//! such a request. That can queue behind a call that is waiting for us, so a caller that waits for
+//! nothing on its way out is also watched in `/proc`.
+
+use std::future::pending;
+use std::time::Duration;
+
+use futures::channel::oneshot;
+use glockworks_fs::interface::InodeId;
+use glockworks_runtime::{now, sleep, spawn, timeout};
+
+use super::ledger::{Effect, Pending};
+use crate::cache::callers::waits_for_a_page;
+use crate::cache::{Caller, KernelCache, Purpose, Watch};
+use crate::kernel::Request;
+use crate::kernel::abi::opcode;
+use crate::machine::{OwnFile, Worker};
+
+/// Most callers are heard from again within this time.
+const USUAL_SILENCE: Duration = Duration::from_millis(1);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+impl KernelCache {
+    /// Call for every request that expects a reply.
+    pub fn note_landings(&self, request: &Request, inode: InodeId) {
+        let (code, thread) = (request.header.opcode, request.header.thread);
+        if request.is_write_back() || code == opcode::RELEASE {
+            return;
+        }
+        let awaited = self.sizes.ledger.borrow().file_awaited_by(thread);
+        if let Some(file) = awaited {
+            // One `write` can be several requests, and can fault. It extends the file at its end.
+            if matches!(code, opcode::READ | opcode::WRITE) {
+                self.sizes.ledger.borrow_mut().doubt_extension(file, |it| it.thread == thread);
+            }
+            self.land(file, |it| it.thread == thread);
+        }
+        let locks_out = |effect: Effect| match code {
+            opcode::SETATTR | opcode::FALLOCATE | opcode::FSYNC | opcode::LSEEK => true,
+            // Writes can share the lock with each other.
+            opcode::WRITE => !effect.extends(),
+            _ => false,
+        };
+        self.land(inode, |it| it.effect.holds_lock() && locks_out(it.effect));
+    }
+
+    /// Call for a request that holds the kernel's lock on a file that it is not addressed to.
+    pub fn note_locked(&self, inode: InodeId) {
+        self.land(inode, |it| it.effect.holds_lock());
+    }
+
+    /// Ends when no chosen size is pending. New ones that are chosen are waited for too.
+    pub async fn see_landed(&self, inode: InodeId, which: impl Fn(&Pending) -> bool) {
+        while self.is_pending(inode, &which) {
+            self.chase(inode, &which);
+            self.sizes.changed.notified().await;
+        }
+    }
+
+    pub(super) fn chase(&self, inode: InodeId, which: impl Fn(&Pending) -> bool) {
+        let is_a_callers = |it: &Pending| it.effect.holds_lock() || it.effect == Effect::Create;
+        let chased =
+            self.sizes.ledger.borrow_mut().chase(inode, |it| is_a_callers(it) && which(it));
+        for entry in chased {
+            let cache = self.shared();
+            spawn(async move {
+                let is_it = |it: &Pending| it.number == entry.number;
+                let has_landed = async || {
+                    while cache.is_pending(inode, is_it) {
+                        cache.sizes.changed.notified().await;
+                    }
+                };
+                if entry.thread != 0 && timeout(USUAL_SILENCE, has_landed()).await.is_ok() {
+                    return;
+                }
+                tokio::select! {
+                    biased;
+                    () = has_landed() => {}
+                    () = cache.pass_the_lock(inode, entry) => {}
+                    () = cache.see_run(inode, entry) => {
+                        cache.sizes.ledger.borrow_mut().doubt_extension(inode, is_it);
+                    }
+                }
+                cache.land(inode, is_it);
+            });
+        }
+    }
+
+    /// Our request is the proof, and is refused. So this ends only if no such call can be under way.
+    async fn pass_the_lock(&self, inode: InodeId, entry: Pending) {
+        if !entry.effect.holds_lock() {
+            return pending().await;
+        }
+        loop {
+            let touch = async |file: &dyn OwnFile| file.touch().await;
+            let touched = self.through_own_mount(inode, Purpose::Probe, touch).await;
+            if let Some(libc::ESTALE | libc::EROFS) = touched.err().and_then(|it| it.raw_os_error())
+            {
+                return;
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    async fn see_run(&self, inode: InodeId, Pending { thread, effect, .. }: Pending) {
+        // A thread that cuts can sleep, or be busy, long before it is done.
+        if thread == 0 || effect.cuts() {
+            return pending().await;
+        }
+        let mut watch = Watch::new(Caller { thread, inode, may_block: false }, now());
+        // A write may wait for pages that it must drop before it extends the size.
+        let may_be_held_up = effect.extends();
+        let (_still_wanted, mut wanted) = oneshot::channel::<()>();
+        let look = async move |worker: &dyn Worker| {
+            while watch.wait(worker, |_| wanted.try_recv().is_err()).await
+                && may_be_held_up
+                && (waits_for_a_page(worker, thread).await || !watch.has_run(worker).await)
+                && wanted.try_recv().is_ok()
+            {
+                worker.sleep(USUAL_SILENCE).await;
+            }
+        };
+        self.machine.start(look).await;
+    }
+}

@@ -1,0 +1,59 @@
+//! Answering the calls that our own threads make through the mount.
+
+use std::time::Duration;
+
+use glockworks_fs::interface::Operations;
+use nix::errno::Errno;
+use zerocopy::IntoBytes;
+
+use super::Session;
+use super::attributes::attributes_out;
+use super::call::{Call, Outcome};
+use crate::cache::{Bounds, Purpose};
+use crate::kernel::abi::{self, InHeader, OpenOut, Stat, opcode, opened};
+
+impl<F: Operations> Session<F> {
+    /// For the requests that must wait for no lock. Returns whether it has answered.
+    pub(super) fn answer_at_once(&self, call: &mut Call, purpose: Purpose) -> bool {
+        let InHeader { opcode, node, .. } = call.request.header;
+        match (opcode, purpose) {
+            (opcode::GETATTR, Purpose::Lower(attributes)) => {
+                call.deliver(
+                    attributes_out(self.show(&attributes), Duration::ZERO).as_bytes(),
+                    &[],
+                );
+            }
+            (opcode::GETATTR, Purpose::Probe) => {
+                // This makes the kernel disregard the reply, except for the file's type.
+                let _not_cached = self.cache.machine.invalidate_attributes(node);
+                let mode = if node == abi::ROOT_NODE { libc::S_IFDIR } else { libc::S_IFREG };
+                let stat = Stat { mode, ..Stat::default() };
+                call.deliver(attributes_out(stat, Duration::ZERO).as_bytes(), &[]);
+            }
+            (opcode::OPEN, _) => {
+                let flags = opened::KEEP_CACHE | opened::NO_FLUSH;
+                call.deliver(OpenOut { flags, ..OpenOut::default() }.as_bytes(), &[]);
+            }
+            (opcode::OPENDIR, _) => _ = call.deliver(OpenOut::default().as_bytes(), &[]),
+            (opcode::READ | opcode::SETATTR, Purpose::Probe) => call.fail(Errno::EIO),
+            _ => return false,
+        }
+        true
+    }
+
+    /// Changes nothing, and answers with attributes that the kernel can take.
+    pub(super) async fn refresh(&self, call: &mut Call) -> Outcome {
+        let mut attributes = self.filesystem.attributes(call.inode).await?.value;
+        if call.request.header.opcode == opcode::SETATTR {
+            self.admit_imposed(&mut attributes, call.thread()).await?;
+        } else {
+            // Raising the size would get this very reply dropped, so that is done only if it must be.
+            let Bounds { floor, ceiling } = self.cache.size_bounds(call.inode);
+            if floor != ceiling {
+                self.admit_shown(&attributes).await?;
+            }
+            self.admit_unseen(&mut attributes);
+        }
+        call.reply(&attributes_out(self.show(&attributes), Duration::ZERO))
+    }
+}
