@@ -153,6 +153,12 @@ fn chmod(on: On, mode: u32, back: u32) -> Play {
     just([Chmod(on.clone(), mode)]).undone_by(Chmod(on, back))
 }
 
+/// The later changes keep recalling the attributes that another node is trying to learn.
+fn then_busy(mut play: Play, changes: [Call; 2]) -> Play {
+    play.calls.extend(changes.into_iter().cycle().take(6));
+    play
+}
+
 fn give_away(draw: &mut Draw, on: On, call: fn(On, User) -> Call) -> Play {
     just([call(on.clone(), draw.one_of(&USERS))]).undone_by(call(on, draw.one_of(&USERS)))
 }
@@ -232,6 +238,8 @@ pub const MOVES: &[Move] = moves![
     "access" => |d| just([Access(path("/a/f"), d.one_of(&[libc::R_OK, libc::W_OK]))]),
     "chmod" => |d| chmod(named("/a/f"), d.file_mode(), 0o666),
     "fchmod" => |d| chmod(On::Descriptor(d.readable()), d.file_mode(), 0o666),
+    "chmod-then-append" => |_| then_busy(chmod(named("/a/f"), 0o600, 0o666), [Append(Appending, 0), Append(Appending, 0)]),
+    "chmod-then-create" => |_| then_busy(chmod(named("/a/d"), 0o700, 0o777), [Mknod(path("/a/d/n")), Unlink(path("/a/d/n"))]),
     "chmod-directory" => |d| chmod(d.directory(), d.one_of(&[0o700, 0o755, 0o1777]), 0o777),
     "chown" => |d| { let file = d.file(); give_away(d, file, Chown) },
     "chgrp" => |d| { let file = d.file(); give_away(d, file, Chgrp) },

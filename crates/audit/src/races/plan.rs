@@ -20,6 +20,7 @@ const REST: Nanos = 2200 * MILLISECOND;
 const MICROSECOND: Nanos = 1000;
 /// Each racer has only so many bytes of its own to write.
 const MOST_ROUNDS: usize = 28;
+const MOST_CALLS: usize = 90;
 /// A prime, so that consecutive seeds go through every pair, in an order that mixes them well.
 const STRIDE: u64 = 1_000_003;
 const NAMES: [&str; 9] =
@@ -104,11 +105,11 @@ impl Plan {
         Self {
             seed,
             maker,
-            making: planner.making(),
+            making: planner.making(parts[2].user),
             heating: if is_hot { heating() } else { Vec::new() },
             parts,
-            rest_before: if planner.draw.one_in(40) { REST } else { 0 },
-            rest_after: if planner.draw.one_in(40) { REST } else { 0 },
+            rest_before: if planner.draw.one_in(30) { REST } else { 0 },
+            rest_after: if planner.draw.one_in(30) { REST } else { 0 },
             syncs_first: planner.draw.one_in(2),
             first_surveyor: planner.node(),
             lookups: NAMES.map(|name| Lstat(Path::new(name))).into(),
@@ -170,7 +171,8 @@ impl Planner<'_> {
         (20.0 * 2f64.powf(self.draw.random.random_range(0.0..7.5))) as Nanos * MICROSECOND
     }
 
-    fn making(&mut self) -> Vec<Call> {
+    /// `favourite` owns more than its share, so that it has rights to lose.
+    fn making(&mut self, favourite: User) -> Vec<Call> {
         let (path, size) = (Path::new, self.draw.size);
         let mut calls = Vec::from(["/a", "/b", "/a/d", "/a/e", "/b/e"].map(|it| Mkdir(path(it))));
         calls.extend(["/a/g", "/b/g", "/a/d/f"].map(|it| Mknod(path(it))));
@@ -183,7 +185,8 @@ impl Planner<'_> {
         calls.push(Close(Slot::Fresh));
         if self.has_users {
             for name in ["/a", "/a/f", "/a/g", "/a/d", "/a/e"] {
-                calls.push(Chown(On::Path(path(name)), self.user()));
+                let owner = if self.draw.one_in(3) { favourite } else { self.user() };
+                calls.push(Chown(On::Path(path(name)), owner));
             }
             calls.push(Chmod(On::Path(path("/a")), self.draw.one_of(&[0o777, 0o1777])));
             calls.push(Chmod(On::Path(path("/a/f")), self.draw.one_of(&[0o666, 0o666, 0o644])));
@@ -244,11 +247,13 @@ impl Planner<'_> {
         }
     }
 
-    /// Keeps the file's last page mapped and dirty, and a directory open, throughout every race.
+    /// Keeps a directory open, and the file's last page mapped and dirty. In a few races it leaves
+    /// the file alone, since a file that nobody has open may be cached in quite another way.
     fn mapper(&mut self, nodes: [Node; 5]) -> Part {
         let store = Write(Slot::ReadWrite, At::Byte(self.draw.size - 2), Via::Mapping, 0);
         let mut held = vec![store.clone(), List(Slot::Directory), Getcwd];
-        let mut preparation = prepare(&held, "mapper");
+        let maps = !self.draw.one_in(6);
+        let mut preparation = prepare(&held[usize::from(!maps)..], "mapper");
         // Times that are set show whether a later change moves them.
         for (name, by) in [("/a/f", "utimes"), ("/a", "utimes-directory")] {
             if self.draw.one_in(2) && self.menu.allows(by) {
@@ -257,14 +262,14 @@ impl Planner<'_> {
         }
         preparation.extend(held);
         let mut script = Script::default();
-        let keeps_storing = self.draw.one_in(3);
+        let keeps_storing = maps && self.draw.one_in(3);
         if keeps_storing {
             script.calls = vec![store; MOST_ROUNDS];
             self.follow(&mut script);
         }
         Part {
             role: "mapper",
-            name: if keeps_storing { "store" } else { "one store beforehand" },
+            name: ["nothing", "one store", "store"][usize::from(maps) + usize::from(keeps_storing)],
             node: self.draw.one_of(&nodes),
             user: ROOT,
             in_namespace: false,
@@ -283,10 +288,19 @@ impl Planner<'_> {
             // So that this node's kernel has the names cached, the missing ones too.
             preparation.extend(NAMES.map(|name| Lstat(Path::new(name))));
         }
-        let user = self.user();
-        let in_namespace = user != ROOT && self.draw.one_in(4);
+        // Most often root changes who may do what, and an ordinary user tries to get past that.
+        let user = match role {
+            "first" if self.draw.one_in(2) => ROOT,
+            "second" if self.has_users => self.draw.one_of(&USERS[1..]),
+            _ => self.user(),
+        };
+        let in_namespace = user != ROOT && self.draw.one_in(3);
         preparation.push(Become { user, in_namespace });
-        let repeats = round.iter().cycle().take(round.len() * (rounds - 1)).cloned();
+        let repeats = round
+            .iter()
+            .cycle()
+            .take((rounds - 1).min(MOST_CALLS / round.len()) * round.len())
+            .cloned();
         let script = Script { calls: repeats.chain(calls).collect(), ..Script::default() };
         let inspection = self.inspection(&preparation);
         let name = chosen.name;
