@@ -1,6 +1,6 @@
 # Each target first installs whatever it needs and the machine lacks (Debian 12, with Rust).
 
-.PHONY: build lint build-tests test soak fuzz demo deb studio clean
+.PHONY: build lint build-tests test soak races fuzz demo deb studio clean
 
 build:
 	@scripts/install-missing build run
@@ -28,6 +28,10 @@ NODES ?= 3,4,8
 soak: build
 	@scripts/install-missing test
 	scripts/isolated target/release/audit soak --minutes $(MINUTES) --clusters $(CLUSTERS) --nodes $(NODES)
+
+# Pairs of calls from fresh seeds, checked against a local file system's answers (docs/promises.md).
+races: build
+	scripts/isolated target/release/audit races --minutes $(MINUTES)
 
 # Each fuzz target for this long, from fresh seeds (docs/fuzzing.md).
 SECONDS_EACH ?= 60

@@ -161,3 +161,12 @@ Not yet checked by a second reader.
 | The unit tests of `session::ages` were rewritten. A stranger's age is bounded by a census and not by its birth, and time in its own code is no longer a case. | The roll call has gone. The two tests of counting requests keep their figures. |
 | `Farm::supervisor_threads` finds the supervisors as the daemons' children. | The same processes; another test needed their numbers. |
 | The audit has four more faults, so a seed of `any`, `overlapping` or `kills` draws other faults than before. `audit short` has one more run, `hostile`; the others are unchanged. | Only added. |
+
+## Overloaded runs, and syncs of names
+
+Not yet checked by a second reader. [The journal](two-gaps-in-the-audit.md) tells why.
+
+| Change | As strict? |
+|---|---|
+| A run under `defer` with a wait of over 3 s and no fault no longer passes. A soak's totals count only clean runs. | Stricter. Every violation is judged as before. |
+| The farm's load has one more probe on each node, `RunErrands`. | Stricter, and a little more load. The other probes' seeds shift, and the faults' do not. |
