@@ -285,6 +285,8 @@ pub struct Attributes {
     pub group: User,
     pub size: u64,
     pub modified: Time,
+    /// The same time in full, as nanoseconds after 1970.
+    pub stamp: i64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -431,7 +433,16 @@ impl fmt::Display for Reply {
             Self::Size(size) => write!(out, "{size}"),
             Self::Answer(answer) => write!(out, "{answer}"),
             Self::Text(text) => write!(out, "{text:?}"),
-            Self::Attributes(Attributes { number, mode, links, owner, group, size, modified }) => {
+            Self::Attributes(Attributes {
+                number,
+                mode,
+                links,
+                owner,
+                group,
+                size,
+                modified,
+                ..
+            }) => {
                 write!(out, "inode {number} mode {mode:o} links {links} owner {owner}:{group}")?;
                 write!(out, " size {size} mtime {modified:?}")
             }

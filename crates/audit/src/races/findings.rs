@@ -7,6 +7,7 @@ use super::conduct::role;
 use super::model::{Protections, Refusal};
 use super::plan::Plan;
 use super::search::{Impasse, Judgement, judge};
+use super::stamps;
 use crate::time::{MILLISECOND, Nanos, Span};
 
 const MOST_STATES: usize = 400_000;
@@ -30,7 +31,7 @@ pub fn find(history: &[Entry], protections: Protections) -> Vec<Finding> {
             Judgement::Illegal(impasse) => impasse,
             Judgement::Undecided => {
                 let symptom = format!("no legal order was found in {MOST_STATES} states");
-                findings.push(Finding { symptom, history, impasse: None });
+                findings.push(Finding { symptom, history: history.clone(), impasse: None });
                 break;
             }
         };
@@ -46,6 +47,11 @@ pub fn find(history: &[Entry], protections: Protections) -> Vec<Finding> {
             break;
         }
         history.retain(|entry| entry.call.kind() != call.kind());
+    }
+    if let Some(places) = stamps::find_unchanged(&history) {
+        let history = places.map(|place| history[place].clone()).to_vec();
+        let symptom = format!("the time was the same after {}", history[1].call.kind());
+        findings.push(Finding { symptom, history, impasse: None });
     }
     findings
 }

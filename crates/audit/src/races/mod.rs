@@ -14,6 +14,7 @@ mod moves;
 mod plan;
 pub mod racer;
 mod search;
+mod stamps;
 mod tally;
 #[cfg(test)]
 mod tests;

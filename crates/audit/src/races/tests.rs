@@ -13,6 +13,7 @@ use super::model::Protections;
 use super::moves::MOVES;
 use super::plan::{Menu, Plan};
 use super::search::{Judgement, judge};
+use super::stamps::find_unchanged;
 use crate::time::{Nanos, Span};
 
 const USER: User = 1000;
@@ -43,7 +44,7 @@ fn read(offset: u64, via: Via) -> Call {
 fn file_with(change: impl FnOnce(&mut Attributes)) -> Reply {
     let (mode, modified) = (libc::S_IFREG | 0o666, Time::Recent);
     let mut seen =
-        Attributes { number: 7, mode, links: 1, owner: 0, group: 0, size: 100, modified };
+        Attributes { number: 7, mode, links: 1, owner: 0, group: 0, size: 100, modified, stamp: 1 };
     change(&mut seen);
     Reply::Attributes(seen)
 }
@@ -194,6 +195,16 @@ fn a_time_that_was_set_after_a_store_stays() {
     set.then(0, Write(ReadWrite, At::Byte(0), Via::Plain, 1), OK)
         .then(1, Stat(FILE), old())
         .is_illegal();
+}
+
+#[test]
+fn a_time_differs_after_each_change() {
+    let looked = History::new().then(1, Stat(FILE), file_with(|_| ()));
+    let written = looked.then(0, Write(ReadWrite, At::Byte(0), Via::Plain, 1), OK);
+    let at = |stamp| file_with(|it| it.stamp = stamp);
+    assert!(find_unchanged(&written.then(1, Stat(FILE), at(1)).0).is_some());
+    assert!(find_unchanged(&written.then(1, Stat(FILE), at(2)).0).is_none());
+    assert!(find_unchanged(&written.during(1, 1, Stat(FILE), at(1)).0).is_none());
 }
 
 #[test]

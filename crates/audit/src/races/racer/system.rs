@@ -38,6 +38,7 @@ fn attributes(metadata: Metadata) -> Reply {
         owner: metadata.uid(),
         group: metadata.gid(),
         size: metadata.size(),
+        stamp: metadata.mtime().wrapping_mul(1_000_000_000).wrapping_add(metadata.mtime_nsec()),
         modified: match metadata.mtime() {
             time @ 0..=LAST_SET_TIME => Time::Set(time as u32),
             _ => Time::Recent,
