@@ -20,6 +20,7 @@ One entry for each decision that mattered: the problem, what was tried, and what
 
 **The block store and the network**
 - [Making writes durable](making-the-stores-writes-durable.md), and [hiding restarts](hiding-store-restarts.md)
+- [A store that fills](a-store-that-fills.md)
 - [Its threads](the-stores-threads.md), and [its processor time](the-stores-processor-time.md)
 - [Fencing on a real SAN](fencing-on-a-san.md), which has no store
 - [Which cryptography](tls-provider.md)

@@ -31,8 +31,9 @@ The inode table filled its last block exactly, so it gave up one inode. Volumes 
 `glockworks-sim run decay` rots blocks and puts back old copies under running nodes. While only headers and the map decay, files
 written earlier must stay exact. Then anything may decay, and no node may abort, hang or be fenced.
 
-- Two of the first 300 seeds had a directory item cut into two names by a resealed scribble, which made a listing longer than was asked for.
-  Names that share an item must now share its hash.
+- Two of the first 300 seeds had a listing that was longer than was asked for. We guessed that a scribble had cut one item into two names,
+  and made the verifier refuse that. The failure came back: the scribble had changed a name, and a node then added the true name to the same item.
+  Such a listing now looks its names up, and reports damage if one is not where its hash says.
 - A repair that had lost both the map and a header took the group for unused, and left its witness behind to condemn it later.
   A repair now counts a witness as a sign of use, which also finds the groups that an old map leaves out.
 

@@ -170,3 +170,13 @@ Not yet checked by a second reader. [The journal](two-gaps-in-the-audit.md) tell
 |---|---|
 | A run under `defer` with a wait of over 3 s and no fault no longer passes. A soak's totals count only clean runs. | Stricter. Every violation is judged as before. |
 | The farm's load has one more probe on each node, `RunErrands`. | Stricter, and a little more load. The other probes' seeds shift, and the faults' do not. |
+
+## The store's reserve
+
+- `a_petabyte_is_sparse_and_discards_give_space_back` added up every file of the store but the log. The store now also keeps a
+  [reserve](a-store-that-fills.md) of fixed size, so that is left out too. The limits are the same.
+- The audit's `any` has every kind of fault but the two new ones that fill the store, which need it on a file system of its own. They have
+  their own scenario, which is one of the soak's five turns. `any` and `overlapping` gain three kinds that stall the store's flushes.
+- The simulator draws stalled flushes, and on tiny volumes a full store, so a seed no longer tells the story that it did.
+
+Not yet checked by a second reader.

@@ -177,7 +177,8 @@ impl Campaign {
     /// Starts runs with fresh seeds until the time is up.
     pub fn soak(&self, minutes: u64, clusters: usize, nodes: &[u16]) -> Result<Tally> {
         let deadline = now() + minutes * 60 * SECOND;
-        let mut turns = ["any", "overlapping"].into_iter().cycle();
+        let mut turns =
+            ["any", "overlapping", "any", "overlapping", "full-store"].into_iter().cycle();
         self.run_all(clusters, || {
             let mut scenario = scenario::named(turns.next()?).ok().filter(|_| now() < deadline)?;
             scenario.nodes = *nodes.choose(&mut rand::rng())?;

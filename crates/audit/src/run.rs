@@ -98,6 +98,9 @@ impl Plan {
     }
 
     fn set_up(&self, cluster: &mut Cluster) -> Result<()> {
+        if self.scenario.faults.iter().any(|kind| kind.fills_store()) {
+            cluster.give_store_a_file_system()?;
+        }
         cluster.up(&self.up_flags())?;
         if self.scenario.faults.contains(&Kind::JumpClock) {
             cluster.give_each_process_a_clock()?;

@@ -84,6 +84,7 @@ const BAD_LINKS: [Kind; 13] = [
     ResetConnections,
     SendGarbage,
 ];
+const STALLS: [Kind; 3] = [BlinkFlushes, StallFlushes, StallCheckpoints];
 const OUTAGES: [Kind; 3] = [StoreOutage, EtcdOutage, MastersOutage];
 const LONG_OUTAGES: [Kind; 4] = [LongCutNode, LongStoreOutage, LongEtcdOutage, LongMastersOutage];
 const DISKS: [Kind; 6] = [OldEtcdMember, EmptyEtcdMember, OldEtcd, EmptyEtcd, OldStore, EmptyStore];
@@ -102,7 +103,9 @@ pub fn all() -> Vec<Scenario> {
     let locks =
         |per_second, least_per_second, held| Some(LockLoad { per_second, least_per_second, held });
     let brief =
-        [&KILLS[..], &PAUSES, &CUTS, &BAD_LINKS, &OUTAGES, &[JumpClock, SaturateCpus]].concat();
+        [&KILLS[..], &PAUSES, &CUTS, &BAD_LINKS, &OUTAGES, &STALLS, &[JumpClock, SaturateCpus]]
+            .concat();
+    let any = Vec::from_iter(Kind::value_variants().iter().copied().filter(|it| !it.fills_store()));
     vec![
         Scenario { seconds: 20, ..farm("calm", "The main job and the probes, with no fault", &[]) },
         farm(
@@ -134,6 +137,12 @@ pub fn all() -> Vec<Scenario> {
             "The volume fills, and a node dies then; the CPUs are saturated",
             &[FillVolume, SaturateCpus, KillOnFullVolume],
         ),
+        farm("stalls", "The store's own disk stops making writes durable", &STALLS),
+        farm(
+            "full-store",
+            "The store's own disk fills before the volume does, and a node dies then",
+            &[FillStore, KillOnFullStore],
+        ),
         farm(
             "hostile",
             "A user with no rights floods a node, stalls in its calls, and makes odd ones",
@@ -146,7 +155,7 @@ pub fn all() -> Vec<Scenario> {
         ),
         Scenario {
             seconds: 180,
-            ..farm("any", "Faults of every kind, one at a time", Kind::value_variants())
+            ..farm("any", "Faults of every kind but a full store, one at a time", &any)
         },
         Scenario {
             seconds: 180,

@@ -22,6 +22,26 @@ impl fmt::Display for Key {
     }
 }
 
+/// How much more a thinly provisioned disk can hold, whatever its size.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Headroom {
+    /// For new data. The disk keeps a reserve beyond this, for writes that are already on their way.
+    pub free_bytes: u64,
+    /// What the disk holds already.
+    pub stored_bytes: u64,
+    /// Of the storage behind the disk, which it may share with others.
+    pub total_bytes: u64,
+}
+
+impl Headroom {
+    /// Whether less than `wanted_bytes` is left, and the end is in sight: the disk has four fifths
+    /// of all that it can get, or others have left it only a few gigabytes.
+    pub fn is_low_for(self, wanted_bytes: u64) -> bool {
+        let low = (self.stored_bytes / 4).max((self.total_bytes / 5).min(4 << 30));
+        self.free_bytes < wanted_bytes.min(low)
+    }
+}
+
 /// One process's handle on the shared disk.
 ///
 /// - A request is **submitted when the method is called**. Dropping its future does not cancel it.
@@ -45,6 +65,12 @@ pub trait Disk {
     fn flush(&self) -> DiskFuture<()>;
     /// Frees the range, which then reads as zeros. It is durable when a write would be.
     fn discard(&self, offset: u64, length: u64) -> DiskFuture<()>;
+
+    /// `None` if the disk cannot run out, or cannot tell. Only a disk that can tell is taken to
+    /// gain anything from a discard.
+    fn headroom(&self) -> DiskFuture<Option<Headroom>> {
+        Box::pin(futures::future::ready(Ok(None)))
+    }
 
     /// Makes `key` this handle's own, durably. A handle has at most one key in its life. While any
     /// key is registered, a handle without one can read but not write.

@@ -11,7 +11,10 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use crate::interface::check_range;
-use crate::{Disk, DiskError, DiskFuture, Key};
+use crate::{Disk, DiskError, DiskFuture, Headroom, Key};
+
+/// As at the store, the last of the reserve is kept for short writes.
+const ALWAYS_FITTING_BYTES: usize = 128 << 10;
 
 /// The platter that handles share. Clones refer to the same one.
 #[derive(Clone)]
@@ -23,6 +26,8 @@ pub struct MemoryMedium {
 #[derive(Clone, Default)]
 struct State {
     size_bytes: u64,
+    /// If set, only so many bytes can be stored, and the disk then has a reserve of so many more.
+    capacity: Option<(u64, u64)>,
     /// By offset. An absent sector is zeros.
     durable: BTreeMap<u64, Bytes>,
     /// For each sector, the versions that a power cut may lose, oldest first.
@@ -75,6 +80,21 @@ impl MemoryMedium {
         self.state.borrow_mut().lose(seed, |version| version.key == Some(key));
     }
 
+    /// The bytes that have been written and not discarded.
+    pub fn stored_bytes(&self) -> u64 {
+        self.state.borrow().stored_sectors() * self.sector_bytes as u64
+    }
+
+    /// Leaves `free_bytes` of headroom. Past `reserve_bytes` more, long writes of new sectors fail.
+    pub fn run_short(&self, free_bytes: u64, reserve_bytes: u64) {
+        let capacity = self.stored_bytes() + free_bytes;
+        self.state.borrow_mut().capacity = Some((capacity, reserve_bytes));
+    }
+
+    pub fn end_shortage(&self) {
+        self.state.borrow_mut().capacity = None;
+    }
+
     /// Changes whole sectors behind every client's back, as a faulty disk would.
     pub fn decay(&self, offset: u64, data: &[u8]) {
         let mut state = self.state.borrow_mut();
@@ -93,6 +113,15 @@ impl MemoryMedium {
 }
 
 impl State {
+    fn has(&self, offset: u64) -> bool {
+        self.durable.contains_key(&offset) || self.volatile.contains_key(&offset)
+    }
+
+    fn stored_sectors(&self) -> u64 {
+        let new = self.volatile.keys().filter(|offset| !self.durable.contains_key(offset));
+        (self.durable.len() + new.count()) as u64
+    }
+
     fn lose(&mut self, seed: u64, at_risk: impl Fn(&Version) -> bool) {
         let mut random = StdRng::seed_from_u64(seed);
         // A fair coin per sector would almost never keep or lose the whole of a long write.
@@ -159,6 +188,15 @@ impl MemoryDisk {
     fn put(&self, offset: u64, data: &Bytes, forced: bool) -> DiskFuture<()> {
         self.perform(|state| {
             self.check_change(state, offset, data.len() as u64)?;
+            if let Some((capacity, reserve)) = state.capacity
+                && data.len() > ALWAYS_FITTING_BYTES
+                && state.stored_sectors() * self.sector_bytes() as u64 >= capacity + reserve
+                && !(offset..offset + data.len() as u64)
+                    .step_by(self.sector_bytes())
+                    .all(|at| state.has(at))
+            {
+                return Err(DiskError::NoSpace);
+            }
             for start in (0..data.len()).step_by(self.sector_bytes()) {
                 let offset = offset + start as u64;
                 let sector = data.slice(start..start + self.sector_bytes());
@@ -229,6 +267,16 @@ impl Disk for MemoryDisk {
                 versions.push(self.version(None));
             }
             Ok(())
+        })
+    }
+
+    fn headroom(&self) -> DiskFuture<Option<Headroom>> {
+        self.perform(|state| {
+            let total_bytes = state.size_bytes;
+            let stored_bytes = state.stored_sectors() * self.sector_bytes() as u64;
+            let free = |(capacity, _): (u64, u64)| capacity.saturating_sub(stored_bytes);
+            let free_bytes = state.capacity.map_or(total_bytes, free);
+            Ok(Some(Headroom { free_bytes, stored_bytes, total_bytes }))
         })
     }
 

@@ -78,6 +78,8 @@ pub mod command {
     pub const PING: u16 = 0x4704;
     /// Carries the new size in the offset field.
     pub const GROW: u16 = 0x4705;
+    /// Answered with the bytes that are free, those stored, and the total.
+    pub const HEADROOM: u16 = 0x4706;
 }
 
 pub mod command_flag {

@@ -23,7 +23,7 @@ use crate::interface::{
 use crate::locking::{Demotions, lock_of, patient};
 use crate::node::Node;
 use crate::space::Space;
-use crate::storage::{Committer, Owner, Storage};
+use crate::storage::{Committer, Owner, PatientDisk, Storage};
 
 /// How long a change can wait for a commit that nobody asks for.
 const COMMIT_INTERVAL: Duration = Duration::from_secs(2);
@@ -105,6 +105,7 @@ impl Filesystem {
         node.tasks.spawn(commit_now_and_then(Rc::clone(&node)));
         node.tasks.spawn(end_when_fenced(Rc::clone(&node)));
         let housekeeping = Tasks::default();
+        housekeeping.spawn(Rc::clone(&node).keep_backing());
         housekeeping.spawn(Rc::clone(&node).keep_spare_group());
         housekeeping.spawn(Rc::clone(&node).keep_spares());
         housekeeping.spawn(Rc::clone(&node).settle_what_the_reaper_finds());
@@ -155,7 +156,8 @@ impl Filesystem {
 }
 
 async fn write_commits(node: Rc<Node>, ring: Ring) {
-    let error = Committer::new(&node.storage, ring).run().await;
+    let disk = PatientDisk::new(Rc::clone(&node.member));
+    let error = Committer::new(&node.storage, &disk, ring).run().await;
     node.member.give_up(&format!("cannot write the journal: {error}"));
     node.end();
 }

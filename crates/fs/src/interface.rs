@@ -181,7 +181,7 @@ pub enum Error {
     NoSuchAttribute,
     #[error("the offset is past the last data")]
     PastTheEnd,
-    #[error("the volume is full; delete files")]
+    #[error("the volume or the storage behind it is full; delete files")]
     NoSpace,
     #[error("another node has deleted the inode")]
     Stale,

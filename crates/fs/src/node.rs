@@ -177,6 +177,11 @@ impl Node {
                     let _searching = self.member.begin_long_job();
                     group = Box::pin(self.find_room(room, search, &mut scraps)).await?;
                 }
+                Want::Backing(bytes, search) => {
+                    drop(group.take());
+                    let _searching = self.member.begin_long_job();
+                    Box::pin(self.find_backing(bytes, search)).await?;
+                }
                 Want::RoomToSplit { inode, page, search } => {
                     drop(group.take());
                     let _working = self.member.begin_long_job();

@@ -57,6 +57,7 @@ impl From<DiskError> for Error {
     fn from(error: DiskError) -> Self {
         match error {
             DiskError::Fenced => Self::Fenced,
+            DiskError::NoSpace => Self::NoSpace,
             other => Self::Unavailable(other.to_string()),
         }
     }

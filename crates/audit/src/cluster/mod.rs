@@ -17,8 +17,9 @@ use anyhow::{Context, Result, bail};
 pub use cgroup::MemoryLimit;
 pub use delay::Delay;
 pub use firewall::Cut;
-use nix::mount::{MntFlags, umount2};
+use nix::mount::{MntFlags, MsFlags, mount, umount2};
 use nix::sys::signal::Signal;
+use nix::sys::statvfs::statvfs;
 pub use process::Process;
 
 use crate::record::Node;
@@ -223,6 +224,25 @@ impl Cluster {
         self.folder.join(process.to_string())
     }
 
+    /// Call before the cluster is first started.
+    pub fn give_store_a_file_system(&self) -> Result<()> {
+        fs::create_dir_all(self.disk(Process::Store))?;
+        self.mount_store(MsFlags::empty(), "size=25%,mode=700")
+    }
+
+    /// With `None`, it has plenty again.
+    pub fn leave_store_room(&self, bytes: Option<u64>) -> Result<()> {
+        let host = statvfs(&self.disk(Process::Store))?;
+        let used = (host.blocks() - host.blocks_free()) * host.fragment_size();
+        let size = bytes.map_or("25%".into(), |bytes| (used + bytes).to_string());
+        self.mount_store(MsFlags::MS_REMOUNT, &format!("size={size}"))
+    }
+
+    fn mount_store(&self, flags: MsFlags, options: &str) -> Result<()> {
+        mount(Some("store"), &self.disk(Process::Store), Some("tmpfs"), flags, Some(options))
+            .context("cannot give the store a file system of its own")
+    }
+
     pub fn mounts(&self) -> PathBuf {
         self.folder.join("mnt")
     }
@@ -240,5 +260,6 @@ impl Drop for Cluster {
         process::signal(&pids, Signal::SIGKILL);
         (0..self.nodes).for_each(|node| self.force_unmount(node));
         let _ = wait_until(5 * SECOND, || !pids.iter().any(|&pid| process::is_alive(pid)));
+        let _mostly_not_mounted = umount2(&self.disk(Process::Store), MntFlags::MNT_DETACH);
     }
 }

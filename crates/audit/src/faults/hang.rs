@@ -25,10 +25,7 @@ impl Injection<'_> {
         // Another fault may have killed it.
         let Some(pid) = self.stage.cluster.pid(daemon) else { return Ok(()) };
         self.note(format!("stop {daemon}'s recalls for {:.1} s", seconds(length)));
-        // The threads go on when the thread that traces them ends.
-        let stopped = thread::scope(|scope| {
-            scope.spawn(|| stop_threads(pid, length)).join().expect("tracing does not panic")
-        })?;
+        let stopped = stop_threads_named(THREAD_NAME, pid, length)?;
         self.note(format!("thaw {stopped} threads"));
         if stopped == 0 && self.stage.cluster.pid(daemon) == Some(pid) {
             self.stage.events.trouble(format!("no {THREAD_NAME} of {daemon} could be stopped"));
@@ -37,12 +34,20 @@ impl Injection<'_> {
     }
 }
 
-/// Keeps looking, because the daemon may start more. Says how many there were.
-fn stop_threads(pid: u32, length: Nanos) -> Result<usize> {
+/// Says how many there were.
+pub fn stop_threads_named(name: &str, pid: u32, length: Nanos) -> Result<usize> {
+    // The threads go on when the thread that traces them ends.
+    thread::scope(|scope| {
+        scope.spawn(|| stop_threads(name, pid, length)).join().expect("tracing does not panic")
+    })
+}
+
+/// Keeps looking, because the daemon may start more.
+fn stop_threads(wanted: &str, pid: u32, length: Nanos) -> Result<usize> {
     let mut stopped = BTreeSet::new();
     wait_until(length, || {
         for task in files_in(format!("/proc/{pid}/task").as_ref()) {
-            if fs::read_to_string(task.join("comm")).is_ok_and(|name| name.trim() == THREAD_NAME)
+            if fs::read_to_string(task.join("comm")).is_ok_and(|name| name.trim() == wanted)
                 && let Some(id) = task.file_name().and_then(|name| name.to_str()?.parse().ok())
                 && !stopped.contains(&id)
                 && ptrace::seize(Pid::from_raw(id), ptrace::Options::empty()).is_ok()

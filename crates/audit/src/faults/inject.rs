@@ -15,6 +15,7 @@ use rand::{Rng, SeedableRng};
 
 use super::hostile::Style;
 use super::links::Flaw;
+use super::store::{CHECKPOINT_THREAD, LOG_THREAD};
 use super::{Draw, Kind, Stage};
 use crate::cluster::process::{self, names};
 use crate::cluster::{Cut, MASTERS, Process};
@@ -168,6 +169,20 @@ impl<'a> Injection<'a> {
             }
             SendGarbage => self.send_garbage(),
             SquatOnStore => self.squat_on_store(),
+            BlinkFlushes => {
+                let length = self.length(SHORT_OF_A_FENCE);
+                self.stall_store(LOG_THREAD, length)
+            }
+            StallFlushes | StallCheckpoints => {
+                let is_log = self.draw.kind == StallFlushes;
+                let length = self.length(PAST_THE_LEASE);
+                let thread = if is_log { LOG_THREAD } else { CHECKPOINT_THREAD };
+                self.outage(NobodyElseFenced).stall_store(thread, length)
+            }
+            FillStore => self.reach(NobodyElseFenced).fill_store(number, Self::stay_full),
+            KillOnFullStore => {
+                self.reach(NobodyElseFenced).fill_store(number, Self::crash_while_full)
+            }
         }
     }
 

@@ -7,6 +7,7 @@ mod hang;
 pub mod hostile;
 mod inject;
 mod links;
+mod store;
 mod upkeep;
 
 use std::thread;
@@ -101,11 +102,22 @@ pub enum Kind {
     HostileFlood,
     HostileStall,
     HostileOddities,
+    BlinkFlushes,
+    StallFlushes,
+    StallCheckpoints,
+    FillStore,
+    KillOnFullStore,
 }
 
 impl Kind {
     pub fn name(self) -> String {
         self.to_possible_value().map(|value| value.get_name().to_owned()).unwrap_or_default()
+    }
+
+    /// These need the store on a file system of its own from the start, which is in memory. That
+    /// would make its flushes instant for all the other kinds, so they are not drawn together.
+    pub fn fills_store(self) -> bool {
+        matches!(self, Self::FillStore | Self::KillOnFullStore)
     }
 
     /// The others need the processes that they work on to stay as they left them.
@@ -130,6 +142,8 @@ impl Kind {
                 | HostileFlood
                 | HostileStall
                 | HostileOddities
+                | FillStore
+                | KillOnFullStore
         )
     }
 }

@@ -23,7 +23,7 @@ use self::session::Session;
 use crate::extents::{Content, split};
 use crate::interface::check_range;
 use crate::nbd::{SECTOR_BYTES, Witness};
-use crate::{Disk, DiskError, DiskFuture, Key};
+use crate::{Disk, DiskError, DiskFuture, Headroom, Key};
 
 /// Longer transfers are cut up, so that small requests can pass between the pieces.
 const TRANSFER_LIMIT_BYTES: u64 = 1 << 20;
@@ -148,6 +148,14 @@ impl Disk for StoreDisk {
 
     fn discard(&self, offset: u64, length: u64) -> DiskFuture<()> {
         self.change(offset, Content::Zeros(length), false)
+    }
+
+    fn headroom(&self) -> DiskFuture<Option<Headroom>> {
+        let decode = |mut answer: Bytes| {
+            let mut next = || answer.try_get_u64().ok();
+            Some(Headroom { free_bytes: next()?, stored_bytes: next()?, total_bytes: next()? })
+        };
+        Box::pin(self.session.submit(Operation::Headroom).map_ok(decode))
     }
 
     fn register(&self, key: Key) -> DiskFuture<()> {

@@ -38,6 +38,7 @@ pub enum Operation {
     Register(Key),
     Preempt(Key),
     ListKeys,
+    Headroom,
     Grow { size_bytes: u64 },
 }
 
@@ -50,6 +51,7 @@ impl Operation {
             | Self::Register(_)
             | Self::Preempt(_)
             | Self::ListKeys
+            | Self::Headroom
             | Self::Grow { .. } => 0..0,
         }
     }
@@ -251,6 +253,7 @@ impl<Caller> Requests<Caller> {
             | Operation::Register(_)
             | Operation::Preempt(_)
             | Operation::ListKeys
+            | Operation::Headroom
             | Operation::Grow { .. } => {}
         }
         if self.kept.is_empty() {

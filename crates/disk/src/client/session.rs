@@ -256,6 +256,7 @@ fn send(outbox: &Outbox, cookie: u64, operation: Operation) {
         Operation::Register(key) => (command::REGISTER, key.0, 0),
         Operation::Preempt(key) => (command::PREEMPT, key.0, 0),
         Operation::ListKeys => (command::LIST_KEYS, 0, 0),
+        Operation::Headroom => (command::HEADROOM, 0, 0),
         Operation::Grow { size_bytes } => (command::GROW, *size_bytes, 0),
     };
     let forced = matches!(operation, Operation::Change { forced: true, .. });

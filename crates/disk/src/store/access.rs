@@ -11,6 +11,7 @@ use tokio::sync::{Notify, RwLock, RwLockReadGuard};
 
 use super::error::StoreError;
 use super::host::{self, blocking};
+use super::reserve::{Need, Reserve};
 use crate::Key;
 use crate::nbd::{self, Attach, Refusal};
 
@@ -55,6 +56,7 @@ impl Gate {
 
 pub struct Access {
     path: PathBuf,
+    spare_room: Arc<Reserve>,
     /// Held through each change of rights, so that of two nodes that preempt each other one loses.
     reservations: tokio::sync::Mutex<Reservations>,
     reserved: AtomicBool,
@@ -68,11 +70,12 @@ impl Access {
         host::save(&directory.join(RESERVATIONS_FILE), &Reservations::default())
     }
 
-    pub fn open(directory: &Path) -> Result<Self, StoreError> {
+    pub fn open(directory: &Path, spare_room: Arc<Reserve>) -> Result<Self, StoreError> {
         let path = directory.join(RESERVATIONS_FILE);
         let reservations: Reservations = host::load(&path)?;
         Ok(Self {
             path,
+            spare_room,
             reserved: AtomicBool::new(!reservations.registered.is_empty()),
             reservations: reservations.into(),
             gates: Mutex::default(),
@@ -175,7 +178,9 @@ impl Access {
     ) -> Result<(), u32> {
         let (mut next, path) = (reservations.clone(), self.path.clone());
         change(&mut next);
-        let saved = blocking(move || host::save(&path, &next).map(|()| next)).await;
+        let room = Arc::clone(&self.spare_room);
+        let save = move || room.cover(Need::Vital, || host::save(&path, &next)).map(|()| next);
+        let saved = blocking(save).await;
         *reservations = saved.map_err(|error| {
             tracing::error!(%error, "cannot record a reservation");
             nbd::error::IO

@@ -254,6 +254,11 @@ impl Connection {
                 return Ok(keys.iter().flat_map(|key| key.0.to_be_bytes()).collect());
             }
             command::GROW => export.grow(gate, offset).await?,
+            command::HEADROOM => {
+                let fields = export.volume.headroom().into_iter();
+                let fields = fields.flat_map(|it| [it.free_bytes, it.stored_bytes, it.total_bytes]);
+                return Ok(fields.flat_map(u64::to_be_bytes).collect());
+            }
             command::PING => {}
             _ => return Err(nbd::error::INVALID),
         }

@@ -14,6 +14,7 @@ use rustix::time::{ClockId, clock_gettime};
 
 use super::access::{Access, Gate};
 use super::error::{AtPath, StoreError};
+use super::reserve::MayBeLackOfSpace;
 use super::traffic::Meters;
 use super::volatile::VolatileCache;
 use super::volume::{Lane, Route, Volume};
@@ -53,7 +54,7 @@ impl Export {
             |path: PathBuf| OpenOptions::new().create(true).append(true).open(&path).at(&path);
         Ok(Self {
             transport: settings.transport,
-            access: Access::open(directory)?,
+            access: Access::open(directory, Arc::clone(volume.reserve()))?,
             meters: Meters::default(),
             volatile: settings
                 .lose_unflushed_writes
@@ -218,8 +219,5 @@ fn prepare(directory: &Path, create_bytes: Option<u64>) -> Result<File, StoreErr
 
 fn error_code(error: io::Error) -> u32 {
     tracing::error!(%error, "a request failed on the store's own disk");
-    match error.kind() {
-        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => nbd::error::NO_SPACE,
-        _ => nbd::error::IO,
-    }
+    if error.is_lack_of_space() { nbd::error::NO_SPACE } else { nbd::error::IO }
 }

@@ -13,6 +13,7 @@ mod export;
 mod host;
 mod loops;
 mod negotiation;
+mod reserve;
 mod traffic;
 mod volatile;
 mod volume;

@@ -52,6 +52,10 @@ impl VolatileCache {
 
     /// Returns the position to commit if the change is forced.
     pub async fn change(&self, extent: Extent, forced: bool) -> io::Result<u64> {
+        // A full host must refuse the write, and not some later flush or fencing.
+        if !forced && let Content::Data(data) = &extent.content {
+            self.volume.make_room(extent.offset, data.len()).await?;
+        }
         let mut state = self.state.write().await;
         // Another connection's flush must still find what this one overwrites.
         let foreign = state.held.within(extent.range()).filter(|held| held.tag != extent.tag);

@@ -160,7 +160,8 @@ fn a_petabyte_is_sparse_and_discards_give_space_back() {
         let rig = Rig::with(PETABYTE, |settings| settings.lose_unflushed_writes = false);
         let data_bytes = || {
             let files = fs::read_dir(&rig.settings.directory).unwrap().map(Result::unwrap);
-            let stripes = files.filter(|file| file.file_name() != "log");
+            let stripes =
+                files.filter(|file| file.file_name() != "log" && file.file_name() != "reserve");
             stripes.map(|file| file.metadata().unwrap().blocks() * 512).sum::<u64>()
         };
         let disk = rig.open().await;

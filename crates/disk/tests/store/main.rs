@@ -2,6 +2,7 @@
 
 mod durability;
 mod fencing;
+mod full;
 mod fuzz;
 mod growing;
 mod moving;

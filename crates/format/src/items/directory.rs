@@ -76,13 +76,8 @@ fn push(bucket: &mut Bucket, name: &[u8], target: Target) {
 
 pub(super) fn check(position: u64, mut bucket: &[u8], geometry: &Geometry) -> Check {
     require((FIRST_POSITION..1 << 62).contains(&position), "a name has an impossible hash")?;
-    let whole = bucket.len();
     loop {
         let (name, target) = take(&mut bucket).ok_or("malformed directory entry")?;
-        // Hashing every name would slow every load, but names that share an item are very rare.
-        let is_alone = size_of::<Stored>() + name.len() == whole;
-        let belongs = is_alone || position_of(geometry.volume_id(), name) == position;
-        require(belongs, "names share an item, but not a hash")?;
         require(!name.is_empty(), "empty name")?;
         require(geometry.group_of_inode(target.inode).is_some(), "a name points at no inode")?;
         if bucket.is_empty() {

@@ -53,7 +53,9 @@ fn allocate_pages(
             Some(extent) => extent,
             None => {
                 let hole = next..existing.peek().map_or(pages.end, |extent| extent.logical);
-                fill_hole(change, inode, hole, false)?
+                let filled = fill_hole(change, inode, hole, false)?;
+                change.claim_backing(u64::from(filled.length) * PAGE_BYTES)?;
+                filled
             }
         };
         next = extent.logical_end();

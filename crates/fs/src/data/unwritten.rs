@@ -11,7 +11,7 @@ use glockworks_cluster::Holder;
 use glockworks_format::extents::{self, Extent};
 
 use super::PAGE;
-use crate::interface::{Error, InodeId};
+use crate::interface::{Error, InodeId, PAGE_BYTES};
 use crate::node::Node;
 use crate::setback::{Attempt, Setback};
 use crate::space::{Room, Search};
@@ -24,6 +24,7 @@ static ZEROS: [u8; PAGE] = [0; PAGE];
 /// For a `piece` of an unwritten extent that this transaction writes.
 pub(super) fn mark_written(change: &mut Transaction, inode: InodeId, piece: Extent) -> Step<()> {
     let (tree, page) = (change.tree(inode), piece.logical);
+    change.claim_backing(u64::from(piece.length) * PAGE_BYTES)?;
     extents::mark_written(change, tree, page..piece.logical_end()).map_err(|stop| match stop {
         Stop::Wants(Want::Room(Room::Blocks, search)) => {
             Stop::Wants(Want::RoomToSplit { inode, page, search })
@@ -40,6 +41,7 @@ fn zero_some(change: &mut Transaction, inode: InodeId, extent: Extent, first: u6
         return Ok(true);
     }
     for block in first..end.min(first + BLOCKS_PER_TRANSACTION) {
+        change.claim_backing(PAGE_BYTES)?;
         change.write_data(inode, block, Bytes::from_static(&ZEROS), false);
     }
     let is_last = end - first <= BLOCKS_PER_TRANSACTION;

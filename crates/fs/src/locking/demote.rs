@@ -80,7 +80,11 @@ impl Node {
             Kind::Slot => {
                 let slot = u32::try_from(lock.object).ok()?;
                 let owner = Owner::Inode(InodeId(self.geometry.slot_inode(slot)));
-                async move { self.hand_over(owner).await }.boxed_local()
+                async move {
+                    self.wait_out_discards().await;
+                    self.hand_over(owner).await
+                }
+                .boxed_local()
             }
             Kind::Open | Kind::GroupMap | Kind::Rename => return None,
         })

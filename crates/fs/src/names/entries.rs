@@ -42,6 +42,12 @@ pub(crate) fn list(
         })
         .collect();
     let found = directory::list(reading, reading.tree(parent), position, limit - listed.len())?;
+    // Only names that share a hash make a listing longer, and that is far more likely damage.
+    for entry in found.iter().filter(|_| listed.len() + found.len() > limit) {
+        if find(reading, parent, &entry.name)?.is_none() {
+            return Err(reading.tree(parent).root().damage("has a name under another hash").into());
+        }
+    }
     listed.extend(found.into_iter().map(|entry| {
         let Child { inode, file_type } = child_of(entry.target);
         Listed {

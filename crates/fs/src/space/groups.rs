@@ -19,7 +19,7 @@ use crate::storage::View;
 
 const GROUPS_KEPT: usize = 12;
 /// For this long, a search starts again whenever the reaper has freed something or is about to.
-const PERSISTENCE: Duration = Duration::from_secs(2);
+pub(super) const PERSISTENCE: Duration = Duration::from_secs(2);
 
 fn group_lock(group: u32) -> LockId {
     LockId::new(Kind::Group, group.into(), 0)
@@ -60,12 +60,7 @@ impl Node {
         scraps: &mut usize,
     ) -> Attempt<Option<Holder>> {
         let Space { searching, shortage, reaper, .. } = &self.space;
-        let is_hopeless = match search {
-            Search::Always => false,
-            Search::UnlessJustFailed => shortage.has_just_failed(reaper.has_litter()),
-            Search::Never => true,
-        };
-        if is_hopeless && room == Room::Blocks {
+        if room == Room::Blocks && self.space.is_hopeless(search) {
             return Err(Error::NoSpace.into());
         }
         let at_hand = || {

@@ -5,6 +5,7 @@
 //! [`reaper`] takes that to whichever groups it came from. So no call waits for another node's
 //! group, and no block is used again before its release is durable.
 
+mod backing;
 mod groups;
 mod inode_pool;
 mod reaper;
@@ -17,6 +18,7 @@ use std::collections::BTreeSet;
 
 use glockworks_format::{BlockKind, Blocks, BlocksMut, Geometry, GroupHeader, Place, Run};
 
+use self::backing::Backing;
 use self::inode_pool::InodePool;
 use self::reaper::Reaper;
 pub(crate) use self::shortage::Search;
@@ -70,6 +72,7 @@ pub(crate) struct Space {
     running_low: Cell<bool>,
     ran_low: Signal,
     pool: InodePool,
+    pub(crate) backing: Backing,
     pub(crate) spares: Spares,
     reaper: Reaper,
     others_usage: OthersUsage,
@@ -90,6 +93,7 @@ impl Space {
             running_low: Cell::new(true),
             ran_low: Signal::default(),
             pool: InodePool::new(),
+            backing: Backing::default(),
             spares: Spares::default(),
             reaper: Reaper::default(),
             others_usage: OthersUsage::default(),
@@ -98,6 +102,15 @@ impl Space {
 
     pub(crate) fn slot_inode(&self) -> InodeId {
         self.slot_inode
+    }
+
+    /// Whether a search for room should not even be begun.
+    fn is_hopeless(&self, search: Search) -> bool {
+        match search {
+            Search::Always => false,
+            Search::UnlessJustFailed => self.shortage.has_just_failed(self.reaper.has_litter()),
+            Search::Never => true,
+        }
     }
 
     fn is_damaged(&self, group: u32) -> bool {
@@ -198,5 +211,6 @@ pub(crate) fn claim_inode(transaction: &mut Transaction, inode: InodeId) -> Step
     }
     header.mark_inode(inode.0)?;
     count_usage(transaction, group, 0, 1)?;
+    transaction.claim_backing(transaction.geometry.sector_bytes() as u64)?;
     Ok(true)
 }

@@ -42,6 +42,10 @@ impl DataBuffer {
         self.gathered.len() * BLOCK
     }
 
+    pub(super) fn unwritten_bytes(&self) -> usize {
+        (self.gathered.len() + self.sealed.len()) * BLOCK
+    }
+
     pub(super) fn get(&self, inode: InodeId, block: u64) -> Option<&Bytes> {
         self.gathered.get(&block).or_else(|| self.sealed.get(&block)).or_else(|| {
             match self.edge(inode, block)? {

@@ -20,7 +20,7 @@ use glockworks_disk::DiskError;
 use glockworks_format::journal::{Mark, RecordBuilder, Ring, Write};
 use glockworks_format::{BLOCK_BYTES, Run};
 
-use super::{BLOCK, Owner, Settling, Storage};
+use super::{BLOCK, Owner, PatientDisk, Settling, Storage};
 
 /// Up to this many writes are each forced, which saves the round trip of a flush.
 const FORCED_WRITES_MAX: usize = 16;
@@ -65,6 +65,7 @@ impl Demand {
 
 pub(crate) struct Committer<'a> {
     storage: &'a Storage,
+    disk: &'a PatientDisk,
     ring: Ring,
     /// Where the record of each commit after the tail starts.
     starts: VecDeque<(u64, Mark)>,
@@ -73,8 +74,8 @@ pub(crate) struct Committer<'a> {
 }
 
 impl<'a> Committer<'a> {
-    pub(crate) fn new(storage: &'a Storage, ring: Ring) -> Self {
-        Self { storage, ring, starts: VecDeque::new(), copied: Vec::new() }
+    pub(crate) fn new(storage: &'a Storage, disk: &'a PatientDisk, ring: Ring) -> Self {
+        Self { storage, disk, ring, starts: VecDeque::new(), copied: Vec::new() }
     }
 
     /// Returns only if the disk fails, after which this node must never let a lock go.
@@ -110,7 +111,7 @@ impl<'a> Committer<'a> {
         let roomy = self.ring.free_bytes() >= self.ring.record_bytes_max();
         let Some((commit, mark)) = self.worthwhile_tail() else { return self.commit().await };
         let Write { address, bytes } = self.ring.header(mark);
-        let written = self.storage.disk.write_forced(address, bytes);
+        let written = self.disk.write_forced(address, bytes);
         // A commit that runs out of room writes a header of its own, which must not race this one.
         if roomy {
             try_join(written, self.commit()).await?;
@@ -226,7 +227,7 @@ impl<'a> Committer<'a> {
         mut writes: Vec<(u64, Bytes)>,
         placing: BTreeSet<u64>,
     ) -> Result<(), DiskError> {
-        let Storage { disk, cache, .. } = self.storage;
+        let (disk, cache) = (self.disk, &self.storage.cache);
         writes.extend(self.placements(&placing));
         if writes.len() <= FORCED_WRITES_MAX {
             self.write_forced(writes.into_iter().map(|(address, bytes)| Write { address, bytes }))
@@ -246,7 +247,7 @@ impl<'a> Committer<'a> {
         runs: &[Run],
         placing: BTreeSet<u64>,
     ) -> Result<(), DiskError> {
-        let Storage { disk, cache, buffer, .. } = self.storage;
+        let (disk, Storage { cache, buffer, .. }) = (self.disk, self.storage);
         let place = |(address, bytes)| disk.write(address, bytes);
         let mut writes = Vec::from_iter(self.placements(&placing).map(place));
         for &run in runs {
@@ -264,7 +265,7 @@ impl<'a> Committer<'a> {
     }
 
     async fn write_forced(&self, writes: impl IntoIterator<Item = Write>) -> Result<(), DiskError> {
-        let submit = |Write { address, bytes }| self.storage.disk.write_forced(address, bytes);
+        let submit = |Write { address, bytes }| self.disk.write_forced(address, bytes);
         try_join_all(writes.into_iter().map(submit)).await.map(drop)
     }
 

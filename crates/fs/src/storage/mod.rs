@@ -9,6 +9,7 @@ mod buffer;
 mod cache;
 mod commit;
 mod effort;
+mod patient;
 mod stretch;
 mod transaction;
 
@@ -29,10 +30,11 @@ use self::buffer::DataBuffer;
 use self::cache::Cache;
 pub(crate) use self::commit::Committer;
 use self::commit::Demand;
+pub(crate) use self::patient::PatientDisk;
 pub(crate) use self::transaction::{Step, Stop, Transaction, Want};
 use crate::Settings;
 use crate::interface::{Error, InodeId, Result};
-use crate::signal::Signal;
+use crate::signal::{Queue, Signal};
 
 const BLOCK: usize = BLOCK_BYTES as usize;
 
@@ -89,6 +91,7 @@ pub(crate) struct Storage {
     progress: Signal,
     stopped: Cell<bool>,
     quickest_load: Cell<Option<Duration>>,
+    data_reads: Queue,
 }
 
 impl Storage {
@@ -108,6 +111,7 @@ impl Storage {
             progress: Signal::default(),
             stopped: Cell::new(false),
             quickest_load: Cell::default(),
+            data_reads: Queue::default(),
         }
     }
 
@@ -157,7 +161,11 @@ impl Storage {
         let (mut cache, mut buffer) = (self.cache.borrow_mut(), self.buffer.borrow_mut());
         let mut transaction = Transaction::new(&self.geometry, view, &cache, &buffer, space);
         let output = body(&mut transaction)?;
-        transaction.finish()?.apply(&mut cache, &mut buffer);
+        let changes = transaction.finish()?;
+        if changes.backing_bytes > 0 {
+            space.backing.spend(changes.backing_bytes);
+        }
+        changes.apply(&mut cache, &mut buffer);
         // Start on a stream's data early, so that the disk works while the writer goes on.
         if buffer.gathered_bytes() > self.commit_data_bytes / 4 {
             self.ask(|demand| demand.commit(cache.gathering()));
@@ -206,6 +214,11 @@ impl Storage {
             self.ask(|demand| demand.commit(number));
         }
         self.wait(|| self.cache.borrow().durable() >= number).await
+    }
+
+    /// File data that has been accepted, and that the disk may not have yet.
+    pub(crate) fn unwritten_bytes(&self) -> u64 {
+        self.buffer.borrow().unwritten_bytes() as u64
     }
 
     pub(crate) fn is_settled(&self, owner: Owner, settling: Settling) -> bool {
@@ -349,13 +362,20 @@ impl Storage {
         self.buffer.borrow().within(run).is_empty()
     }
 
+    /// Waits for the reads of file data that have begun. The disk may do a later change first.
+    pub(crate) async fn wait_out_reads(&self) {
+        self.data_reads.until_all_so_far_have_left().await;
+    }
+
     /// Reads file data as it stands when called, whether or not it has reached the disk.
     pub(crate) fn read_data(&self, run: Run) -> impl Future<Output = Result<Bytes>> + use<> {
         let newer = self.buffer.borrow().within(run);
         let length = run.length as usize * BLOCK;
         let read = (newer.len() < run.length as usize)
             .then(|| self.disk.read(run.start * BLOCK_BYTES, length));
+        let ticket = self.data_reads.join();
         async move {
+            let _reading = ticket;
             let mut data = match read {
                 Some(read) if newer.is_empty() => return Ok(read.await?),
                 Some(read) => BytesMut::from(read.await?),

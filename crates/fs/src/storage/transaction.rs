@@ -31,6 +31,8 @@ pub(crate) enum Want {
     Group(u32),
     /// The lock of any group that has such room.
     Room(Room, Search),
+    /// That the storage behind the disk have room for so many new bytes.
+    Backing(u64, Search),
     /// Room for a tree node, only to split the unwritten extent that has this page.
     RoomToSplit {
         inode: InodeId,
@@ -71,6 +73,7 @@ pub(super) struct Changes {
     freed_nodes: Vec<u64>,
     data: Vec<DataWrite>,
     lost_data: Option<InodeId>,
+    pub(super) backing_bytes: u64,
 }
 
 pub(crate) struct Transaction<'a> {
@@ -126,6 +129,18 @@ impl<'a> Transaction<'a> {
         let bytes = vec![0; self.geometry.length_of(place.kind)];
         self.changes.copies.push(PrivateCopy { place, bytes, new: true });
         Ok(&mut self.changes.copies.last_mut().expect("it was just pushed").bytes)
+    }
+
+    /// Call for bytes that go where the disk holds nothing yet, unless they serve a deletion.
+    pub(crate) fn claim_backing(&mut self, bytes: u64) -> Step<()> {
+        if self.may_use_reserve {
+            return Ok(());
+        }
+        self.changes.backing_bytes += bytes;
+        match self.space.backing.allows(self.changes.backing_bytes) {
+            true => Ok(()),
+            false => Err(Stop::Wants(Want::Backing(self.changes.backing_bytes, self.search))),
+        }
     }
 
     /// The contents of a data block that a write will cover only part of.
@@ -213,6 +228,9 @@ impl BlocksMut for Transaction<'_> {
         // A slot's tree grows only on the way to freeing something.
         let urgent = self.may_use_reserve || self.geometry.group_of_inode(owner).is_none();
         let room = if urgent { Room::Reserve } else { Room::Blocks };
+        if !urgent {
+            self.claim_backing(BLOCK_BYTES)?;
+        }
         let address = crate::space::allocate(self, room, None, 1)?.start * BLOCK_BYTES;
         let place = Place { address, kind: BlockKind::TreeNode, owner };
         self.create_block(place)?;

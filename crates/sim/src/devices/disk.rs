@@ -13,7 +13,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::try_join;
-use glockworks_disk::{Disk, DiskError, DiskFuture, Key, MemoryDisk, MemoryMedium};
+use glockworks_disk::{Disk, DiskError, DiskFuture, Headroom, Key, MemoryDisk, MemoryMedium};
 use glockworks_net::{FULL_SIZE_BYTES, Reading};
 use rustc_hash::{FxBuildHasher, FxHashSet};
 
@@ -33,6 +33,8 @@ pub struct SharedDisk {
     links: Rc<Links>,
     longest_service: Duration,
     stalls: Cell<u32>,
+    /// For each stall of flushes, the longest forced write that still gets through.
+    flush_stalls: RefCell<Vec<usize>>,
     reads: Cell<u64>,
     /// With the number of writes still to let by.
     tripwire: RefCell<Option<(u64, Tripwire)>>,
@@ -42,8 +44,17 @@ pub struct SharedDisk {
 
 impl SharedDisk {
     pub fn new(medium: MemoryMedium, links: Rc<Links>, longest_service: Duration) -> Rc<Self> {
-        let (stalls, reads, tripwire, fenced) = Default::default();
-        Rc::new(Self { medium, links, longest_service, stalls, reads, tripwire, fenced })
+        let (stalls, flush_stalls, reads, tripwire, fenced) = Default::default();
+        Rc::new(Self {
+            medium,
+            links,
+            longest_service,
+            stalls,
+            flush_stalls,
+            reads,
+            tripwire,
+            fenced,
+        })
     }
 
     pub fn medium(&self) -> &MemoryMedium {
@@ -72,6 +83,16 @@ impl SharedDisk {
 
     pub fn resume(&self) {
         self.stalls.set(self.stalls.get() - 1);
+    }
+
+    /// Until `end`, nothing becomes durable but forced writes of up to `spared_bytes`. Reads and
+    /// other writes are answered as usual.
+    pub async fn stall_flushes(&self, spared_bytes: usize, end: impl Future) {
+        self.flush_stalls.borrow_mut().push(spared_bytes);
+        end.await;
+        let mut stalls = self.flush_stalls.borrow_mut();
+        let index = stalls.iter().position(|&it| it == spared_bytes).expect("it was pushed");
+        stalls.remove(index);
     }
 
     /// Calls `tripwire` as soon as `writes` more writes have landed, before they are answered.
@@ -133,13 +154,14 @@ impl Client {
         self: &Rc<Self>,
         perform: impl FnOnce(&Self) -> DiskFuture<T> + 'static,
     ) -> DiskFuture<T> {
-        self.transfer(0, 0, perform)
+        self.transfer(0, 0, 0, perform)
     }
 
     fn transfer<T: 'static>(
         self: &Rc<Self>,
         request_bytes: usize,
         answer_bytes: usize,
+        synced_bytes: usize,
         perform: impl FnOnce(&Self) -> DiskFuture<T> + 'static,
     ) -> DiskFuture<T> {
         let world = world();
@@ -172,23 +194,37 @@ impl Client {
         let client = Rc::clone(self);
         self.carry((self.address, Host::Disk.address()), request_bytes, move || {
             let service = crate::world::world().dice.delay(client.disk.longest_service);
-            client.serve_after(service, serve);
+            client.serve_after(service, synced_bytes, serve);
         });
         Box::pin(answered.map(|answer| answer.unwrap_or(Err(DiskError::Fenced))))
     }
 
-    fn serve_after(self: Rc<Self>, wait: Duration, serve: Box<dyn FnOnce(Rc<Self>)>) {
+    fn serve_after(
+        self: Rc<Self>,
+        wait: Duration,
+        synced_bytes: usize,
+        serve: Box<dyn FnOnce(Rc<Self>)>,
+    ) {
         world().after(wait, move || {
             let world = world();
             let dice = &world.dice;
             if !world.is_alive(self.process) {
                 match dice.below(4) {
                     0 => {}
-                    1 => self.serve_after(dice.delay(LATEST_WRITE_OF_THE_DEAD), serve),
+                    1 => {
+                        self.serve_after(dice.delay(LATEST_WRITE_OF_THE_DEAD), synced_bytes, serve)
+                    }
                     _ => serve(self),
                 }
-            } else if self.disk.stalls.get() > 0 || world.is_paused(self.process) {
-                self.serve_after(dice.duration(Duration::ZERO..RETRY_INTERVAL), serve);
+            } else if self.disk.stalls.get() > 0
+                || self.disk.flush_stalls.borrow().iter().any(|&spared| synced_bytes > spared)
+                || world.is_paused(self.process)
+            {
+                self.serve_after(
+                    dice.duration(Duration::ZERO..RETRY_INTERVAL),
+                    synced_bytes,
+                    serve,
+                );
             } else {
                 serve(self);
             }
@@ -207,7 +243,7 @@ impl Client {
         self.disk.links.traffic.borrow_mut().disk_bytes += data.len() as u64;
         world.trace(FxBuildHasher.hash_one((offset, &data)));
         detail(format_args!("disk: write {offset:#x}+{:#x}, forced: {forced}", data.len()));
-        self.transfer(data.len(), 0, move |client| {
+        self.transfer(data.len(), 0, if forced { data.len() } else { 0 }, move |client| {
             let written = match forced {
                 true => client.session.write_forced(offset, data),
                 false => client.session.write(offset, data),
@@ -233,7 +269,7 @@ impl Disk for Handle {
         self.0.disk.reads.update(|reads| reads + 1);
         detail(format_args!("disk: read {offset:#x}+{length:#x}"));
         self.0.disk.links.traffic.borrow_mut().disk_bytes += length as u64;
-        self.0.transfer(0, length, move |client| client.session.read(offset, length))
+        self.0.transfer(0, length, 0, move |client| client.session.read(offset, length))
     }
 
     fn write(&self, offset: u64, data: Bytes) -> DiskFuture<()> {
@@ -246,12 +282,16 @@ impl Disk for Handle {
 
     fn flush(&self) -> DiskFuture<()> {
         detail(format_args!("disk: flush"));
-        self.0.submit(|client| client.session.flush())
+        self.0.transfer(0, 0, usize::MAX, |client| client.session.flush())
     }
 
     fn discard(&self, offset: u64, length: u64) -> DiskFuture<()> {
         detail(format_args!("disk: discard {offset:#x}+{length:#x}"));
         self.0.submit(move |client| client.session.discard(offset, length))
+    }
+
+    fn headroom(&self) -> DiskFuture<Option<Headroom>> {
+        self.0.submit(|client| client.session.headroom())
     }
 
     fn register(&self, key: Key) -> DiskFuture<()> {

@@ -53,6 +53,12 @@ pub enum Fault {
     /// Every process dies, and the disk loses what was not flushed.
     PowerCut,
     StallDisk,
+    /// The disk goes on reading and writing, but makes nothing durable.
+    StallFlushes,
+    /// The same, except that leases and short journal records get through.
+    StallLongFlushes,
+    /// The storage behind the disk has only so many KiB left. Its reserve may be too small, too.
+    FillStore(u64),
     LoseQuorum,
     EraseView,
     RestoreOldView,
@@ -80,6 +86,12 @@ impl Fault {
         let master = || Host::Master(dice.below(farm.plan.masters.into()) as u8);
         let process = || if dice.percent(55) { node() } else { master() };
         let machine = || dice.pick(&[node(), master(), master(), Host::Disk, Host::ViewStore]);
+        if farm.may_fill_store.get() && dice.one_in(4) {
+            return Self::FillStore(dice.pick(&[0, 64, 1024]));
+        }
+        if dice.one_in(20) {
+            return dice.pick(&[Self::StallFlushes, Self::StallLongFlushes]);
+        }
         match dice.below(41) {
             0..4 => Self::Kill(process()),
             4 => Self::PowerOff(process()),
@@ -174,6 +186,16 @@ impl Fault {
                 farm.disk.stall();
                 wait.await;
                 farm.disk.resume();
+            }
+            Self::StallFlushes => farm.disk.stall_flushes(0, wait).await,
+            Self::StallLongFlushes => farm.disk.stall_flushes(16 << 10, wait).await,
+            Self::FillStore(kibibytes) => {
+                // A commit waits once the reserve is gone, which is a stall for whoever needs it.
+                let reserve_bytes =
+                    if duration < super::nemesis::BRIEF_STALL { 0 } else { 1 << 30 };
+                farm.plan.medium.run_short(kibibytes << 10, reserve_bytes);
+                wait.await;
+                farm.plan.medium.end_shortage();
             }
             Self::LoseQuorum | Self::EraseView | Self::RestoreOldView => {
                 farm.view_store.lose_quorum();

@@ -59,6 +59,8 @@ pub struct Farm {
     pub switch: Rc<Switch>,
     pub disk: Rc<SharedDisk>,
     pub view_store: Rc<SharedViewStore>,
+    /// Set by workloads that expect to be refused for lack of space.
+    pub may_fill_store: Cell<bool>,
     processes: RefCell<BTreeMap<Host, ProcessId>>,
     program: RefCell<Option<Rc<Program>>>,
     /// Told which node starts the next replay.
@@ -82,6 +84,7 @@ impl Farm {
             view_store: SharedViewStore::new(Rc::clone(&links)),
             links,
             plan,
+            may_fill_store: Cell::new(false),
             processes: RefCell::default(),
             program: RefCell::default(),
             on_replay: Cell::default(),

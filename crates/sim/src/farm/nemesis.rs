@@ -25,7 +25,7 @@ const MOST_SETTLINGS: u32 = 5;
 const LONGEST_LONE_STALL: Duration = Duration::from_secs(10);
 
 /// A store that is back within this time has been "restarted at once".
-const BRIEF_STALL: Duration = Duration::from_secs(5);
+pub(super) const BRIEF_STALL: Duration = Duration::from_secs(5);
 
 /// What the present episode excuses.
 #[derive(Default)]
@@ -100,7 +100,10 @@ impl Farm {
                 (vec![], false)
             }
             Fault::Remount(_) | Fault::KillAtWrite | Fault::LoseQuorum => (vec![], false),
-            Fault::StallDisk => (vec![], duration > BRIEF_STALL),
+            Fault::StallDisk | Fault::StallFlushes | Fault::StallLongFlushes => {
+                (vec![], duration > BRIEF_STALL)
+            }
+            Fault::FillStore(_) => (vec![], false),
             Fault::Partition | Fault::KillWithReplayer(_) | Fault::PowerCut => {
                 (self.nodes().collect(), true)
             }

@@ -106,6 +106,7 @@ async fn work_under_faults(simulation: &Rc<Simulation>) -> Vec<Tenant> {
     let world = world();
     // A crowd has no way to tell a lost change from one that a full volume refused.
     let scenes = if simulation.shape.volume.is_tiny() { 0 } else { world.dice.below(3) };
+    simulation.farm.may_fill_store.set(simulation.shape.volume.is_tiny());
     let tenants = world.dice.within(u64::from(scenes == 0)..4);
     let trouble = async {
         simulation.odds_of_timeout.set(world.dice.pick(&[None, None, Some(10), Some(100)]));

@@ -8,6 +8,7 @@ mod crashes;
 mod crowds;
 mod economy;
 mod full;
+mod full_store;
 mod growing;
 mod guesses;
 mod long_scans;

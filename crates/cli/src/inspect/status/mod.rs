@@ -9,6 +9,7 @@ use anyhow::Result;
 use futures::future::{join_all, join4};
 use glockworks_cluster::observer::{Question, Summary};
 use glockworks_cluster::{ClusterStatus, Incarnation, MemberState, View, ViewStore};
+use glockworks_disk::Headroom;
 use glockworks_fs::interface::Usage;
 use glockworks_runtime::{block_on, timeout};
 use indicatif::{HumanBytes, HumanCount};
@@ -52,6 +53,8 @@ struct Status {
     shards: Shards,
     fencings: Vec<Fencing>,
     space: Option<Space>,
+    /// Of the store's own disk, which may fill before the volume does.
+    headroom: Option<Headroom>,
 }
 
 #[derive(Default, Serialize)]
@@ -101,11 +104,12 @@ async fn gather(config: &Config) -> Result<Status> {
         let read = async { Ok(wiring.view_store_at(&[address])?.read().await.map(|_| "")?.into()) };
         Process::new(format!("etcd-{index}"), address, ask(read).await)
     });
-    let mut space = None;
+    let (mut space, mut headroom) = (None, None);
     let store = ask(async {
         let disk = wiring.reach_disk().await?;
         let volume = glockworks_format::read_geometry(&*disk).await?;
         space = glockworks_fs::read_usage(&*disk).await.ok().map(Space::from);
+        headroom = disk.headroom().await.ok().flatten();
         Ok(format!("a volume of {}", HumanBytes(volume.volume_bytes())))
     });
     let summaries = async {
@@ -134,6 +138,7 @@ async fn gather(config: &Config) -> Result<Status> {
         shards: Shards::count(&survey),
         fencings: survey.view.iter().flat_map(|view| fencings(view, &summaries)).collect(),
         space,
+        headroom,
     })
 }
 
@@ -217,6 +222,14 @@ impl Status {
                 problems.push(format!("The volume is {used}% full; delete something, or grow it"));
             }
         }
+        let wanted_bytes = self.space.map_or(u64::MAX, |space| space.free_bytes);
+        if let Some(headroom) = self.headroom.filter(|it| it.is_low_for(wanted_bytes)) {
+            problems.push(format!(
+                "The store's own disk has room for only {} more, so writes will fail before the \
+                 volume is full; delete something, or free space on the store's host",
+                HumanBytes(headroom.free_bytes)
+            ));
+        }
         problems
     }
 
@@ -237,6 +250,10 @@ impl Status {
             let (files, room) = (HumanCount(total_inodes - free_inodes), HumanCount(total_inodes));
             let percent = percent_used(free_bytes, total_bytes);
             println!("Space    {used} of {total} used ({percent}%); {files} of {room} files");
+        }
+        if let Some(Headroom { free_bytes, stored_bytes, .. }) = self.headroom {
+            let (stored, free) = (HumanBytes(stored_bytes), HumanBytes(free_bytes));
+            println!("Store    holds {stored}; its own disk has room for {free} more");
         }
         for Fencing { node, by, step, running_ms, .. } in &self.fencings {
             let progress = match (by, step, running_ms) {

@@ -34,6 +34,8 @@ use self::stripes::{STRIPE_BYTES, Stripes};
 use super::buffer::{ALIGNMENT, Buffer};
 use super::error::{AtPath, StoreError};
 use super::host::{self, blocking};
+use super::reserve::{Need, Reserve, Space};
+use crate::Headroom;
 use crate::extents::{Content, split};
 use crate::nbd::{Refusal, Witness};
 
@@ -52,6 +54,9 @@ pub struct Volume {
     /// Held while the disk grows.
     directory: Mutex<PathBuf>,
     stripes: Stripes,
+    reserve: Arc<Reserve>,
+    /// As of the last checkpoint.
+    stored_bytes: AtomicU64,
     log: Log,
     regions: Regions,
     direct_transfers: Semaphore,
@@ -91,11 +96,14 @@ impl Volume {
         let Some(checkpoint) = ring.load_checkpoint().at(&log_path)? else {
             return Err(StoreError::Damaged(log_path));
         };
-        let replayed = ring.replay(checkpoint, |record| match record {
+        let reserve = Arc::new(Reserve::open(directory, manifest.size_bytes)?);
+        let apply = |record: Record<'_>| match record {
             Record::Write { offset, data } => stripes.write_cached(stripes.place(offset), data),
             Record::Discard { offset, length } => stripes.punch(offset..offset + u64::from(length)),
             Record::Padding { .. } => Ok(()),
-        });
+        };
+        let replayed = ring.replay(checkpoint, |it| reserve.cover(Need::Vital, || apply(it)));
+        stripes.set_frugal(reserve.is_nearly_needed());
         let end = replayed.and_then(|end| stripes.sync(true).map(|()| end)).at(directory)?;
         if !manifest.matches_log(checkpoint.run_id, end) {
             return Err(StoreError::Damaged(log_path));
@@ -103,7 +111,8 @@ impl Volume {
         tracing::info!(bytes = end - checkpoint.position, "recovered the store's log");
 
         manifest.begin_run(end);
-        host::save(&manifest_path, &manifest)?;
+        reserve.cover(Need::Vital, || host::save(&manifest_path, &manifest))?;
+        reserve.refill();
         let position = end.next_multiple_of(ALIGNMENT as u64);
         let start = Cursor { run_id: manifest.witness(position).run_id, position };
         ring.save_checkpoint(start).at(&log_path)?;
@@ -111,7 +120,9 @@ impl Volume {
             size_bytes: AtomicU64::new(manifest.size_bytes),
             directory: Mutex::new(directory.to_owned()),
             manifest,
+            stored_bytes: stripes.stored_bytes().into(),
             stripes,
+            reserve,
             log: Log::new(ring, start),
             regions: Regions::default(),
             direct_transfers: Semaphore::new(MOST_DIRECT_TRANSFERS),
@@ -124,10 +135,31 @@ impl Volume {
     }
 
     pub fn run_checkpointer(&self) {
-        self.log.run_checkpointer(
-            |hurry| self.stripes.sync(hurry),
-            |position| self.regions.retire(position),
-        );
+        let sync = |hurry| {
+            self.reserve.refill();
+            self.stored_bytes.store(self.stripes.stored_bytes(), Ordering::Relaxed);
+            self.stripes.set_frugal(self.reserve.is_nearly_needed());
+            self.stripes.sync(hurry)
+        };
+        self.log.run_checkpointer(sync, |position| self.regions.retire(position));
+    }
+
+    pub fn headroom(&self) -> Option<Headroom> {
+        let Space { free_bytes, total_bytes } = self.reserve.space()?;
+        let stored_bytes = self.stored_bytes.load(Ordering::Relaxed);
+        Some(Headroom { free_bytes, stored_bytes, total_bytes })
+    }
+
+    pub fn reserve(&self) -> &Arc<Reserve> {
+        &self.reserve
+    }
+
+    /// Takes the host's space for a write that will be made later, when it must not fail.
+    pub async fn make_room(self: &Arc<Self>, offset: u64, length: usize) -> io::Result<()> {
+        let volume = Arc::clone(self);
+        let need = Need::of_write(length as u64);
+        blocking(move || volume.reserve.cover(need, || volume.stripes.allocate(offset, length)))
+            .await
     }
 
     pub fn stop(&self) {
@@ -215,13 +247,17 @@ impl Volume {
         route: Option<Route>,
         lane: Lane,
     ) -> io::Result<u64> {
-        let place = self.stripes.place(offset);
+        let (place, need) = (self.stripes.place(offset), Need::of_write(data.len() as u64));
         if let Some(route) = route {
             let _turn = self.direct_transfers.acquire().await;
             let range = offset..offset + data.len() as u64;
             if let Some(route) = self.regions.try_begin_unlogged(place, &range, route) {
                 let volume = Arc::clone(self);
-                let write = move || volume.stripes.write_unlogged(place, &data, route);
+                let write = move || {
+                    volume
+                        .reserve
+                        .cover(need, || volume.stripes.write_unlogged(place, &data, route))
+                };
                 let written = blocking(write).await;
                 self.regions.end_unlogged(place);
                 written?;
@@ -231,8 +267,8 @@ impl Volume {
         let record = Record::Write { offset, data: &data };
         self.regions.begin_logged(place).await;
         let room = self.log.reserve(lane, &record).await;
-        let position =
-            self.stripes.write_cached(place, &data).map(|()| self.log.append(room, &record));
+        let written = self.reserve.cover(need, || self.stripes.write_cached(place, &data));
+        let position = written.map(|()| self.log.append(room, &record));
         self.regions.end_logged(place, *position.as_ref().unwrap_or(&0));
         position
     }
@@ -240,7 +276,9 @@ impl Volume {
     async fn discard(self: &Arc<Self>, offset: u64, length: u32) -> io::Result<u64> {
         let range = offset..offset + u64::from(length);
         let (volume, hole) = (Arc::clone(self), range.clone());
-        blocking(move || volume.stripes.punch(hole)).await?;
+        // A hole in the middle of one of the host's extents takes room for a second.
+        blocking(move || volume.reserve.cover(Need::Vital, || volume.stripes.punch(hole.clone())))
+            .await?;
         let record = Record::Discard { offset, length };
         let position = self.log.append(self.log.reserve(Lane::Bulk, &record).await, &record);
         self.regions.note_discard(range, position);

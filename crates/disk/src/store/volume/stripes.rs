@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, IoSliceMut};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::{iter, thread};
 
 use parking_lot::Mutex;
@@ -39,6 +40,8 @@ pub enum Route {
 
 pub struct Stripes {
     files: Vec<Backing>,
+    /// The host is nearly full, so short writes take no more space than they need.
+    is_frugal: AtomicBool,
 }
 
 struct Backing {
@@ -59,8 +62,9 @@ impl Backing {
         let _ = fallocate(&self.cached, FallocateFlags::KEEP_SIZE, offset, length);
     }
 
-    fn sync(&self) -> io::Result<()> {
+    fn sync(&self, is_frugal: bool) -> io::Result<()> {
         let Some(granules) = self.dirty.lock().take() else { return Ok(()) };
+        let granules = if is_frugal { BTreeSet::new() } else { granules };
         for run in Vec::from_iter(granules).chunk_by(|one, next| one + 1 == *next) {
             self.allocate_exactly(run[0] * GRANULE_BYTES, run.len() as u64 * GRANULE_BYTES);
         }
@@ -91,7 +95,27 @@ impl Stripes {
             // A store that was killed may have left dirty pages.
             Ok(Backing { cached, through, direct, dirty: Mutex::new(Some(BTreeSet::new())) })
         };
-        Ok(Self { files: paths(directory, manifest).map(open).collect::<Result<_, _>>()? })
+        let files = paths(directory, manifest).map(open).collect::<Result<_, _>>()?;
+        Ok(Self { files, is_frugal: AtomicBool::new(false) })
+    }
+
+    pub fn stored_bytes(&self) -> u64 {
+        self.files.iter().flat_map(|it| it.cached.metadata()).map(|it| it.blocks() * 512).sum()
+    }
+
+    pub fn set_frugal(&self, is_frugal: bool) {
+        self.is_frugal.store(is_frugal, Ordering::Relaxed);
+    }
+
+    /// Does nothing on a host that cannot allocate ahead.
+    pub fn allocate(&self, offset: u64, length: usize) -> io::Result<()> {
+        self.parts(offset, length).try_for_each(|(place, range)| {
+            let file = &self.files[place.file].cached;
+            match fallocate(file, FallocateFlags::KEEP_SIZE, place.offset, range.len() as u64) {
+                Ok(()) | Err(rustix::io::Errno::OPNOTSUPP) => Ok(()),
+                Err(error) => Err(error.into()),
+            }
+        })
     }
 
     pub fn grow(&self, manifest: &Manifest) -> io::Result<()> {
@@ -176,7 +200,9 @@ impl Stripes {
     /// One file at a time, so that the log's writes never queue behind much; or several, in a `hurry`.
     pub fn sync(&self, hurry: bool) -> io::Result<()> {
         let unsynced = Mutex::new(self.files.iter());
-        let work = || iter::from_fn(|| unsynced.lock().next()).try_for_each(Backing::sync);
+        let is_frugal = self.is_frugal.load(Ordering::Relaxed);
+        let work =
+            || iter::from_fn(|| unsynced.lock().next()).try_for_each(|it| it.sync(is_frugal));
         thread::scope(|scope| {
             // A thread that cannot be started just leaves more for the others.
             let others: Vec<_> = (1..if hurry { HURRIED_SYNCS } else { 1 })

@@ -6,6 +6,7 @@
 //! slot next can go on, or the [`caretaker`] if nobody has.
 
 mod caretaker;
+mod discards;
 mod orphans;
 mod pending;
 
@@ -20,7 +21,7 @@ use super::{Room, Space};
 use crate::interface::{Error, InodeId};
 use crate::node::Node;
 use crate::setback::{Attempt, Setback};
-use crate::signal::Signal;
+use crate::signal::{Queue, Signal};
 use crate::storage::Owner;
 
 /// Litter is left to gather, so that one commit serves much of it. The pause also lets a node that
@@ -47,6 +48,7 @@ pub(super) struct Reaper {
     /// Orphans that some task is dealing with.
     under_way: RefCell<BTreeSet<InodeId>>,
     orphan_ended: Signal,
+    discards: Queue,
     /// Orphans that were open on another node at the last try.
     open_elsewhere: RefCell<BTreeSet<InodeId>>,
     damaged_orphans: RefCell<BTreeSet<InodeId>>,

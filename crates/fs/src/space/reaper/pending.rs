@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use futures::future::join_all;
-use glockworks_format::{PENDING_INODES, pending_frees};
+use glockworks_format::{PENDING_INODES, Run, pending_frees};
 
 use super::BATCH;
 use crate::interface::{Error, InodeId, Result};
@@ -12,6 +12,9 @@ use crate::node::Node;
 use crate::setback::{Attempt, Setback};
 use crate::space::{count_usage, header_mut};
 use crate::storage::{Owner, Step, Transaction, View};
+
+/// A batch is discarded before any of it is free, and someone may be waiting for room.
+const BLOCKS_PER_BATCH: u32 = 1 << 16;
 
 impl Node {
     pub(super) async fn clear_pending_inodes(
@@ -47,12 +50,27 @@ impl Node {
         changed: &mut BTreeSet<u32>,
     ) -> Attempt<bool> {
         let (tree, mut from) = (self.geometry.tree(slot.0), Some(0));
+        self.wait_out_discards().await;
         while let Some(first) = from {
             // Blocks whose release a crash could undo must not be written to.
             self.storage.commit(Owner::Inode(slot)).await?;
             let list = |at: &mut Transaction| pending_frees::list(at, tree, first, BATCH);
-            let listed = self.inspect(View::Durable, list).await?;
-            from = listed.get(BATCH - 1).map(|last| last.end());
+            let mut listed = self.inspect(View::Durable, list).await?;
+            let (mut blocks, was_all) = (0, listed.len() < BATCH);
+            let in_time = listed.iter().take_while(|run| {
+                blocks += run.length;
+                blocks - run.length < BLOCKS_PER_BATCH
+            });
+            let count = in_time.count();
+            from = (!was_all || count < listed.len()).then(|| listed[count - 1].end());
+            listed.truncate(count);
+            // A read that began before the blocks were released must still find them as they were.
+            self.storage.wait_out_reads().await;
+            let is_sound = |run: &Run| {
+                self.geometry.group_of_block(run.start).is_some_and(|it| !self.space.is_damaged(it))
+            };
+            listed.retain(is_sound);
+            self.discard(&listed).await?;
             for &run in &listed {
                 let group = self.geometry.group_of_block(run.start).expect("the item was verified");
                 self.free_in_group(group, run.length, changed, |change| {

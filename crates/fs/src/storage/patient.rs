@@ -1,0 +1,58 @@
+//! The committer's way to the disk, on which a write that finds no room waits for some.
+//!
+//! Callers are refused long before that happens: see `space::backing`. But something else may fill
+//! the storage behind the disk faster than its reserve allows for. The write was accepted by then,
+//! and giving up would lose it, along with the node.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use glockworks_cluster::Member;
+use glockworks_disk::{Disk, DiskError, DiskFuture};
+use glockworks_runtime::sleep;
+
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
+
+type Outcome = Result<(), DiskError>;
+
+pub(crate) struct PatientDisk {
+    disk: Rc<dyn Disk>,
+    /// Tells the masters why this node's demotes are late.
+    member: Rc<Member>,
+}
+
+impl PatientDisk {
+    pub(crate) fn new(member: Rc<Member>) -> Self {
+        Self { disk: member.disk(), member }
+    }
+
+    pub(super) fn write(&self, address: u64, bytes: Bytes) -> impl Future<Output = Outcome> {
+        self.persist(move || self.disk.write(address, bytes.clone()))
+    }
+
+    pub(super) fn write_forced(&self, address: u64, bytes: Bytes) -> impl Future<Output = Outcome> {
+        self.persist(move || self.disk.write_forced(address, bytes.clone()))
+    }
+
+    pub(super) fn flush(&self) -> impl Future<Output = Outcome> {
+        self.persist(|| self.disk.flush())
+    }
+
+    /// As with the disk itself, the request is submitted when this is called.
+    fn persist(&self, submit: impl Fn() -> DiskFuture<()>) -> impl Future<Output = Outcome> {
+        let first = submit();
+        async move {
+            let (mut outcome, mut excuse) = (first.await, None);
+            while outcome == Err(DiskError::NoSpace) {
+                excuse.get_or_insert_with(|| {
+                    tracing::warn!("a commit waits for room: {}", DiskError::NoSpace);
+                    self.member.begin_long_job()
+                });
+                sleep(RETRY_PAUSE).await;
+                outcome = submit().await;
+            }
+            outcome
+        }
+    }
+}
