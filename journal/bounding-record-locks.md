@@ -19,10 +19,14 @@ An allowance is 262,144 units: about that many ranges, or locks on 87,000 files.
 as POSIX allows. A `close` always works. One person can have many user ids, so once a node has spent four allowances, each user gets 64 units.
 
 Bounded is not yet cheap. An unlock made the master compare every waiter with every holder, which for 40,000 of each is 1.6 billion
-steps. With the interval tree it is linear in the waiters. The search for deadlocks stops after 65,536 locks.
+steps. With the interval tree it is linear in the waiters. My first tree still walked past the asker's own ranges, so that each
+`F_GETLK` by an owner with 250,000 of them cost a full scan; it now skips each owner's run at once. The search for deadlocks stops after 65,536 locks.
 
-**What is left.** By the sizes of the types, a spent allowance costs a master up to about 70 MB, and that does not count towards its
-memory budget. A hostile user who runs on all 96 nodes could make that 7 GB.
+On real mounts a hostile user got 258,107 ranges, and then tested the file from 64 threads. Another user's lock and unlock of that file
+took at most 18 ms meanwhile, and 194 ms when the hostile process ended and all its ranges went at once.
+
+**What is left.** That cost the master 33 MB, which does not count towards its memory budget. A hostile user who runs on all 96 nodes
+could make it 3 GB.
 
 ## A lock that vanished
 

@@ -71,9 +71,8 @@ impl RecordTable {
                 file.serve_waiters(target, scope);
             }
             FromOwner::Test { id, owner, mode, range } => {
-                let blocker = file.held.in_the_way((member, owner), mode, range).next();
-                let conflict = blocker.map(|party| conflict_with(&file.held, party, mode, range));
-                let answer = conflict.map_or(Answer::Done, Answer::Conflict);
+                let conflict = conflicts(&file.held, (member, owner), mode, range).next();
+                let answer = conflict.map_or(Answer::Done, |(_, found)| Answer::Conflict(found));
                 reply(member, target, id, answer, scope);
             }
             FromOwner::Withdraw { id } => {
@@ -157,11 +156,9 @@ impl File {
                     dump.holders.len() - 1
                 })
             };
-            let blockers: BTreeSet<_> =
-                waiter.blockers(&self.held).take(MOST_BLOCKERS_SHOWN).collect();
-            let conflict =
-                |party| (party, conflict_with(&self.held, party, waiter.mode, waiter.range));
-            let blockers = blockers.into_iter().map(conflict).map(place);
+            let blockers: BTreeMap<_, _> =
+                waiter.conflicts(&self.held).take(MOST_BLOCKERS_SHOWN).collect();
+            let blockers = blockers.into_iter().map(place);
             let Raise { member, owner, mode, range, since, .. } = *waiter;
             let claim = RecordClaim { member, owner, mode, range, age: now - since.0 };
             dump.waiters.push((claim, blockers.collect()));
@@ -170,12 +167,12 @@ impl File {
     }
 
     fn request(&mut self, raise: Raise, wait: bool, family: Family) -> Answer {
-        let Some(blocker) = raise.blockers(&self.held).next() else {
+        let Some((_, conflict)) = raise.conflicts(&self.held).next() else {
             raise.apply(&mut self.held, raise.since);
             return Answer::Done;
         };
         if !wait {
-            return Answer::Conflict(conflict_with(&self.held, blocker, raise.mode, raise.range));
+            return Answer::Conflict(conflict);
         }
         if family == Family::Fcntl && self.would_deadlock(&raise) {
             return Answer::Deadlock;
@@ -227,6 +224,10 @@ impl Raise {
         held.in_the_way(self.party(), self.mode, self.range)
     }
 
+    fn conflicts(&self, held: &Holdings) -> impl Iterator<Item = (Party, Conflict)> {
+        conflicts(held, self.party(), self.mode, self.range)
+    }
+
     fn apply(&self, held: &mut Holdings, now: Since) {
         held.change(self.party(), self.range, |holding| {
             if holding.is_empty() {
@@ -238,11 +239,15 @@ impl Raise {
     }
 }
 
-/// The first lock of `blocker` that is in the way of `range` in `mode`.
-fn conflict_with(held: &Holdings, blocker: Party, mode: RecordMode, range: Range) -> Conflict {
-    let holding = &held.by_party()[&blocker];
-    let (range, mode) = holding.conflicts(range, mode).next().expect("the index has found one");
-    Conflict { member: blocker.0, pid: holding.pid, mode, range }
+fn conflicts(
+    held: &Holdings,
+    asker: Party,
+    mode: RecordMode,
+    range: Range,
+) -> impl Iterator<Item = (Party, Conflict)> {
+    held.conflicts(asker, mode, range).map(|(party, (range, mode))| {
+        (party, Conflict { member: party.0, pid: held.by_party()[&party].pid, mode, range })
+    })
 }
 
 fn reply(member: Incarnation, target: Target, id: RequestId, answer: Answer, scope: &mut Scope) {
