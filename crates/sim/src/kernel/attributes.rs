@@ -6,6 +6,7 @@ use bytes::Bytes;
 use glockworks_mount::abi::{
     AttributesOut, GetExtendedAttributeIn, SetAttributesIn, change, opcode,
 };
+use glockworks_runtime::Instant;
 use nix::errno::Errno;
 use zerocopy::IntoBytes;
 
@@ -84,16 +85,21 @@ impl Thread {
     }
 
     async fn send_changes(&self, inode: &Rc<Inode>, wanted: &SetAttributesIn) -> Result {
+        let asked = self.kernel.asking();
         let reply = self.ask(opcode::SETATTR, inode.node, &[wanted.as_bytes()]).await;
         let sizes = reply.map(|reply| {
             let AttributesOut { keep_seconds, keep_nanoseconds, stat, .. } = parse(&reply);
-            let old = inode.overwrite(stat, self.kernel.expiry(keep_seconds, keep_nanoseconds));
+            // A reply that has been overtaken is installed all the same, but with no timeout.
+            let until = self.kernel.expiry(keep_seconds, keep_nanoseconds);
+            let is_overtaken = inode.version.get() > asked.version;
+            let old = inode.overwrite(stat, if is_overtaken { Instant::ORIGIN } else { until });
             (old.size, stat.size)
         });
         inode.resume_writeback();
         let (old, new) = sizes?;
         if old != new && inode.file_type() == libc::S_IFREG {
-            self.cut_pages(inode, new..u64::MAX).await;
+            // Growth too zeroes what lay past the old end.
+            self.cut_pages(inode, old.min(new)..u64::MAX).await;
             self.invalidate_pages(inode, 0..u64::MAX).await;
         }
         Ok(())

@@ -98,13 +98,13 @@ impl Thread {
             let mut found = match flags & libc::O_CREAT {
                 0 => Some(self.step(&place, trust).await?),
                 _ if is_exclusive => None,
-                _ => self.cached(&place, trust).await.filter(|dentry| dentry.inode().is_ok()),
+                _ => self.cached(&place, trust).await?.filter(|dentry| dentry.inode().is_ok()),
             };
             if found.is_none() {
                 let directory = place.parent.inode()?;
-                let _locked = self.lock(&directory).await;
+                let locked = self.lock(&directory).await;
                 let trust = if is_exclusive { Trust::Nothing } else { trust };
-                found = self.cached(&place, trust).await;
+                found = self.cached(&place, trust).await?;
                 if found.as_ref().is_none_or(|dentry| dentry.inode().is_err()) {
                     let permitted = self.check_adding(&directory).await;
                     if found.is_none() {
@@ -112,7 +112,10 @@ impl Thread {
                     }
                     if found.as_ref().is_some_and(|dentry| dentry.inode().is_err()) {
                         permitted?;
-                        return self.create(&place, flags, mode).await;
+                        let file = self.create(&place, flags, mode).await?;
+                        drop(locked);
+                        // It needs no right to its own new file, but the kernel still renews the attributes.
+                        return self.check_access(&file.inode, 0).await.map(|()| file);
                     }
                 }
             }
@@ -305,6 +308,10 @@ impl Thread {
         let request = AllocateIn { handle, offset, length, mode: mode as u32, padding: 0 };
         let reply = self.ask(opcode::FALLOCATE, inode.node, &[request.as_bytes()]).await;
         if reply.is_ok() {
+            if extends && inode.size() < bytes.end {
+                // Whatever was stored past the kernel's end of the file must not show now.
+                self.cut_pages(inode, inode.size()..bytes.end).await;
+            }
             if extends {
                 inode.extend_to(bytes.end);
             }

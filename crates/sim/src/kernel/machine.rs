@@ -138,7 +138,7 @@ impl Worker for Thread {
             let parent = directory.alias.borrow().upgrade();
             let dentry = parent.and_then(|it| dentries.find(&it, &name)).ok_or(Errno::ENOENT)?;
             detail(format_args!("invalidates {name:?} in {:#x}", directory.node));
-            directory.mark_stale(part::ALL);
+            directory.mark_stale(part::SIZE | part::TIMES);
             if flags & abi::ENTRY_EXPIRE_ONLY == 0 {
                 dentries.invalidate(&dentry);
             }
@@ -169,9 +169,8 @@ impl Worker for Thread {
         Box::pin(async move { self.kernel.activity_of(thread).is_some() })
     }
 
-    /// Every protection that can be switched off is.
-    fn file_system_setting(&self, _name: &'static str) -> Blocking<'_, Option<u32>> {
-        Box::pin(async { Some(0) })
+    fn file_system_setting(&self, name: &'static str) -> Blocking<'_, Option<u32>> {
+        Box::pin(async move { Some(u32::from(name == "protected_hardlinks")) })
     }
 
     fn blocked_threads(&self) -> Blocking<'_, Vec<(u32, u64)>> {

@@ -6,7 +6,11 @@ use glockworks_fs::interface::PAGE_BYTES;
 use nix::errno::Errno;
 
 use super::file::File;
+use super::pages::Page;
 use super::{Result, Thread};
+
+/// A load's fault also maps the cached pages among so many.
+const MAPPED_AROUND: u64 = 16;
 
 /// Covers the whole file, however long that gets.
 pub struct Mapping {
@@ -41,14 +45,18 @@ impl Thread {
         stores: bool,
         visit: impl FnOnce(&mut [u8]) -> T,
     ) -> Result<T> {
-        let index = offset / PAGE_BYTES;
+        let (index, mut may_read_again) = (offset / PAGE_BYTES, true);
         loop {
             if let Some(page) = mapping.file.inode.pages.get(index)
                 && page.mapped_by.borrow().get(&mapping.number).is_some_and(|&can| can || !stores)
             {
                 return Ok(visit(&mut page.data.borrow_mut()[(offset % PAGE_BYTES) as usize..]));
             }
-            self.fault(mapping, index, stores).await.or(Err(Errno::EFAULT))?;
+            if self.fault(mapping, index, stores).await.is_err()
+                && !std::mem::take(&mut may_read_again)
+            {
+                return Err(Errno::EFAULT);
+            }
             self.may_be_preempted().await;
         }
     }
@@ -56,8 +64,16 @@ impl Thread {
     /// It may end without having mapped the page, and then the program faults again.
     async fn fault(&self, Mapping { file, number }: &Mapping, index: u64, stores: bool) -> Result {
         let inode = &file.inode;
-        let check_size = || (index * PAGE_BYTES < inode.size()).then_some(()).ok_or(Errno::EFAULT);
+        let is_mapped = |page: Rc<Page>| page.mapped_by.borrow().contains_key(number);
+        let is_within =
+            || index * PAGE_BYTES < inode.size() || inode.pages.get(index).is_some_and(is_mapped);
+        let check_size = || is_within().then_some(()).ok_or(Errno::EFAULT);
         check_size()?;
+        let first = index - index % MAPPED_AROUND;
+        let around = first..inode.size().div_ceil(PAGE_BYTES).min(first + MAPPED_AROUND);
+        for page in inode.pages.within(around).iter().filter(|page| !stores && page.is_ready()) {
+            page.mapped_by.borrow_mut().entry(*number).or_insert(false);
+        }
         if inode.pages.get(index).is_none() {
             let first = index.saturating_sub(self.kernel.read_around / 2);
             self.read_ahead(inode, file.handle, first..first + self.kernel.read_around);

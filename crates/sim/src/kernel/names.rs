@@ -16,7 +16,7 @@ use super::dentries::Dentry;
 use super::inode::{Inode, part};
 use super::lock::{Held, Mode};
 use super::permission::WRITE;
-use super::walk::{Path, Place, Trust, with_one_retry};
+use super::walk::{Path, Place, Trust, walk_and_work};
 use super::{Result, Thread};
 
 impl Thread {
@@ -29,8 +29,9 @@ impl Thread {
             libc::S_IFLNK => (opcode::SYMLINK, &[][..], [target, &[0]].concat()),
             _ => (opcode::MKNOD, node.as_bytes(), Vec::new()),
         };
-        with_one_retry(Trust::Cached, async |trust| {
-            let (place, directory, _locked) = self.prepare_to_add(path, trust).await?;
+        let walk = async |trust| self.prepare_to_add(path, trust).await;
+        walk_and_work(walk, async |(place, directory, _locked), _| {
+            self.check_adding(&directory).await?;
             let parts = [before, &place.name, &[0], &after];
             self.add(&place, self.ask(opcode, directory.node, &parts).await).await
         })
@@ -42,9 +43,11 @@ impl Thread {
         from: impl AsyncFn(Trust) -> Result<Rc<Dentry>>,
         to: &Path,
     ) -> Result {
-        with_one_retry(Trust::Cached, async |trust| {
-            let inode = from(trust).await?.inode()?;
-            let (place, directory, _locked) = self.prepare_to_add(to, trust).await?;
+        let walk =
+            async |trust| Ok((from(trust).await?.inode()?, self.prepare_to_add(to, trust).await?));
+        walk_and_work(walk, async |(inode, (place, directory, _locked)), _| {
+            self.check_linking(&inode).await?;
+            self.check_adding(&directory).await?;
             if inode.is_directory() {
                 return Err(Errno::EPERM);
             }
@@ -65,7 +68,6 @@ impl Thread {
         if self.look_up_locked(&place, Trust::Nothing).await?.inode().is_ok() {
             return Err(Errno::EEXIST);
         }
-        self.check_adding(&directory).await?;
         Ok((place, directory, locked))
     }
 
@@ -81,13 +83,13 @@ impl Thread {
         let inode = self.take_in_entry(&entry, None).await;
         let dentry = self.kernel.attach(&place.parent, &place.name, Some(inode))?;
         self.start_timeout(&dentry, &entry);
-        place.parent.inode()?.mark_stale(part::ALL);
+        place.parent.inode()?.mark_stale(part::SIZE | part::TIMES);
         Ok(dentry)
     }
 
     pub(super) async fn remove(&self, path: &Path, is_directory: bool) -> Result {
-        with_one_retry(Trust::Cached, async |trust| {
-            let place = self.find_place(path, trust).await?;
+        let walk = async |trust| self.find_place(path, trust).await;
+        walk_and_work(walk, async |place, trust| {
             let directory = place.parent.inode()?;
             let _locked = self.lock(&directory).await;
             let dentry = self.look_up_locked(&place, trust).await?;
@@ -97,7 +99,7 @@ impl Thread {
             let opcode = if is_directory { opcode::RMDIR } else { opcode::UNLINK };
             let reply = self.ask(opcode, directory.node, &[&place.name, &[0]]).await;
             self.doubt_if_missing(reply, &[&dentry])?;
-            directory.mark_stale(part::ALL);
+            directory.mark_stale(part::SIZE | part::TIMES);
             self.note_removal(&dentry, &victim);
             Ok(())
         })
@@ -126,9 +128,10 @@ impl Thread {
     }
 
     pub(super) async fn rename(&self, from: &Path, to: &Path, flags: u32) -> Result {
-        with_one_retry(Trust::Cached, async |trust| {
-            let (from, to) =
-                (self.find_place(from, trust).await?, self.find_place(to, trust).await?);
+        let walk = async |trust| {
+            Ok((self.find_place(from, trust).await?, self.find_place(to, trust).await?))
+        };
+        walk_and_work(walk, async |(from, to), trust| {
             let _locked = self.lock_for_rename(&from.parent, &to.parent).await?;
             let exchanges = flags == libc::RENAME_EXCHANGE;
             let old = self.look_up_locked(&from, trust).await?;
@@ -198,8 +201,8 @@ impl Thread {
         let parts = [new_directory.node.as_bytes(), more, &from.name, &[0], &to.name, &[0]];
         self.doubt_if_missing(self.ask(opcode, old_directory.node, &parts).await, &[old, new])?;
         travellers.iter().flatten().for_each(|inode| inode.mark_stale(part::TIMES));
-        old_directory.mark_stale(part::ALL);
-        new_directory.mark_stale(part::ALL);
+        old_directory.mark_stale(part::SIZE | part::TIMES);
+        new_directory.mark_stale(part::SIZE | part::TIMES);
         let dentries = &self.kernel.dentries;
         match &replaced {
             Some(_) if exchanges => dentries.move_to(new, &from.parent, &from.name),

@@ -63,6 +63,10 @@ impl Page {
         !self.data.borrow().is_empty()
     }
 
+    pub fn is_ready(&self) -> bool {
+        self.is_filled() && !self.is_locked.get()
+    }
+
     fn is_idle(&self) -> bool {
         !self.is_locked.get() && !self.is_being_written.get()
     }

@@ -33,6 +33,15 @@ impl Thread {
         if is_owner { Ok(()) } else { Err(Errno::EPERM) }
     }
 
+    /// As with `fs.protected_hardlinks`, which nearly all machines set.
+    pub(super) async fn check_linking(&self, inode: &Rc<Inode>) -> Result {
+        let is_file = inode.file_type() == libc::S_IFREG;
+        if is_file && self.check_access(inode, READ | WRITE).await.is_ok() {
+            return Ok(());
+        }
+        self.check_owner(inode)
+    }
+
     pub(super) async fn check_adding(&self, directory: &Rc<Inode>) -> Result {
         if directory.is_dead.get() {
             return Err(Errno::ENOENT);

@@ -7,20 +7,21 @@ use std::rc::Rc;
 use bytes::Bytes;
 use glockworks_mount::abi::{SetAttributesIn, Stat, change};
 use nix::errno::Errno;
+use serde::{Deserialize, Serialize};
 
 use super::dentries::Dentry;
 use super::file::File;
 use super::inode::part;
 use super::mapping::Mapping;
 use super::permission::{SEARCH, WRITE};
-use super::walk::{Path, Trust, with_one_retry};
+use super::walk::{Path, walk_and_work};
 use super::{Result, Thread};
 use crate::world::detail;
 
 /// A program has one open file at a time, which the calls without a path are about. Paths start
 /// at the working directory, or at the mount's root if they begin with a slash. Files are read and
 /// written in words of eight bytes.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Call {
     ChangeDirectory(String),
     Stat(String),
@@ -83,7 +84,7 @@ impl Call {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer {
     Done,
     Status(Status),
@@ -94,7 +95,7 @@ pub enum Answer {
     End,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
     pub inode: u64,
     pub mode: u32,
@@ -231,10 +232,8 @@ impl State {
 
     async fn at<T>(&self, path: &str, work: impl AsyncFn(Rc<Dentry>) -> Result<T>) -> Result<T> {
         let path = self.path(path);
-        with_one_retry(Trust::Cached, async |trust| {
-            work(self.thread.find(&path, trust).await?).await
-        })
-        .await
+        let walk = async |trust| self.thread.find(&path, trust).await;
+        walk_and_work(walk, async |dentry, _| work(dentry).await).await
     }
 
     async fn change_directory(&self, path: &str) -> Result {

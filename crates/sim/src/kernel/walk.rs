@@ -46,6 +46,18 @@ pub async fn with_one_retry<T>(first: Trust, work: impl AsyncFn(Trust) -> Result
     }
 }
 
+/// Most calls start over if their `work` gives `ESTALE`, but not if their `walk` does.
+pub async fn walk_and_work<F, T>(
+    walk: impl AsyncFn(Trust) -> Result<F>,
+    work: impl AsyncFn(F, Trust) -> Result<T>,
+) -> Result<T> {
+    let both = async |trust| match walk(trust).await {
+        Ok(found) => work(found, trust).await.map(Ok),
+        Err(error) => Ok(Err(error)),
+    };
+    with_one_retry(Trust::Cached, both).await?
+}
+
 impl Thread {
     /// Walks to the last name of the path, and checks that its directory may be searched.
     pub(super) async fn walk_to_last(&self, path: &Path, trust: Trust) -> Result<Place> {
@@ -64,7 +76,7 @@ impl Thread {
         }
     }
 
-    /// The walks of most calls have a retry of their own, besides that of the whole call.
+    /// The walks of most calls have a retry of their own.
     pub(super) async fn find_place(&self, path: &Path, trust: Trust) -> Result<Place> {
         with_one_retry(trust, async |trust| self.walk_to_last(path, trust).await).await
     }
@@ -80,7 +92,7 @@ impl Thread {
         let found = match &*place.name {
             b"." => Rc::clone(parent),
             b".." => parent.parent().unwrap_or_else(|| Rc::clone(parent)),
-            _ => match self.cached(place, trust).await {
+            _ => match self.cached(place, trust).await? {
                 Some(cached) => cached,
                 None => {
                     let _locked = parent.inode()?.lock.take(self, Mode::Shared).await;
@@ -92,12 +104,14 @@ impl Thread {
     }
 
     /// The cached dentry, if it is still right. Finding that out takes no lock.
-    pub(super) async fn cached(&self, place: &Place, trust: Trust) -> Option<Rc<Dentry>> {
+    pub(super) async fn cached(&self, place: &Place, trust: Trust) -> Result<Option<Rc<Dentry>>> {
         let kernel = &self.kernel;
-        let dentry = kernel.dentries.find(&place.parent, &place.name)?;
+        let Some(dentry) = kernel.dentries.find(&place.parent, &place.name) else {
+            return Ok(None);
+        };
         if trust == Trust::Cached && kernel.now() < dentry.valid_until.get() {
             world().count("answers from the kernel's caches", 1);
-            return Some(dentry);
+            return Ok(Some(dentry));
         }
         if let Ok(inode) = dentry.inode() {
             let asked = kernel.asking();
@@ -105,14 +119,15 @@ impl Thread {
                 Ok(entry) if entry.node == inode.node => {
                     self.take_in_entry(&entry, Some(asked)).await;
                     self.start_timeout(&dentry, &entry);
-                    return Some(dentry);
+                    return Ok(Some(dentry));
                 }
                 Ok(entry) if entry.node != 0 => kernel.forget(entry.node, 1),
-                _ => {}
+                Ok(_) | Err(Errno::ENOENT | Errno::ESTALE) => {}
+                Err(error) => return Err(error),
             }
         }
         kernel.dentries.invalidate(&dentry);
-        None
+        Ok(None)
     }
 
     /// Call with the directory locked. The dentry may be that of a missing name.
@@ -124,7 +139,7 @@ impl Thread {
             if dentries.find(&place.parent, &place.name).is_none() {
                 break;
             }
-            if let Some(cached) = self.cached(place, trust).await {
+            if let Some(cached) = self.cached(place, trust).await? {
                 return Ok(cached);
             }
         }

@@ -1,0 +1,76 @@
+//! The model of the kernel and the real kernel run the same random scripts, and must agree on every
+//! request that they send and every answer that they give. Needs root.
+//!
+//! The daemon is a [`puppet`] that contradicts itself all the time, so that a script shows what each
+//! kernel believes, keeps and throws away.
+
+mod linux;
+mod puppet;
+mod script;
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use glockworks_sim::kernel::{Kernel, Program, Temper};
+use glockworks_sim::world::{self, Detail, world};
+use libtest_mimic::{Arguments, Failed, Trial};
+
+const SCRIPTS: u64 = 400;
+const USERS: [u32; 2] = [0, 1];
+/// Linux may write back or reclaim anything at any time, which changes what it asks. The model is
+/// told not to. So it is right if it does what Linux does in any one undisturbed run.
+const MOST_RUNS_ON_LINUX: usize = 5;
+
+fn run_on_the_model(seed: u64) -> Vec<String> {
+    let transcript = Rc::new(RefCell::new(Vec::new()));
+    let written = Rc::clone(&transcript);
+    world::run(seed, format!("script {seed}"), Detail::OnFailure, async move {
+        let process = world().current_process();
+        let kernel = Kernel::mount("kernel", process, 1);
+        let programs = USERS.map(|user| Program::new(kernel.new_thread(user, Temper::PROMPT)));
+        let call = async |user: usize, call| programs[user].call(call).await;
+        written.replace(script::run(seed, kernel.machine_for(process, Temper::PROMPT), call).await);
+    });
+    transcript.take()
+}
+
+fn compare(seed: u64) -> Result<(), String> {
+    let (modelled, mut real) = (run_on_the_model(seed), Vec::new());
+    for run in 0..MOST_RUNS_ON_LINUX {
+        real = linux::run(seed);
+        if real == modelled {
+            if run > 0 {
+                println!("script {seed} agreed after {run} disturbed runs");
+            }
+            return Ok(());
+        }
+    }
+    let same = modelled.iter().zip(&real).take_while(|(one, other)| one == other).count();
+    let next = |lines: &[String]| lines[same..lines.len().min(same + 4)].join("\n");
+    let (before, modelled, real) = (real[..same].join("\n"), next(&modelled), next(&real));
+    Err(format!(
+        "script {seed}:\n{before}\n-- the model goes on:\n{modelled}\n-- but Linux:\n{real}\n"
+    ))
+}
+
+fn the_model_asks_and_answers_as_linux_does() -> Result<(), Failed> {
+    let scripts = std::env::var("AGREEMENT_SCRIPTS").map_or(Ok(SCRIPTS), |count| count.parse())?;
+    let differences: Vec<_> = (0..scripts).filter_map(|seed| compare(seed).err()).collect();
+    match differences.len() {
+        0 => Ok(()),
+        count => {
+            Err(format!("{}\n{count} of {scripts} scripts differ", differences.concat()).into())
+        }
+    }
+}
+
+fn main() {
+    if let [_, role, mount_point, user] = &std::env::args().collect::<Vec<_>>()[..]
+        && role == linux::PROGRAM
+    {
+        return linux::be_a_program(mount_point, user.parse().unwrap());
+    }
+    let name = "the_model_asks_and_answers_as_linux_does";
+    let trial = Trial::test(name, the_model_asks_and_answers_as_linux_does);
+    libtest_mimic::run(&Arguments::from_args(), vec![trial]).exit();
+}
