@@ -16,6 +16,7 @@ pub mod locks;
 mod report;
 pub mod world;
 
+use files::Upper;
 use files::races::{self, Theme};
 pub use report::Tally;
 use world::Detail;
@@ -26,7 +27,9 @@ pub enum Subject {
     Locks,
     /// The whole file system.
     Files,
-    /// The same, followed by damage to the volume and its repair.
+    /// The same, through real mounts and supervisors.
+    Mounts,
+    /// As `files`, followed by damage to the volume and its repair.
     Repair,
     /// Running nodes, under which metadata rots or goes back to older copies.
     Decay,
@@ -45,6 +48,7 @@ impl Subject {
         match self {
             Self::Locks => "locks",
             Self::Files => "files",
+            Self::Mounts => "mounts",
             Self::Repair => "repair",
             Self::Decay => "decay",
             Self::Sizes => "sizes",
@@ -63,7 +67,8 @@ impl Subject {
         );
         match self {
             Self::Locks => world::run(seed, replay, detail, locks::simulate()),
-            Self::Files => world::run(seed, replay, detail, files::simulate()),
+            Self::Files => world::run(seed, replay, detail, files::simulate(Upper::StandIn)),
+            Self::Mounts => world::run(seed, replay, detail, files::simulate(Upper::RealMount)),
             Self::Repair => world::run(seed, replay, detail, files::repair::simulate()),
             Self::Decay => world::run(seed, replay, detail, files::decay::simulate()),
             Self::Sizes => world::run(seed, replay, detail, races::simulate(Theme::Sizes)),

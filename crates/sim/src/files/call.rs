@@ -69,6 +69,7 @@ pub enum Call {
         bytes: Range<u64>,
         cached: bool,
     },
+    /// Answers with its offset. Through a real mount, an append cannot, and is only `Done`.
     Write(InodeId, WriteAt, Data),
     /// Through a shared mapping, within one page.
     Store(InodeId, u64, Data),
@@ -147,6 +148,13 @@ impl Call {
                 | Self::SetExtended(..)
         )
     }
+}
+
+/// What [`Call::Increment`] does to its word.
+pub fn increment(word: &mut [u8]) -> u64 {
+    let old = u64::from_le_bytes(word.try_into().expect("a word has eight bytes"));
+    word.copy_from_slice(&(old + 1).to_le_bytes());
+    old
 }
 
 /// The attributes that a model can predict.

@@ -20,6 +20,7 @@ const BUFFER_SHARE: u64 = 16;
 pub struct Daemon {
     pub kernel: Rc<Kernel>,
     service: Service,
+    pub has_been_fenced: bool,
 }
 
 impl Daemon {
@@ -48,7 +49,7 @@ impl Daemon {
             supervised.abort();
         });
         kernel.start_housekeeping(Duration::from_millis(dice.pick(&[50, 2000, 30_000])), temper);
-        Self { kernel, service }
+        Self { kernel, service, has_been_fenced: false }
     }
 
     pub fn upper_cache(&self) -> Rc<dyn UpperCache> {
@@ -66,7 +67,7 @@ impl Daemon {
         let connected = self.service.connect(&incarnation, "/".as_ref(), 0).await;
         connected.expect("the model's handshake is valid");
         match self.service.serve(filesystem, &incarnation, stop, async {}).await {
-            Ok(Ended::Fenced) => return Some(self),
+            Ok(Ended::Fenced) => return Some(Self { has_been_fenced: true, ..self }),
             Ok(Ended::Stopped) => {}
             Err(error) => note(format_args!("did not stop cleanly: {error}")),
         }

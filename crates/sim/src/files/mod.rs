@@ -1,4 +1,4 @@
-//! The file system simulation: real nodes below a stand-in kernel, under faults.
+//! The file system simulation: real nodes under faults, with either kind of [`Upper`].
 //!
 //! Two kinds of workload share the volume. Each *tenant* has a tree of its own, in which it makes
 //! one call at a time through any node, so that a reference model knows every answer. The *crowd*
@@ -15,6 +15,7 @@ pub mod races;
 pub mod repair;
 pub mod scale;
 mod tenant;
+mod translator;
 mod volume;
 
 use std::cell::{Cell, RefCell};
@@ -34,6 +35,7 @@ use crate::world::{ProcessId, note, world};
 use daemon::Daemon;
 use mount::Mount;
 use tenant::Tenant;
+use translator::Places;
 pub use volume::Volume;
 
 const LONGEST_FIRST_RUSH: Duration = Duration::from_secs(3);
@@ -76,6 +78,7 @@ pub enum Upper {
 
 pub struct Simulation {
     upper: Upper,
+    places: Rc<Places>,
     /// Those of nodes that have been fenced, until their next incarnations.
     daemons: RefCell<BTreeMap<ProcessId, Daemon>>,
     pub shape: Shape,
@@ -90,8 +93,8 @@ pub struct Simulation {
     pub odds_of_timeout: Rc<Cell<Option<u64>>>,
 }
 
-pub async fn simulate() {
-    let simulation = Simulation::start(Shape::draw()).await;
+pub async fn simulate(upper: Upper) {
+    let simulation = Simulation::start_under(upper, Shape::draw()).await;
     let empty = simulation.usage().await;
     let mut tenants = work_under_faults(&simulation).await;
     simulation.stop().await;
@@ -150,6 +153,7 @@ impl Simulation {
         };
         Rc::new(Self {
             upper,
+            places: Rc::default(),
             daemons: RefCell::default(),
             shape,
             farm: Farm::new(plan, Rc::new(Lives::default())),

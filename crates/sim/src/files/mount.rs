@@ -1,17 +1,19 @@
 //! One incarnation's mount, as the workloads outside its process see it.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
 use glockworks_cluster::{Incarnation, Member};
-use glockworks_fs::interface::{Error, Operations};
+use glockworks_fs::interface::{Error, InodeId, Operations};
 use glockworks_fs::{Filesystem, Settings, StartError};
 use glockworks_runtime::timeout;
 
 use super::call::{Answer, Call, Name};
 use super::daemon::Daemon;
 use super::kernel::{Kernel, cut_short};
+use super::translator::{Translator, error_of};
 use super::{Simulation, Upper};
 use crate::farm::{Farm, Life};
 use crate::world::{detail, note, world};
@@ -30,7 +32,7 @@ pub enum Failure {
 pub type Outcome<T = Answer> = Result<T, Failure>;
 
 enum Above {
-    Linux(Rc<crate::kernel::Kernel>),
+    Linux(Rc<Translator>),
     StandIn(Rc<Kernel>),
 }
 
@@ -43,6 +45,9 @@ pub struct Mount {
     /// How long a call may wait for room, with no fault.
     wait_for_space: Duration,
     expects_damage: bool,
+    /// `Some` if an earlier incarnation under the same kernel was fenced. Each inode's next sync
+    /// may then fail, to tell of the changes that were lost.
+    losses_reported: RefCell<Option<BTreeSet<Option<InodeId>>>>,
 }
 
 impl Mount {
@@ -76,12 +81,32 @@ impl Mount {
         let filesystem = Filesystem::start(Rc::clone(member), cache, settings).await?;
         let daemon =
             daemons.borrow_mut().remove(&life.process).expect("it has just been put there");
-        let above = Above::Linux(Rc::clone(&daemon.kernel));
-        let mount = Self::announce(simulation, life, above, &filesystem);
-        let daemon = daemon
-            .serve(Rc::clone(member), filesystem, mount.until_idle_and_asked_to_leave())
-            .await;
+        let (kernel, places) = (Rc::clone(&daemon.kernel), Rc::clone(&simulation.places));
+        let translator = Translator::new(Rc::clone(&kernel), filesystem.root(), places);
+        let mount =
+            Self::announce(simulation, life, Above::Linux(Rc::clone(&translator)), &filesystem);
+        mount.losses_reported.replace(daemon.has_been_fenced.then(BTreeSet::new));
+        let end_programs = async {
+            tokio::select! {
+                biased;
+                () = member.fenced() => {}
+                () = kernel.stores_lost.notified() => {
+                    // No model can allow for that in a node that lives on.
+                    mount.life.has_lost_stores.set(true);
+                    member.give_up("a dirty page could not be written back");
+                }
+            }
+            mount.is_up.set(false);
+            translator.end();
+            std::future::pending().await
+        };
+        let daemon = tokio::select! {
+            biased;
+            never = end_programs => never,
+            daemon = daemon.serve(Rc::clone(member), filesystem, mount.until_idle_and_asked_to_leave()) => daemon,
+        };
         mount.is_up.set(false);
+        translator.end();
         daemons.borrow_mut().extend(daemon.map(|daemon| (mount.life.process, daemon)));
         Ok(())
     }
@@ -137,6 +162,7 @@ impl Mount {
             is_up,
             wait_for_space,
             expects_damage,
+            losses_reported: RefCell::default(),
         });
         simulation.mounts.borrow_mut().insert(mount.life.host, Rc::clone(&mount));
         mount
@@ -151,8 +177,8 @@ impl Mount {
     }
 
     pub(super) fn kernel(&self) -> &Rc<crate::kernel::Kernel> {
-        let Above::Linux(kernel) = &self.above else { panic!("this needs the real mount") };
-        kernel
+        let Above::Linux(translator) = &self.above else { panic!("this needs the real mount") };
+        &translator.kernel
     }
 
     fn stand_in(&self) -> &Rc<Kernel> {
@@ -194,15 +220,27 @@ impl Mount {
         let (mount, start) = (Rc::clone(self), world.now());
         self.calls_under_way.update(|calls| calls + 1);
         world.count("calls", 1);
-        let answer = world.run_in(self.life.process, async move {
-            detail(format_args!("-> {call:x?}"));
-            let result = mount.stand_in().perform(&call).await;
+        detail(format_args!("{} -> {call:x?}", self.life.host));
+        let conclude = move |call: &Call, result: Result<Answer, Error>| {
             detail(format_args!("<- {call:x?}: {result:x?}"));
             mount.calls_under_way.update(|calls| calls - 1);
-            mount.farm.alibis.check_wait(mount.life.host, start, mount.wait_for_space, &call);
-            result.inspect(watch).map_err(|error| mount.judge(&call, error, start))
-        });
-        answer.await.unwrap_or(Err(Failure::Interrupted))
+            mount.farm.alibis.check_wait(mount.life.host, start, mount.wait_for_space, call);
+            result.inspect(watch).map_err(|error| mount.judge(call, error, start))
+        };
+        match &self.above {
+            Above::StandIn(kernel) => {
+                let kernel = Rc::clone(kernel);
+                let perform = async move { conclude(&call, kernel.perform(&call).await) };
+                world.run_in(self.life.process, perform).await.unwrap_or(Err(Failure::Interrupted))
+            }
+            Above::Linux(translator) => {
+                let (thread, translator) = (translator.new_thread(), Rc::clone(translator));
+                let perform = async move |thread: &_| {
+                    conclude(&call, translator.perform(thread, &call).await.map_err(error_of))
+                };
+                thread.enter(perform).await
+            }
+        }
     }
 
     /// Drops `call` after `patience`, as its deadline would, at whatever it is waiting for.
@@ -221,6 +259,16 @@ impl Mount {
             Error::Damaged(_) | Error::OnePageAtATime => panic!("{call:x?}: {error}"),
             _ if error == cut_short() => {
                 world().count("calls cut short", 1);
+                Failure::Interrupted
+            }
+            Error::Unavailable(_)
+                if matches!(call, Call::Sync(_))
+                    && self
+                        .losses_reported
+                        .borrow_mut()
+                        .as_mut()
+                        .is_some_and(|it| it.insert(call.inode())) =>
+            {
                 Failure::Interrupted
             }
             Error::Unavailable(_) | Error::Fenced => {

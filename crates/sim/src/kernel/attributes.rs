@@ -2,10 +2,7 @@
 
 use std::rc::Rc;
 
-use bytes::Bytes;
-use glockworks_mount::abi::{
-    AttributesOut, GetExtendedAttributeIn, SetAttributesIn, change, opcode,
-};
+use glockworks_mount::abi::{AttributesOut, SetAttributesIn, change, opcode};
 use glockworks_runtime::Instant;
 use nix::errno::Errno;
 use zerocopy::IntoBytes;
@@ -16,23 +13,13 @@ use super::inode::Inode;
 use super::{Result, Thread};
 
 impl Thread {
-    pub(super) async fn get_extended(
-        &self,
-        inode: &Inode,
-        name: &[u8],
-        room: u32,
-    ) -> Result<Bytes> {
-        let request = GetExtendedAttributeIn { room, padding: 0 };
-        self.ask(opcode::GETXATTR, inode.node, &[request.as_bytes(), name, &[0]]).await
-    }
-
     /// The kernel asks this before a change that would cost a file its privileges.
     /// Returns whether it has any.
     pub(super) async fn ask_for_capabilities(&self, inode: &Inode) -> bool {
         self.get_extended(inode, b"security.capability", 0).await.is_ok()
     }
 
-    pub(super) async fn truncate(
+    pub(crate) async fn truncate(
         &self,
         inode: &Rc<Inode>,
         size: u64,
@@ -54,7 +41,7 @@ impl Thread {
     }
 
     /// For all but the size.
-    pub(super) async fn change_attributes(
+    pub(crate) async fn change_attributes(
         &self,
         dentry: &Dentry,
         wanted: &SetAttributesIn,
@@ -67,8 +54,8 @@ impl Thread {
         self.check_owner(&inode)?;
         let stat = inode.stat.get();
         let gives_away = has(change::USER) && wanted.user != stat.user
-            || has(change::GROUP) && ![stat.group, self.user()].contains(&wanted.group);
-        if gives_away && !self.is_root() {
+            || has(change::GROUP) && ![stat.group, self.group()].contains(&wanted.group);
+        if gives_away && !self.is_privileged() {
             return Err(Errno::EPERM);
         }
         self.send_changes(&inode, wanted).await?;

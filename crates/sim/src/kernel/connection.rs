@@ -57,11 +57,10 @@ impl Connection {
         }
         self.last_unique.update(|unique| unique + 2);
         let ((opcode, node), unique) = (to, self.last_unique.get());
-        let (thread, user) = from.map_or((0, 0), |thread| (thread.id, thread.user()));
+        let (thread, user, group) = from.map_or((0, 0, 0), |it| (it.id, it.user(), it.group()));
         let body = Bytes::from(parts.concat());
         let length = (size_of::<InHeader>() + body.len()) as u32;
-        let header =
-            InHeader { length, opcode, unique, node, user, group: user, thread, padding: 0 };
+        let header = InHeader { length, opcode, unique, node, user, group, thread, padding: 0 };
         let request =
             Request::parse([header.as_bytes(), &body].concat().into()).expect("it has a header");
         detail(format_args!("thread {thread} asks #{unique}: {}", Summary(&request)));

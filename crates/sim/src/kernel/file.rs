@@ -31,7 +31,7 @@ const LARGEST_TRANSFER: usize = abi::LARGEST_WRITE_BYTES;
 pub struct File {
     pub inode: Rc<Inode>,
     /// It cannot be reclaimed while the file is open. `None` if that was opened by its number.
-    _dentry: Option<Rc<Dentry>>,
+    pub dentry: Option<Rc<Dentry>>,
     pub handle: u64,
     flags: i32,
     kind: u32,
@@ -43,8 +43,7 @@ impl File {
     fn new(inode: Rc<Inode>, dentry: Option<Rc<Dentry>>, flags: i32, reply: OpenOut) -> Self {
         let (handle, kind, is_caching) = (reply.handle, reply.flags, Cell::new(false));
         let failures_reported = Cell::new(inode.pages.failures.get().0);
-        let file =
-            Self { inode, _dentry: dentry, handle, flags, kind, is_caching, failures_reported };
+        let file = Self { inode, dentry, handle, flags, kind, is_caching, failures_reported };
         if !file.is_direct() {
             file.begin_caching();
         }
@@ -91,7 +90,7 @@ impl Drop for File {
 
 impl Thread {
     /// `mode` is for a new file.
-    pub(super) async fn open(&self, path: &Path, flags: i32, mode: u32) -> Result<File> {
+    pub(crate) async fn open(&self, path: &Path, flags: i32, mode: u32) -> Result<File> {
         with_one_retry(Trust::Cached, async |trust| {
             let place = self.walk_to_last(path, trust).await?;
             let is_exclusive = flags & libc::O_EXCL != 0;
@@ -138,7 +137,7 @@ impl Thread {
         Ok(file)
     }
 
-    pub(super) async fn open_inode(
+    pub(crate) async fn open_inode(
         &self,
         inode: Rc<Inode>,
         dentry: Option<Rc<Dentry>>,
@@ -188,7 +187,7 @@ impl Thread {
     }
 
     /// What each `close` does. The release comes when the file has no more users.
-    pub(super) async fn flush(&self, file: &File) -> Result {
+    pub(crate) async fn flush(&self, file: &File) -> Result {
         if file.kind & opened::NO_FLUSH != 0 || file.inode.is_directory() {
             return Ok(());
         }
@@ -197,7 +196,7 @@ impl Thread {
         self.ask(opcode::FLUSH, file.inode.node, &[request.as_bytes()]).await.map(drop)
     }
 
-    pub(super) async fn read(&self, file: &File, bytes: Range<u64>) -> Result<Bytes> {
+    pub(crate) async fn read(&self, file: &File, bytes: Range<u64>) -> Result<Bytes> {
         if !file.is_direct() {
             self.attributes(&file.inode, part::SIZE, Some(file.handle)).await?;
             return self.read_cached(file, bytes).await;
@@ -218,7 +217,7 @@ impl Thread {
     }
 
     /// Goes by the kernel's size, and asks for no attributes, as `sendfile` does.
-    pub(super) async fn read_cached(&self, file: &File, bytes: Range<u64>) -> Result<Bytes> {
+    pub(crate) async fn read_cached(&self, file: &File, bytes: Range<u64>) -> Result<Bytes> {
         let (inode, mut read, mut offset) = (&file.inode, Vec::new(), bytes.start);
         while offset < bytes.end.min(inode.size()) {
             let index = offset / PAGE_BYTES;
@@ -250,7 +249,7 @@ impl Thread {
     }
 
     /// An append goes to the kernel's idea of the end, and the daemon is told that it is one.
-    pub(super) async fn write(&self, file: &File, offset: u64, data: &[u8]) -> Result<u64> {
+    pub(crate) async fn write(&self, file: &File, offset: u64, data: &[u8]) -> Result<u64> {
         assert!(file.is_direct(), "the model has no writes through the page cache; add them");
         let (inode, appends) = (&file.inode, file.flags & libc::O_APPEND != 0);
         let is_parallel = file.kind & opened::PARALLEL_WRITES != 0
@@ -263,7 +262,8 @@ impl Thread {
         let pages = pages_under(&(offset..offset + data.len() as u64));
         self.write_and_wait(inode, pages.clone()).await;
         self.invalidate_pages(inode, pages.clone()).await;
-        let flags = WRITE_HAS_OWNER | if self.is_root() { 0 } else { abi::WRITE_DROPS_PRIVILEGES };
+        let flags =
+            WRITE_HAS_OWNER | if self.is_privileged() { 0 } else { abi::WRITE_DROPS_PRIVILEGES };
         let mut written = 0;
         for part in data.chunks(LARGEST_TRANSFER) {
             let request = file.transfer(offset + written, part.len(), flags);
@@ -281,7 +281,7 @@ impl Thread {
         Ok(written)
     }
 
-    pub(super) async fn sync(&self, file: &File) -> Result {
+    pub(crate) async fn sync(&self, file: &File) -> Result {
         let inode = &file.inode;
         let _locked = self.lock(inode).await;
         self.write_and_wait(inode, 0..u64::MAX).await;
@@ -292,7 +292,7 @@ impl Thread {
         self.ask(opcode, inode.node, &[file.handle.as_bytes(), &[0; 8]]).await.map(drop)
     }
 
-    pub(super) async fn allocate(&self, file: &File, bytes: Range<u64>, mode: i32) -> Result {
+    pub(crate) async fn allocate(&self, file: &File, bytes: Range<u64>, mode: i32) -> Result {
         let inode = &file.inode;
         let zeroes = mode & (libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_ZERO_RANGE) != 0;
         let extends = mode & libc::FALLOC_FL_KEEP_SIZE == 0;
@@ -324,7 +324,7 @@ impl Thread {
         reply.map(drop)
     }
 
-    pub(super) async fn seek(&self, file: &File, offset: u64, whence: i32) -> Result<u64> {
+    pub(crate) async fn seek(&self, file: &File, offset: u64, whence: i32) -> Result<u64> {
         let _locked = self.lock(&file.inode).await;
         if whence == libc::SEEK_END {
             self.attributes(&file.inode, part::SIZE, Some(file.handle)).await?;
@@ -335,7 +335,7 @@ impl Thread {
     }
 
     /// The whole of a directory, with `.` and `..`.
-    pub(super) async fn list(&self, file: &File) -> Result<Vec<(Bytes, DirectoryEntryOut)>> {
+    pub(crate) async fn list(&self, file: &File) -> Result<Vec<(Bytes, DirectoryEntryOut)>> {
         let mut listed: Vec<(Bytes, DirectoryEntryOut)> = Vec::new();
         loop {
             let _locked = file.inode.lock.take(self, Mode::Shared).await;

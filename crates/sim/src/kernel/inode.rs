@@ -223,7 +223,7 @@ impl Thread {
         Ok(stat)
     }
 
-    pub(super) async fn attributes(
+    pub(crate) async fn attributes(
         &self,
         inode: &Rc<Inode>,
         parts: u8,

@@ -19,7 +19,7 @@ pub struct Mapping {
 }
 
 impl Thread {
-    pub(super) async fn map(&self, file: &Rc<File>) -> Mapping {
+    pub(crate) async fn map(&self, file: &Rc<File>) -> Mapping {
         if file.is_direct() {
             self.invalidate_pages(&file.inode, 0..u64::MAX).await;
             file.begin_caching();
@@ -30,7 +30,7 @@ impl Thread {
         Mapping { file: Rc::clone(file), number: self.kernel.number() }
     }
 
-    pub(super) async fn unmap(&self, Mapping { file, number }: &Mapping) {
+    pub(crate) async fn unmap(&self, Mapping { file, number }: &Mapping) {
         for page in file.inode.pages.within(0..u64::MAX) {
             page.mapped_by.borrow_mut().remove(number);
         }
@@ -38,7 +38,7 @@ impl Thread {
     }
 
     /// Lets `visit` use the page from `offset` on. `EFAULT` stands for `SIGBUS`.
-    pub(super) async fn touch<T>(
+    pub(crate) async fn touch<T>(
         &self,
         mapping: &Mapping,
         offset: u64,

@@ -7,25 +7,26 @@
 //! - `scheduler` and `lock` are threads, their waits, and what `/proc` shows of them.
 //! - `connection` carries requests and replies, and `machine` is what the mount sees of all this.
 //! - `inode`, `pages` and `dentries` are the three caches.
-//! - `walk`, `permission`, `names`, `attributes`, `file` and `mapping` are the system calls.
+//! - `walk`, `permission`, `names`, `attributes`, `file`, `mapping` and `uncached` are the system calls.
 //! - `program` makes those calls from a description, so that one script can run on Linux too.
 //!
 //! `tests/agreement` compares it with the kernel that the tests run on.
 
 mod attributes;
 mod connection;
-mod dentries;
-mod file;
-mod inode;
+pub(crate) mod dentries;
+pub(crate) mod file;
+pub(crate) mod inode;
 mod lock;
 mod machine;
-mod mapping;
+pub(crate) mod mapping;
 mod names;
 mod pages;
 mod permission;
 mod program;
 mod scheduler;
-mod walk;
+mod uncached;
+pub(crate) mod walk;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -35,6 +36,7 @@ use std::time::Duration;
 use glockworks_mount::abi::{self, Stat};
 use glockworks_runtime::{Instant, now};
 use nix::errno::Errno;
+use tokio::sync::Notify;
 
 use self::connection::Connection;
 use self::dentries::{Dentries, Dentry};
@@ -42,7 +44,7 @@ use self::inode::Inode;
 use self::lock::Lock;
 pub use self::program::{Answer, Call, Program, Status};
 use self::scheduler::Activity;
-pub use self::scheduler::Temper;
+pub use self::scheduler::{Identity, Temper};
 use crate::world::{ProcessId, world};
 
 pub type Result<T = ()> = std::result::Result<T, Errno>;
@@ -63,6 +65,8 @@ pub struct Kernel {
     last_number: Cell<u32>,
     /// How many pages a fault reads, around the one that it needs.
     read_around: u64,
+    /// Woken whenever the daemon has failed a write of dirty pages.
+    pub(crate) stores_lost: Notify,
 }
 
 /// A thread of some program. The system calls are its methods.
@@ -87,6 +91,7 @@ impl Kernel {
             threads: RefCell::default(),
             last_number: Cell::new(100),
             read_around,
+            stores_lost: Notify::new(),
         });
         let root = Stat { inode: abi::ROOT_NODE, mode: libc::S_IFDIR, links: 1, ..Stat::default() };
         kernel.dentries.set_root(kernel.new_inode(abi::ROOT_NODE, root));
@@ -96,7 +101,11 @@ impl Kernel {
 
     /// Its group has the same number as its user.
     pub fn new_thread(self: &Rc<Self>, user: u32, temper: Temper) -> Thread {
-        let (id, activity) = (self.number(), Activity::new(user, temper, self.now()));
+        self.new_thread_of(Identity { user, group: user, is_privileged: user == 0 }, temper)
+    }
+
+    pub(crate) fn new_thread_of(self: &Rc<Self>, identity: Identity, temper: Temper) -> Thread {
+        let (id, activity) = (self.number(), Activity::new(identity, temper, self.now()));
         let mut threads = self.threads.borrow_mut();
         threads.retain(|_, thread| thread.strong_count() > 0);
         threads.insert(id, Rc::downgrade(&activity));
@@ -119,15 +128,18 @@ impl Kernel {
         if world.dice.one_in(2) {
             return self.dentries.reclaim(|| world.dice.one_in(2));
         }
-        let inodes: Vec<_> = self.inodes.borrow().values().filter_map(Weak::upgrade).collect();
-        for inode in inodes {
+        for inode in self.cached_inodes() {
             thread.start_writeback(&inode, 0..u64::MAX).await;
             inode.pages.reclaim(|| world.dice.one_in(3));
         }
     }
 
-    fn root(&self) -> Rc<Dentry> {
+    pub(crate) fn root(&self) -> Rc<Dentry> {
         self.dentries.root()
+    }
+
+    fn cached_inodes(&self) -> Vec<Rc<Inode>> {
+        self.inodes.borrow().values().filter_map(Weak::upgrade).collect()
     }
 
     fn now(&self) -> Instant {
@@ -152,15 +164,19 @@ impl Kernel {
 
 impl Thread {
     fn user(&self) -> u32 {
-        self.activity.user
+        self.activity.identity.user
     }
 
-    fn is_root(&self) -> bool {
-        self.user() == 0
+    fn group(&self) -> u32 {
+        self.activity.identity.group
+    }
+
+    fn is_privileged(&self) -> bool {
+        self.activity.identity.is_privileged
     }
 
     /// Runs `work` as this thread, inside the kernel.
-    fn enter<T: 'static, W: AsyncFnOnce(&Self) -> T + 'static>(
+    pub(crate) fn enter<T: 'static, W: AsyncFnOnce(&Self) -> T + 'static>(
         &self,
         work: W,
     ) -> impl Future<Output = T> + use<T, W> {

@@ -21,7 +21,7 @@ use super::{Result, Thread};
 
 impl Thread {
     /// `target` is for a symbolic link.
-    pub(super) async fn make(&self, path: &Path, mode: u32, target: &[u8]) -> Result<Rc<Dentry>> {
+    pub(crate) async fn make(&self, path: &Path, mode: u32, target: &[u8]) -> Result<Rc<Dentry>> {
         let node = MakeNodeIn { mode, ..MakeNodeIn::default() };
         let directory = MakeDirectoryIn { mode: mode & !libc::S_IFMT, umask: 0 };
         let (opcode, before, after) = match mode & libc::S_IFMT {
@@ -38,7 +38,7 @@ impl Thread {
         .await
     }
 
-    pub(super) async fn link(
+    pub(crate) async fn link(
         &self,
         from: impl AsyncFn(Trust) -> Result<Rc<Dentry>>,
         to: &Path,
@@ -72,7 +72,7 @@ impl Thread {
     }
 
     /// Takes in the reply to a request for a new name.
-    pub(super) async fn add(&self, place: &Place, reply: Result<Bytes>) -> Result<Rc<Dentry>> {
+    pub(crate) async fn add(&self, place: &Place, reply: Result<Bytes>) -> Result<Rc<Dentry>> {
         let dentries = &self.kernel.dentries;
         if let (Err(Errno::EEXIST), Some(missing)) =
             (&reply, dentries.find(&place.parent, &place.name))
@@ -87,7 +87,7 @@ impl Thread {
         Ok(dentry)
     }
 
-    pub(super) async fn remove(&self, path: &Path, is_directory: bool) -> Result {
+    pub(crate) async fn remove(&self, path: &Path, is_directory: bool) -> Result {
         let walk = async |trust| self.find_place(path, trust).await;
         walk_and_work(walk, async |place, trust| {
             let directory = place.parent.inode()?;
@@ -127,7 +127,7 @@ impl Thread {
         self.kernel.dentries.invalidate(dentry);
     }
 
-    pub(super) async fn rename(&self, from: &Path, to: &Path, flags: u32) -> Result {
+    pub(crate) async fn rename(&self, from: &Path, to: &Path, flags: u32) -> Result {
         let walk = async |trust| {
             Ok((self.find_place(from, trust).await?, self.find_place(to, trust).await?))
         };

@@ -166,6 +166,7 @@ impl Inode {
             let pages = &inode.pages;
             if let Err(error) = reply {
                 pages.failures.update(|(count, _)| (count + 1, Some(error)));
+                inode.kernel.upgrade().inspect(|kernel| kernel.stores_lost.notify_waiters());
             }
             inode.mark_stale(part::TIMES);
             pages.writes_under_way.update(|count| count - 1);

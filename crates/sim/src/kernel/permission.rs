@@ -23,13 +23,14 @@ impl Thread {
 
     fn is_granted(&self, inode: &Inode, wanted: u32) -> bool {
         let stat = inode.stat.get();
-        let shift = [stat.user, stat.group].iter().position(|&id| id == self.user());
-        self.is_root() || stat.mode >> (6 - 3 * shift.unwrap_or(2)) & wanted == wanted
+        let shift =
+            [stat.user == self.user(), stat.group == self.group()].iter().position(|&is| is);
+        self.is_privileged() || stat.mode >> (6 - 3 * shift.unwrap_or(2)) & wanted == wanted
     }
 
     /// Goes by the last owner that the kernel has seen, however long ago.
     pub(super) fn check_owner(&self, inode: &Inode) -> Result {
-        let is_owner = self.is_root() || inode.stat.get().user == self.user();
+        let is_owner = self.is_privileged() || inode.stat.get().user == self.user();
         if is_owner { Ok(()) } else { Err(Errno::EPERM) }
     }
 

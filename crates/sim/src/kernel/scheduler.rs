@@ -30,6 +30,14 @@ impl Temper {
     pub const PROMPT: Self = Self { starved: None, computes: false };
 }
 
+#[derive(Clone, Copy)]
+pub struct Identity {
+    pub user: u32,
+    pub group: u32,
+    /// It has every capability.
+    pub is_privileged: bool,
+}
+
 /// A sleep, with its letter and its place as `/proc` gives them.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Sleep(char, &'static str);
@@ -54,7 +62,7 @@ enum State {
 }
 
 pub struct Activity {
-    pub user: u32,
+    pub identity: Identity,
     temper: Temper,
     born: Instant,
     /// The number of the system call that it is in. A page fault has none, which is -1.
@@ -67,11 +75,11 @@ pub struct Activity {
 }
 
 impl Activity {
-    pub fn new(user: u32, temper: Temper, born: Instant) -> Rc<Self> {
+    pub fn new(identity: Identity, temper: Temper, born: Instant) -> Rc<Self> {
         let (waker, computed, sleeps, system_call) = Default::default();
         let (state, turns) = (Cell::new(State::Runnable), Cell::new(1));
         let activity =
-            Self { user, temper, born, system_call, state, waker, computed, turns, sleeps };
+            Self { identity, temper, born, system_call, state, waker, computed, turns, sleeps };
         activity.leave_kernel();
         Rc::new(activity)
     }
@@ -100,7 +108,7 @@ impl Activity {
     }
 
     fn capabilities(&self) -> u64 {
-        if self.user == 0 { ALL_CAPABILITIES } else { 0 }
+        if self.identity.is_privileged { ALL_CAPABILITIES } else { 0 }
     }
 
     /// One of the thread's files in `/proc`. Fields that the model knows nothing of are zero.
@@ -110,7 +118,7 @@ impl Activity {
             State::Runnable | State::Computing { .. } => Sleep('R', "0"),
         };
         let ticks = |time: Duration| time.as_millis() / TICK.as_millis();
-        let (time, user) = (self.processor_time(), self.user);
+        let (time, Identity { user, group, .. }) = (self.processor_time(), self.identity);
         match file {
             "stat" => format!(
                 "{id} (program) {letter} 1 0 0 0 0 0 0 0 0 0 {} 0 0 0 20 0 1 0 {} 0 0\n",
@@ -119,7 +127,7 @@ impl Activity {
             ),
             "status" => format!(
                 "Name:\tprogram\nState:\t{letter}\nTgid:\t{id}\nPid:\t{id}\n\
-                 Uid:\t{user}\t{user}\t{user}\t{user}\nGid:\t{user}\t{user}\t{user}\t{user}\n\
+                 Uid:\t{user}\t{user}\t{user}\t{user}\nGid:\t{group}\t{group}\t{group}\t{group}\n\
                  Groups:\t\nCapEff:\t{:016x}\nvoluntary_ctxt_switches:\t{}\n",
                 self.capabilities(),
                 self.sleeps.get(),

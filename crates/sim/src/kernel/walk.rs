@@ -60,7 +60,7 @@ pub async fn walk_and_work<F, T>(
 
 impl Thread {
     /// Walks to the last name of the path, and checks that its directory may be searched.
-    pub(super) async fn walk_to_last(&self, path: &Path, trust: Trust) -> Result<Place> {
+    pub(crate) async fn walk_to_last(&self, path: &Path, trust: Trust) -> Result<Place> {
         let mut names = path.text.split(|&byte| byte == b'/').map(Bytes::copy_from_slice);
         let name = names.next().expect("a split yields something");
         let mut place = Place { parent: Rc::clone(&path.start), name };
@@ -77,17 +77,17 @@ impl Thread {
     }
 
     /// The walks of most calls have a retry of their own.
-    pub(super) async fn find_place(&self, path: &Path, trust: Trust) -> Result<Place> {
+    pub(crate) async fn find_place(&self, path: &Path, trust: Trust) -> Result<Place> {
         with_one_retry(trust, async |trust| self.walk_to_last(path, trust).await).await
     }
 
-    pub(super) async fn find(&self, path: &Path, trust: Trust) -> Result<Rc<Dentry>> {
+    pub(crate) async fn find(&self, path: &Path, trust: Trust) -> Result<Rc<Dentry>> {
         let walk = async |trust| self.step(&self.walk_to_last(path, trust).await?, trust).await;
         with_one_retry(trust, walk).await
     }
 
     /// Fails if the name is missing.
-    pub(super) async fn step(&self, place: &Place, trust: Trust) -> Result<Rc<Dentry>> {
+    pub(crate) async fn step(&self, place: &Place, trust: Trust) -> Result<Rc<Dentry>> {
         let parent = &place.parent;
         let found = match &*place.name {
             b"." => Rc::clone(parent),
@@ -104,7 +104,7 @@ impl Thread {
     }
 
     /// The cached dentry, if it is still right. Finding that out takes no lock.
-    pub(super) async fn cached(&self, place: &Place, trust: Trust) -> Result<Option<Rc<Dentry>>> {
+    pub(crate) async fn cached(&self, place: &Place, trust: Trust) -> Result<Option<Rc<Dentry>>> {
         let kernel = &self.kernel;
         let Some(dentry) = kernel.dentries.find(&place.parent, &place.name) else {
             return Ok(None);
@@ -131,7 +131,7 @@ impl Thread {
     }
 
     /// Call with the directory locked. The dentry may be that of a missing name.
-    pub(super) async fn look_up_locked(&self, place: &Place, trust: Trust) -> Result<Rc<Dentry>> {
+    pub(crate) async fn look_up_locked(&self, place: &Place, trust: Trust) -> Result<Rc<Dentry>> {
         let (dentries, key) = (&self.kernel.dentries, place.parent.key_of(&place.name));
         loop {
             let is_free = || !dentries.in_lookup.borrow().contains(&key);
@@ -172,7 +172,7 @@ impl Thread {
         Ok(parse(&self.ask(opcode::LOOKUP, parent.inode()?.node, &[name, &[0]]).await?))
     }
 
-    pub(super) fn start_timeout(&self, dentry: &Dentry, entry: &EntryOut) {
+    pub(crate) fn start_timeout(&self, dentry: &Dentry, entry: &EntryOut) {
         dentry.valid_until.set(self.kernel.expiry(entry.name_seconds, entry.name_nanoseconds));
     }
 }

@@ -10,7 +10,7 @@ use glockworks_fs::interface::{InodeId, WriteAt};
 use libc::S_IFREG;
 
 use super::Stage;
-use crate::files::call::{Call, Data};
+use crate::files::call::{Answer, Call, Data};
 use crate::files::mount::{Mount, Outcome};
 use crate::world::world;
 
@@ -19,10 +19,22 @@ const LONGEST_LOG: u64 = 4 << 20;
 struct Line {
     text: Bytes,
     author: Incarnation,
-    /// Known once the append has returned.
+    has_returned: bool,
+    least_offset: u64,
+    /// Known once the append has said so, or a reader has found it.
     offset: Option<u64>,
     /// Synced, or seen by another node.
     is_safe: bool,
+}
+
+impl Line {
+    fn place(&mut self, number: usize, offset: u64) {
+        assert!(
+            offset >= self.least_offset,
+            "line {number} went to {offset}, before an earlier one"
+        );
+        assert_eq!(*self.offset.get_or_insert(offset), offset, "line {number} moved");
+    }
 }
 
 struct Log<'a> {
@@ -68,12 +80,21 @@ impl Log<'_> {
         let (world, number) = (world(), self.lines.borrow().len());
         let filler = "-".repeat(world.dice.magnitude(0..6000) as usize);
         let text = Bytes::from(format!("{number} {filler}\n"));
-        let line = Line { text: text.clone(), author: mount.who(), offset: None, is_safe: false };
+        let least_offset = self.certain_length(mount);
+        let line = Line {
+            least_offset,
+            text: text.clone(),
+            author: mount.who(),
+            has_returned: false,
+            offset: None,
+            is_safe: false,
+        };
         self.lines.borrow_mut().push(line);
-        let least = self.certain_length(mount);
-        let offset = mount.must(Call::Write(self.inode, WriteAt::End, Data(text))).await?.number();
-        assert!(offset >= least, "line {number} went to {offset}, before an earlier one");
-        self.lines.borrow_mut()[number].offset = Some(offset);
+        let answer = mount.must(Call::Write(self.inode, WriteAt::End, Data(text))).await?;
+        self.lines.borrow_mut()[number].has_returned = true;
+        if let Answer::Number(offset) = answer {
+            self.lines.borrow_mut()[number].place(number, offset);
+        }
         if world.dice.one_in(4) {
             mount.must(Call::Sync(self.inode)).await?;
             self.lines.borrow_mut()[number].is_safe = true;
@@ -89,7 +110,7 @@ impl Log<'_> {
     }
 
     async fn check(&self, mount: &Rc<Mount>) -> Outcome<()> {
-        let state = |line: &Line| (line.offset.is_some(), line.is_safe);
+        let state = |line: &Line| (line.has_returned, line.is_safe);
         let before: Vec<_> = self.lines.borrow().iter().map(state).collect();
         let (inode, cached) = (self.inode, world().dice.one_in(2));
         let text = mount.must(Call::Read { inode, bytes: 0..LONGEST_LOG, cached }).await?.data();
@@ -104,7 +125,7 @@ impl Log<'_> {
                 number.unwrap_or_else(|| panic!("{inode:x?} is torn at {offset}: {head:?}"));
             assert!(found.insert(number, offset).is_none(), "{inode:x?} has line {number} twice");
             let line = &mut lines[number];
-            assert_eq!(line.offset.unwrap_or(offset), offset, "{inode:x?}'s line {number} moved");
+            line.place(number, offset);
             line.is_safe |= line.author != mount.who();
             offset += read.len() as u64;
         }

@@ -26,7 +26,7 @@ use glockworks_fs::{Filesystem, Settings, StartError};
 use glockworks_runtime::{Instant, now};
 use tokio::sync::{Mutex, RwLock};
 
-use super::call::{Answer, Call, Data};
+use super::call::{Answer, Call, Data, increment};
 use crate::farm::{Life, in_time};
 use crate::world::{detail, world};
 
@@ -265,12 +265,6 @@ impl Kernel {
         self.filesystem().close(id);
         cleaned
     }
-}
-
-fn increment(word: &mut [u8]) -> u64 {
-    let old = u64::from_le_bytes(word.try_into().expect("a word has eight bytes"));
-    word.copy_from_slice(&(old + 1).to_le_bytes());
-    old
 }
 
 struct Recalls(Weak<Kernel>);

@@ -107,7 +107,12 @@ impl Model {
         {
             panic!("{call:x?}: byte {at:#x} of it is {:#x}, not {:#x}", got[at], expected[at]);
         }
-        assert!(answer == expected, "{call:x?} gave {answer:x?}, not {expected:x?}");
+        let is_blind_append =
+            matches!((call, &answer), (Call::Write(_, WriteAt::End, _), Answer::Done));
+        assert!(
+            answer == expected || is_blind_append,
+            "{call:x?} gave {answer:x?}, not {expected:x?}"
+        );
     }
 
     /// Allows for a call that was interrupted, and so may or may not have taken effect.
