@@ -86,7 +86,10 @@ impl Thread {
         let (old, new) = sizes?;
         if old != new && inode.file_type() == libc::S_IFREG {
             // Growth too zeroes what lay past the old end.
-            self.cut_pages(inode, old.min(new)..u64::MAX).await;
+            if old < new {
+                self.cut_pages(inode, old..new).await;
+            }
+            self.cut_pages(inode, new..u64::MAX).await;
             self.invalidate_pages(inode, 0..u64::MAX).await;
         }
         Ok(())

@@ -61,8 +61,11 @@ impl Dentry {
 
     /// Whether it is `inner`, or above it.
     pub fn encloses(&self, inner: &Rc<Self>) -> bool {
-        let mut upwards = std::iter::successors(Some(Rc::clone(inner)), |at| at.parent());
-        upwards.any(|at| at.number == self.number)
+        inner.upwards().any(|at| at.number == self.number)
+    }
+
+    fn upwards(self: &Rc<Self>) -> impl Iterator<Item = Rc<Self>> {
+        std::iter::successors(Some(Rc::clone(self)), |at| at.parent())
     }
 }
 
@@ -99,25 +102,20 @@ impl Dentries {
         drop(replaced);
     }
 
-    pub fn remove(&self, dentry: &Rc<Dentry>) {
+    /// False if it was not in the cache.
+    fn remove(&self, dentry: &Rc<Dentry>) -> bool {
         let mut cached = self.cached.borrow_mut();
         let is_cached = |key: &Key| cached.get(key).is_some_and(|it| Rc::ptr_eq(it, dentry));
-        dentry.key().filter(is_cached).and_then(|key| cached.remove(&key));
+        dentry.key().filter(is_cached).and_then(|key| cached.remove(&key)).is_some()
     }
 
     /// Removes it, with all below it that nobody is using.
     pub fn invalidate(&self, dentry: &Rc<Dentry>) {
-        self.remove(dentry);
-        self.prune_below(dentry);
-    }
-
-    pub fn prune_below(&self, dentry: &Dentry) {
-        let children = (dentry.number, Bytes::new())..(dentry.number + 1, Bytes::new());
-        let children: Vec<_> =
-            self.cached.borrow().range(children).map(|it| it.1.clone()).collect();
-        for child in children {
-            self.prune_below(&child);
-            self.remove_if_unused(&child);
+        if self.remove(dentry) && dentry.inode().is_ok_and(|inode| inode.is_directory()) {
+            let mut below: Vec<_> = self.cached.borrow().values().cloned().collect();
+            below.retain(|other| dentry.encloses(other));
+            below.sort_by_key(|other| std::cmp::Reverse(other.upwards().count()));
+            below.into_iter().for_each(|other| self.remove_if_unused(&other));
         }
     }
 

@@ -68,12 +68,12 @@ impl Thread {
         let is_within =
             || index * PAGE_BYTES < inode.size() || inode.pages.get(index).is_some_and(is_mapped);
         let check_size = || is_within().then_some(()).ok_or(Errno::EFAULT);
-        check_size()?;
         let first = index - index % MAPPED_AROUND;
         let around = first..inode.size().div_ceil(PAGE_BYTES).min(first + MAPPED_AROUND);
         for page in inode.pages.within(around).iter().filter(|page| !stores && page.is_ready()) {
             page.mapped_by.borrow_mut().entry(*number).or_insert(false);
         }
+        check_size()?;
         if inode.pages.get(index).is_none() {
             let first = index.saturating_sub(self.kernel.read_around / 2);
             self.read_ahead(inode, file.handle, first..first + self.kernel.read_around);
