@@ -48,7 +48,9 @@ impl Position {
         if turn == Turn::Ends {
             (*done, *progress) = (*done + 1, Progress::default());
         }
-        let is_harmless = turn != Turn::GoesOn && after.system == self.system;
+        // A change that would make no difference now may well make one later.
+        let only_looks = event.answer != Ok(Answer::Done) && after.system == self.system;
+        let is_harmless = turn == Turn::Passes || turn == Turn::Ends && only_looks;
         Some((after, is_harmless))
     }
 }
@@ -129,6 +131,19 @@ mod tests {
         assert!(race(DONE, Err(Errno::ENOENT)) && race(Err(Errno::ENOENT), DONE));
         assert!(!race(DONE, DONE) && !race(DONE, Err(Errno::ESTALE)));
         assert!(!race(Err(Errno::ENOENT), Err(Errno::ENOENT)));
+    }
+
+    #[test]
+    fn a_change_that_would_do_nothing_at_first_can_take_effect_later() {
+        let open = || Call::Open("/a".into(), libc::O_CREAT | libc::O_RDWR, 0o644);
+        assert!(is_explained(vec![
+            (0, 0..1, open(), DONE),
+            (1, 0..1, open(), DONE),
+            (0, 2..3, Call::Truncate(8), DONE),
+            (0, 4..7, Call::Allocate(libc::FALLOC_FL_PUNCH_HOLE, 0, 8), DONE),
+            (1, 5..6, Call::Write(0, 7), DONE),
+            (1, 8..9, Call::Read(0), Ok(Answer::Number(0))),
+        ]));
     }
 
     #[test]
