@@ -180,3 +180,12 @@ Not yet checked by a second reader. [The journal](two-gaps-in-the-audit.md) tell
 - The simulator draws stalled flushes, and on tiny volumes a full store, so a seed no longer tells the story that it did.
 
 Not yet checked by a second reader.
+
+## Names that change during a call
+
+Not yet checked by a second reader.
+
+| Change | Why |
+|---|---|
+| The mount tests' double returns what it has unlinked or renamed, records each directory's parent, and has `keep_names`, `keep_tree` and `outline`, which do nothing. | `Operations` has them now. No test's steps or assertions changed. |
+| The fuzzer of calls between nodes also makes the message that a directory has moved, and a reply is a bare outcome. | Those are the types on the wire. |

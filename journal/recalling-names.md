@@ -27,6 +27,7 @@ up a recall. Reasoned, not measured against full timeouts.
 **`ESTALE`.** The inode that a lookup found may be gone by the next request. The kernel starts over only
 once, so on that second round we hold open what the thread looks up. In 12 s of replacing, unlinking,
 opening and listing the same names from four nodes, no caller saw it. No test yet fails without the hold.
+That was too gentle a trial: see [names-that-change-during-a-call.md](names-that-change-during-a-call.md).
 
 **A starved caller.** A thread that ran only after that second installed an old name, with a fresh timeout.
 `a_lookup_that_is_starved_past_a_recall_leaves_no_old_name` showed it, with a real-time thread as the hog.

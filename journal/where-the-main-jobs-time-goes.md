@@ -49,7 +49,7 @@ soak found it as mappings that stayed stale for 2 s on a cut-off node, because t
 times cost a round trip at every step through a hot directory. Checking permissions ourselves would avoid that,
 but the kernel would then open FIFOs and sockets unchecked. Reading the caller's system call from `/proc` can
 block. So a hot directory's times and size have a coarser tick, which `docs/semantics.md` states. Names, link
-counts and permissions stay exact.
+counts and permissions stay exact. (This trade has since been undone: [exact-times-in-a-hot-directory.md](exact-times-in-a-hot-directory.md).)
 
 **Where that leaves it** (`95643a6`, with the store's own savings): 1,598, 1,903 and 1,927 tasks a second, against
 the baseline's 786, 998 and 976. The peak is nearly carried, but tasks are still missed.

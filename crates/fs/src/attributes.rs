@@ -1,6 +1,7 @@
 //! An inode's attributes, plain and extended.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use glockworks_cluster::{Kind, Mode};
@@ -11,7 +12,7 @@ use glockworks_runtime::wall_clock;
 
 use crate::access::{Credentials, Rights};
 use crate::data;
-use crate::hosting::{Description, Work, answer};
+use crate::hosting::{Work, answer};
 use crate::interface::{
     AttributeChanges, Attributes, Cacheable, Error, ExtendedAttributeMode, InodeId, NewTime,
     Timestamp,
@@ -24,6 +25,8 @@ use crate::storage::{Step, Transaction, View};
 
 /// The longest list of names that `listxattr` can return.
 const NAME_LIST_BYTES_MAX: usize = 64 << 10;
+/// A hot directory's size decides whether loose inodes are made for it, so it must not get too old.
+const OUTLINE_LIFE: Duration = Duration::from_secs(1);
 
 pub(crate) fn now() -> Time {
     let now = wall_clock();
@@ -51,6 +54,7 @@ pub(crate) fn attributes_of(inode: &Inode) -> Attributes {
     let allocated_bytes = inode.blocks.get().saturating_mul(BLOCK_BYTES);
     Attributes {
         inode: InodeId(inode.id()),
+        parent: is_directory(inode).then(|| InodeId(inode.parent.get())),
         mode: inode.mode.get(),
         links: inode.links.get(),
         user: inode.user.get(),
@@ -65,14 +69,8 @@ pub(crate) fn attributes_of(inode: &Inode) -> Attributes {
     }
 }
 
-pub(crate) fn describe(reading: &mut Transaction, inode: InodeId) -> Step<Description> {
-    require_sure(reading, inode)?;
-    describe_as_stored(reading, inode)
-}
-
-pub(crate) fn describe_as_stored(reading: &mut Transaction, inode: InodeId) -> Step<Description> {
-    let stored = reading.inode(inode)?;
-    Ok(Description { attributes: attributes_of(&stored), parent: InodeId(stored.parent.get()) })
+pub(crate) fn describe(reading: &mut Transaction, inode: InodeId) -> Step<Attributes> {
+    Ok(attributes_of(&require_sure(reading, inode)?))
 }
 
 /// Writing a mapped page back stamps the file, which would undo such a change. So every node's
@@ -151,20 +149,24 @@ pub(crate) fn extended_names(
 }
 
 impl Node {
-    pub(crate) async fn describe(self: &Rc<Self>, state: &InodeState) -> Attempt<Description> {
-        let mut description =
-            match state.deferred().and_then(|deferred| deferred.glimpses.current()) {
-                Some(description) => description,
-                None => answer!(Description, self.perform(state, Work::Describe).await?),
-            };
+    pub(crate) async fn describe(self: &Rc<Self>, state: &InodeState) -> Attempt<Attributes> {
+        let mut attributes = answer!(Description, self.perform(state, Work::Describe).await?);
         if let Some(deferred) = state.deferred() {
-            let seen = deferred.last_seen.note(description.attributes);
+            deferred.described_at.set(glockworks_runtime::now());
+            let seen = deferred.last_seen.note(attributes);
             // A host does make a directory smaller.
             if seen.mode & libc::S_IFMT == libc::S_IFREG {
-                description.attributes = seen;
+                attributes = seen;
             }
         }
-        Ok(description)
+        Ok(attributes)
+    }
+
+    pub(crate) fn outline(&self, directory: InodeId) -> Option<Attributes> {
+        let deferred = self.inodes.get(directory)?.deferred()?;
+        let is_current = deferred.described_at.get().elapsed() < OUTLINE_LIFE
+            && !self.member.lease_left().is_zero();
+        deferred.last_seen.of_directory().filter(|_| is_current)
     }
 
     pub(crate) async fn attributes(
@@ -172,8 +174,8 @@ impl Node {
         inode: InodeId,
     ) -> Attempt<Cacheable<Attributes>> {
         let describe = async |held: &Held| {
-            let attributes = self.describe(held).await?.attributes;
-            Ok(self.cacheable_attributes(held, attributes))
+            let attributes = self.describe(held).await?;
+            Ok(self.cacheable(held, attributes))
         };
         match self.unless_size_is_held(inode, Mode::Shared, self.lock(inode, Mode::Shared)).await {
             Ok(held) => describe(&held?).await,
@@ -198,7 +200,7 @@ impl Node {
                 // A host needs room for a receipt, which the holder of the exclusive lock does not.
                 Err(Setback::Changed | Setback::Failed(Error::NoSpace)) => {}
                 outcome => {
-                    let mut attributes = outcome?.attributes;
+                    let mut attributes = outcome?;
                     if let Some(deferred) = access.state.deferred() {
                         attributes = deferred.last_seen.note(attributes);
                     }
@@ -234,7 +236,7 @@ impl Node {
         self: &Rc<Self>,
         state: &InodeState,
         changes: AttributeChanges,
-    ) -> Attempt<Description> {
+    ) -> Attempt<Attributes> {
         let mut last_page: Option<u64> = None;
         loop {
             let pages = last_page.map_or(0..0, |page| page..page + 1);

@@ -16,9 +16,9 @@ use glockworks_runtime::{Tasks, sleep, timeout};
 use crate::Settings;
 use crate::access::{Credentials, Protection, Rights};
 use crate::interface::{
-    AttributeChanges, Attributes, Cacheable, Entry, Error, ExtendedAttributeMode, InodeId, Listed,
-    NewInode, Opened, Operations, RenameMode, Result, Seek, SizeHold, SpaceChange, UpperCache,
-    Usage, WriteAt,
+    AttributeChanges, Attributes, Cacheable, Entry, Error, Expected, ExtendedAttributeMode,
+    InodeId, Kept, Listed, NewInode, Opened, Operations, RenameMode, Renamed, Result, Seek,
+    SizeHold, SpaceChange, Unlinked, UpperCache, Usage, WriteAt,
 };
 use crate::locking::{Demotions, lock_of, patient};
 use crate::node::Node;
@@ -206,6 +206,18 @@ impl Operations for Filesystem {
         call!(self.resolve(directory, name))
     }
 
+    async fn keep_names(&self, names: &[(InodeId, &[u8])]) -> Result<Kept> {
+        call!(self.keep_names(names))
+    }
+
+    async fn keep_tree(&self) -> Result<Kept> {
+        call!(self.keep_tree())
+    }
+
+    fn outline(&self, directory: InodeId) -> Option<Attributes> {
+        self.node().outline(directory)
+    }
+
     async fn attributes(&self, inode: InodeId) -> Result<Cacheable<Attributes>> {
         call!(self.attributes(inode))
     }
@@ -258,8 +270,13 @@ impl Operations for Filesystem {
         call!(self.link(caller, inode, directory, name))
     }
 
-    async fn unlink(&self, caller: &Credentials, directory: InodeId, name: &[u8]) -> Result<()> {
-        call!(self.remove(caller, directory, name, false))
+    async fn unlink(
+        &self,
+        caller: &Credentials,
+        directory: InodeId,
+        name: &[u8],
+    ) -> Result<Unlinked> {
+        call!(self.remove(caller, directory, name, false, None))
     }
 
     async fn remove_directory(
@@ -267,8 +284,9 @@ impl Operations for Filesystem {
         caller: &Credentials,
         directory: InodeId,
         name: &[u8],
-    ) -> Result<()> {
-        call!(self.remove(caller, directory, name, true))
+        expected: Option<InodeId>,
+    ) -> Result<Unlinked> {
+        call!(self.remove(caller, directory, name, true, expected))
     }
 
     async fn rename(
@@ -277,8 +295,9 @@ impl Operations for Filesystem {
         from: (InodeId, &[u8]),
         to: (InodeId, &[u8]),
         mode: RenameMode,
-    ) -> Result<()> {
-        call!(self.rename(caller, from, to, mode))
+        expected: Expected,
+    ) -> Result<Renamed> {
+        call!(self.rename(caller, from, to, mode, expected))
     }
 
     async fn list(&self, directory: InodeId, position: u64, limit: usize) -> Result<Vec<Listed>> {

@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::channel::oneshot;
 use futures::future::LocalBoxFuture;
 pub use glockworks_cluster::Deadline;
 use serde::{Deserialize, Serialize};
@@ -29,6 +30,8 @@ pub struct Timestamp {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Attributes {
     pub inode: InodeId,
+    /// Only a directory has one. The root is its own.
+    pub parent: Option<InodeId>,
     /// File type and permission bits, as in `st_mode`.
     pub mode: u32,
     pub links: u32,
@@ -91,6 +94,45 @@ pub enum RenameMode {
     Replace,
     NoReplace,
     Exchange,
+}
+
+/// What the names of a rename must stand for, where the caller depends on that.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Expected {
+    pub from: Option<InodeId>,
+    pub to: Option<InodeId>,
+}
+
+/// An inode that has lost a name.
+#[derive(Clone, Copy, Debug)]
+pub struct Unlinked {
+    pub inode: InodeId,
+    pub has_other_names: bool,
+}
+
+/// What the names of a rename stood for when it took effect.
+#[derive(Clone, Copy, Debug)]
+pub struct Renamed {
+    pub moved: InodeId,
+    pub exchanged: Option<InodeId>,
+    pub replaced: Option<Unlinked>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MovedDirectory {
+    pub directory: InodeId,
+    pub parent: InodeId,
+    pub name: Bytes,
+}
+
+/// Other nodes are held off until this is dropped, but for no longer than a second.
+#[derive(Default)]
+pub struct Kept(pub(crate) Option<oneshot::Sender<()>>);
+
+impl Kept {
+    pub fn has_ended(&self) -> bool {
+        self.0.as_ref().is_none_or(oneshot::Sender::is_canceled)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -185,6 +227,8 @@ pub enum Error {
     NoSpace,
     #[error("another node has deleted the inode")]
     Stale,
+    #[error("a name no longer stands for the inode that was expected")]
+    Unexpected,
     #[error("the file is mapped and changing on several nodes; msync it and try again")]
     Busy,
     #[error("these pages cannot be had together at once; ask for one")]
@@ -214,7 +258,7 @@ impl Error {
             Self::NoSuchAttribute => libc::ENODATA,
             Self::PastTheEnd => libc::ENXIO,
             Self::NoSpace => libc::ENOSPC,
-            Self::Stale => libc::ESTALE,
+            Self::Stale | Self::Unexpected => libc::ESTALE,
             Self::Busy => libc::EBUSY,
             Self::OnePageAtATime | Self::Damaged(_) | Self::Unavailable(_) | Self::Fenced => {
                 libc::EIO
@@ -240,6 +284,9 @@ pub trait UpperCache {
     /// no older ones can be used, even unchecked. It may make calls to learn the new ones.
     fn renew_protection(&self, inode: InodeId) -> LocalBoxFuture<'static, ()>;
 
+    /// Another node has renamed a directory. This comes late, in any order, or not at all.
+    fn directory_moved(&self, _moved: MovedDirectory) {}
+
     /// Whether any page of `inode` was filled writable, and has not been recalled to the end.
     fn may_have_dirty_pages(&self, inode: InodeId) -> bool;
 
@@ -260,7 +307,7 @@ pub trait UpperCache {
 pub trait Operations: 'static {
     fn root(&self) -> InodeId;
 
-    /// A missing name is an answer like any other, and can be cached. If a file's attributes may not
+    /// A missing name is an answer like any other, and can be cached. If an inode's attributes may not
     /// be kept at all, its times and size may be old: no older than this node has seen them, but not
     /// fit to be shown.
     async fn lookup(
@@ -273,8 +320,18 @@ pub trait Operations: 'static {
     /// What a name stands for just now. Unlike a lookup, it leaves that inode's lock alone.
     async fn resolve(&self, directory: InodeId, name: &[u8]) -> Result<Option<InodeId>>;
 
+    /// Keeps other nodes from changing these names, which are those of one call.
+    async fn keep_names(&self, names: &[(InodeId, &[u8])]) -> Result<Kept>;
+
+    /// Keeps other nodes from moving any directory to another parent.
+    async fn keep_tree(&self) -> Result<Kept>;
+
     /// A file's size is less than an earlier call through this node has shown only if it has shrunk.
     async fn attributes(&self, inode: InodeId) -> Result<Cacheable<Attributes>>;
+
+    /// For a hot directory, attributes that cost no call to its host. The owners, the mode and the
+    /// parent are right just now. The rest may be old, and is not fit to be shown.
+    fn outline(&self, directory: InodeId) -> Option<Attributes>;
 
     /// The owners and the mode. Unlike the other attributes, they seldom need a hot inode's host.
     async fn protection(&self, inode: InodeId) -> Result<Protection>;
@@ -312,14 +369,20 @@ pub trait Operations: 'static {
         name: &[u8],
     ) -> Result<Entry>;
 
-    async fn unlink(&self, caller: &Credentials, directory: InodeId, name: &[u8]) -> Result<()>;
+    async fn unlink(
+        &self,
+        caller: &Credentials,
+        directory: InodeId,
+        name: &[u8],
+    ) -> Result<Unlinked>;
 
     async fn remove_directory(
         &self,
         caller: &Credentials,
         directory: InodeId,
         name: &[u8],
-    ) -> Result<()>;
+        expected: Option<InodeId>,
+    ) -> Result<Unlinked>;
 
     async fn rename(
         &self,
@@ -327,7 +390,8 @@ pub trait Operations: 'static {
         from: (InodeId, &[u8]),
         to: (InodeId, &[u8]),
         mode: RenameMode,
-    ) -> Result<()>;
+        expected: Expected,
+    ) -> Result<Renamed>;
 
     /// Up to `limit` entries from `position`, which starts at 0, with `.` and `..` first.
     async fn list(&self, directory: InodeId, position: u64, limit: usize) -> Result<Vec<Listed>>;

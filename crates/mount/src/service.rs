@@ -138,6 +138,7 @@ impl Service {
             biased;
             never = when_woken(keep_house(&session, &link, membership)) => match never {},
             never = when_woken(session.keep_deadlines()) => match never {},
+            never = when_woken(session.follow_moves()) => match never {},
             outcome = self.serve_until(&session, membership, stop, detach) => outcome,
         };
         session.abandon();

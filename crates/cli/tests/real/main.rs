@@ -10,6 +10,7 @@ mod fstab;
 mod lock_faults;
 mod mishaps;
 mod monitoring;
+mod names;
 mod orders;
 mod permissions;
 mod rejoining;

@@ -108,6 +108,24 @@ impl Holder {
     pub fn lock(&self) -> LockId {
         self.lock
     }
+
+    /// See [`glockworks_lock::Client::keep`].
+    pub fn keep(&self) -> Keeper {
+        self.core.drive(|client, now| client.keep(self.lock, now));
+        Keeper { core: Rc::clone(&self.core), lock: self.lock }
+    }
+}
+
+/// Keeps a lock on this node without holding it, until it is dropped.
+pub struct Keeper {
+    core: Rc<Core>,
+    lock: LockId,
+}
+
+impl Drop for Keeper {
+    fn drop(&mut self) {
+        self.core.drive(|client, now| client.unkeep(self.lock, now));
+    }
 }
 
 impl std::fmt::Debug for Holder {

@@ -42,7 +42,7 @@ use self::inspect::Register;
 pub use self::join::{Environment, JoinError, MemberSettings, OpenDisk};
 use self::lease::Lease;
 use self::locks::Locks;
-pub use self::locks::{Holder, LongJob};
+pub use self::locks::{Holder, Keeper, LongJob};
 use self::masters::Masters;
 use self::notices::Notices;
 pub use self::records::{RecordCall, RecordLocks};

@@ -60,7 +60,7 @@ impl Node {
         let attributes = match state.deferred().map(|deferred| deferred.last_seen.get()) {
             None => attributes_of(&self.inspect(View::Current, |at| at.inode(state.id)).await?),
             Some(Some(seen)) => seen,
-            Some(None) => Box::pin(self.describe(state)).await?.attributes,
+            Some(None) => Box::pin(self.describe(state)).await?,
         };
         Ok(Protection::from(&attributes))
     }

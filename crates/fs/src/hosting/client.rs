@@ -98,7 +98,7 @@ impl Node {
                 sleep(LONG_PAUSE).await;
             } else {
                 let (in_doubt, patience) = match self
-                    .send(peer, deferred, Call { inode: state.id, tenure, work })
+                    .send(peer, Call { inode: state.id, tenure, work })
                     .await
                 {
                     Ok(Err(Setback::NotHost)) => (false, REFUSAL_PATIENCE),
@@ -121,16 +121,11 @@ impl Node {
     async fn send(
         &self,
         peer: Incarnation,
-        deferred: &Deferred,
         call: Call<&Work>,
     ) -> std::result::Result<Attempt<Answer>, Option<CallError>> {
         let (inode, request) = (call.inode, Message::Call(call).encode());
-        let asked_at = now();
         let reply = timeout(ANSWER_PATIENCE, self.member.call_about(inode.0, peer, request)).await;
-        let Reply { outcome, glimpse } =
-            postcard::from_bytes(&reply.or(Err(None))??).or(Err(None))?;
-        deferred.glimpses.keep(glimpse, asked_at);
-        Ok(outcome)
+        postcard::from_bytes::<Reply>(&reply.or(Err(None))??).or(Err(None))
     }
 
     /// Becomes the host if there is none.

@@ -86,7 +86,7 @@ impl<'a> Site<'a> {
                 self.once(at, *serial, |at| {
                     attributes::change_hosted(at, inode, changes, *last_page).map(|()| 0)
                 })?;
-                Answer::Description(attributes::describe_as_stored(at, inode)?)
+                Answer::Description(attributes::attributes_of(&at.inode(inode)?))
             }
             Work::ExtendedAttribute(name) => Answer::Bytes(attributes::extended(at, inode, name)?),
             Work::ExtendedAttributeNames { position } => {
@@ -169,10 +169,6 @@ impl<'a> Site<'a> {
         let result = body(change)?;
         receipts::put(change, tree, slot, Receipt { incarnation, sequence, result })?;
         Ok(result)
-    }
-
-    pub(super) fn caller(&self) -> Incarnation {
-        self.caller
     }
 
     pub(crate) fn inode(&self) -> InodeId {

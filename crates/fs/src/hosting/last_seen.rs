@@ -28,6 +28,11 @@ impl LastSeen {
         self.get().filter(|seen| seen.mode & bits == libc::S_IFREG)
     }
 
+    /// Its count of links is as old as its times.
+    pub(crate) fn of_directory(&self) -> Option<Attributes> {
+        self.get().filter(|seen| seen.parent.is_some())
+    }
+
     /// Answers can come in any order. Returns this one, with the greatest size so far.
     pub(crate) fn note(&self, attributes: Attributes) -> Attributes {
         self.attributes.set(Some(attributes));

@@ -14,7 +14,6 @@
 mod client;
 mod cooling;
 mod execute;
-mod glimpse;
 mod last_seen;
 mod moves;
 mod outbox;
@@ -31,10 +30,9 @@ use tokio::sync::Mutex;
 
 use self::cooling::Activity;
 pub(crate) use self::execute::Site;
-use self::glimpse::Glimpses;
 use self::last_seen::LastSeen;
 use self::outbox::Outbox;
-pub(crate) use self::work::{Answer, Description, Message, Move, Segment, Serial, Work, answer};
+pub(crate) use self::work::{Answer, Message, Move, Segment, Serial, Work, answer};
 use crate::data::Guesses;
 use crate::interface::InodeId;
 use crate::locking::PageLocks;
@@ -52,7 +50,6 @@ pub(crate) struct Deferred {
     tenure: Cell<Option<Tenure>>,
     at_work: Turnstile,
     activity: Activity,
-    pub(crate) glimpses: Glimpses,
     /// A host keeps one receipt for each node, so a node sends such work one piece at a time.
     awaiting_receipt: Mutex<()>,
     /// Keeps the end of the file still while the host locks the pages there.
@@ -61,6 +58,8 @@ pub(crate) struct Deferred {
     pub(crate) pages: PageLocks,
     pub(crate) guesses: Guesses,
     pub(crate) last_seen: LastSeen,
+    /// When the host last described the inode to this node.
+    pub(crate) described_at: Cell<Instant>,
     pub(crate) stock: Stock,
     pub(crate) since: Instant,
     /// When this node last moved a file between this directory and one that was not hot.
@@ -78,13 +77,13 @@ impl Deferred {
             tenure: Cell::default(),
             at_work: Turnstile::default(),
             activity: Activity::new(),
-            glimpses: Glimpses::default(),
             awaiting_receipt: Mutex::default(),
             appending: Mutex::default(),
             outbox: Outbox::default(),
             pages: PageLocks::default(),
             guesses: Guesses::default(),
             last_seen: LastSeen::default(),
+            described_at: Cell::new(now()),
             stock: Stock::default(),
             since: now(),
             last_cold_move: Cell::default(),
@@ -105,6 +104,5 @@ impl Deferred {
     pub(crate) async fn resign(&self) {
         self.tenure.set(None);
         self.at_work.emptied().await;
-        self.glimpses.wait_out().await;
     }
 }

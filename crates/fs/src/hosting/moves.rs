@@ -50,7 +50,6 @@ impl Site<'_> {
         drop(pass);
         self.node.storage.commit(Owner::Inode(other)).await?;
         if matches!(answer, Answer::Done) {
-            deferred.glimpses.note_change(self.caller());
             deferred.activity.note_shared_use();
         }
         Ok(answer)

@@ -6,15 +6,13 @@ use bytes::Bytes;
 use futures::FutureExt;
 use glockworks_cluster::{Deferral, Incarnation, Mode, Request, Tenure, Wait};
 
-use super::glimpse::Glimpse;
 use super::work::{Call, Message, Reply};
 use super::{Answer, Site, Work};
-use crate::attributes::describe;
 use crate::interface::Error;
 use crate::locking::InodeState;
 use crate::node::Node;
 use crate::setback::{Attempt, Setback};
-use crate::storage::{Owner, Transaction, View};
+use crate::storage::Owner;
 
 impl Node {
     pub(crate) fn start_serving(self: &Rc<Self>) {
@@ -22,36 +20,28 @@ impl Node {
         self.member.serve(Rc::new(move |caller, request: Bytes| {
             let node = node.upgrade();
             async move {
-                let reply = match (node, postcard::from_bytes::<Message<Work>>(&request)) {
+                let reply: Reply = match (node, postcard::from_bytes(&request)) {
+                    (Some(node), Ok(Message::Call(call))) => node.serve(caller, &call).await,
+                    (Some(node), Ok(Message::Moved(moved))) => {
+                        node.upper.directory_moved(moved);
+                        return Bytes::new();
+                    }
                     (Some(node), Ok(Message::ProtectionChanged(inode))) => {
                         node.upper.renew_protection(inode).await;
                         return Bytes::new();
                     }
-                    (Some(node), Ok(Message::Call(call))) => {
-                        let outcome = node.serve(caller, &call).await;
-                        Reply { outcome, glimpse: node.glimpse(&call) }
-                    }
-                    (None, _) => Reply { outcome: Err(Setback::NotHost), glimpse: None },
-                    (_, Err(_)) => Reply { outcome: Err(Error::Invalid.into()), glimpse: None },
+                    (None, _) => Err(Setback::NotHost),
+                    (_, Err(_)) => Err(Error::Invalid.into()),
                 };
                 // The host's own trouble is not the caller's, and the work may be half committed.
                 // An empty reply leaves it in doubt, so the caller tries again with the next host.
-                if let Err(Setback::Failed(Error::Fenced | Error::Unavailable(_))) = reply.outcome {
+                if let Err(Setback::Failed(Error::Fenced | Error::Unavailable(_))) = reply {
                     return Bytes::new();
                 }
                 postcard::to_stdvec(&reply).expect("an answer can always be encoded").into()
             }
             .boxed_local()
         }));
-    }
-
-    fn glimpse(&self, call: &Call<Work>) -> Option<Glimpse> {
-        let deferred = self.inodes.get(call.inode)?.deferred()?;
-        let _pass = deferred.enter(call.tenure).filter(|_| !self.member.lease_left().is_zero())?;
-        deferred.glimpses.give(|| {
-            let describe = |reading: &mut Transaction| describe(reading, call.inode);
-            self.storage.attempt(View::Durable, &self.space, describe).ok()
-        })
     }
 
     async fn serve(self: &Rc<Self>, caller: Incarnation, call: &Call<Work>) -> Attempt<Answer> {
@@ -83,14 +73,6 @@ impl Node {
         let outcome = Site::hosted(self, state, &deferred, tenure, caller).execute(work).await;
         if work.is_answered_after_a_commit() {
             self.storage.commit(Owner::Inode(state.id)).await?;
-        }
-        if work.changes_only_names() {
-            // A refusal changed nothing, so the times are not recent.
-            if outcome.is_ok() {
-                deferred.glimpses.note_change(caller);
-            }
-        } else if work.changes_inode() {
-            deferred.glimpses.wait_out().await;
         }
         // A host that was fenced unawares would answer from a cache that others have moved past.
         self.confirm_lease().await;

@@ -7,9 +7,8 @@ use bytes::Bytes;
 use glockworks_cluster::Tenure;
 use serde::{Deserialize, Serialize};
 
-use super::glimpse::Glimpse;
 use crate::data::Layout;
-use crate::interface::{AttributeChanges, Attributes, Error, InodeId, Listed};
+use crate::interface::{AttributeChanges, Attributes, Error, InodeId, Listed, MovedDirectory};
 use crate::names::Child;
 use crate::setback::Attempt;
 
@@ -19,6 +18,8 @@ pub(crate) enum Message<W> {
     Call(Call<W>),
     /// For every node. Its answer is empty.
     ProtectionChanged(InodeId),
+    /// So is this.
+    Moved(MovedDirectory),
 }
 
 impl<W: Serialize> Message<W> {
@@ -34,11 +35,7 @@ pub(crate) struct Call<W> {
     pub(super) work: W,
 }
 
-#[derive(Serialize, Deserialize)]
-pub(super) struct Reply {
-    pub(super) outcome: Attempt<Answer>,
-    pub(super) glimpse: Option<Glimpse>,
-}
+pub(super) type Reply = Attempt<Answer>;
 
 /// Numbers work that must not be done twice. The host's receipt commits with the work itself.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -148,32 +145,15 @@ impl Work {
         self.changes_inode() || matches!(self, Self::Read { .. } | Self::Search { .. })
     }
 
-    /// Whether it changes a directory, but of its attributes only the times and the size.
-    pub(super) fn changes_only_names(&self) -> bool {
-        match self {
-            Self::Insert { child, .. }
-            | Self::Remove { child, .. }
-            | Self::Rename { child, .. } => !child.is_directory(),
-            Self::Move(_) => true,
-            _ => false,
-        }
-    }
-
     pub(super) fn locks_pages(&self) -> bool {
         matches!(self, Self::Read { .. } | Self::Append { .. })
     }
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Description {
-    pub(crate) attributes: Attributes,
-    pub(crate) parent: InodeId,
-}
-
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Answer {
     Done,
-    Description(Description),
+    Description(Attributes),
     Bytes(Bytes),
     /// Some names, and where the next stretch starts.
     Names((Vec<Bytes>, Option<u64>)),

@@ -5,7 +5,7 @@ use std::time::Duration;
 use glockworks_cluster::Mode;
 
 use super::InodeState;
-use crate::interface::{Attributes, Cacheable};
+use crate::interface::Cacheable;
 use crate::node::Node;
 
 /// The kernel's timers start late and overshoot.
@@ -20,20 +20,6 @@ impl Node {
         } else {
             Duration::ZERO
         };
-        Cacheable { value, keep_for }
-    }
-
-    /// As [`Self::cacheable`], but the attributes of a deferred directory last as its glimpse does.
-    pub(crate) fn cacheable_attributes(
-        &self,
-        state: &InodeState,
-        attributes: Attributes,
-    ) -> Cacheable<Attributes> {
-        let glimpse = state.deferred().filter(|_| !state.is_demoting()).and_then(|deferred| {
-            Some((deferred.glimpses.current()?.attributes, deferred.glimpses.time_left()))
-        });
-        let Some((value, time_left)) = glimpse else { return self.cacheable(state, attributes) };
-        let keep_for = time_left.min(self.member.lease_left()).saturating_sub(LEASE_MARGIN);
         Cacheable { value, keep_for }
     }
 }

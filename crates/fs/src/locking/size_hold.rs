@@ -75,7 +75,7 @@ impl Node {
                 Ok(held) => Rc::new(held??),
                 Err(lent) => lent,
             };
-        let attributes = self.describe(&held).await?.attributes;
+        let attributes = self.describe(&held).await?;
         let number = self.next_number();
         held.size_holds.held.borrow_mut().push((number, Rc::clone(&held), mode));
         held.size_holds.began.raise();

@@ -183,7 +183,7 @@ impl Node {
     ) -> Attempt<Attributes> {
         let above = match parent.deferred().and_then(|deferred| deferred.last_seen.get()) {
             Some(seen) => seen,
-            None => self.describe(parent).await?.attributes,
+            None => self.describe(parent).await?,
         };
         let made = self.transact(|change| {
             make(change, &above)?;

@@ -14,6 +14,9 @@ use crate::locking::InodeState;
 use crate::node::Node;
 use crate::setback::{Attempt, Setback};
 
+/// A directory that is never where its name is may be damaged, and must not hold a lookup for good.
+const MOST_MOVES: u32 = 16;
+
 impl Node {
     /// The caller holds the directory's lock.
     pub(super) async fn find(
@@ -34,7 +37,7 @@ impl Node {
         name: &[u8],
     ) -> Attempt<Cacheable<Option<Cacheable<Attributes>>>> {
         check_name(name)?;
-        let mut gone = None;
+        let (mut gone, mut moved) = (None, 0);
         loop {
             let held = self.lock(parent, Mode::Shared).await?;
             self.check(caller, &held, Credentials::may_search).await?;
@@ -50,11 +53,23 @@ impl Node {
                 self.note_cold_lookup(&directory);
             }
             let held = self.lock(child.inode, Mode::Shared).await?;
-            let described = match held.deferred().and_then(|it| it.last_seen.of_plain_file()) {
+            let seen = held
+                .deferred()
+                .and_then(|it| it.last_seen.of_plain_file().or(it.last_seen.of_directory()));
+            let described = match seen {
                 Some(seen) => Ok(seen),
-                None => self.describe(&held).await.map(|description| description.attributes),
+                None => self.describe(&held).await,
             };
             let attributes = match described {
+                // The caller would take the directory back to where it has just come from.
+                Ok(attributes)
+                    if attributes.parent.is_some_and(|it| it != parent)
+                        && attributes.links > 0
+                        && moved < MOST_MOVES =>
+                {
+                    moved += 1;
+                    continue;
+                }
                 Ok(attributes) if attributes.links > 0 => attributes,
                 // The name went meanwhile. If it still stands for the same dead inode, it is damage.
                 Ok(_) | Err(Setback::Failed(Error::Stale)) if gone != Some(child) => {
@@ -74,7 +89,7 @@ impl Node {
                 self.find_again_soon(parent, name, child);
             }
             let mut entry =
-                self.cacheable_name(&directory, Some(self.cacheable_attributes(&held, attributes)));
+                self.cacheable_name(&directory, Some(self.cacheable(&held, attributes)));
             if directory.demotes() != demotes {
                 entry.keep_for = Duration::ZERO;
             }

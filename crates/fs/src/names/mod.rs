@@ -7,6 +7,7 @@
 
 mod create;
 pub(crate) mod entries;
+mod keeping;
 mod known;
 mod links;
 mod lookup;
@@ -70,9 +71,8 @@ impl Node {
         drop(passes);
         // Other nodes see only what is durable of a deferred inode.
         for state in locks.states() {
-            if let Some(deferred) = state.deferred() {
+            if state.is_deferred() {
                 self.storage.commit(Owner::Inode(state.id)).await?;
-                deferred.glimpses.wait_out().await;
                 self.confirm_lease().await;
             }
         }

@@ -5,13 +5,14 @@ use std::rc::Rc;
 use bytes::Bytes;
 use glockworks_cluster::Deferral;
 
-use super::{Child, check_name, entries, links};
+use super::{Child, check_name, entries, links, require_sure};
 use crate::access::Credentials;
 use crate::hosting::Work;
-use crate::interface::{Error, InodeId, Result};
+use crate::interface::{Error, InodeId, Result, Unlinked};
 use crate::locking::{InodeState, LockSet};
 use crate::node::Node;
 use crate::setback::{Attempt, Setback};
+use crate::storage::View;
 
 /// Whether `child` is of a type that a call meant for directories, or for the rest, can remove.
 pub(super) fn check_type(child: Child, directory_expected: bool) -> Result<()> {
@@ -22,7 +23,19 @@ pub(super) fn check_type(child: Child, directory_expected: bool) -> Result<()> {
     }
 }
 
+pub(super) fn check_expected(found: Option<Child>, expected: Option<InodeId>) -> Result<()> {
+    let is_met = expected.is_none() || expected == found.map(|child| child.inode);
+    if is_met { Ok(()) } else { Err(Error::Unexpected) }
+}
+
 impl Node {
+    /// What `child` will be once it has lost a name. The caller holds its lock.
+    pub(super) async fn once_unlinked(self: &Rc<Self>, child: Child) -> Attempt<Unlinked> {
+        let stored = self.inspect(View::Current, |at| require_sure(at, child.inode)).await?;
+        let has_other_names = !child.is_directory() && stored.links.get() > 1;
+        Ok(Unlinked { inode: child.inode, has_other_names })
+    }
+
     /// Once the child is locked, a name that stands for it will go on doing so.
     pub(super) async fn confirm_name(
         self: &Rc<Self>,
@@ -39,13 +52,15 @@ impl Node {
         parent: InodeId,
         name: &[u8],
         directory_expected: bool,
-    ) -> Attempt<()> {
+        expected: Option<InodeId>,
+    ) -> Attempt<Unlinked> {
         check_name(name)?;
-        match self.remove_at_once(caller, parent, name, directory_expected).await {
+        match self.remove_at_once(caller, parent, name, directory_expected, expected).await {
             // Earlier deletions have used up the reserve, and give it back when they are reaped.
             Err(Setback::Failed(Error::NoSpace)) => {
                 self.wait_for_reaper().await;
-                Box::pin(self.remove_at_once(caller, parent, name, directory_expected)).await
+                Box::pin(self.remove_at_once(caller, parent, name, directory_expected, expected))
+                    .await
             }
             outcome => outcome,
         }
@@ -57,16 +72,19 @@ impl Node {
         parent: InodeId,
         name: &[u8],
         directory_expected: bool,
-    ) -> Attempt<()> {
+        expected: Option<InodeId>,
+    ) -> Attempt<Unlinked> {
         let mut locks = LockSet::default();
         self.lock_more(&mut locks, [(parent, Deferral::Accept)]).await?;
         self.check(caller, locks.get(parent), Credentials::may_search).await?;
         let child = self.find(locks.get(parent), name).await?.ok_or(Error::NotFound)?;
         check_type(child, directory_expected)?;
+        check_expected(Some(child), expected)?;
         self.lock_more(&mut locks, [(child.inode, Deferral::Refuse)]).await?;
         let directory = locks.get(parent);
         self.confirm_name(directory, name, child).await?;
         self.check_removal(caller, directory, locks.get(child.inode)).await?;
+        let unlinked = self.once_unlinked(child).await?;
         let _changing = self.changing_names(&locks, [child.inode]);
 
         if directory.is_deferred() {
@@ -75,7 +93,7 @@ impl Node {
                 Ok(()) => {
                     let work = Work::Remove { name: Bytes::copy_from_slice(name), child };
                     let removed = self.change_name_at_host(directory, child.inode, work, false);
-                    return removed.await.map(drop);
+                    return removed.await.map(|_| unlinked);
                 }
                 // As the host, this node has no doubt to find room for.
                 Err(Setback::Failed(Error::NoSpace)) => {}
@@ -84,7 +102,7 @@ impl Node {
         }
         self.transact_on(&locks, |change| {
             links::drop_link(change, child.inode)?;
-            entries::set(change, parent, name, None)
+            entries::set(change, parent, name, None).map(|()| unlinked)
         })
         .await
     }

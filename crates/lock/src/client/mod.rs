@@ -185,6 +185,17 @@ impl Client {
         self.evict_over_budget();
     }
 
+    /// For a holder. The lock stays on this node, and open to all its callers, until
+    /// [`Self::unkeep`]. That must come soon, since the masters blame a node that is slow to demote.
+    pub fn keep(&mut self, lock: LockId, now: Instant) {
+        self.update(lock, now, Glock::keep).expect("only a holder can keep a lock");
+    }
+
+    pub fn unkeep(&mut self, lock: LockId, now: Instant) {
+        self.update(lock, now, Glock::unkeep).expect("a keeper left a lock that nobody kept");
+        self.evict_over_budget();
+    }
+
     /// The work that [`ClientAction::Demote`] asked for is done.
     pub fn demoted(&mut self, lock: LockId, now: Instant) {
         self.update(lock, now, Glock::demoted).expect("no demote was asked for");

@@ -153,3 +153,22 @@ fn a_slow_demote_does_not_make_an_occasional_caller_look_busy() {
     rig.deliver_all();
     assert_eq!(rig.demoting_to(A), Some(UN));
 }
+
+#[test]
+fn a_kept_lock_stays_open_to_its_node_and_goes_when_the_keeper_does() {
+    let mut rig = Rig::new(2);
+    rig.hold(A, EX);
+    rig.on_node(A, |node| node.client.keep(LOCK, node.now));
+    rig.unhold(A);
+    rig.ask(B, EX);
+    rig.pass(seconds(1));
+    for mode in [SH, EX] {
+        rig.hold(A, mode);
+        rig.unhold(A);
+    }
+    rig.run();
+    assert_eq!((rig.mode(A), rig.holders(B)), (EX, vec![]));
+    rig.on_node(A, |node| node.client.unkeep(LOCK, node.now));
+    rig.run();
+    assert_eq!(rig.holders(B), [EX]);
+}

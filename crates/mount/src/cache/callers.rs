@@ -93,6 +93,66 @@ impl Watch {
     }
 }
 
+/// What a thread is doing, where its requests would be the same for calls that need different answers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SystemCall {
+    Rename,
+    Stat,
+    Open,
+    Other,
+    /// It may be any of these.
+    Unknown,
+}
+
+/// Each list has the numbers for 64-bit programs, and then those for 32-bit ones. `/proc` does not
+/// say which kind a thread is, so a few other calls are taken for these, which is only slower.
+#[cfg(target_arch = "x86_64")]
+const NUMBERS: &[(SystemCall, &[u64])] = &[
+    (SystemCall::Rename, &[82, 264, 316, 38, 302, 353]),
+    (SystemCall::Stat, &[4, 5, 6, 262, 332, 106, 107, 108, 195, 196, 197, 300, 383]),
+    (SystemCall::Open, &[2, 85, 257, 437, 8, 295]),
+];
+#[cfg(target_arch = "aarch64")]
+const NUMBERS: &[(SystemCall, &[u64])] = &[
+    (SystemCall::Rename, &[38, 276, 329, 382]),
+    (SystemCall::Stat, &[79, 80, 291, 106, 107, 108, 195, 196, 197, 327, 397]),
+    (SystemCall::Open, &[56, 437, 5, 8, 322]),
+];
+#[cfg(not(any(target_arch = "x86_64", target_arch = "aarch64")))]
+const NUMBERS: &[(SystemCall, &[u64])] = &[];
+/// `io_uring_enter`, which has this number everywhere.
+const ANY_CALL: u64 = 426;
+/// The kernel says nothing of a thread until it has fallen asleep, which it is about to do.
+const LOOKS_FOR_SLEEP: u32 = 8;
+
+impl SystemCall {
+    /// For a thread that is waiting for our reply.
+    pub async fn of(worker: &dyn Worker, thread: u32) -> Self {
+        for look in 0..LOOKS_FOR_SLEEP {
+            match worker.read_about_thread(thread, "syscall").await {
+                Some(text) if text.starts_with(b"running") => {}
+                text => return text.and_then(|it| Self::parse(&it)).unwrap_or(Self::Unknown),
+            }
+            worker.sleep(Duration::from_micros(20 << look)).await;
+        }
+        Self::Unknown
+    }
+
+    /// The text starts with the call's number, and ends with the place in the program that made it.
+    /// A thread of the kernel's own, which works for others, has no such place.
+    fn parse(text: &[u8]) -> Option<Self> {
+        let mut fields = std::str::from_utf8(text).ok()?.split_ascii_whitespace();
+        let number = fields.next()?.parse().ok()?;
+        let is_telling = fields.next_back()? != "0x0" && number != ANY_CALL && !NUMBERS.is_empty();
+        let listed = NUMBERS.iter().find(|(_, numbers)| numbers.contains(&number));
+        is_telling.then(|| listed.map_or(Self::Other, |&(call, _)| call))
+    }
+
+    pub fn may_be(self, call: Self) -> bool {
+        self == call || self == Self::Unknown
+    }
+}
+
 /// A thread that sleeps until our answer comes, with how often it has been given a processor.
 #[derive(Clone, Copy)]
 pub struct Sleeper {

@@ -16,6 +16,8 @@ use super::metadata::Names;
 
 /// A directory, and a name in it.
 pub type Place<'a> = (InodeId, &'a Bytes);
+/// A [`Place`] that can be kept.
+pub type Name = (InodeId, Bytes);
 
 /// A change that has been answered, but that its caller may not have taken in.
 pub(super) struct Unseen {

@@ -8,6 +8,8 @@
 //! whoever asks is also let through if all the names are in fact still right. Only if one is wrong
 //! can calls have to wait for its timeout, and then only on this node.
 
+use std::rc::Rc;
+
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::join_all;
@@ -33,7 +35,63 @@ pub struct Lapsed {
     pub expiry: Guard,
 }
 
+/// Names whose lock has gone, and that a call which has its directory locked may still be using.
+pub struct Overtaken {
+    /// From [`KernelCache::number`].
+    pub number: u64,
+    pub directory: InodeId,
+    /// Each with its inode, and whether its timeout was still running.
+    pub names: Vec<(Bytes, InodeId, bool)>,
+}
+
+/// While this lives, every walk through a directory asks us for its attributes.
+pub struct Withheld(Rc<KernelCache>, InodeId);
+
+impl Drop for Withheld {
+    fn drop(&mut self) {
+        self.0.existing(self.1, |cached| cached.metadata.withheld -= 1);
+    }
+}
+
 impl KernelCache {
+    pub fn withhold_attributes(&self, directory: InodeId) -> Withheld {
+        self.record(directory, now(), |cached| cached.metadata.withheld += 1);
+        let _not_cached = self.machine.invalidate_attributes(self.node_of(directory));
+        Withheld(self.shared(), directory)
+    }
+
+    pub fn overtaken(&self) -> Vec<Rc<Overtaken>> {
+        self.overtaken.borrow().clone()
+    }
+
+    /// Lists `names` as overtaken until their `expiry`, after which no call can find them, and then
+    /// until the kernel's lock on the directory has been free, after which none is using them.
+    pub(super) fn overtake(
+        &self,
+        directory: InodeId,
+        names: &Names,
+        expiry: impl Future<Output = ()> + 'static,
+    ) {
+        let names = names.iter().filter_map(|(name, given)| {
+            Some((name.clone(), given.child?, given.may_be_cached(now())))
+        });
+        let names: Vec<_> = names.collect();
+        if names.is_empty() {
+            return;
+        }
+        let (cache, number, node) = (self.shared(), self.number(), self.node_of(directory));
+        self.overtaken.borrow_mut().push(Rc::new(Overtaken { number, directory, names }));
+        spawn(async move {
+            expiry.await;
+            // The kernel caches no such name, so this only takes the lock.
+            let barrier = cache
+                .machine
+                .start(async move |worker| worker.invalidate_name(node, b".", 0).await);
+            let _not_cached = barrier.await;
+            cache.overtaken.borrow_mut().retain(|other| other.number != number);
+        });
+    }
+
     pub fn lapsed_in(&self, directory: InodeId) -> Option<Lapsed> {
         self.existing(directory, |cached| {
             let lapses = Some(&cached.metadata.lapses).filter(|lapses| !lapses.is_empty())?;

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::{LocalBoxFuture, Shared, join, join_all, ready};
-use glockworks_fs::interface::InodeId;
+use futures::future::{LocalBoxFuture, join, join_all};
+use glockworks_fs::interface::{Deadline, InodeId, Renamed};
 use glockworks_runtime::{Instant, now, spawn, timeout_at};
 use nix::errno::Errno;
 use rustc_hash::FxHashMap;
@@ -15,7 +15,7 @@ use super::absences::{Absences, LASTING_TIMEOUT};
 use super::callers::{Caller, USUAL_RECEIPT};
 use super::changes::{Place, Unseen};
 use super::lapses::Lapse;
-use super::receipts::Answer;
+use super::receipts::{Answer, Guard};
 use crate::kernel::abi;
 
 /// The kernel rounds a timeout up to its clock's ticks, and honours it for one tick more.
@@ -32,7 +32,9 @@ pub struct Metadata {
     pub(super) absences: Absences,
     pub(super) lapses: Vec<Lapse>,
     pub(super) unseen: Option<Box<Unseen>>,
-    recall: Option<Shared<LocalBoxFuture<'static, ()>>>,
+    /// Counts the [`super::Withheld`]s.
+    pub(super) withheld: u32,
+    recall: Option<Guard>,
 }
 
 #[derive(Clone, Copy)]
@@ -66,6 +68,11 @@ impl Given {
         now < self.end(now)
     }
 
+    /// A call that has found a name in the cache goes on using it after its timeout.
+    fn may_be_in_use(self, now: Instant) -> bool {
+        self.may_be_cached(now) || self.child.is_some() && now < self.end(now) + Deadline::LIMIT
+    }
+
     /// Replies can be taken in out of order, so the older one may be the one that stays.
     fn renewed(self, newer: Self) -> Self {
         let left = (self.at + self.timeout) - newer.at;
@@ -74,10 +81,14 @@ impl Given {
 }
 
 impl Metadata {
+    fn withholds_attributes(&self) -> bool {
+        self.withheld > 0 || !self.lapses.is_empty()
+    }
+
     /// Forgets what has run out, and says whether anything is left.
     pub fn prune(&mut self, now: Instant) -> bool {
         self.attributes.take_if(|given| !given.may_be_cached(now));
-        self.names.retain(|_, given| given.may_be_cached(now));
+        self.names.retain(|_, given| given.may_be_in_use(now));
         self.names.shrink_to(2 * self.names.len());
         self.recall.take_if(|recall| recall.peek().is_some());
         self.unseen.take_if(|unseen| !unseen.names.values().any(|it| it.may_be_cached(now)));
@@ -86,7 +97,7 @@ impl Metadata {
             && self.absences.lasting.is_empty()
             && self.lapses.is_empty()
             && self.unseen.is_none());
-        has_names || self.attributes.is_some() || self.recall.is_some()
+        has_names || self.withheld > 0 || self.attributes.is_some() || self.recall.is_some()
     }
 }
 
@@ -102,7 +113,8 @@ impl KernelCache {
         if timeout.is_zero()
             || !caller.can_be_watched()
             || self.guard_of(inode, caller.thread).is_some()
-            || self.existing(inode, |cached| !cached.metadata.lapses.is_empty()) == Some(true)
+            || self.existing(inode, |cached| cached.metadata.withholds_attributes()) == Some(true)
+            || self.tree.borrow().may_be_elsewhere(inode)
         {
             return Duration::ZERO;
         }
@@ -169,6 +181,19 @@ impl KernelCache {
         });
     }
 
+    /// Every inode that a call may have found under this name in the kernel's cache, if it began
+    /// after the given [`Self::number`].
+    pub fn cached_children(&self, (directory, name): Place, began: u64) -> Vec<InodeId> {
+        let covered = self.existing(directory, |it| it.metadata.names.get(name)?.child).flatten();
+        let mut children = Vec::from_iter(covered);
+        for overtaken in self.overtaken() {
+            if overtaken.directory == directory && overtaken.number >= began {
+                children.extend(overtaken.names.iter().filter(|it| it.0 == name).map(|it| it.1));
+            }
+        }
+        children
+    }
+
     pub(super) fn given_name(&self, (directory, name): Place) -> Option<Given> {
         self.existing(directory, |cached| {
             let Metadata { names, absences, lapses, .. } = &cached.metadata;
@@ -189,9 +214,11 @@ impl KernelCache {
     /// Another directory has promised nothing, and if it is hot, no recall will come for it. But
     /// whoever changes the name must take the lock of the inode that it stands for, which the
     /// rename has left here. So that inode's recall waits for the entry to go.
-    pub fn renamed(&self, from: Place, to: Place, exchange: bool, caller: Caller) {
+    ///
+    /// The entry may also stand for an inode that had lost the name already. It then lapses.
+    pub fn renamed(&self, from: Place, to: Place, renamed: Renamed, caller: Caller) {
         let moves = [(from, to), (to, from)];
-        let moves = &moves[..1 + usize::from(exchange)];
+        let moves = &moves[..1 + usize::from(renamed.exchanged.is_some())];
         let is_for = |answer: &Answer, place: Place| {
             answer.name.as_ref().is_some_and(|(directory, name, _)| (*directory, name) == place)
         };
@@ -211,14 +238,23 @@ impl KernelCache {
             moved.is_some()
         });
         for ((directory, name), given) in carried {
+            let names = FxHashMap::from_iter([(name.clone(), given)]);
+            let arrived =
+                if (directory, name) == to { Some(renamed.moved) } else { renamed.exchanged };
+            let Some(child) = arrived.filter(|_| given.child == arrived) else {
+                self.lapse(directory, names.clone(), awaited.clone());
+                let expiry = self.lapsed_in(directory).map(|lapsed| lapsed.expiry);
+                self.overtake(directory, &names, join_all(expiry).map(drop));
+                continue;
+            };
             self.note_name(directory, name, given);
-            if let Some(child) = given.child.filter(|_| given.is_stray) {
-                let (cache, awaited) = (self.shared(), awaited.clone());
-                let names = FxHashMap::from_iter([(name.clone(), given)]);
-                drop(self.start_recall(child, async move {
+            if given.is_stray {
+                let (cache, awaited, all) = (self.shared(), awaited.clone(), names.clone());
+                let expiry = self.start_recall(child, async move {
                     cache.see_in(awaited).await;
-                    cache.expire_or_outlast(directory, names).await;
-                }));
+                    cache.expire_or_outlast(directory, all).await;
+                });
+                self.overtake(directory, &names, expiry);
             }
         }
     }
@@ -232,6 +268,7 @@ impl KernelCache {
     }
 
     pub(super) fn take_back_metadata(&self, inode: InodeId) -> LocalBoxFuture<'static, ()> {
+        self.recalls.update(|count| count + 1);
         let awaited =
             self.awaited(|answer| answer.has_name_in(inode) || answer.has_attributes_of(inode));
         let outstanding = self.existing(inode, |cached| {
@@ -241,7 +278,9 @@ impl KernelCache {
             let lasting = std::mem::take(&mut metadata.absences).lasting;
             (metadata.attributes.take(), names, lasting, metadata.recall.is_some())
         });
-        let (attributes, mut names, lasting, is_recalling) = outstanding.unwrap_or_default();
+        let (attributes, in_use, lasting, is_recalling) = outstanding.unwrap_or_default();
+        let mut names = in_use.clone();
+        names.retain(|_, given| given.may_be_cached(now()));
         let node = self.node_of(inode);
         // An inode that the kernel does not know may be on its way in, with these attributes.
         let arriving =
@@ -257,32 +296,29 @@ impl KernelCache {
         } else {
             self.lapse(inode, std::mem::take(&mut names), with_names);
         }
-        if !arriving && names.is_empty() && !is_recalling {
-            return ready(()).boxed_local();
-        }
-
         let cache = self.shared();
-        self.start_recall(inode, async move {
-            cache.see_in(awaited).await;
-            if arriving {
-                let _not_cached = cache.machine.invalidate_attributes(node);
-            }
-            cache.expire_or_outlast(inode, names).await;
-        })
+        let recall = (arriving || !names.is_empty() || is_recalling).then(|| {
+            self.start_recall(inode, async move {
+                cache.see_in(awaited).await;
+                if arriving {
+                    let _not_cached = cache.machine.invalidate_attributes(node);
+                }
+                cache.expire_or_outlast(inode, names).await;
+            })
+        });
+        let lapses = self.lapsed_in(inode).map(|lapsed| lapsed.expiry);
+        self.overtake(inode, &in_use, join_all(recall.iter().cloned().chain(lapses)).map(drop));
+        join_all(recall).map(drop).boxed_local()
     }
 
     /// Starts `work`, which later recalls of `inode` wait for too. Ends after the earlier ones.
-    fn start_recall(
-        &self,
-        inode: InodeId,
-        work: impl Future<Output = ()> + 'static,
-    ) -> LocalBoxFuture<'static, ()> {
+    fn start_recall(&self, inode: InodeId, work: impl Future<Output = ()> + 'static) -> Guard {
         let recall = self.record(inode, now(), |cached| {
             let all = join(work, join_all(cached.metadata.recall.take()));
             cached.metadata.recall.insert(all.map(drop).boxed_local().shared()).clone()
         });
         spawn(recall.clone());
-        recall.boxed_local()
+        recall
     }
 
     /// Ends when `names`, which their callers have taken in by now, are no longer cached.

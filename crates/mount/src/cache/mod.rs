@@ -4,6 +4,7 @@ mod absences;
 mod barrier;
 mod callers;
 mod changes;
+mod errands;
 mod familiarity;
 mod installs;
 mod lapses;
@@ -14,6 +15,7 @@ mod protections;
 mod receipts;
 mod sizes;
 mod streams;
+mod tree;
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
@@ -23,16 +25,17 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, OptionFuture};
-use glockworks_fs::interface::{InodeId, UpperCache};
+use glockworks_fs::interface::{InodeId, MovedDirectory, UpperCache};
 use glockworks_runtime::{Instant, now};
 use nix::errno::Errno;
 use rustc_hash::FxHashMap;
 
-pub use self::callers::{Caller, Watch};
-pub use self::changes::Place;
+pub use self::callers::{Caller, SystemCall, Watch};
+pub use self::changes::{Name, Place};
+use self::errands::{End, Errands};
 use self::familiarity::Familiarity;
 use self::installs::Install;
-pub use self::lapses::Lapsed;
+pub use self::lapses::{Lapsed, Overtaken, Withheld};
 use self::metadata::Metadata;
 use self::own_calls::OwnCalls;
 pub use self::own_calls::Purpose;
@@ -44,6 +47,7 @@ use self::sizes::Sizes;
 pub use self::sizes::{Bounds, Effect, Pending};
 pub use self::streams::Found;
 use self::streams::Streams;
+use self::tree::Tree;
 use crate::kernel::abi;
 use crate::kernel::handshake::Kernel;
 use crate::machine::Machine;
@@ -66,6 +70,11 @@ pub struct KernelCache {
     sizes: Sizes,
     pub protections: RefCell<Protections>,
     pub streams: RefCell<Streams>,
+    pub tree: RefCell<Tree>,
+    pub moves: RefCell<Errands>,
+    /// Counts the recalls of names and attributes, so that a caller can tell that there was none.
+    pub recalls: Cell<u64>,
+    overtaken: RefCell<Vec<Rc<Overtaken>>>,
     /// Boxed, because a scan adds 100,000 records, and a table has room for two to four times its own.
     inodes: RefCell<FxHashMap<InodeId, Box<Cached>>>,
     /// Every key of `inodes` that has no pages, with the time to see whether it can go.
@@ -99,6 +108,10 @@ impl KernelCache {
             protections: RefCell::default(),
             receipts: Receipts::default(),
             streams: Streams::new(stream_bytes).into(),
+            tree: RefCell::default(),
+            moves: RefCell::default(),
+            recalls: Cell::new(0),
+            overtaken: RefCell::default(),
             inodes: RefCell::default(),
             reviews: RefCell::default(),
             installs: RefCell::default(),
@@ -120,12 +133,19 @@ impl KernelCache {
         self.protections.borrow_mut().forget(inode, lookups);
         if self.protections.borrow().get(inode).is_none() {
             self.forget_size(inode);
+            self.tree.borrow_mut().forget(inode);
         }
         if self.has_pages(inode)
             && self.machine.invalidate_attributes(self.node_of(inode)) == Err(Errno::ENOENT)
         {
             self.change_pages(inode, Pages::clear);
         }
+    }
+
+    /// Has the session bring the directory's place in the kernel's tree up to date.
+    pub fn follow(&self, moved: MovedDirectory) -> End {
+        self.tree.borrow_mut().doubt(moved.directory, moved.parent);
+        self.moves.borrow_mut().add(moved)
     }
 
     pub fn has_pages(&self, inode: InodeId) -> bool {
@@ -172,7 +192,8 @@ impl KernelCache {
         self.this.upgrade().expect("the cache is only ever reached through an Rc")
     }
 
-    fn number(&self) -> u64 {
+    /// Greater than all that came before.
+    pub fn number(&self) -> u64 {
         self.next_number.replace(self.next_number.get() + 1)
     }
 }
@@ -190,6 +211,12 @@ impl UpperCache for KernelCache {
         let is_known = self.protections.borrow_mut().doubt(inode);
         let install = OptionFuture::from(is_known.then(|| self.install_protection(inode)));
         install.map(drop).boxed_local()
+    }
+
+    fn directory_moved(&self, moved: MovedDirectory) {
+        if self.tree.borrow().has(moved.directory) {
+            drop(self.follow(moved));
+        }
     }
 
     fn may_have_dirty_pages(&self, inode: InodeId) -> bool {

@@ -19,6 +19,8 @@ pub enum Purpose {
     Lower(Attributes),
     /// To have the kernel take the file's present attributes.
     Refresh,
+    /// To rename the directory in the kernel's tree, and not on the volume.
+    Move,
 }
 
 #[derive(Clone, Default)]
@@ -35,6 +37,24 @@ impl OwnCalls {
         self.list().iter().any(|it| matches!(it, (_, target, Purpose::Refresh) if *target == inode))
     }
 
+    /// The directory that `thread` is renaming, if it is ours.
+    pub fn moved_by(&self, thread: u32) -> Option<InodeId> {
+        let is_it = |it: &&(u32, InodeId, Purpose)| it.0 == thread && matches!(it.2, Purpose::Move);
+        self.list().iter().find(is_it).map(|&(_, directory, _)| directory)
+    }
+
+    /// Marks the worker's requests as ours, until the result is dropped.
+    pub fn enter(
+        &self,
+        worker: &dyn Worker,
+        inode: InodeId,
+        purpose: Purpose,
+    ) -> impl Drop + use<> {
+        let (thread, calls) = (worker.thread(), self.clone());
+        self.list().push((thread, inode, purpose));
+        scopeguard::guard((), move |()| calls.list().retain(|(own, ..)| *own != thread))
+    }
+
     /// Opens the inode with `flags`, and runs `work` on it.
     pub(super) async fn make<T>(
         &self,
@@ -43,11 +63,8 @@ impl OwnCalls {
         (purpose, flags): (Purpose, i32),
         work: impl AsyncFnOnce(&dyn OwnFile) -> io::Result<T>,
     ) -> io::Result<T> {
-        let thread = worker.thread();
-        self.list().push((thread, inode, purpose));
-        let outcome = async { work(&*worker.open(node, flags).await?).await }.await;
-        self.list().retain(|(own, ..)| *own != thread);
-        outcome
+        let _own = self.enter(worker, inode, purpose);
+        work(&*worker.open(node, flags).await?).await
     }
 
     fn list(&self) -> MutexGuard<'_, Vec<(u32, InodeId, Purpose)>> {

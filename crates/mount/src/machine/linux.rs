@@ -16,10 +16,12 @@ use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 use nix::sys::sendfile::sendfile;
 use nix::time::ClockId;
 use rustix::fs::{
-    AtFlags, StatxFlags, Timespec, Timestamps, UTIME_NOW, UTIME_OMIT, statx, utimensat,
+    AtFlags, StatxFlags, Timespec, Timestamps, UTIME_NOW, UTIME_OMIT, makedev, renameat, statx,
+    utimensat,
 };
 
 use super::{Blocking, Job, Machine, OwnFile, Requests, Worker, blocking};
+use crate::kernel::abi::Stat;
 use crate::kernel::{Device, Reader, handshake};
 
 #[derive(Clone)]
@@ -31,6 +33,11 @@ pub struct Linux {
 impl Linux {
     pub fn new(device: Device, mount_point: &Path) -> Self {
         Self { device, mount_point: mount_point.into() }
+    }
+
+    /// A descriptor that only refers to a cached inode, and so causes no request about it.
+    fn reach(&self, node: u64) -> io::Result<OwnedFd> {
+        open_node(&File::open(&self.mount_point)?, node, libc::O_PATH)
     }
 }
 
@@ -124,6 +131,50 @@ impl Worker for Linux {
     fn file_system_setting(&self, name: &'static str) -> Blocking<'_, Option<u32>> {
         Box::pin(async move {
             std::fs::read_to_string(format!("/proc/sys/fs/{name}")).ok()?.trim().parse().ok()
+        })
+    }
+
+    fn parent_of(&self, directory: u64) -> Blocking<'_, io::Result<u64>> {
+        self.look_up((directory, b".."))
+    }
+
+    fn look_up<'a>(&'a self, (directory, name): (u64, &'a [u8])) -> Blocking<'a, io::Result<u64>> {
+        Box::pin(async move {
+            let how = AtFlags::SYMLINK_NOFOLLOW | AtFlags::NO_AUTOMOUNT | AtFlags::STATX_DONT_SYNC;
+            Ok(statx(self.reach(directory)?, name, how, StatxFlags::INO)?.stx_ino)
+        })
+    }
+
+    fn rename<'a>(
+        &'a self,
+        from: (u64, &'a [u8]),
+        to: (u64, &'a [u8]),
+    ) -> Blocking<'a, io::Result<()>> {
+        Box::pin(async move { Ok(renameat(self.reach(from.0)?, from.1, self.reach(to.0)?, to.1)?) })
+    }
+
+    fn cached_attributes(&self, node: u64) -> Blocking<'_, io::Result<Stat>> {
+        Box::pin(async move {
+            let how = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+            let cached = statx(self.reach(node)?, "", how, StatxFlags::BASIC_STATS)?;
+            Ok(Stat {
+                inode: cached.stx_ino,
+                size: cached.stx_size,
+                sectors: cached.stx_blocks,
+                accessed: cached.stx_atime.tv_sec,
+                modified: cached.stx_mtime.tv_sec,
+                changed: cached.stx_ctime.tv_sec,
+                accessed_nanoseconds: cached.stx_atime.tv_nsec,
+                modified_nanoseconds: cached.stx_mtime.tv_nsec,
+                changed_nanoseconds: cached.stx_ctime.tv_nsec,
+                mode: cached.stx_mode.into(),
+                links: cached.stx_nlink,
+                user: cached.stx_uid,
+                group: cached.stx_gid,
+                device: makedev(cached.stx_rdev_major, cached.stx_rdev_minor) as u32,
+                block_bytes: cached.stx_blksize,
+                flags: 0,
+            })
         })
     }
 

@@ -20,6 +20,7 @@ use tokio::sync::oneshot;
 
 pub use self::linux::{Linux, open_node, status_of};
 use crate::kernel::Request;
+use crate::kernel::abi::Stat;
 
 /// On Linux this blocks its thread when it is polled. In the simulator it waits on the seeded clock.
 pub type Blocking<'a, T> = LocalBoxFuture<'a, T>;
@@ -109,6 +110,24 @@ pub trait Worker {
 
     /// One of the kernel's settings in `/proc/sys/fs`.
     fn file_system_setting(&self, name: &'static str) -> Blocking<'_, Option<u32>>;
+
+    /// The number of the inode that the kernel takes for a cached directory's `..`. It takes no
+    /// lock, but the check of the directory's permissions may cause a GETATTR.
+    fn parent_of(&self, directory: u64) -> Blocking<'_, io::Result<u64>>;
+
+    /// Has the kernel look a name up in a cached directory, as `open` with `O_PATH` and `O_NOFOLLOW`
+    /// does. Returns the number of the inode.
+    fn look_up<'a>(&'a self, name: (u64, &'a [u8])) -> Blocking<'a, io::Result<u64>>;
+
+    /// A plain `renameat` between two cached directories, with all of that call's locks and requests.
+    fn rename<'a>(
+        &'a self,
+        from: (u64, &'a [u8]),
+        to: (u64, &'a [u8]),
+    ) -> Blocking<'a, io::Result<()>>;
+
+    /// The attributes that the kernel has of a cached inode, which cost no request about it.
+    fn cached_attributes(&self, node: u64) -> Blocking<'_, io::Result<Stat>>;
 
     /// Opens an inode that the kernel has cached, through our own mount and with no need for a
     /// name. The requests that this causes come to the session, from [`Self::thread`].

@@ -15,7 +15,7 @@ use super::Session;
 use super::call::{Call, Outcome};
 use super::deadlines::in_time;
 use super::truncates::Notice;
-use crate::cache::{History, Lapsed};
+use crate::cache::{History, Lapsed, Purpose, SystemCall};
 use crate::kernel::abi::{AttributesOut, GetAttributesIn, SetAttributesIn, Stat, UsageOut, change};
 
 /// Each write through a direct handle is a request, so programs should make them large.
@@ -59,16 +59,20 @@ impl<F: Operations> Session<F> {
     }
 
     pub(super) async fn get_attributes(&self, call: &mut Call) -> Outcome {
+        if self.may_be_starting_over(call) {
+            Box::pin(self.prepare_second_pass(call)).await?;
+        }
         if let Some(guard) = self.cache.guard_of(call.inode, call.thread()) {
             in_time(guard).await?;
         }
         if let Some(lapsed) = self.cache.lapsed_in(call.inode) {
             Box::pin(self.see_past(call.inode, lapsed)).await?;
         }
-        let attributes = self.attributes_to_judge_by(call.inode).await;
+        let attributes = self.attributes_to_judge_by(call).await;
         // A cached read comes here first. Its file may have been freed while this node was fenced.
         if let Err(Error::Stale) = attributes {
             self.handles.borrow().check(call.request.peek::<GetAttributesIn>()?.handle)?;
+            return Box::pin(self.show_freed(call)).await;
         }
         let attributes = attributes?;
         let may_keep = self.admit_shown(&attributes.value).await?;
@@ -78,8 +82,8 @@ impl<F: Operations> Session<F> {
     }
 
     /// The attributes, once the kernel would judge rightly even if it dropped them.
-    async fn attributes_to_judge_by(&self, inode: InodeId) -> Result<Cacheable<Attributes>> {
-        let attributes = self.filesystem.attributes(inode).await?;
+    async fn attributes_to_judge_by(&self, call: &Call) -> Result<Cacheable<Attributes>> {
+        let (inode, attributes) = (call.inode, self.read_attributes(call).await?);
         if !self.cache.protections.borrow_mut().must_install((&attributes.value).into()) {
             return Ok(attributes);
         }
@@ -92,6 +96,41 @@ impl<F: Operations> Session<F> {
             ));
         }
         Box::pin(self.filesystem.attributes(inode)).await
+    }
+
+    /// Every walk through a hot directory asks for its attributes, and only a `stat` needs the host.
+    async fn read_attributes(&self, call: &Call) -> Result<Cacheable<Attributes>> {
+        let outline = || self.filesystem.outline(call.inode);
+        let is_only_a_check =
+            outline().is_some() && !call.system_call().await.may_be(SystemCall::Stat);
+        let read = async || match outline().filter(|_| is_only_a_check) {
+            Some(value) => Ok(Cacheable { value, keep_for: Duration::ZERO }),
+            None => self.filesystem.attributes(call.inode).await,
+        };
+        let attributes = read().await?;
+        if !self.is_misplaced(&attributes.value) {
+            return Ok(attributes);
+        }
+        Box::pin(self.await_move(call, &attributes.value)).await;
+        let attributes = read().await?;
+        let keep_for =
+            if self.is_misplaced(&attributes.value) { Duration::ZERO } else { attributes.keep_for };
+        Ok(Cacheable { keep_for, ..attributes })
+    }
+
+    /// A working directory or an `O_PATH` descriptor holds an inode without our knowing, so it can
+    /// be freed. All that is left of it then is what the kernel has.
+    async fn show_freed(&self, call: &mut Call) -> Outcome {
+        let (own, node) = (self.cache.own_calls.clone(), call.request.header.node);
+        let inode = call.inode;
+        let cached = call.machine.start(async move |worker| {
+            let _own = own.enter(worker, inode, Purpose::Probe);
+            worker.cached_attributes(node).await
+        });
+        let stat = Stat { links: 0, ..cached.await.or(Err(Error::Stale))? };
+        // The caller sees the reply, but the kernel keeps nothing of it.
+        let _is_cached = call.machine.invalidate_attributes(node);
+        call.reply(&attributes_out(stat, Duration::ZERO))
     }
 
     /// Ends when a walk that is under way can find no name in `directory` that is out of date.

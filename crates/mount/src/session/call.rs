@@ -8,7 +8,8 @@ use glockworks_fs::interface::{Error, InodeId};
 use nix::errno::Errno;
 use zerocopy::{Immutable, IntoBytes};
 
-use crate::cache::Caller;
+use super::retries::SecondPass;
+use crate::cache::{Caller, SystemCall};
 use crate::kernel::Request;
 use crate::kernel::abi::{InHeader, opcode};
 use crate::machine::Machine;
@@ -17,6 +18,7 @@ use crate::machine::Machine;
 pub struct Call {
     pub request: Request,
     pub inode: InodeId,
+    pub second_pass: Option<Rc<SecondPass>>,
     pub machine: Rc<dyn Machine>,
     is_owed: bool,
 }
@@ -43,7 +45,7 @@ impl From<Errno> for Failure {
 
 impl Call {
     pub fn new(request: Request, inode: InodeId, machine: Rc<dyn Machine>) -> Self {
-        Self { request, inode, machine, is_owed: true }
+        Self { request, inode, second_pass: None, machine, is_owed: true }
     }
 
     pub fn thread(&self) -> u32 {
@@ -52,6 +54,20 @@ impl Call {
 
     pub fn caller(&self) -> Caller {
         Caller { thread: self.thread(), inode: self.inode, may_block: false }
+    }
+
+    /// Whether the kernel sends such requests on its way along a path.
+    pub fn is_part_of_a_walk(&self) -> bool {
+        use opcode::{GETATTR, GETXATTR, LOOKUP, READLINK};
+        matches!(self.request.header.opcode, LOOKUP | GETATTR | READLINK | GETXATTR)
+    }
+
+    pub async fn system_call(&self) -> SystemCall {
+        let thread = self.thread();
+        if !self.caller().can_be_watched() {
+            return SystemCall::Unknown;
+        }
+        self.machine.start(async move |worker| SystemCall::of(worker, thread).await).await
     }
 
     /// Call before anything has been taken from the request.

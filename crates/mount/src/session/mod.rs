@@ -3,6 +3,7 @@
 mod ages;
 mod attributes;
 mod call;
+mod counts;
 mod credentials;
 mod data;
 mod deadlines;
@@ -10,12 +11,15 @@ mod extended;
 mod handles;
 mod locks;
 mod losses;
+mod moves;
 mod names;
 mod opening;
 mod own_calls;
+mod pairs;
+mod removals;
+mod retries;
 mod shares;
 mod sizes;
-mod stale;
 mod syncing;
 mod truncates;
 
@@ -35,11 +39,14 @@ use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
 use self::call::{Call, Failure};
+use self::counts::Recounts;
 pub use self::deadlines::Deadlines;
 use self::deadlines::Timing;
 pub use self::handles::Handles;
+use self::moves::Attempts;
+use self::pairs::Trails;
+use self::retries::Retries;
 use self::shares::Shares;
-use self::stale::Retries;
 use self::truncates::Truncates;
 use crate::cache::KernelCache;
 use crate::kernel::Request;
@@ -54,6 +61,9 @@ pub struct Session<F> {
     deadlines: Rc<Deadlines>,
     shares: Shares,
     retries: RefCell<Retries>,
+    trails: RefCell<Trails>,
+    attempts: Attempts,
+    recounts: Recounts,
     truncates: RefCell<Truncates>,
     /// By request. Sending tells the wait of a signal, and dropping the sender just ends it.
     lock_waiters: RefCell<FxHashMap<u64, oneshot::Sender<()>>>,
@@ -84,6 +94,9 @@ impl<F: Operations> Session<F> {
             deadlines,
             shares: Shares::default(),
             retries: RefCell::default(),
+            trails: RefCell::default(),
+            attempts: Attempts::default(),
+            recounts: Recounts::default(),
             truncates: RefCell::default(),
             lock_waiters: RefCell::default(),
             parked: Tasks::default(),
@@ -113,6 +126,7 @@ impl<F: Operations> Session<F> {
         self.cache.note_landings(&call.request, inode);
         let purpose = self.cache.own_calls.purpose(call.thread(), inode);
         let is_ours = purpose.is_some();
+        let moving = purpose.and_then(|_| self.cache.own_calls.moved_by(call.thread()));
         if purpose.is_some_and(|purpose| self.answer_at_once(&mut call, purpose)) {
             return;
         }
@@ -134,6 +148,13 @@ impl<F: Operations> Session<F> {
 
         let changed = call.request.nodes_to_change();
 
+        self.recounts.heard_from(call.thread());
+        self.begin_step(&mut call);
+        let trail = self.trails.borrow_mut().advance(&call);
+        if !call.is_part_of_a_walk() {
+            self.end_attempts(call.thread());
+        }
+
         // One future for each kind, so that a cheap call does not pay for the largest.
         macro_rules! start {
             ($handler:ident $(, $argument:expr)?) => {{
@@ -141,7 +162,9 @@ impl<F: Operations> Session<F> {
                 let errand = call.errand();
                 let timing = self.deadlines.start(&call.request, &errand);
                 self.start(Some((errand, timing)), async move {
-                    if let Err(failure) = session.$handler(&mut call $(, $argument)?).await {
+                    let outcome = session.$handler(&mut call $(, $argument)?).await;
+                    session.end_step(&mut call);
+                    if let Err(failure) = outcome {
                         return session.fail(&mut call, failure);
                     }
                     session.note_author(changed, call.thread());
@@ -149,13 +172,14 @@ impl<F: Operations> Session<F> {
             }};
         }
         match code {
+            opcode::LOOKUP | opcode::RENAME if moving.is_some() => start!(let_move, moving),
             opcode::GETATTR | opcode::SETATTR if is_ours => start!(refresh),
             opcode::LOOKUP => start!(look_up),
             opcode::MKNOD | opcode::MKDIR | opcode::SYMLINK => start!(make_node),
             opcode::LINK => start!(link),
-            opcode::UNLINK => start!(unlink),
-            opcode::RMDIR => start!(remove_directory),
-            opcode::RENAME | opcode::RENAME2 => start!(rename),
+            opcode::UNLINK => start!(unlink, trail),
+            opcode::RMDIR => start!(remove_directory, trail),
+            opcode::RENAME | opcode::RENAME2 => start!(rename, trail),
             opcode::READDIR => start!(list),
             opcode::READLINK => start!(read_link),
 
@@ -200,6 +224,8 @@ impl<F: Operations> Session<F> {
         self.handles.borrow_mut().losses.sweep(|inode| !self.filesystem.is_durable(inode));
         self.truncates.borrow_mut().sweep();
         self.shares.sweep();
+        self.trails.borrow_mut().sweep();
+        self.sweep_attempts();
         let unpinned = self.retries.borrow_mut().sweep();
         unpinned.into_iter().for_each(|inode| self.filesystem.close(inode));
     }

@@ -1,11 +1,9 @@
-//! Lookups, listings and changes to directories.
+//! Lookups, listings and new names.
 
 use std::time::Duration;
 
 use bytes::Bytes;
-use glockworks_fs::interface::{
-    Attributes, Cacheable, Entry, Error, NewInode, Operations, RenameMode, Result,
-};
+use glockworks_fs::interface::{Attributes, Cacheable, Entry, Error, NewInode, Operations, Result};
 use nix::errno::Errno;
 use zerocopy::IntoBytes;
 
@@ -14,7 +12,7 @@ use super::attributes::has_type;
 use super::call::{Call, Outcome};
 use crate::cache::{Caller, Place};
 use crate::kernel::abi::{
-    DirectoryEntryOut, EntryOut, MakeDirectoryIn, MakeNodeIn, RenameFlagsIn, TransferIn, opcode,
+    DirectoryEntryOut, EntryOut, MakeDirectoryIn, MakeNodeIn, TransferIn, opcode,
 };
 
 /// A listed entry with a short name.
@@ -78,10 +76,36 @@ impl<F: Operations> Session<F> {
 
     pub(super) async fn look_up(&self, call: &mut Call) -> Outcome {
         let name = call.request.take_name()?;
-        let thread = call.thread();
+        let (thread, place) = (call.thread(), (call.inode, &name));
+        if self.trails.borrow_mut().is_refused(thread, place) {
+            return Err(Errno::ESTALE.into());
+        }
+        let (mut may_keep, mut may_recount, mut checked) = (true, true, None);
+        // An answer must be given in the poll in which it was read, so each wait is followed by
+        // another look.
         loop {
             let look = async |caller: &_| self.filesystem.lookup(caller, call.inode, &name).await;
             let found = self.on_behalf_of(call, &[call.inode], look).await?;
+            let child = found.value.as_ref().map(|child| &child.value);
+            if call.second_pass.is_some()
+                && std::mem::take(&mut may_keep)
+                && Box::pin(self.keep_names(call, place, child.is_some())).await?
+            {
+                continue;
+            }
+            if let Some(child) = child.filter(|child| checked != Some(child.inode)) {
+                let names = self.names_in_question(call, place, child);
+                if !names.is_empty() {
+                    Box::pin(self.check_pair(call, place, child, names)).await?;
+                    checked = Some(child.inode);
+                    continue;
+                }
+            }
+            if child.is_none() && self.recounts.are_due() && std::mem::take(&mut may_recount) {
+                Box::pin(self.recounts.wait()).await;
+                continue;
+            }
+            self.note_answer(call, place, child, found.keep_for);
             let mut attributes = match found.value {
                 Some(attributes) => attributes,
                 None => {
@@ -115,6 +139,19 @@ impl<F: Operations> Session<F> {
         }
     }
 
+    fn note_answer(
+        &self,
+        call: &Call,
+        place: Place,
+        child: Option<&Attributes>,
+        keep_for: Duration,
+    ) {
+        let inode = child.map(|child| child.inode);
+        let recalls = (!keep_for.is_zero()).then(|| self.cache.recalls.get());
+        self.trails.borrow_mut().note(call.thread(), place, inode, recalls);
+        self.note_place(call, place, child);
+    }
+
     pub(super) async fn make_node(&self, call: &mut Call) -> Outcome {
         let (mode, device) = match call.request.header.opcode {
             opcode::MKNOD => call.request.take().map(|it: MakeNodeIn| (it.mode, it.device))?,
@@ -131,6 +168,7 @@ impl<F: Operations> Session<F> {
         };
         let made = self.on_behalf_of(call, &[call.inode], make).await;
         let entry = self.note_change(call, &[(call.inode, &name)], made)?;
+        self.note_place(call, (call.inode, &name), Some(&entry.value.value));
         let entry = self.new_entry(call, &name, &entry);
         call.reply(&entry)
     }
@@ -151,49 +189,6 @@ impl<F: Operations> Session<F> {
         let entry = self.note_change(call, &[(call.inode, &name)], linked)?;
         let entry = self.new_link(call, &name, &entry);
         call.reply(&entry)
-    }
-
-    pub(super) async fn unlink(&self, call: &mut Call) -> Outcome {
-        let name = call.request.take_name()?;
-        let remove = async |caller: &_| self.filesystem.unlink(caller, call.inode, &name).await;
-        let removed = self.on_behalf_of(call, &[call.inode], remove).await;
-        self.note_change(call, &[(call.inode, &name)], removed)?;
-        call.reply(&())
-    }
-
-    pub(super) async fn remove_directory(&self, call: &mut Call) -> Outcome {
-        let name = call.request.take_name()?;
-        let remove =
-            async |caller: &_| self.filesystem.remove_directory(caller, call.inode, &name).await;
-        let removed = self.on_behalf_of(call, &[call.inode], remove).await;
-        self.note_change(call, &[(call.inode, &name)], removed)?;
-        call.reply(&())
-    }
-
-    pub(super) async fn rename(&self, call: &mut Call) -> Outcome {
-        let new_directory = self.cache.inode_of(call.request.take()?);
-        let flags = match call.request.header.opcode {
-            opcode::RENAME2 => call.request.take::<RenameFlagsIn>()?.flags,
-            _ => 0,
-        };
-        let mode = match flags {
-            0 => RenameMode::Replace,
-            libc::RENAME_NOREPLACE => RenameMode::NoReplace,
-            libc::RENAME_EXCHANGE => RenameMode::Exchange,
-            _ => return Err(Errno::EINVAL.into()),
-        };
-        let from = (call.inode, &call.request.take_name()?);
-        let to = (new_directory, &call.request.take_name()?);
-        let _under_way = (from.0 != to.0).then(|| self.cache.names_may_change(&[from, to]));
-        let rename = async |caller: &_| {
-            self.filesystem.rename(caller, (from.0, from.1), (to.0, to.1), mode).await
-        };
-        let renamed = self.on_behalf_of(call, &[from.0, to.0], rename).await;
-        if renamed.is_err() {
-            self.note_change(call, &[from, to], renamed)?;
-        }
-        self.cache.renamed(from, to, mode == RenameMode::Exchange, call.caller());
-        call.reply(&())
     }
 
     pub(super) async fn list(&self, call: &mut Call) -> Outcome {

@@ -14,6 +14,7 @@ use super::attributes::has_type;
 use super::call::{Call, Outcome};
 use super::handles::{Access, Locker};
 use super::names::new_inode;
+use super::retries::Race;
 use crate::kernel::abi::{self, CreateIn, EntryOut, FlushIn, OpenIn, OpenOut, opened};
 
 const REOPENED_AT_ONCE: usize = 256;
@@ -90,7 +91,9 @@ impl<F: Operations> Session<F> {
         // The kernel takes a file that it believes to be new for a regular one, and its size on
         // trust, dropping dirty pages beyond it. So it must take any harder case from the top.
         if !has_type(&file, libc::S_IFREG) || self.handles.borrow().is_open(file.inode) {
-            return Err(self.start_over(call.thread(), None).into());
+            return Err(self
+                .start_over(call.thread(), Race::Creation((call.inode, name.clone())))
+                .into());
         }
         // Nor does it check any permission on such a file.
         let open = async |caller: &Credentials| {
@@ -118,7 +121,9 @@ impl<F: Operations> Session<F> {
             refused => {
                 self.filesystem.close(file.inode);
                 refused?;
-                Err(self.start_over(call.thread(), None).into())
+                Err(self
+                    .start_over(call.thread(), Race::Creation((call.inode, name.clone())))
+                    .into())
             }
         }
     }

@@ -23,10 +23,12 @@ impl<F: Operations> Session<F> {
                     &[],
                 );
             }
-            (opcode::GETATTR, Purpose::Probe) => {
+            (opcode::GETATTR, Purpose::Probe | Purpose::Move) => {
                 // This makes the kernel disregard the reply, except for the file's type.
                 let _not_cached = self.cache.machine.invalidate_attributes(node);
-                let mode = if node == abi::ROOT_NODE { libc::S_IFDIR } else { libc::S_IFREG };
+                let is_directory =
+                    node == abi::ROOT_NODE || self.cache.tree.borrow().has(call.inode);
+                let mode = if is_directory { libc::S_IFDIR } else { libc::S_IFREG };
                 let stat = Stat { mode, ..Stat::default() };
                 call.deliver(attributes_out(stat, Duration::ZERO).as_bytes(), &[]);
             }

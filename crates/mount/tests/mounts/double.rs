@@ -64,6 +64,7 @@ impl Volume {
         let time = Timestamp::default();
         let attributes = Attributes {
             inode,
+            parent: (mode & libc::S_IFMT == libc::S_IFDIR).then_some(ROOT),
             mode,
             links: 1,
             user,
@@ -205,11 +206,11 @@ impl Node {
         })
     }
 
-    async fn drop_link(&self, inode: Option<InodeId>) -> Result<()> {
+    async fn drop_link(&self, inode: Option<InodeId>) -> Result<Unlinked> {
         let inode = inode.ok_or(Error::NotFound)?;
         let _held = self.lock(inode, true).await?;
         self.0.volume.with(inode, |it| it.attributes.links -= 1);
-        Ok(())
+        Ok(Unlinked { inode, has_other_names: self.stat(inode).value.links > 0 })
     }
 }
 
@@ -332,15 +333,17 @@ impl Operations for Node {
         }
         let inode = volume.add(new.mode, new.user, new.group);
         volume.with(inode, |it| it.opens = open.into());
+        volume.with(inode, |it| it.attributes.parent = it.attributes.parent.and(Some(directory)));
         volume.with(directory, |it| it.names.insert(Bytes::copy_from_slice(name), inode));
         conclude(name).await?;
         Ok(self.keep(self.attributes(inode).await?))
     }
 
-    async fn unlink(&self, _: &Credentials, directory: InodeId, name: &[u8]) -> Result<()> {
+    async fn unlink(&self, _: &Credentials, directory: InodeId, name: &[u8]) -> Result<Unlinked> {
         let _held = self.lock(directory, true).await?;
-        self.drop_link(self.0.volume.with(directory, |it| it.names.remove(name))).await?;
-        conclude(name).await
+        let unlinked =
+            self.drop_link(self.0.volume.with(directory, |it| it.names.remove(name))).await?;
+        conclude(name).await.map(|()| unlinked)
     }
 
     async fn rename(
@@ -349,7 +352,8 @@ impl Operations for Node {
         from: (InodeId, &[u8]),
         to: (InodeId, &[u8]),
         _: RenameMode,
-    ) -> Result<()> {
+        _: Expected,
+    ) -> Result<Renamed> {
         dawdle(to.1).await;
         let first = self.lock(from.0.min(to.0), true).await?;
         let second =
@@ -358,14 +362,16 @@ impl Operations for Node {
         let inode = volume.with(from.0, |it| it.names.remove(from.1)).ok_or(Error::NotFound)?;
         drop(self.lock(inode, true).await?);
         volume.with(inode, |it| it.is_hot = to.1 == b"hot");
-        match volume.with(to.0, |it| it.names.insert(Bytes::copy_from_slice(to.1), inode)) {
-            None => {}
-            replaced => self.drop_link(replaced).await?,
-        }
+        volume.with(inode, |it| it.attributes.parent = it.attributes.parent.and(Some(to.0)));
+        let replaced =
+            match volume.with(to.0, |it| it.names.insert(Bytes::copy_from_slice(to.1), inode)) {
+                None => None,
+                replaced => Some(self.drop_link(replaced).await?),
+            };
         // Only the lock of a directory that is not hot keeps other nodes from looking.
         let _kept = [(from.0.min(to.0), Some(first)), (from.0.max(to.0), second)]
             .map(|(directory, held)| held.filter(|_| !volume.with(directory, |it| it.is_hot)));
-        conclude(to.1).await
+        conclude(to.1).await.map(|()| Renamed { moved: inode, exchanged: None, replaced })
     }
 
     async fn open(&self, _: &Credentials, inode: InodeId, _: Rights) -> Result<Opened> {
@@ -451,8 +457,23 @@ impl Operations for Node {
         Ok(self.keep(self.stat(inode)))
     }
 
-    async fn remove_directory(&self, _: &Credentials, _: InodeId, _: &[u8]) -> Result<()> {
+    async fn remove_directory(
+        &self,
+        _: &Credentials,
+        _: InodeId,
+        _: &[u8],
+        _: Option<InodeId>,
+    ) -> Result<Unlinked> {
         Err(Error::NotPermitted)
+    }
+    async fn keep_names(&self, _: &[(InodeId, &[u8])]) -> Result<Kept> {
+        Ok(Kept::default())
+    }
+    async fn keep_tree(&self) -> Result<Kept> {
+        Ok(Kept::default())
+    }
+    fn outline(&self, _: InodeId) -> Option<Attributes> {
+        None
     }
     async fn list(&self, _: InodeId, _: u64, _: usize) -> Result<Vec<Listed>> {
         Err(Error::NotPermitted)

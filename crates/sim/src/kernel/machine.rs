@@ -17,6 +17,7 @@ use nix::errno::Errno;
 use super::file::File;
 use super::inode::{Inode, part};
 use super::scheduler::Activity;
+use super::walk::{Path, Trust, with_one_retry};
 use super::{Kernel, Result, Temper, Thread};
 use crate::world::{ProcessId, detail, world};
 
@@ -182,17 +183,61 @@ impl Worker for Thread {
         })
     }
 
+    fn parent_of(&self, directory: u64) -> Blocking<'_, io::Result<u64>> {
+        self.look_up((directory, b".."))
+    }
+
+    fn look_up(&self, (directory, name): (u64, &[u8])) -> Blocking<'_, io::Result<u64>> {
+        let name = Bytes::copy_from_slice(name);
+        Box::pin(self.enter(async move |thread| {
+            let path = thread.path_from(directory, name).await?;
+            thread.activity.system_call.set(libc::SYS_statx);
+            let find = async |trust| thread.find(&path, trust).await;
+            Ok(with_one_retry(Trust::Cached, find).await?.inode()?.stat.get().inode)
+        }))
+    }
+
+    fn rename(&self, from: (u64, &[u8]), to: (u64, &[u8])) -> Blocking<'_, io::Result<()>> {
+        let [from, to] =
+            [from, to].map(|(directory, name)| (directory, Bytes::copy_from_slice(name)));
+        Box::pin(self.enter(async move |thread| {
+            let from = thread.path_from(from.0, from.1).await?;
+            let to = thread.path_from(to.0, to.1).await?;
+            thread.activity.system_call.set(libc::SYS_renameat2);
+            Ok(Thread::rename(thread, &from, &to, 0).await?)
+        }))
+    }
+
+    fn cached_attributes(&self, node: u64) -> Blocking<'_, io::Result<abi::Stat>> {
+        Box::pin(self.enter(async move |thread| {
+            let inode = thread.reach(node).await?;
+            Ok(abi::Stat { size: inode.size(), ..inode.stat.get() })
+        }))
+    }
+
     fn open(&self, node: u64, flags: i32) -> Blocking<'_, io::Result<Box<dyn OwnFile>>> {
         Box::pin(self.enter(async move |thread| {
-            let root = thread.kernel.root();
-            let _mount = thread.open_inode(root.inode()?, Some(root), libc::O_RDONLY).await?;
-            let inode = thread.kernel.find_inode(node).or(Err(Errno::ESTALE))?;
+            let inode = thread.reach(node).await?;
             let file = match flags & libc::O_PATH {
                 0 => Some(Rc::new(thread.open_inode(Rc::clone(&inode), None, flags).await?)),
                 _ => None,
             };
             Ok(Box::new(Opened { thread: thread.clone(), inode, file }) as Box<dyn OwnFile>)
         }))
+    }
+}
+
+impl Thread {
+    /// Opens the mount point, and finds a cached inode by its handle.
+    async fn reach(&self, node: u64) -> Result<Rc<Inode>> {
+        let root = self.kernel.root();
+        let _mount = self.open_inode(root.inode()?, Some(root), libc::O_RDONLY).await?;
+        self.kernel.find_inode(node).or(Err(Errno::ESTALE))
+    }
+
+    async fn path_from(&self, directory: u64, text: Bytes) -> Result<Path> {
+        let start = self.reach(directory).await?.alias.borrow().upgrade();
+        Ok(Path { start: start.ok_or(Errno::ESTALE)?, text })
     }
 }
 

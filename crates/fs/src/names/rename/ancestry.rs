@@ -20,18 +20,27 @@ const TURN: Duration = Duration::from_secs(1);
 const LONG_WALK: usize = 64;
 
 /// The two directories of a rename, each with those above it, at least as far as one that they share.
-pub(super) struct Ancestry {
-    pub(super) from: BTreeSet<InodeId>,
-    pub(super) to: BTreeSet<InodeId>,
-    _holder: Holder,
+pub(in crate::names) struct Ancestry {
+    pub from: BTreeSet<InodeId>,
+    pub to: BTreeSet<InodeId>,
+    pub holder: Holder,
 }
 
 impl Node {
     /// The caller holds no inode's lock.
+    pub(in crate::names) async fn lock_tree(&self) -> Attempt<Holder> {
+        Ok(self.member.acquire(RENAME_LOCK, patient(Mode::Exclusive)).await?)
+    }
+
+    /// The caller holds no inode's lock.
     ///
     /// The two sides climb in turn, so the cost is the distance between them, and not their depth.
-    pub(super) async fn ancestry(self: &Rc<Self>, from: InodeId, to: InodeId) -> Attempt<Ancestry> {
-        let holder = self.member.acquire(RENAME_LOCK, patient(Mode::Exclusive)).await?;
+    pub(in crate::names) async fn ancestry(
+        self: &Rc<Self>,
+        from: InodeId,
+        to: InodeId,
+    ) -> Attempt<Ancestry> {
+        let holder = self.lock_tree().await?;
         let (began, mut next) = (now(), [from, to]);
         let mut seen = [BTreeSet::new(), BTreeSet::new()];
         // The root is its own parent, so a side that has reached it sees nothing new.
@@ -50,15 +59,15 @@ impl Node {
             }
         }
         let [from, to] = seen;
-        Ok(Ancestry { from, to, _holder: holder })
+        Ok(Ancestry { from, to, holder })
     }
 
     async fn parent_of(self: &Rc<Self>, directory: InodeId) -> Attempt<InodeId> {
         let held = self.lock(directory, Mode::Shared).await?;
-        let description = self.describe(&held).await?;
-        if description.attributes.links == 0 {
+        let attributes = self.describe(&held).await?;
+        if attributes.links == 0 {
             return Err(Error::NotFound.into());
         }
-        Ok(description.parent)
+        Ok(attributes.parent.ok_or(Error::NotDirectory)?)
     }
 }

@@ -4,20 +4,21 @@
 //! both for the moment, as their host if they are hot, so that one transaction covers everything.
 
 mod ancestry;
+mod announce;
 mod hosted;
 
 use std::rc::Rc;
 
 use glockworks_cluster::{Deferral, Mode};
 
-use self::ancestry::Ancestry;
+pub(super) use self::ancestry::Ancestry;
 use self::hosted::{SentRename, whose_host, worth_attracting};
-use super::remove::check_type;
+use super::remove::{check_expected, check_type};
 use super::{Child, check_name, entries, links, loose, require_sure};
 use crate::access::Credentials;
 use crate::attributes::now;
 use crate::hosting::{Answer, Work};
-use crate::interface::{Error, InodeId, RenameMode};
+use crate::interface::{Error, Expected, InodeId, RenameMode, Renamed};
 use crate::locking::LockSet;
 use crate::node::Node;
 use crate::setback::{Attempt, Setback};
@@ -129,7 +130,8 @@ impl Node {
         from: Name<'_>,
         to: Name<'_>,
         mode: RenameMode,
-    ) -> Attempt<()> {
+        expected: Expected,
+    ) -> Attempt<Renamed> {
         check_name(from.1).and(check_name(to.1))?;
         let mut hosts_can_do_it = mode != RenameMode::Exchange;
         let (mut ancestry, mut may_attract) = (None, hosts_can_do_it);
@@ -152,7 +154,9 @@ impl Node {
                 self.perform(&*self.lock(hot, Mode::Shared).await?, Work::Attract(cold)).await?;
                 continue;
             }
-            let is_guess = hosts_can_do_it && whose_host(&locks, [from.0, to.0]).is_some();
+            let is_guess = hosts_can_do_it
+                && expected.to.is_none()
+                && whose_host(&locks, [from.0, to.0]).is_some();
             if !is_guess {
                 other = self.find(locks.get(to.0), to.1).await?;
             }
@@ -163,22 +167,31 @@ impl Node {
                 hosts_can_do_it = false;
                 continue;
             }
-            rename.check(ancestry.as_ref())?;
             self.lock_more(&mut locks, rename.inodes().map(|inode| (inode, Deferral::Refuse)))
                 .await?;
-            self.check_rename(caller, &locks, &rename).await?;
+            let judge = async {
+                rename.check(ancestry.as_ref())?;
+                check_expected(Some(child), expected.from)?;
+                check_expected(other, expected.to)?;
+                self.check_rename(caller, &locks, &rename).await?;
+                self.once_renamed(&rename).await
+            };
+            let renamed = match judge.await {
+                Ok(renamed) => renamed,
+                // The two names were read at different times, and may never have stood so together.
+                Err(refusal) => return self.confirm_names(&locks, &rename).await.and(Err(refusal)),
+            };
 
             let asked = whose_host(&locks, [from.0, to.0]).filter(|_| hosts_can_do_it);
             let Some(directory) = asked else {
                 let _changing = self.changing_names(&locks, rename.inodes());
-                return self.transact_on(&locks, |change| rename.apply(change)).await;
+                self.transact_on(&locks, |change| rename.apply(change)).await?;
+                self.announce_moves(&locks, &rename, ancestry.as_ref());
+                return Ok(renamed);
             };
-            self.confirm_name(locks.get(from.0), from.1, child).await?;
-            if let Some(other) = other {
-                self.confirm_name(locks.get(to.0), to.1, other).await?;
-            }
+            self.confirm_names(&locks, &rename).await?;
             if other == Some(child) {
-                return Ok(());
+                return Ok(renamed);
             }
             if from.0 != to.0 && self.is_second_name(locks.get(to.0), to.1, child).await? {
                 other = Some(child);
@@ -196,13 +209,33 @@ impl Node {
                 Ok(Answer::Occupied(found)) => other = found,
                 outcome => {
                     outcome?;
-                    let unasked = [from.0, to.0].into_iter().find(|&parent| parent != directory);
-                    let unasked = unasked.and_then(|parent| sent.locks.get(parent).deferred());
-                    unasked.inspect(|deferred| deferred.glimpses.forget());
+                    self.announce_moves(&sent.locks, &rename, None);
                     self.remember_name(sent.locks.get(to.0), to.1, child);
-                    return self.transact(|change| note_moved(change, child, to.0)).await;
+                    self.transact(|change| note_moved(change, child, to.0)).await?;
+                    return Ok(renamed);
                 }
             }
         }
+    }
+
+    async fn confirm_names(self: &Rc<Self>, locks: &LockSet, rename: &Rename<'_>) -> Attempt<()> {
+        let Rename { from, to, child, other, .. } = *rename;
+        self.confirm_name(locks.get(from.0), from.1, child).await?;
+        let Some(other) = other else { return Ok(()) };
+        self.confirm_name(locks.get(to.0), to.1, other).await
+    }
+
+    async fn once_renamed(self: &Rc<Self>, rename: &Rename<'_>) -> Attempt<Renamed> {
+        let mut renamed = Renamed { moved: rename.child.inode, exchanged: None, replaced: None };
+        match rename.other {
+            Some(other) if rename.mode == RenameMode::Exchange => {
+                renamed.exchanged = Some(other.inode);
+            }
+            Some(other) if other != rename.child => {
+                renamed.replaced = Some(self.once_unlinked(other).await?);
+            }
+            _ => {}
+        }
+        Ok(renamed)
     }
 }

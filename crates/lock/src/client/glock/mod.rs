@@ -39,6 +39,8 @@ pub(super) struct Glock {
     holders: u32,
     /// Means nothing while there are no holders.
     holders_mode: Mode,
+    /// While there are any, a recall waits, and local callers use the lock as if there were none.
+    keepers: u32,
     waiters: VecDeque<Waiter>,
     claim: Claim,
     recall: Option<Recall>,
@@ -128,6 +130,7 @@ impl Glock {
             wrote: false,
             holders: 0,
             holders_mode: Mode::Unlocked,
+            keepers: 0,
             waiters: VecDeque::new(),
             claim: Claim::None,
             recall: None,
@@ -186,6 +189,17 @@ impl Glock {
             self.stuck = false;
             self.settle(context);
         }
+    }
+
+    pub fn keep(&mut self, context: &mut Context) {
+        assert!(self.holders > 0, "only a holder can keep {}", self.lock);
+        self.keepers += 1;
+        self.settle(context);
+    }
+
+    pub fn unkeep(&mut self, context: &mut Context) {
+        self.keepers = self.keepers.checked_sub(1).expect("a keeper left twice");
+        self.settle(context);
     }
 
     pub fn demoted(&mut self, context: &mut Context) {
@@ -384,6 +398,7 @@ impl Glock {
     /// Nothing is using it or happening to it.
     pub fn is_idle(&self) -> bool {
         self.holders == 0
+            && self.keepers == 0
             && self.waiters.is_empty()
             && self.claim == Claim::None
             && self.recall.is_none()

@@ -20,6 +20,7 @@ impl Glock {
         self.cancel_unwanted_claim(context);
         if self.holders == 0 && self.demote.is_none() {
             match self.recall {
+                Some(_) if self.keepers > 0 => {}
                 Some(recall) => self.obey(recall, context),
                 None => self.convert_for_first_waiter(context),
             }
@@ -39,8 +40,12 @@ impl Glock {
             && match self.recall {
                 None => self.waiters.is_empty(),
                 Some(_) if request.ahead_of_demote => true,
-                Some(recall) => now < self.end_of_hold(recall) && self.waiters.is_empty(),
+                Some(recall) => self.may_put_off(recall, now) && self.waiters.is_empty(),
             }
+    }
+
+    fn may_put_off(&self, recall: Recall, now: Instant) -> bool {
+        self.keepers > 0 || now < self.end_of_hold(recall)
     }
 
     /// The mode in which the cached lock, and its present holders, let this request run.
@@ -72,7 +77,7 @@ impl Glock {
         if self.demote.is_some() {
             return;
         }
-        if self.recall.is_none_or(|recall| context.now < self.end_of_hold(recall)) {
+        if self.recall.is_none_or(|recall| self.may_put_off(recall, context.now)) {
             self.admit_in_order(context);
         }
         if self.recall.is_some() {

@@ -124,18 +124,22 @@ impl Kernel {
             Call::Unlink(at) => self
                 .change_names(call, files.unlink(Credentials::ROOT, at.directory, &at.name))
                 .await
-                .map(done),
+                .map(|_| Answer::Done),
             Call::RemoveDirectory(at) => {
-                let removal = files.remove_directory(Credentials::ROOT, at.directory, &at.name);
-                self.change_names(call, removal).await.map(done)
+                let removal =
+                    files.remove_directory(Credentials::ROOT, at.directory, &at.name, None);
+                self.change_names(call, removal).await.map(|_| Answer::Done)
             }
             Call::Rename(from, to, mode) => {
                 let crosses = from.directory != to.directory;
                 let _renaming = if crosses { Some(self.renaming.lock().await) } else { None };
                 let (from, to) = ((from.directory, &*from.name), (to.directory, &*to.name));
-                self.change_names(call, files.rename(Credentials::ROOT, from, to, mode))
-                    .await
-                    .map(done)
+                self.change_names(
+                    call,
+                    files.rename(Credentials::ROOT, from, to, mode, Default::default()),
+                )
+                .await
+                .map(|_| Answer::Done)
             }
             Call::List(directory) => self.list(directory).await.map(Answer::Listing),
             Call::ReadLink(inode) => in_time(call, files.read_link(inode)).await.map(data),

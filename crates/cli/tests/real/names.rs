@@ -1,0 +1,229 @@
+//! Names that another node changes in the middle of a call, or behind the kernel's back.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Barrier;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::thread::{scope, sleep};
+use std::time::{Duration, Instant};
+
+use nix::fcntl::{AT_FDCWD, RenameFlags, renameat2};
+
+use crate::farm::{Farm, eventually, seconds};
+
+/// Runs two calls at once. Each round shifts one against the other by a different amount.
+fn race<T: Send, U>(
+    round: u64,
+    one: impl FnOnce() -> T + Send,
+    other: impl FnOnce() -> U,
+) -> (T, U) {
+    let start = Barrier::new(2);
+    scope(|scope| {
+        let one = scope.spawn(|| {
+            start.wait();
+            sleep(Duration::from_micros(round * 131 % 500));
+            one()
+        });
+        start.wait();
+        sleep(Duration::from_micros(round * 617 % 2000));
+        let other = other();
+        (one.join().unwrap(), other)
+    })
+}
+
+fn rounds(duration: Duration) -> impl Iterator<Item = u64> {
+    let end = Instant::now() + duration;
+    (0..).take_while(move |&round| round < 20 || Instant::now() < end)
+}
+
+fn touch(path: impl AsRef<Path>) -> io::Result<()> {
+    File::create_new(path).map(drop)
+}
+
+/// A path that starts at an open file, as one that is relative to a working directory does.
+fn through(file: &File) -> PathBuf {
+    format!("/proc/self/fd/{}", file.as_raw_fd()).into()
+}
+
+/// The cases share a cluster, and each has a directory on it, given by node.
+fn side_by_side(cases: &[fn(&[PathBuf])]) {
+    let farm = Farm::start("--nodes 3");
+    scope(|scope| {
+        for (number, case) in cases.iter().enumerate() {
+            let homes = [0, 1, 2].map(|node| farm.on(node, &format!("case-{number}")));
+            fs::create_dir(&homes[0]).unwrap();
+            scope.spawn(move || case(&homes));
+        }
+    });
+    farm.stop_and_check();
+}
+
+#[test]
+fn a_call_acts_on_what_its_names_stand_for_when_it_takes_effect() {
+    side_by_side(&[
+        one_of_two_renames_wins,
+        a_directory_that_escapes_removal_stays_alive,
+        a_file_that_is_replaced_unawares_loses_its_link,
+        a_file_can_be_linked_after_losing_another_name,
+    ]);
+}
+
+#[test]
+fn the_kernel_follows_what_other_nodes_do_to_directories() {
+    side_by_side(&[
+        a_directory_in_use_has_its_new_parent,
+        paths_lead_through_directories_that_have_just_moved,
+        what_has_been_freed_can_still_be_examined,
+        a_hot_directory_has_a_new_time_after_every_change,
+    ]);
+}
+
+fn one_of_two_renames_wins(on: &[PathBuf]) {
+    for round in rounds(seconds(4)) {
+        let (job, claimed) = (format!("job-{round}"), format!("claimed-{round}"));
+        let make = if round / 2 % 2 == 0 { touch } else { fs::create_dir };
+        make(on[round as usize % 2].join(&job)).unwrap();
+        let flags = [RenameFlags::empty(), RenameFlags::RENAME_NOREPLACE][round as usize / 4 % 2];
+        let claim =
+            |on: &Path| renameat2(AT_FDCWD, &on.join(&job), AT_FDCWD, &on.join(&claimed), flags);
+        let (one, other) = race(round, || claim(&on[0]), || claim(&on[1]));
+        let lost = Err(nix::errno::Errno::ENOENT);
+        assert!([(Ok(()), lost), (lost, Ok(()))].contains(&(one, other)), "{one:?} and {other:?}");
+    }
+}
+
+fn a_directory_that_escapes_removal_stays_alive(on: &[PathBuf]) {
+    for round in rounds(seconds(4)) {
+        let at = |node: usize, name: &str| on[node].join(format!("{name}-{round}"));
+        ["old", "new"].into_iter().for_each(|name| fs::create_dir(at(0, name)).unwrap());
+        let in_use = File::open(at(0, "old")).unwrap();
+        let rescue = || fs::rename(at(1, "old"), at(1, "kept")).unwrap();
+        race(round, rescue, || fs::rename(at(0, "new"), at(0, "old")).unwrap());
+        if fs::metadata(at(1, "kept")).unwrap().ino() == in_use.metadata().unwrap().ino() {
+            touch(at(0, "kept").join("frame")).unwrap();
+        }
+    }
+}
+
+fn a_file_that_is_replaced_unawares_loses_its_link(on: &[PathBuf]) {
+    for round in rounds(seconds(4)) {
+        let at = |node: usize, name: &str| on[node].join(format!("{name}-{round}"));
+        ["ours", "theirs", "target"].into_iter().for_each(|name| touch(at(0, name)).unwrap());
+        let theirs = File::open(at(0, "theirs")).unwrap();
+        let replace = |node, name| fs::rename(at(node, name), at(node, "target")).unwrap();
+        while_examining(&theirs, || race(round, || replace(1, "theirs"), || replace(0, "ours")));
+        let seen = theirs.metadata().unwrap();
+        let has_a_name = fs::metadata(at(1, "target")).unwrap().ino() == seen.ino();
+        assert_eq!(seen.nlink(), u64::from(has_a_name));
+    }
+}
+
+fn a_file_can_be_linked_after_losing_another_name(on: &[PathBuf]) {
+    let at = |node: usize, name: &str| on[node].join(name);
+    touch(at(0, "first")).unwrap();
+    let file = File::open(at(0, "first")).unwrap();
+    for _ in rounds(seconds(4)) {
+        fs::hard_link(at(0, "first"), at(0, "second")).unwrap();
+        while_examining(&file, || fs::remove_file(at(0, "second")).unwrap());
+    }
+}
+
+fn while_examining<T>(file: &File, work: impl FnOnce() -> T) {
+    /// Ends the other thread even if the work panics.
+    struct Done<'a>(&'a AtomicBool);
+    impl Drop for Done<'_> {
+        fn drop(&mut self) {
+            self.0.store(true, SeqCst);
+        }
+    }
+    let is_done = AtomicBool::new(false);
+    scope(|scope| {
+        scope.spawn(|| {
+            while !is_done.load(SeqCst) {
+                file.metadata().unwrap();
+                sleep(Duration::from_micros(20));
+            }
+        });
+        let _done = Done(&is_done);
+        work();
+    });
+}
+
+fn a_directory_in_use_has_its_new_parent(on: &[PathBuf]) {
+    let make = |path: &str| fs::create_dir_all(on[0].join(path)).unwrap();
+    let mv = |from: &str, to: &str| fs::rename(on[1].join(from), on[1].join(to)).unwrap();
+    make("draft/shot");
+    let shot = File::open(on[0].join("draft/shot")).unwrap();
+    // The new parent is one that this node has never seen.
+    fs::create_dir_all(on[1].join("final/cut")).unwrap();
+    mv("draft/shot", "final/cut/shot");
+    let parent = fs::metadata(through(&shot).join("..")).unwrap();
+    assert_eq!(parent.ino(), fs::metadata(on[1].join("final/cut")).unwrap().ino());
+
+    // Like `getcwd`, this asks the file system nothing.
+    mv("final", "done");
+    let is_shown = || fs::read_link(through(&shot)).unwrap() == on[0].join("done/cut/shot");
+    eventually("the kernel has the new path", seconds(20), is_shown);
+
+    make("outer/inner");
+    let inner = File::open(on[0].join("outer/inner")).unwrap();
+    mv("outer/inner", "inner");
+    mv("outer", "inner/outer");
+    assert!(fs::metadata(through(&inner).join("outer")).unwrap().is_dir());
+
+    // This rename holds the very lock that its lookup would need to move the directory.
+    make("first/moving");
+    ["second", "third"].into_iter().for_each(make);
+    mv("first/moving", "second/moving");
+    fs::rename(on[0].join("second/moving"), on[0].join("third/moving")).unwrap();
+}
+
+fn paths_lead_through_directories_that_have_just_moved(on: &[PathBuf]) {
+    ["from", "to"].into_iter().for_each(|name| fs::create_dir(on[0].join(name)).unwrap());
+    scope(|scope| {
+        for worker in 0..4 {
+            let (here, there) = (&on[worker % 2], &on[1 - worker % 2]);
+            scope.spawn(move || {
+                for round in rounds(seconds(3)) {
+                    let [from, to] = ["from", "to"].map(|it| format!("{it}/{worker}-{round}"));
+                    fs::create_dir(here.join(&from)).unwrap();
+                    touch(here.join(&from).join("file")).unwrap();
+                    fs::rename(there.join(&from), there.join(&to)).unwrap();
+                    File::open(here.join(&to).join("file")).unwrap();
+                }
+            });
+        }
+    });
+}
+
+fn what_has_been_freed_can_still_be_examined(on: &[PathBuf]) {
+    fs::write(on[0].join("file"), "seven b").unwrap();
+    fs::create_dir(on[0].join("directory")).unwrap();
+    let [file, directory] = ["file", "directory"].map(|name| {
+        File::options().read(true).custom_flags(libc::O_PATH).open(on[0].join(name)).unwrap()
+    });
+    fs::remove_file(on[1].join("file")).unwrap();
+    fs::remove_dir(on[1].join("directory")).unwrap();
+    for _ in rounds(seconds(3)) {
+        let (file, inside) = (file.metadata().unwrap(), directory.metadata().unwrap());
+        assert_eq!((file.len(), file.nlink(), inside.is_dir(), inside.nlink()), (7, 0, true, 0));
+        assert_eq!(touch(through(&directory).join("new")).unwrap_err().kind(), ErrorKind::NotFound);
+        sleep(Duration::from_millis(50));
+    }
+}
+
+/// Python lists a directory again only if its time has changed.
+fn a_hot_directory_has_a_new_time_after_every_change(on: &[PathBuf]) {
+    let time = |node: usize| fs::metadata(&on[node]).unwrap().modified().unwrap();
+    for round in rounds(seconds(4)) {
+        let (changer, watcher) = (round as usize % 3, (round as usize + 1) % 3);
+        touch(on[watcher].join(format!("own-{round}"))).unwrap();
+        let before = time(watcher);
+        touch(on[changer].join(format!("module-{round}"))).unwrap();
+        assert_ne!(time(watcher), before);
+    }
+}

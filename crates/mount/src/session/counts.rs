@@ -1,0 +1,78 @@
+//! Putting right the kernel's count of a file's links.
+//!
+//! When a name is removed, the kernel takes one from its own count, for the inode that it believed
+//! the name to stand for. That count may have been old, or may have fallen already with a `stat`,
+//! and the name may have stood for another inode by then. `stat` asks us afresh, but `link` does
+//! not, and refuses a file whose count is zero. It does look its new name up first, so a lookup that
+//! finds nothing waits until we have had the kernel ask.
+
+use std::cell::RefCell;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::channel::oneshot;
+use futures::future::{LocalBoxFuture, Shared, join_all};
+use glockworks_fs::interface::{InodeId, Operations};
+use glockworks_runtime::{now, timeout};
+
+use super::Session;
+use super::call::Call;
+use crate::cache::{Purpose, Watch};
+
+/// The file's lock may be out of reach, and most lookups have nothing to do with that file.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Recounts(RefCell<Vec<Recount>>);
+
+struct Recount {
+    thread: u32,
+    /// Dropped at the thread's next request, which is the quickest proof that it has run.
+    unheard: Option<oneshot::Sender<()>>,
+    done: Shared<LocalBoxFuture<'static, ()>>,
+}
+
+impl Recounts {
+    /// Call for every request.
+    pub fn heard_from(&self, thread: u32) {
+        self.0.borrow_mut().retain_mut(|recount| {
+            recount.unheard.take_if(|_| recount.thread == thread);
+            recount.done.clone().now_or_never().is_none()
+        });
+    }
+
+    pub fn are_due(&self) -> bool {
+        !self.0.borrow().is_empty()
+    }
+
+    pub async fn wait(&self) {
+        let due: Vec<_> = self.0.borrow().iter().map(|recount| recount.done.clone()).collect();
+        if timeout(PATIENCE, join_all(due)).await.is_err() {
+            self.0.borrow_mut().clear();
+        }
+    }
+}
+
+impl<F: Operations> Session<F> {
+    /// Call before the reply that makes the kernel lower its count for `inode`.
+    pub(super) fn recount(&self, call: &Call, inode: InodeId) {
+        let (unheard, mut heard) = oneshot::channel();
+        let (mut watch, node) = (Watch::new(call.caller(), now()), self.cache.node_of(inode));
+        let (own, is_watched) = (self.cache.own_calls.clone(), call.caller().can_be_watched());
+        let (answered, after_reply) = oneshot::channel::<()>();
+        let done = call.machine.start(async move |worker| {
+            let _dropped = after_reply.await;
+            if is_watched {
+                watch.wait(worker, |_| heard.try_recv().is_err()).await;
+            }
+            let _own = own.enter(worker, inode, Purpose::Refresh);
+            if let Ok(file) = worker.open(node, libc::O_PATH).await {
+                let _may_have_gone = file.fresh_size().await;
+            }
+        });
+        // Until then the caller is still asleep, which would be taken for its having run.
+        glockworks_runtime::spawn(async move { drop(answered) });
+        let (thread, done) = (call.thread(), done.boxed_local().shared());
+        self.recounts.0.borrow_mut().push(Recount { thread, unheard: Some(unheard), done });
+    }
+}

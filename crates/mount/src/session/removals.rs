@@ -1,0 +1,143 @@
+//! Calls that take a name away: `unlink`, `rmdir` and `rename`.
+//!
+//! The kernel looks the names up first, and after our reply it acts on what it found then. Another
+//! node may have changed them in between. The file system judges types and permissions again, on
+//! what the names really stand for, so a mistake about a file can be put right afterwards, and the
+//! call goes ahead. But the kernel treats a directory that it believes removed as dead for good. So
+//! a name that it may take for a directory must stand for that one, or the call starts over.
+
+use glockworks_fs::interface::{
+    Error, Expected, InodeId, Operations, RenameMode, Result, Unlinked,
+};
+use nix::errno::Errno;
+
+use super::Session;
+use super::call::{Call, Outcome};
+use super::pairs::Trail;
+use super::retries::Race;
+use crate::cache::Place;
+use crate::kernel::abi::{RenameFlagsIn, opcode};
+
+impl<F: Operations> Session<F> {
+    pub(super) async fn unlink(&self, call: &mut Call, trail: Option<Trail>) -> Outcome {
+        let place = (call.inode, &call.request.take_name()?);
+        let believed = self.beliefs(call, trail.as_ref(), place);
+        let remove = async |caller: &_| self.filesystem.unlink(caller, place.0, place.1).await;
+        let removed = self.on_behalf_of(call, &[call.inode], remove).await;
+        let unlinked = self.note_change(call, &[place], removed)?;
+        self.note_unlinked(call, place, &believed, Some(unlinked));
+        call.reply(&())
+    }
+
+    pub(super) async fn remove_directory(&self, call: &mut Call, trail: Option<Trail>) -> Outcome {
+        let place = (call.inode, &call.request.take_name()?);
+        let expected = self.directory_among(&self.beliefs(call, trail.as_ref(), place));
+        let remove = async |caller: &_| {
+            self.filesystem.remove_directory(caller, place.0, place.1, expected.clone()?).await
+        };
+        let removed = self.on_behalf_of(call, &[call.inode], remove).await;
+        let removed = self.unless_unexpected(call, &[place], removed)?;
+        let unlinked = self.note_change(call, &[place], removed)?;
+        self.note_unlinked(call, place, &[], Some(unlinked));
+        call.reply(&())
+    }
+
+    pub(super) async fn rename(&self, call: &mut Call, trail: Option<Trail>) -> Outcome {
+        let new_directory = self.cache.inode_of(call.request.take()?);
+        let flags = match call.request.header.opcode {
+            opcode::RENAME2 => call.request.take::<RenameFlagsIn>()?.flags,
+            _ => 0,
+        };
+        let mode = match flags {
+            0 => RenameMode::Replace,
+            libc::RENAME_NOREPLACE => RenameMode::NoReplace,
+            libc::RENAME_EXCHANGE => RenameMode::Exchange,
+            _ => return Err(Errno::EINVAL.into()),
+        };
+        let from = (call.inode, &call.request.take_name()?);
+        let to = (new_directory, &call.request.take_name()?);
+        let sources = self.beliefs(call, trail.as_ref(), from);
+        let targets = match mode {
+            // With this flag the kernel asks only if it has found nothing there.
+            RenameMode::NoReplace => Vec::new(),
+            _ => self.beliefs(call, trail.as_ref(), to),
+        };
+        let expected = self
+            .directory_among(&sources)
+            .and_then(|from| Ok(Expected { from, to: self.directory_among(&targets)? }));
+        let _under_way = (from.0 != to.0).then(|| self.cache.names_may_change(&[from, to]));
+        let rename = async |caller: &_| {
+            let (from, to) = ((from.0, &**from.1), (to.0, &**to.1));
+            self.filesystem.rename(caller, from, to, mode, expected.clone()?).await
+        };
+        let outcome = self.on_behalf_of(call, &[from.0, to.0], rename).await;
+        let outcome = self.unless_unexpected(call, &[from, to], outcome)?;
+        let renamed = outcome.or_else(|error| self.note_change(call, &[from, to], Err(error)))?;
+
+        self.cache.renamed(from, to, renamed, call.caller());
+        let believed = if mode == RenameMode::Replace { &*targets } else { &[] };
+        self.note_unlinked(call, to, believed, renamed.replaced);
+        for inode in [Some(renamed.moved), renamed.exchanged].into_iter().flatten() {
+            self.cache.attributes_changed(inode);
+        }
+        let (expected, mut tree) = (expected?, self.cache.tree.borrow_mut());
+        tree.note_removal(from);
+        expected.from.inspect(|&directory| tree.note_arrival(to, directory));
+        expected.to.and(renamed.exchanged).inspect(|&other| tree.note_arrival(from, other));
+        call.reply(&())
+    }
+
+    /// Every inode that the kernel may take the name to stand for in this call.
+    fn beliefs(&self, call: &Call, trail: Option<&Trail>, place: Place) -> Vec<InodeId> {
+        let looked_up = trail.and_then(|trail| trail.child_at(place));
+        // Names are kept from a second pass's lookup on, and it takes nothing from the cache.
+        let is_kept = call.second_pass.as_ref().is_some_and(|pass| pass.keeps(place));
+        let mut beliefs = match looked_up {
+            Some(_) if is_kept => Vec::new(),
+            _ => self.cache.cached_children(place, trail.map_or(0, |trail| trail.began)),
+        };
+        beliefs.extend(looked_up.flatten());
+        // Threads that we cannot see into all look alike, so the trail may be another's.
+        if looked_up.is_none() || !call.caller().can_be_watched() {
+            beliefs.extend(self.cache.tree.borrow().bearers_of(place));
+        }
+        beliefs.sort_unstable();
+        beliefs.dedup();
+        beliefs
+    }
+
+    /// Fails if there are several.
+    fn directory_among(&self, beliefs: &[InodeId]) -> Result<Option<InodeId>> {
+        let tree = self.cache.tree.borrow();
+        let mut directories = beliefs.iter().copied().filter(|&inode| tree.has(inode));
+        let first = directories.next();
+        directories.next().map_or(Ok(first), |_| Err(Error::Unexpected))
+    }
+
+    fn unless_unexpected<T>(
+        &self,
+        call: &Call,
+        places: &[Place],
+        outcome: Result<T>,
+    ) -> Outcome<Result<T>> {
+        let Err(Error::Unexpected) = outcome else { return Ok(outcome) };
+        let names = places.iter().map(|&(parent, name)| (parent, name.clone())).collect();
+        Err(self.start_over(call.thread(), Race::Change(names)).into())
+    }
+
+    /// The kernel will take a link from `believed`, where the volume has taken one from `unlinked`.
+    fn note_unlinked(
+        &self,
+        call: &Call,
+        place: Place,
+        believed: &[InodeId],
+        unlinked: Option<Unlinked>,
+    ) {
+        self.cache.tree.borrow_mut().note_removal(place);
+        unlinked.inspect(|unlinked| self.cache.attributes_changed(unlinked.inode));
+        let has_gone = |inode| unlinked.is_some_and(|it| it.inode == inode && !it.has_other_names);
+        let mut lowered = believed.to_vec();
+        lowered.extend(unlinked.map(|it| it.inode).filter(|inode| !believed.contains(inode)));
+        lowered.into_iter().filter(|&it| !has_gone(it)).for_each(|it| self.recount(call, it));
+    }
+}

@@ -1,0 +1,69 @@
+# Names that change during a call
+
+**Conclusion.** A rename or a removal acts on what its names really stand for. If the kernel was wrong about a *file*, the call goes
+ahead and the kernel is put right afterwards. It starts over only if the kernel was wrong about a *directory*, or if a rename's two
+lookups may never have been true together. For that second pass the names' locks are kept on the node, for a second at most.
+
+## The problem
+
+The kernel looks a call's names up, judges them, asks us, and then acts on what it had looked up. Its lock on the directory keeps other
+local calls out, but not other nodes. Trials from outside showed three results. Two nodes both won one rename, in a third of rounds: the loser
+found the same inode under both names, and for that the kernel returns success without asking. A directory that another node had just
+moved away was marked dead for good. And a link count stayed wrong.
+
+No test saw this, because the audit checked what was on the volume afterwards, and the volume was always right. Now
+`cli/tests/real/names.rs`, `audit races` and the simulator's `names` and `moves` all judge the answers.
+
+## Going ahead, or starting over
+
+The first plan was to check every name and start over at any difference. It was dropped by reasoning, before it was built.
+
+- The kernel starts over once, so every restart needs a hold, and a hold on a missing name needs the directory exclusively. Many nodes that
+  publish under one name would keep ending the directory's deferral.
+- A cached name causes no lookup, so we often do not know exactly what the kernel believes, only what it may believe.
+- `fs` judges types, the sticky bit and permissions again under its locks in any case. What is left of a mistake about a file is a name in the
+  cache, which lapses, and a link count, which we have the kernel fetch again (`session/counts.rs`). That also ends the `ENOENT`
+  from `link` after a `stat` had raced with an `unlink`.
+
+A mistake about a directory cannot be undone, so there the file system is told which inode to expect (`session/removals.rs`).
+
+## The two lookups of a rename
+
+No request says that it belongs to a rename, so `session/pairs.rs` rules that out step by step. A lookup that finds something is in
+question only if the thread's last request was a lookup whose answer may have changed, or if some cached name has lost its lock while a call
+may hold the directory. That last is ended by a barrier, not a timer: a notification that needs the kernel's lock on the directory.
+Only then is the thread's system call read from `/proc`, and one that cannot be told counts as a rename.
+
+Rejected: answering "missing" for the second name, which would force a RENAME request. It is a lie if the lookup was not a rename's second,
+and we can never be sure that it was. `ESTALE` is always safe.
+
+An error from a lookup of a *cached* name is not passed on: the kernel just looks again. So the refusal stands until the thread sends another
+request, and the directory's attributes are withheld to make sure that a second pass sends one.
+
+## The hold
+
+Holding the locks would shut out the very call that they are for. So the lock client has *keepers*: while there is one, a recall waits and
+local callers go on as if there were none. `fs/src/names/keeping.rs` takes the locks in the usual order and keeps them. That happens at the second
+pass's first lookup of one of the names, when the thread has the kernel's locks already. They are let go when its request has been answered, when
+it turns out to have left the call, or after a second.
+
+Wrong guesses, each found by six processes on three nodes renaming the same two to six names without a pause:
+
+| Guess | What happened |
+|---|---|
+| A name that is kept needs no check | It had been looked up before the keeping began, and there were two winners again |
+| Keep the first name, and add the second when we learn it | That takes locks out of order. Another node held the second directory, and both waited out the second |
+| Every directory ever seen under a name may be the one that the kernel means | Exchanges started over for nothing, and so used up their one retry |
+| A pass ends with a request | One that finds its name missing ends in silence, and the thread's next call waited behind its own hold |
+
+## What is left
+
+A call that loses twice gives `ESTALE`, having done nothing.
+
+Threads outside the daemon's process namespace all have the number 0, so their lookups cannot be told apart when several run at once.
+
+Two waits remain in `docs/semantics.md`, and FUSE leaves no way round either. A name is expired only under the kernel's lock on its directory, and
+the one notification that takes no lock, a new epoch, detaches mounts. A reply is installed when its thread next runs, and nothing can withdraw it.
+
+`stat` on a freed inode, through an `O_PATH` descriptor or a working directory, is answered from the kernel's own copy of the attributes. To keep
+the inode instead we would need an open lock for every inode in every kernel's cache, since no request says which are in use.
