@@ -360,7 +360,7 @@ impl Operations for Filesystem {
         inode: InodeId,
         bytes: Range<u64>,
         change: SpaceChange,
-    ) -> Result<()> {
+    ) -> Result<Option<SizeHold>> {
         call!(self.change_space(inode, bytes.clone(), change))
     }
 

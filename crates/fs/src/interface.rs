@@ -439,12 +439,13 @@ pub trait Operations: 'static {
     /// reported. Once the incarnation has ended, that includes all that are not durable.
     fn take_losses(&self) -> Vec<(InodeId, Error)>;
 
+    /// A punch or a zeroing ends in a writable hold, as [`Operations::hold_size`] gives.
     async fn change_space(
         &self,
         inode: InodeId,
         bytes: Range<u64>,
         change: SpaceChange,
-    ) -> Result<()>;
+    ) -> Result<Option<SizeHold>>;
 
     async fn seek(&self, inode: InodeId, offset: u64, to: Seek) -> Result<u64>;
 

@@ -167,6 +167,23 @@ fn a_mapped_log_can_be_cut_while_it_grows(
     assert_eq!(fs::read(&paths[0]).unwrap(), fs::read(&paths[1]).unwrap());
 }
 
+/// Another node writes as soon as it sees the zeros, so its write comes after the call.
+fn a_write_that_follows_a_zeroing_is_kept(paths: Paths) {
+    let [here, there] = open_hot(&paths, 4096);
+    let mapping = Mapping::of(&here);
+    for _ in 0..100 {
+        there.set_len(104).and_then(|()| there.write_all_at(b"past", 100)).unwrap();
+        std::thread::scope(|scope| {
+            scope.spawn(|| fallocate(&here, FallocateFlags::FALLOC_FL_ZERO_RANGE, 100, 100).unwrap());
+            while bytes_at(&there, 100) != [0; 4] {}
+            assert_eq!(there.metadata().unwrap().len(), 200, "the zeros came before the size");
+            there.write_all_at(b"next", 100).unwrap();
+            mapping.store(0, b"head");
+        });
+        assert_eq!([mapping.load(100), bytes_at(&there, 100)], [*b"next"; 2]);
+    }
+}
+
 #[test]
 fn no_size_that_comes_late_costs_a_byte() {
     let farm = Farm::start("--nodes 2 --size 4G");
@@ -208,6 +225,7 @@ fn no_size_that_comes_late_costs_a_byte() {
         ("date-here", |it| a_date_is_not_undone_by_an_earlier_store(it, 0)),
         ("date-there", |it| a_date_is_not_undone_by_an_earlier_store(it, 1)),
         ("inside", all_that_stat_shows_of_a_growing_file_can_be_touched),
+        ("zero", a_write_that_follows_a_zeroing_is_kept),
         ("cut-here", |it| a_mapped_log_can_be_cut_while_it_grows(it, 0, 1)),
         ("cut-there", |it| a_mapped_log_can_be_cut_while_it_grows(it, 1, 0)),
         ("cut-alone", |it| a_mapped_log_can_be_cut_while_it_grows(it, 0, 0)),

@@ -3,14 +3,15 @@
 use std::ops::Range;
 use std::rc::Rc;
 
-use glockworks_cluster::Mode;
+use glockworks_cluster::{Kind, Mode};
 use glockworks_format::extents::{self, LOGICAL_END};
 use glockworks_format::inline;
 
 use super::contents::{clear_tail, fill_hole, page_contents, store_pages};
 use super::{SIZE_MAX, regular_file};
 use crate::attributes::{now, touch};
-use crate::interface::{Error, InodeId, PAGE_BYTES, SpaceChange};
+use crate::interface::{Error, InodeId, PAGE_BYTES, SizeHold, SpaceChange};
+use crate::locking::lock_of;
 use crate::node::Node;
 use crate::setback::Attempt;
 use crate::storage::{Step, Transaction};
@@ -127,28 +128,35 @@ fn allocate_ahead(change: &mut Transaction, inode: InodeId, pages: Range<u64>) -
 }
 
 impl Node {
-    /// Lets go of the lock between steps, since there may be very many.
+    /// An allocation lets go of the lock between steps, since there may be very many. Nobody may see
+    /// a punch half done, so that keeps the lock, and returns it as a hold.
     pub(crate) async fn change_space(
         self: &Rc<Self>,
         inode: InodeId,
         bytes: Range<u64>,
         kind: SpaceChange,
-    ) -> Attempt<()> {
+    ) -> Attempt<Option<SizeHold>> {
         if bytes.is_empty() || bytes.end > SIZE_MAX {
             return Err(if bytes.is_empty() { Error::Invalid } else { Error::FileTooLarge }.into());
         }
         let mut pages = bytes.start / PAGE_BYTES..bytes.end.div_ceil(PAGE_BYTES);
-        let mut punched = matches!(kind, SpaceChange::Allocate { .. });
-        while !punched {
-            let held = self.lock_exactly(inode, Mode::Exclusive).await?;
-            self.recall_pages(&held, pages.clone(), false).await;
-            punched = self.transact(|change| punch(change, inode, &bytes)).await?;
+        let note_progress =
+            || self.member.note_progress(lock_of(Kind::Inode, inode), self.next_number());
+        let mut kept = None;
+        if !matches!(kind, SpaceChange::Allocate { .. }) {
+            let held = kept.insert(self.lock_exactly(inode, Mode::Exclusive).await?);
+            self.recall_pages(held, pages.clone(), false).await;
+            while !self.transact(|change| punch(change, inode, &bytes)).await? {
+                note_progress();
+            }
         }
-        let (SpaceChange::Allocate { keep_size } | SpaceChange::Zero { keep_size }) = kind else {
-            return Ok(());
-        };
-        while !pages.is_empty() {
-            let _held = self.lock_exactly(inode, Mode::Exclusive).await?;
+        while let SpaceChange::Allocate { keep_size } | SpaceChange::Zero { keep_size } = kind
+            && !pages.is_empty()
+        {
+            let _held = match kept {
+                Some(_) => None,
+                None => Some(self.lock_exactly(inode, Mode::Exclusive).await?),
+            };
             let step = self.transact(|change| {
                 let next = allocate_ahead(change, inode, pages.clone())?;
                 let stored = change.inode_mut(inode)?;
@@ -160,7 +168,11 @@ impl Node {
                 Ok(next)
             });
             pages.start = step.await?;
+            note_progress();
         }
-        Ok(())
+        match kept {
+            Some(held) => self.lend(Rc::new(held), Mode::Exclusive).await.map(Some),
+            None => Ok(None),
+        }
     }
 }

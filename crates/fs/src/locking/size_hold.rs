@@ -75,6 +75,10 @@ impl Node {
                 Ok(held) => Rc::new(held??),
                 Err(lent) => lent,
             };
+        self.lend(held, mode).await
+    }
+
+    pub(crate) async fn lend(self: &Rc<Self>, held: Rc<Held>, mode: Mode) -> Attempt<SizeHold> {
         let attributes = self.describe(&held).await?;
         let number = self.next_number();
         held.size_holds.held.borrow_mut().push((number, Rc::clone(&held), mode));

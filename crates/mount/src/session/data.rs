@@ -210,10 +210,14 @@ impl<F: Operations> Session<F> {
             _ => return Err(Errno::EOPNOTSUPP.into()),
         };
         self.drop_privileges(call).await?;
-        self.filesystem.change_space(call.inode, offset..offset + length, change).await?;
+        let inode = call.inode;
+        let hold = self.filesystem.change_space(inode, offset..offset + length, change).await?;
         if !keep_size {
-            // The kernel clears its pages from its own size up to this one, whatever is in them by then.
-            self.keep_size(call.inode, offset + length, call.thread()).await?;
+            // The kernel clears its pages from its own size up to this one, whatever they hold.
+            self.keep_size(inode, offset + length, call.thread()).await?;
+        }
+        if let Some(hold) = hold {
+            self.admit_wipe(hold, call.thread());
         }
         call.reply(&())
     }

@@ -140,7 +140,6 @@ impl<F: Operations> Session<F> {
 
     async fn impose_size(&self, attributes: &mut Attributes, thread: u32) -> Outcome {
         let inode = attributes.inode;
-        self.cache.note_locked(inode);
         let mut hold = None;
         if self.cache.size_bounds(inode).ceiling > attributes.size {
             hold = self.hold_size(inode).await?;
@@ -169,6 +168,14 @@ impl<F: Operations> Session<F> {
                 return Ok(floor);
             }
         }
+    }
+
+    /// The kernel *wipes* a punched or zeroed range from its pages as late as it cuts them. Nobody
+    /// else may write there until then, or their bytes could be filled in and wiped too.
+    pub(super) fn admit_wipe(&self, hold: SizeHold, thread: u32) {
+        let inode = hold.attributes.inode;
+        let wipe = self.cache.send_size(inode, thread, 0, Effect::Wipe);
+        self.keep_through_cut(inode, Some(hold), wipe);
     }
 
     /// For the reply to a write, after which the kernel's size is at least `end`.
@@ -276,9 +283,9 @@ impl<F: Operations> Session<F> {
         }
     }
 
-    /// Ends when the kernel is cutting none of the file's pages.
-    pub(super) async fn see_cuts_in(&self, inode: InodeId) {
-        self.cache.see_landed(inode, |it| it.effect.cuts()).await;
+    /// Ends when no `stat` of ours is cutting the file's pages. That takes no lock in the kernel.
+    pub(super) async fn see_own_cuts_in(&self, inode: InodeId) {
+        self.cache.see_landed(inode, |it| it.effect == Effect::OwnCut).await;
     }
 
     async fn raise_size(&self, inode: InodeId, size: u64) -> Result<(), Errno> {

@@ -25,7 +25,7 @@ use tokio::sync::{OwnedRwLockReadGuard, OwnedRwLockWriteGuard, RwLock};
 use super::Session;
 use super::call::Call;
 use super::deadlines::in_time;
-use crate::cache::{Caller, Watch};
+use crate::cache::{Caller, Effect, Watch};
 use crate::kernel::abi::{SetAttributesIn, change, opcode};
 use crate::machine::Worker;
 
@@ -130,11 +130,11 @@ impl<F: Operations> Session<F> {
     async fn expect_truncate(self: &Rc<Self>, inode: InodeId, thread: u32) {
         let next_turn = || self.truncates.borrow_mut().next_turn(inode);
         let clear_the_way = async {
-            // A cut would wait for the fills that the notice holds back.
+            // Our own cut would wait for the fills that the notice holds back.
             let turn = loop {
-                self.see_cuts_in(inode).await;
+                self.see_own_cuts_in(inode).await;
                 let turn = next_turn().await;
-                if !self.cache.is_pending(inode, |it| it.effect.cuts()) {
+                if !self.cache.is_pending(inode, |it| it.effect == Effect::OwnCut) {
                     break turn;
                 }
             };

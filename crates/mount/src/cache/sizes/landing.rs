@@ -2,8 +2,8 @@
 //!
 //! The usual proofs cost nothing: the caller's next request, or any request that needs the kernel's
 //! lock on the file, which the caller held. If somebody cannot wait for those, a thread of ours makes
-//! such a request. That can queue behind a call that is waiting for us, so a caller that waits for
-//! nothing on its way out is also watched in `/proc`.
+//! such a request. That can queue behind a call that is waiting for us, so the caller is also
+//! watched in `/proc`.
 
 use std::future::pending;
 use std::time::Duration;
@@ -23,6 +23,13 @@ use crate::machine::{OwnFile, Worker};
 const USUAL_SILENCE: Duration = Duration::from_millis(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
+/// Whether the thread has ended, or sleeps in a way that a signal could end.
+async fn is_at_rest(worker: &dyn Worker, thread: u32) -> bool {
+    let Some(status) = worker.read_about_thread(thread, "stat").await else { return true };
+    let after_name = status.rsplit(|&byte| byte == b')').next().unwrap_or_default();
+    !matches!(after_name.trim_ascii_start().first(), Some(b'R' | b'D'))
+}
+
 impl KernelCache {
     /// Call for every request that expects a reply.
     pub fn note_landings(&self, request: &Request, inode: InodeId) {
@@ -40,6 +47,7 @@ impl KernelCache {
         }
         let locks_out = |effect: Effect| match code {
             opcode::SETATTR | opcode::FALLOCATE | opcode::FSYNC | opcode::LSEEK => true,
+            opcode::SETXATTR | opcode::REMOVEXATTR => true,
             // Writes can share the lock with each other.
             opcode::WRITE => !effect.extends(),
             _ => false,
@@ -106,9 +114,15 @@ impl KernelCache {
     }
 
     async fn see_run(&self, inode: InodeId, Pending { thread, effect, .. }: Pending) {
-        // A thread that cuts can sleep, or be busy, long before it is done.
-        if thread == 0 || effect.cuts() {
+        if thread == 0 {
             return pending().await;
+        }
+        if matches!(effect, Effect::Cut | Effect::Wipe) {
+            // It can be busy or blocked long before it is done, but it will not rest.
+            while !self.machine.start(async move |worker| is_at_rest(worker, thread).await).await {
+                sleep(USUAL_SILENCE).await;
+            }
+            return;
         }
         let mut watch = Watch::new(Caller { thread, inode, may_block: false }, now());
         // A write may wait for pages that it must drop before it extends the size.

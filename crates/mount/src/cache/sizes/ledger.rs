@@ -33,6 +33,8 @@ pub enum Effect {
     Keep,
     /// A change of attributes or a link sets a smaller size, and cuts the pages down to it.
     Cut,
+    /// A punch clears a range of the pages. It has no size.
+    Wipe,
     /// As `Keep`, for a file that the kernel takes to be new. So the caller has no lock on it.
     Create,
     /// Our own notification raises the kernel's size to it.
@@ -63,7 +65,7 @@ impl Effect {
 
     /// Whether the caller holds the kernel's lock on the file until it is done.
     pub fn holds_lock(self) -> bool {
-        self.extends() || matches!(self, Self::Keep | Self::Cut)
+        self.extends() || matches!(self, Self::Keep | Self::Cut | Self::Wipe)
     }
 }
 

@@ -81,7 +81,7 @@ impl KernelCache {
         let number = self.sizes.ledger.borrow_mut().send(inode, thread, size, effect);
         self.sizes.changed.notify_waiters();
         // Our thread must be in the queue for the lock before that caller's next call is.
-        if thread == 0 && effect.sets_size() {
+        if thread == 0 && (effect.sets_size() || effect == Effect::Wipe) {
             self.chase(inode, |it| it.number == number);
         }
         number
