@@ -189,3 +189,12 @@ Not yet checked by a second reader.
 |---|---|
 | The mount tests' double returns what it has unlinked or renamed, records each directory's parent, and has `keep_names`, `keep_tree` and `outline`, which do nothing. | `Operations` has them now. No test's steps or assertions changed. |
 | The fuzzer of calls between nodes also makes the message that a directory has moved, and a reply is a bare outcome. | Those are the types on the wire. |
+
+## The truncate that outlives its notice
+
+Not yet checked by a second reader.
+
+| Change | As strict? |
+|---|---|
+| `a_truncate_that_outlives_its_notice_and_fails_leaves_no_dirty_page_behind` threw away the result of its store, so it passed with no dirty page. The store is now a plain one, which must succeed, and the steps wait for each other and not for timers. The file is mapped only after the truncate has begun, since a mapped file's notice [no longer lapses](one-gate-for-sizes.md). | Stricter. The checks at its end are the same, and `a_truncate_that_queues_in_the_kernel_still_finds_no_dirty_page` covers the mapped file. |
+| The unit test of `cache/size.rs` went with that module. The size that it covered is no longer assumed. | `cache/sizes/ledger.rs` has three tests, and the tests on real mounts that cover the same races are unchanged. |

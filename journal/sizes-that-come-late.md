@@ -1,5 +1,7 @@
 # Sizes that come late
 
+These fixes were not enough, and [one gate for sizes](one-gate-for-sizes.md) has replaced them.
+
 **How we knew.** Our own fsx test has one node do the work while another only takes the file away. This time fsx was changed, outside
 the repository, to make each operation through one of four nodes at random, and to check a long-lived mapping and a cached read on
 each. Beside it, a program on every node kept calling `futimens`, `read` and `fsync` on the same file, which keeps it hot. Then,

@@ -174,7 +174,9 @@ fn a_write_that_follows_a_zeroing_is_kept(paths: Paths) {
     for _ in 0..100 {
         there.set_len(104).and_then(|()| there.write_all_at(b"past", 100)).unwrap();
         std::thread::scope(|scope| {
-            scope.spawn(|| fallocate(&here, FallocateFlags::FALLOC_FL_ZERO_RANGE, 100, 100).unwrap());
+            scope.spawn(|| {
+                fallocate(&here, FallocateFlags::FALLOC_FL_ZERO_RANGE, 100, 100).unwrap()
+            });
             while bytes_at(&there, 100) != [0; 4] {}
             assert_eq!(there.metadata().unwrap().len(), 200, "the zeros came before the size");
             there.write_all_at(b"next", 100).unwrap();

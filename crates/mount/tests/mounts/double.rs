@@ -481,7 +481,12 @@ impl Operations for Node {
     async fn read_link(&self, _: InodeId) -> Result<Bytes> {
         Err(Error::NotPermitted)
     }
-    async fn change_space(&self, _: InodeId, bytes: Range<u64>, change: SpaceChange) -> Result<Option<SizeHold>> {
+    async fn change_space(
+        &self,
+        _: InodeId,
+        bytes: Range<u64>,
+        change: SpaceChange,
+    ) -> Result<Option<SizeHold>> {
         let may_go_on = || self.0.volume.with(ROOT, |it| it.names.contains_key(GO_ON.as_bytes()));
         while bytes.start == SLOW_OFFSET && !may_go_on() {
             sleep(Duration::from_millis(5)).await;
