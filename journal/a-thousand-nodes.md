@@ -113,7 +113,9 @@ They start and end a moment apart, so their waits include each other's joins and
 
 The aim for a master's death is 3 s, and the limit 10. Two more such runs of the new code fell in an hour when the host took about a third of
 the cores' time. Their longest waits were 9.0 and 7.6 s, nothing timed out, and no living master lost its shards. But **21 and 33 clients were fenced
-as all left**. Leaving took 26 s there, which is longer than the benchmark waits for it; I did not trace it further.
+as all left**. Leaving took 26 s there, which is longer than the benchmark waits for it; I did not trace it further. A member also stopped
+waiting for the masters after 20 s, which a test with one member and a narrow link has since shown to get it fenced. It now waits for a minute
+while they are in touch, and the benchmark waits for it. That has not been run with a thousand.
 
 ## Only simulated
 

@@ -149,7 +149,9 @@ None of these has had a second reader yet.
 | The simulator draws bad links and garbage, and its handshakes and disk requests have sizes | New faults | Stricter, but every seed deals other cards. |
 | `Links::set_lag` is replaced by `Links::spoil`, in `long_scans.rs` too; a simulated connection's `queued_bytes` is zero | One way to flaw a link. Nothing read that count before. | Yes. The same delay on the same routes. |
 | The lock tests unwrap the result of `Client::handle` | Its assertion about a grant during a demote became an error. | Stricter: a grant that lowers the mode fails too. |
-| The audit's `hang-daemon` must be fenced at most once, and be over within 5 s; `audit short` has two bad links | A node stayed out for 19 s, and the audit allowed a minute. | Stricter. |
+| The audit's `hang-daemon` must be fenced at most once, and be over within 5 s | A node stayed out for 19 s, and the audit allowed a minute. | Stricter. |
+| Two bad links were added to `audit short`, and taken out again the same hour, after the `bad-links` scenario had [failed on a busy machine](health-is-progress.md#figures) | They cost a minute, and their limit of 2 s on later waits needs a quiet machine, which `short` does not leave. `large_packets.rs` and the simulator's `bad_links.rs` stand in. The `bad-links` scenario and the soak keep them, with the same limits. | `short` has lost nothing that it had before. |
+| `leaving.rs` runs its story at a second, slower pace too | A member gave up waiting after 20 s. | Stricter. |
 
 ## One deadline, and the hostile user
 

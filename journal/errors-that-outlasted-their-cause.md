@@ -10,7 +10,8 @@ incarnation, so that the node joins again; nothing is left half alive, and nothi
 | A node fenced for hanging stayed out for 19 s after the hang | It waits for its recalls before it joins. One of them waited for a page that a read had locked, and the read waited for the node to join. | After half a second of that, the supervisor fails the calls that it holds. The node was fenced, so its calls may fail. |
 | A node stopped while it waited to join left its key on the disk | The key is registered first, and the future that owned it was dropped. | `Member::join_unless` withdraws the key of every attempt that fails. |
 
-For the third, I considered joining at once and letting the recall end afterwards. But a recall that is really stuck
+The third had been seen once, in a soak. It shows every time if a fault on the very page that is being recalled comes while the node
+is out: 19.8 s before, and 1.6 s after. My first test faulted on another page, and passed without the fix. I considered joining at once and letting the recall end afterwards. But a recall that is really stuck
 cannot be told from one that waits for a held call, and joining with it costs the farm a second fencing.
 
 ## Messages that no honest peer sends
@@ -20,6 +21,8 @@ The masters had a fuzz test, and the members had none. Reading every assertion t
 - A grant during a demote was an assertion. A grant that *lowered* the mode was accepted, with no demote. Both now end the
   incarnation (`ImpossibleGrant`), and the model checker still fails on either.
 - A host's answer of the wrong kind was a panic. It is now `EIO`.
+- A call with an empty name aborted its host. Reading had missed that; a test that makes calls up found it in its 21st seed.
+  Hosts now vet what they are asked (`fs::hosting::vetting`). Nothing yet makes up a host's *answers* of the right kind.
 - A call that named a view from the far future held up every relayed call behind it for good. It is dropped after 15 s.
 - A master relayed calls to a slow member until 256 MB were queued for it, and could be made to close a third member's
   connection with a call that fitted only on the way in. It refuses both.

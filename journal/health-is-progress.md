@@ -66,14 +66,25 @@ The longest wait on another node, in seconds. The simulator's are the range of 1
 
 | Whose link | Flaw | Simulator | Audit |
 |---|---|---|---|
-| A node's | 0.2 to 1 s of delay | 2.0 to 3.5 | 4.1 |
-| | 3 s of delay | 5.0 to 8.9 | 6.9 |
-| | 25% loss | 1.8 to 5.3 | 4.6 |
-| | A small MTU | 4.5 to 7.9 | 5.0 |
-| A master's | Any of those | 0.4 to 3.6 | 2.5 to 3.2 |
-| Node to master | | 0.4 to 4.4 | 1.9 |
-| Node to store | | 2.0 to 8.0 | 6.0 |
-| Node to nodes | | Up to 4.2 | 6.0 |
+| A node's | 0.2 to 1 s of delay | 2.0 to 3.5 | 4.1 to 5.2 |
+| | 3 s of delay | 5.0 to 8.9 | 5.2 to 6.9 |
+| | 25% loss | 1.8 to 5.3 | 2.8 to 5.1 |
+| | A small MTU | 4.5 to 7.9 | 4.9, 5.0 |
+| A master's | Any of those | 0.4 to 3.6 | 1.7 to 3.4 |
+| Node to master | | 0.4 to 4.4 | 0.7 to 4.4 |
+| Node to store | | 2.0 to 8.0 | 3.1 to 7.2 |
+| Node to nodes | | Up to 4.2 | 2.4 to 6.1 |
+
+A fenced node worked again 2.0 to 4.1 s after its link was mended. The audit ran on a shared machine, at loads of 20 to 130.
+
+**One of those seven runs failed** (`bad-links`, seed 7, four nodes). Two waits that began late in a fault took 3.6 and 2.1 s,
+where the limit was 2.1. They fell in the same 40 s, during a build that halved the farm's pace even between the faults, and during
+the first the bad node had been out for 15 s. So the machine is the likely cause, but that is not proved, and the limit stands.
+
+At 49bafaa the audit fails on loss, at a node or a master, because the waits go on, and on a stranger at the store's port. It passed
+there on the delays that it drew, which cost 4.7 to 9.6 s, and on a small MTU at a node, whose link to the store stuck first.
+A run with `small-mtu-to-master` fails there too (seed 21).
+A limit of 1,450 bytes is no test of the MTU's bug at all: TLS cannot shake hands under it, so it was always a plain cut.
 
 ## What is left
 
@@ -81,4 +92,5 @@ The longest wait on another node, in seconds. The simulator's are the range of 1
 - Loss only on the way *from* the store, on that link alone, is not seen: the store does not report what it has lost.
   The link to a SAN is not measured at all.
 - A link under both limits, such as one with 80 ms of delay, still slows those who share its node's files.
-- The padding does not find an MTU fault above 16 KiB. Its stuck connections then count as a link that keeps breaking.
+- The padding does not find an MTU fault above 16 KiB. By reading, its stuck connections would count as a link that keeps
+  breaking, but only after about 15 s.

@@ -69,7 +69,7 @@ const CUTS: [Kind; 12] = [
     CutMasterFromNodes,
     CutEtcdMember,
 ];
-const BAD_LINKS: [Kind; 13] = [
+const BAD_LINKS: [Kind; 14] = [
     DelayNode,
     LongDelayNode,
     LossyNode,
@@ -81,6 +81,7 @@ const BAD_LINKS: [Kind; 13] = [
     SpoilNodeToMaster,
     SpoilNodeToStore,
     SpoilNodeToNodes,
+    SmallMtuToMaster,
     ResetConnections,
     SendGarbage,
 ];

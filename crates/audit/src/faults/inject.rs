@@ -160,9 +160,10 @@ impl<'a> Injection<'a> {
             LongDelayMaster => self.spoil_machine(master[0], Flaw::LongDelay),
             LossyMaster => self.spoil_machine(master[0], Flaw::Loss),
             SmallMtuMaster => self.spoil_machine(master[0], Flaw::SmallMtu),
-            SpoilNodeToMaster => self.spoil_between(node[0], &master),
-            SpoilNodeToStore => self.strike(number).spoil_between(node[0], &store),
-            SpoilNodeToNodes => self.spoil_between(node[0], &nodes),
+            SpoilNodeToMaster => self.spoil_between(node[0], &master, None),
+            SpoilNodeToStore => self.strike(number).spoil_between(node[0], &store, None),
+            SpoilNodeToNodes => self.spoil_between(node[0], &nodes, None),
+            SmallMtuToMaster => self.spoil_between(node[0], &master, Some(Flaw::SmallMtu)),
             ResetConnections => {
                 let process = [node, master, store][self.random.random_range(0..3)];
                 self.reset_connections(process[0])

@@ -18,8 +18,9 @@ use crate::time::{MILLISECOND, SECOND, now, pause, seconds, wait_until};
 
 /// Long enough for a node that was fenced to come back and do its harm again, if it can.
 const LENGTH: Range<u64> = 24_000..28_000;
-/// The packets that a tunnel would still carry, of ordinary frames and of jumbo ones.
-const LARGEST_PACKETS: [u32; 2] = [1450, 8950];
+/// The packets that a tunnel would still carry, of ordinary frames and of jumbo ones. The first is too
+/// small for TLS to shake hands, and the last passes most of what a small farm says about locks.
+const LARGEST_PACKETS: [u32; 3] = [1450, 3000, 8950];
 const ANSWERS_OF_STRANGERS: [&[u8]; 3] =
     [b"SSH-2.0-stranger\r\n", b"NBDMAGICIHAVEOPT\0\x03and then nonsense, at some length", b""];
 
@@ -53,8 +54,14 @@ impl Injection<'_> {
         self.spoil(one, &others, flaw, ways)
     }
 
-    pub fn spoil_between(&mut self, one: Process, others: &[Process]) -> Result<()> {
-        let flaw = self.any_flaw();
+    /// With any flaw, if none is given.
+    pub fn spoil_between(
+        &mut self,
+        one: Process,
+        others: &[Process],
+        flaw: Option<Flaw>,
+    ) -> Result<()> {
+        let flaw = flaw.unwrap_or_else(|| self.any_flaw());
         self.spoil(one, others, flaw, (true, true))
     }
 
@@ -92,6 +99,10 @@ impl Injection<'_> {
             }
         }
         self.fault.costs_once = true;
+        // A link between two processes may carry nothing long until it has to start afresh.
+        if let (Flaw::SmallMtu, [_]) = (flaw, &others[..]) {
+            sockets(&["--kill", "state", "established", "src", &near[0], "dst", &far[0]])?;
+        }
         pause(self.length(LENGTH)).inspect(|()| self.note("heal"))
     }
 

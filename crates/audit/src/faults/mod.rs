@@ -95,6 +95,7 @@ pub enum Kind {
     SpoilNodeToMaster,
     SpoilNodeToStore,
     SpoilNodeToNodes,
+    SmallMtuToMaster,
     ResetConnections,
     SendGarbage,
     SquatOnStore,

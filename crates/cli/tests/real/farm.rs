@@ -239,10 +239,15 @@ impl Farm {
 
     /// Drops every packet to or from the process, until the result is dropped.
     pub fn cut_off(&self, name: &str) -> Cut {
-        let (ip, table) = (self.ip(name), format!("glockworks_test_{:x}", rand::random::<u64>()));
+        let ip = self.ip(name);
+        self.drop_packets(&format!("ip saddr {ip} drop; ip daddr {ip} drop;"))
+    }
+
+    /// Applies the firewall's `rules` to arriving packets, until the result is dropped.
+    pub fn drop_packets(&self, rules: &str) -> Cut {
+        let table = format!("glockworks_test_{:x}", rand::random::<u64>());
         nft(&format!(
-            "table ip {table} {{ chain input {{ type filter hook input priority 0; \
-             ip saddr {ip} drop; ip daddr {ip} drop; }}; }}"
+            "table ip {table} {{ chain input {{ type filter hook input priority 0; {rules} }}; }}"
         ));
         Cut(table)
     }

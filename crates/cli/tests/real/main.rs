@@ -7,6 +7,7 @@ mod device;
 mod durability;
 mod farm;
 mod fstab;
+mod large_packets;
 mod lock_faults;
 mod mishaps;
 mod monitoring;

@@ -25,19 +25,19 @@ fn hang_recalls(daemon: i32) {
 #[test]
 fn a_node_that_was_fenced_for_hanging_is_back_soon_after_the_hang() {
     let farm = Farm::start("--nodes 2 --hot-policy bounce");
-    fs::write(farm.on(1, "texture"), vec![1; 64 << 20]).unwrap();
+    fs::write(farm.on(1, "texture"), vec![1; 1 << 20]).unwrap();
     let writer = File::options().write(true).open(farm.on(1, "texture")).unwrap();
     let texture = File::open(farm.on(0, "texture")).unwrap();
     #[expect(unsafe_code, reason = "a page fault locks a page without asking for attributes first")]
     // SAFETY: nothing shortens the file, and the mapping is only passed to the kernel.
     let mapping = unsafe { memmap2::Mmap::map(&texture) }.unwrap();
-    let fault_at = |offset| _ = mapping.advise_range(memmap2::Advice::PopulateRead, offset, 4096);
+    let fault = || _ = mapping.advise_range(memmap2::Advice::PopulateRead, 0, 4096);
     let is_out = || farm.log("node-0").contains("joining again");
 
     thread::scope(|scope| {
         scope.spawn(|| {
             eventually("a recall hangs", seconds(30), || {
-                fault_at(0);
+                fault();
                 writer.write_all_at(&[2], 0).unwrap();
                 is_out()
             });
@@ -48,7 +48,7 @@ fn a_node_that_was_fenced_for_hanging_is_back_soon_after_the_hang() {
                 is_out()
             });
             // This locks a page that the recall will want, and waits for the node to be back.
-            scope.spawn(|| fault_at(48 << 20));
+            scope.spawn(fault);
             thread::sleep(seconds(1) / 5);
         });
         hang.join().unwrap();
@@ -71,5 +71,7 @@ fn a_node_that_is_stopped_while_it_waits_to_join_leaves_no_key() {
     let node = farm.pid("node-0");
     farm.signal("node-0", Signal::SIGTERM);
     eventually("it ends", seconds(10), || !is_running(node));
+    // Keys count only while the store runs.
+    assert_eq!(farm.run("fsck --json").json()["in_use_by"], 0);
     farm.stop_and_check();
 }

@@ -9,6 +9,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
+use glockworks_lock::MasterId;
 use glockworks_net::full_size_padding;
 use glockworks_runtime::{Instant, sleep};
 
@@ -19,6 +20,9 @@ use crate::timing::{LASTING_TROUBLE, PROBING, PULSE};
 
 /// A wait for the disk that is this long may be a large packet that cannot pass.
 const LONG_WAIT: Duration = Duration::from_secs(1);
+
+/// Of the links to masters that are not good, and of the link to the disk.
+type Grades = (Vec<(MasterId, Grade)>, Grade);
 
 pub struct Health {
     /// Its links start out bad, because the incarnation before it ended with them in trouble.
@@ -51,8 +55,7 @@ impl Core {
             self.health.disk.replace(self.health.new_gauge());
         }
         let grades = || (self.masters.grades(), self.health.disk_link());
-        let troubles =
-            |(masters, disk): &(Vec<_>, _)| masters.len() + usize::from(*disk != Grade::Good);
+        let troubles = |(masters, disk): &Grades| masters.len() + usize::from(*disk != Grade::Good);
         let mut before = grades();
         loop {
             let now = self.masters.clock.now();
@@ -71,9 +74,20 @@ impl Core {
             }
             if after != before {
                 self.news.notify_one();
+                self.log_bad_links(&before, &after);
             }
             before = after;
             sleep(if is_probing || has_new_trouble { PROBING } else { PULSE }).await;
+        }
+    }
+
+    fn log_bad_links(&self, (masters_before, disk_before): &Grades, (masters, disk): &Grades) {
+        let (node, view) = (&self.candidate.name, self.view());
+        let new = masters.iter().filter(|it| it.1 == Grade::Bad && !masters_before.contains(it));
+        let masters = new.filter_map(|(id, _)| Some(view.masters.get(id)?.name.as_str()));
+        let store = (*disk == Grade::Bad && disk != disk_before).then_some("the store");
+        for to in masters.chain(store) {
+            tracing::warn!(node, to, "a link is slow, loses packets or keeps breaking");
         }
     }
 

@@ -27,6 +27,8 @@ use crate::{FenceAgent, ModeTrace, TraceEvent, View, ViewStore, read_view};
 const SLOT_PATIENCE: Duration = Duration::from_secs(25);
 /// For giving back every lock and the slot.
 const LEAVE_PATIENCE: Duration = Duration::from_secs(20);
+/// For masters that are still reading its releases. When a thousand leave at once, that has taken 26 s.
+const FAREWELL_PATIENCE: Duration = Duration::from_secs(60);
 
 /// Opens a handle that has no key yet.
 pub type OpenDisk = Rc<dyn Fn() -> DiskFuture<Rc<dyn Disk>>>;
@@ -307,7 +309,7 @@ impl Core {
     /// have read it: it comes after every release, and what a process leaves unsent is lost.
     async fn await_removal(&self) -> bool {
         let is_gone = || self.is_over() || !self.view.borrow().is_live(self.incarnation);
-        let (deadline, mut patience) = (now() + LEAVE_PATIENCE, NODE_SILENCE / 2);
+        let (deadline, mut patience) = (now() + FAREWELL_PATIENCE, NODE_SILENCE / 2);
         while timeout(patience, self.until(is_gone)).await.is_err() {
             if !self.masters.awaits_farewell() || now() >= deadline {
                 return false;

@@ -89,13 +89,22 @@ impl Serialize for Encoded {
 
 #[test]
 fn a_member_stays_until_the_masters_have_read_that_it_is_leaving() {
+    // Its releases take each master four seconds to read.
+    leaves_cleanly_at(20);
+}
+
+#[test]
+fn so_it_does_if_they_are_as_far_behind_as_when_a_thousand_leave() {
+    leaves_cleanly_at(3);
+}
+
+fn leaves_cleanly_at(frames_in_a_step: usize) {
     run(async |rig| {
         let frames = Rc::new(Cell::new(usize::MAX));
         let network = Rc::new(Narrow { network: rig.network.clone(), frames: frames.clone() });
         let member = rig.join_with(Environment { network, ..rig.environment() }).await.unwrap();
         drop(join_all((0..24_000).map(|number| take(&member, number))).await);
-        // Its releases now take each master four seconds to read.
-        frames.set(20);
+        frames.set(frames_in_a_step);
         member.leave().await;
         assert!(!rig.view().await.unwrap().members.contains_key(&member.incarnation()));
     });

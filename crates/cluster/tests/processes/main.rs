@@ -5,6 +5,7 @@ mod calls;
 mod etcd;
 mod leaving;
 mod membership;
+mod oversize;
 mod power;
 mod records;
 mod rig;

@@ -23,6 +23,7 @@ use glockworks_format::{FileType, Inode};
 
 pub(crate) use self::fill::Guesses;
 pub(crate) use self::growth::require_last_page;
+pub(crate) use self::read::HOSTED_READ_BYTES_MAX;
 pub(crate) use self::read::Layout;
 pub(crate) use self::shape::{drop_last_extents, resize};
 pub(crate) use self::straddles::Straddles;
@@ -30,7 +31,7 @@ use crate::interface::{Error, InodeId, PAGE_BYTES};
 use crate::storage::{Step, Transaction};
 
 const PAGE: usize = PAGE_BYTES as usize;
-const SIZE_MAX: u64 = i64::MAX as u64;
+pub(crate) const SIZE_MAX: u64 = i64::MAX as u64;
 
 /// The pages that some bytes touch.
 pub(crate) fn pages_of(offset: u64, length: usize) -> Range<u64> {

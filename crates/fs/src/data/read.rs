@@ -19,7 +19,7 @@ use crate::storage::{Owner, Step, Transaction, View};
 
 /// A host does reads up to this size itself, so that those who watch the end of a hot log do not
 /// take its last page away from the appends. Larger ones would cost it too much bandwidth.
-const HOSTED_READ_BYTES_MAX: u32 = 64 << 10;
+pub(crate) const HOSTED_READ_BYTES_MAX: u32 = 64 << 10;
 
 /// Where some pages of a file are. What is in no run reads as zeros.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

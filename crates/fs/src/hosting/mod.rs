@@ -18,6 +18,7 @@ mod last_seen;
 mod moves;
 mod outbox;
 mod server;
+mod vetting;
 mod work;
 
 use std::cell::{Cell, RefCell};

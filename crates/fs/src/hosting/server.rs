@@ -46,6 +46,7 @@ impl Node {
 
     async fn serve(self: &Rc<Self>, caller: Incarnation, call: &Call<Work>) -> Attempt<Answer> {
         let Call { inode, tenure, ref work } = *call;
+        work.vet()?;
         let state = self.inodes.get(inode).ok_or(Setback::NotHost)?;
         if state.deferred().is_none_or(|deferred| deferred.tenure.get() != Some(tenure)) {
             return Err(Setback::NotHost);

@@ -47,6 +47,10 @@ impl Life {
         self.asked_to_leave.notified().await;
     }
 
+    pub fn member(&self) -> Option<Rc<Member>> {
+        self.member.upgrade()
+    }
+
     pub fn is_hung(&self) -> bool {
         self.is_hung.get()
     }

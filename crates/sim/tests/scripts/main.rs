@@ -11,6 +11,7 @@ mod full;
 mod full_store;
 mod growing;
 mod guesses;
+mod hostile_peers;
 mod long_scans;
 mod loose_inodes;
 mod moves;

@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use futures::future::{join_all, try_join_all};
 use glockworks_cluster::{Holder, Member, ModeTrace, TraceEvent, TraceFile};
 use glockworks_lock::{DEFAULT_WAIT, LockError, Mode, Request, Wait};
-use glockworks_runtime::{Tasks, now, sleep, timeout, yield_now};
+use glockworks_runtime::{Tasks, now, sleep, yield_now};
 use rand::Rng;
 use rustc_hash::FxHashMap;
 
@@ -66,7 +66,7 @@ pub async fn run(plan: &'static Plan, number: u16, messages: &Sender<Message>) -
             plan.finish.wait().await;
             drop(held);
             // The run is over and judged. If etcd is away, the cluster fences us later instead.
-            timeout(DEFAULT_WAIT, client.member.leave()).await.ok();
+            client.member.leave().await;
             return Ok(());
         }
         held.clear();

@@ -1,0 +1,80 @@
+//! A member that asks a host for things that no file system would. The host may refuse, or do them
+//! and spoil the volume, as any member could by writing to the disk. But it must not abort.
+
+use std::time::Duration;
+
+use glockworks_cluster::{Kind, LockId};
+use glockworks_runtime::timeout;
+use glockworks_sim::devices::Host;
+use glockworks_sim::files::Simulation;
+use glockworks_sim::world::{self, Detail, world};
+
+use crate::stage::{Node, ROOMY, bytes, heat};
+
+const SEEDS: u64 = 300;
+const CALLS: u64 = 300;
+/// More than there are kinds of work.
+const KINDS: u64 = 24;
+
+/// Messages are made of numbers and of strings with their lengths, so these often decode.
+fn invent_arguments(inodes: &[u64]) -> Vec<u8> {
+    let dice = &world().dice;
+    let piece = |_| {
+        let edge = dice.pick(&[12, 16, 31, 32, 44, 52, 63, 64]);
+        let encoded = match dice.below(12) {
+            0..5 => postcard::to_stdvec(&dice.below(3)),
+            5 => postcard::to_stdvec(&dice.pick(inodes)),
+            6 => postcard::to_stdvec(&dice.magnitude(0..1 << 20)),
+            7..10 => postcard::to_stdvec(&((u64::MAX >> (64 - edge)) - dice.below(2))),
+            10 => postcard::to_stdvec(dice.pick(&["entry", "new", "..", "a/b", "user.name"])),
+            _ => postcard::to_stdvec(&"x".repeat(dice.pick(&[255, 256, 5000, 70_000]))),
+        };
+        encoded.unwrap()
+    };
+    (0..dice.below(10)).flat_map(piece).chain([0; 16]).collect()
+}
+
+#[test]
+fn no_call_from_a_member_aborts_a_host() {
+    // A thread each, so that one run shows every place that fails.
+    let fails = |&seed: &u64| std::thread::spawn(move || pester_hosts(seed)).join().is_err();
+    assert_eq!((0..SEEDS).filter(fails).collect::<Vec<_>>(), [0_u64; 0]);
+}
+
+fn pester_hosts(seed: u64) {
+    let replay = format!("run this test again; it failed with seed {seed}");
+    world::run(seed, replay, Detail::OnFailure, async move {
+        let simulation = Simulation::start(ROOMY).await;
+        let node = async |index| Node::on(&simulation, Host::Node(index)).await;
+        let nodes = [node(0).await, node(1).await, node(2).await];
+        let [a, b, hostile] = &nodes;
+        let (file, folder) =
+            (a.make_file("file", bytes(1, 9000)).await, a.make_directory("folder").await);
+        let entry = a.create(folder, "entry").await;
+        heat(file, [a, b]).await;
+        for (number, node) in [a, b].into_iter().cycle().take(8).enumerate() {
+            node.create(folder, number).await;
+        }
+        nodes.iter().for_each(|node| simulation.farm.alibis.suspect(node.host));
+
+        let (dice, inodes) = (&world().dice, [file.0, folder.0, entry.0, a.root.0]);
+        let (sender, mut answers) = (hostile.mount.life.member().unwrap(), 0);
+        for _ in 0..CALLS {
+            let inode = dice.pick(&inodes[..2]);
+            let host = [a, b].into_iter().find_map(|node| {
+                let tenure = node.mount.life.member()?.tenure(LockId::new(Kind::Host, inode, 0));
+                Some((node.mount.who(), tenure?))
+            });
+            let Some((host, tenure)) = host else { continue };
+            let mut call = postcard::to_stdvec(&(0_u8, inode, tenure, dice.below(KINDS))).unwrap();
+            call.extend(invent_arguments(&inodes));
+            let reply =
+                world().within(hostile.mount.life.process, || sender.call(host, call.into()));
+            // An outcome begins with a zero if it is a success.
+            let reply = timeout(Duration::from_secs(1), reply).await;
+            answers += u32::from(matches!(reply, Ok(Ok(reply)) if reply.first() == Some(&0)));
+        }
+        assert!(answers > 0, "no made-up call was understood");
+        world().sleep(Duration::from_secs(10)).await;
+    });
+}
