@@ -178,6 +178,11 @@ impl Node {
             };
             let renamed = match judge.await {
                 Ok(renamed) => renamed,
+                // What the new name really stands for may give another answer, such as `EEXIST`.
+                Err(Setback::Failed(Error::Denied | Error::NotPermitted)) if is_guess => {
+                    hosts_can_do_it = false;
+                    continue;
+                }
                 // The two names were read at different times, and may never have stood so together.
                 Err(refusal) => return self.confirm_names(&locks, &rename).await.and(Err(refusal)),
             };
