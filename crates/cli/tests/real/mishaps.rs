@@ -78,11 +78,15 @@ fn a_store_that_a_hot_file_has_no_room_for_fails_the_sync_of_every_handle() {
     }
 
     let mapping = memmap2::MmapRaw::map_raw(&storer).unwrap();
-    let memory = File::options().write(true).open("/proc/self/mem").unwrap();
+    let memory = File::options().read(true).write(true).open("/proc/self/mem").unwrap();
     memory.write_all_at(&pattern(1, MIB), mapping.as_ptr().addr() as u64).unwrap();
     for file in [&neighbour, &storer] {
         assert_eq!(file.sync_all().unwrap_err().kind(), ErrorKind::StorageFull);
     }
+    let [there, here] = [1, 0].map(|node| fs::read(farm.on(node, "frame")).unwrap());
+    let mut mapped = vec![0; MIB as usize];
+    memory.read_exact_at(&mut mapped, mapping.as_ptr().addr() as u64).unwrap();
+    assert!(here == there && mapped == there[..MIB as usize], "the nodes disagree");
     drop((mapping, storer, neighbour, other_node, filler));
     farm.stop_and_check();
 }

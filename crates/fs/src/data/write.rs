@@ -94,8 +94,13 @@ impl Node {
                 drop(self.post(state, &deferred, segment));
                 Ok(())
             }
-            Some((_, Mode::Exclusive, _)) => {
-                self.transact(|change| write_segment(change, inode, &segment)).await
+            Some((state, Mode::Exclusive, _)) => {
+                let written = self.transact(|change| write_segment(change, inode, &segment)).await;
+                written.inspect_err(|setback| {
+                    if matches!(setback, Setback::Failed(_)) {
+                        self.note_refused_pages(state, pages_of(offset, segment.data.len()));
+                    }
+                })
             }
             _ => {
                 tracing::error!(inode = inode.0, offset, "refused a page written without its lock");

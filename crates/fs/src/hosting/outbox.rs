@@ -81,7 +81,9 @@ impl Node {
         while outbox.delivered.get() < outbox.posted.get() {
             let (segments, waiters) = outbox.next_batch();
             let bytes: usize = segments.iter().map(|segment| segment.data.len()).sum();
-            let are_mapped: Vec<bool> = segments.iter().map(|segment| !segment.may_grow).collect();
+            let mapped_pages =
+                |it: &Segment| (!it.may_grow).then(|| pages_of(it.offset, it.data.len()));
+            let mapped = Vec::from_iter(segments.iter().map(mapped_pages));
             let work = Work::Write(segments);
             // Never gives up: the pages' locks must not move while a write to them is in doubt.
             let outcomes = loop {
@@ -99,11 +101,11 @@ impl Node {
             };
             outbox.bytes.update(|queued| queued - bytes);
             outbox.delivered.update(|delivered| delivered + waiters.len() as u64);
-            for ((waiter, outcome), is_mapped) in waiters.into_iter().zip(outcomes).zip(are_mapped)
-            {
+            for ((waiter, outcome), mapped) in waiters.into_iter().zip(outcomes).zip(mapped) {
                 if let Err(Err(Setback::Failed(error))) = waiter.send(outcome)
-                    && is_mapped
+                    && let Some(pages) = mapped
                 {
+                    self.note_refused_pages(&state, pages);
                     self.refusals.note(state.id, error);
                 }
             }

@@ -101,6 +101,7 @@ impl Node {
         state.start_recall();
         if (state.mode(), to) == (Mode::Exclusive, Mode::Shared) {
             self.recall_pages(&state, ALL_PAGES, true).await;
+            self.drop_refused_pages(&state, ALL_PAGES).await;
             state.end_recall().await;
             self.fasten_for_others(inode).await?;
             self.upper.refresh_attributes(inode);

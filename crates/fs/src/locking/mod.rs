@@ -5,6 +5,7 @@ mod demote;
 mod name_timeouts;
 mod pages;
 mod recalls;
+mod refused;
 mod resize;
 mod size_hold;
 mod state;

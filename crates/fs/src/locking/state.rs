@@ -8,6 +8,7 @@ use glockworks_cluster::{Holder, Mode};
 use glockworks_runtime::{Instant, now};
 use rustc_hash::FxHashMap;
 
+use super::refused::RefusedPages;
 use super::size_hold::SizeHolds;
 use crate::data::Straddles;
 use crate::hosting::Deferred;
@@ -67,6 +68,7 @@ pub(crate) struct InodeState {
     pub(crate) open_holder: RefCell<Option<Holder>>,
     pub(crate) name: KnownName,
     pub(crate) scout: Scout,
+    pub(super) refused: RefusedPages,
     pub(crate) straddles: Straddles,
     pub(crate) size_holds: SizeHolds,
     deferred: RefCell<Option<Rc<Deferred>>>,
@@ -91,6 +93,7 @@ impl InodeState {
             open_holder: RefCell::default(),
             name: KnownName::default(),
             scout: Scout::default(),
+            refused: RefusedPages::default(),
             straddles: Straddles::default(),
             size_holds: SizeHolds::default(),
             deferred: RefCell::default(),
