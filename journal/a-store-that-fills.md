@@ -35,10 +35,18 @@ The main job deletes a small file for each task, and a punched hole costs the ho
 
 ## Wrong guesses
 
+- We thought that small pieces would be used again before they mattered. Then two logs that had grown side by side were deleted in turn. Every extent was one
+  block, and the store went on holding 3.1 GiB for an empty volume. So when the headroom becomes low, the caretaker now sweeps every used group
+  and discards its 256 longest free runs, with the group locked and out of use.
 - "Low" was first a fifth of the host's disk. A shared disk is often that full with the store nearly empty, which would have
   kept `status` warning and the small discards on for good. It is now a fifth of what the store can get, or the last 4 GiB.
 - The first simulated test shrank the disk at a stroke under nodes that had just heard of plenty, with a reserve of 2 MiB. They took more than that, and waited. This is
   what the real reserve's 64 MiB are for.
+
+## Evidence
+
+The audit's `full-store`, with seed 1 on 3 nodes, had 17,987 violations and 6 fences at 49bafaa. It passes now, with no wait over 2.2 s and only the
+killed node fenced.
 
 ## Limits
 

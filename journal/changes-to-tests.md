@@ -200,3 +200,7 @@ Not yet checked by a second reader.
 |---|---|
 | `a_truncate_that_outlives_its_notice_and_fails_leaves_no_dirty_page_behind` threw away the result of its store, so it passed with no dirty page. The store is now a plain one, which must succeed, and the steps wait for each other and not for timers. The file is mapped only after the truncate has begun, since a mapped file's notice [no longer lapses](one-gate-for-sizes.md). | Stricter. The checks at its end are the same, and `a_truncate_that_queues_in_the_kernel_still_finds_no_dirty_page` covers the mapped file. |
 | The unit test of `cache/size.rs` went with that module. The size that it covered is no longer assumed. | `cache/sizes/ledger.rs` has three tests, and the tests on real mounts that cover the same races are unchanged. |
+
+## Stores that a full volume refused
+
+`a_store_that_a_hot_file_has_no_room_for_fails_the_sync_of_every_handle` also checks that both nodes and the mapping agree afterwards. That only adds to it.

@@ -22,7 +22,11 @@ The tests' files were all small.
 | Truncate | Linear, locked, with no excuse | Linear and locked, but each step tells the master of its progress |
 | Punch, listing, the search for loose inodes, the reaper's lists | In bounded steps | The same |
 
-A truncate keeps its lock because nobody may see a size that was never asked for.
+A truncate keeps its lock because nobody may see a size that was never asked for. With 400,000 extents it took 1.6 s, and an append on
+another node waited 1.4 s. A file of several million would make others wait past the 10 s, and only a change of format would end that.
+
+On real mounts, `grep` on a log of 500,000 extents now takes 1.0 s, listing 1,000 attributes of 64 KiB takes 0.6 s, and a rename 80,000 directories
+down takes 0.04 s. Each got its node fenced before.
 
 ## The rules for all transactions
 

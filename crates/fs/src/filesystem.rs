@@ -111,6 +111,7 @@ impl Filesystem {
         housekeeping.spawn(Rc::clone(&node).settle_what_the_reaper_finds());
         housekeeping.spawn(Rc::clone(&node).reap_own_slot());
         housekeeping.spawn(Rc::clone(&node).reap_vacant_slots());
+        housekeeping.spawn(Rc::clone(&node).sweep_when_room_is_low());
         Ok(Self(Rc::new(Running { node, slot_holder, housekeeping })))
     }
 

@@ -21,7 +21,7 @@ const GROUPS_KEPT: usize = 12;
 /// For this long, a search starts again whenever the reaper has freed something or is about to.
 pub(super) const PERSISTENCE: Duration = Duration::from_secs(2);
 
-fn group_lock(group: u32) -> LockId {
+pub(super) fn group_lock(group: u32) -> LockId {
     LockId::new(Kind::Group, group.into(), 0)
 }
 
@@ -223,6 +223,7 @@ impl Node {
             self.storage.attempt(View::Current, &self.space, read).ok()
         };
         let free = loop {
+            self.space.reaper.wait_out_sweep(group).await;
             if let Some(free) = read_room(group) {
                 break free;
             }

@@ -6,6 +6,7 @@ use futures::future::join_all;
 use futures::join;
 use glockworks_sim::farm::Fault;
 use glockworks_sim::files::call::Call;
+use glockworks_sim::world::world;
 
 use crate::stage::{Node, ROOMY, TINY, bytes, seconds, tell, tell_once};
 
@@ -80,6 +81,35 @@ fn large_deletions_are_discarded_and_small_ones_only_when_room_is_short() {
         assert_eq!(gain_from_deleting(128 << 10).await, 0);
         medium.run_short(4 * MIB, MIB);
         assert!(gain_from_deleting(128 << 10).await > 100 << 10);
+    });
+}
+
+#[test]
+fn small_pieces_that_were_freed_earlier_come_back_when_room_runs_low() {
+    tell(ROOMY, async |simulation, [a, b, c]| {
+        let medium = &simulation.farm.plan.medium;
+        for name in 0..60 {
+            a.does(Call::Sync(a.make_file(name, bytes(1, 128 << 10)).await)).await;
+        }
+        for name in (0..60).step_by(2) {
+            b.unlink(name).await;
+        }
+        seconds(3).await;
+        let before = medium.stored_bytes();
+        medium.run_short(4 * MIB, 64 * MIB);
+
+        // These blocks are allocated while the sweep goes by.
+        let log = a.create(a.root, "log").await;
+        for _ in 0..200 {
+            a.append(log, bytes(2, 4096)).await.unwrap();
+            world().sleep(Duration::from_millis(30)).await;
+        }
+        assert!(medium.stored_bytes() + 2 * MIB < before);
+        assert!(c.read(log).await == bytes(2, 200 * 4096));
+        for name in (1..60).step_by(2) {
+            let file = c.does(Call::Lookup(c.name(name))).await.status().inode;
+            assert!(c.read(file).await == bytes(1, 128 << 10));
+        }
     });
 }
 

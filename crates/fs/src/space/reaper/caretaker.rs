@@ -11,9 +11,9 @@ use super::CARETAKER_TURN;
 use crate::interface::InodeId;
 use crate::node::Node;
 
-const CARETAKER_PAUSE: Duration = Duration::from_secs(2);
+pub(super) const CARETAKER_PAUSE: Duration = Duration::from_secs(2);
 /// Whoever has this lock looks after the slots that no node has.
-const CARETAKER: LockId = LockId::new(Kind::Slot, u64::MAX, 0);
+pub(super) const CARETAKER: LockId = LockId::new(Kind::Slot, u64::MAX, 0);
 
 impl Node {
     /// Takes over the lists of nodes that have left or died, if no other node does.

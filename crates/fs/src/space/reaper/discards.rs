@@ -5,6 +5,7 @@
 //! are cleared in the bitmap only once the discard is durable too. Until then it could still land,
 //! or be sent again, on top of their next owner's data.
 
+use std::ops::Range;
 use std::rc::Rc;
 
 use futures::future::join_all;
@@ -31,12 +32,21 @@ impl Node {
             .map(|adjacent| adjacent[0].start..adjacent[adjacent.len() - 1].end())
             .filter(|blocks| is_low || blocks.end - blocks.start >= WORTHWHILE_BLOCKS)
             .collect();
+        self.send_discards(stretches, self.space.reaper.discards.join()).await
+    }
+
+    /// `guard` keeps the blocks from being used, and is dropped once the discards are durable.
+    pub(super) async fn send_discards(
+        &self,
+        stretches: Vec<Range<u64>>,
+        guard: impl Sized + 'static,
+    ) -> Result<()> {
         if stretches.is_empty() {
             return Ok(());
         }
         // A task of its own, because the caller may be dropped while a discard is on its way.
         let (done, outcome) = tokio::sync::oneshot::channel();
-        let (disk, ticket) = (self.member.disk(), self.space.reaper.discards.join());
+        let disk = self.member.disk();
         self.tasks.spawn(async move {
             for some in stretches.chunks(DISCARDS_IN_FLIGHT) {
                 let each = some.iter().map(|blocks| {
@@ -57,7 +67,7 @@ impl Node {
                     flushed => break flushed,
                 }
             };
-            drop(ticket);
+            drop(guard);
             _ = done.send(flushed);
         });
         Ok(outcome.await.or(Err(Error::Fenced))??)

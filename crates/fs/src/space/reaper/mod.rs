@@ -9,6 +9,7 @@ mod caretaker;
 mod discards;
 mod orphans;
 mod pending;
+mod sweep;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
@@ -49,6 +50,8 @@ pub(super) struct Reaper {
     under_way: RefCell<BTreeSet<InodeId>>,
     orphan_ended: Signal,
     discards: Queue,
+    /// The group whose free space is being discarded.
+    sweeping: Cell<Option<u32>>,
     /// Orphans that were open on another node at the last try.
     open_elsewhere: RefCell<BTreeSet<InodeId>>,
     damaged_orphans: RefCell<BTreeSet<InodeId>>,
