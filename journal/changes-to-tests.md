@@ -162,6 +162,7 @@ Not yet checked by a second reader.
 | The mount tests' double has no `hurry`. Its slow lookups end at the call's deadline instead. | `hurry` has gone. The tests that use those lookups are unchanged. |
 | The unit tests of `session::ages` were rewritten. A stranger's age is bounded by a census and not by its birth, and time in its own code is no longer a case. | The roll call has gone. The two tests of counting requests keep their figures. |
 | `Farm::supervisor_threads` finds the supervisors as the daemons' children. | The same processes; another test needed their numbers. |
+| The kernel's model no longer panics if a truncate is told twice that the file has capabilities. It asks for their removal, and fails the call on any error but `EOPNOTSUPP`. | It happens when an outage comes between the two questions, and Linux does that. |
 | The audit has four more faults, so a seed of `any`, `overlapping` or `kills` draws other faults than before. `audit short` has one more run, `hostile`; the others are unchanged. | Only added. |
 
 ## Overloaded runs, and syncs of names

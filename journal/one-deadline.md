@@ -52,8 +52,27 @@ the next. With 96 nodes on 8 cores that adds to the figure. We left it so.
 `deadlines::each_call_ends_in_time_and_fails_only_what_it_waited_behind` has a case for the neighbour, the old call behind a young one,
 the fault and the hold.
 
+## What the simulator then found
+
+`glockworks-sim run waits` has up to 22 programs queue in the model's kernel through outages of up to a minute. The design above passed the real
+tests and the audit's long outages, and **broke the 30 s in 12 of 300 seeds**. I had taken the kernel's queues to be fair. Each one is, but a
+rename needs three locks, a write waits for one page after another, and a fault locks its page again for each try. So a call can be
+overtaken by younger ones, before it has sent us any request.
+
+| Added | Seeds over 30 s |
+|---|---|
+| A fault that will read again ends younger reads of its page. A thread that has been blocked for 27 s, and has woken meanwhile, ends the requests that were under way when it last woke. | 12 of 1,000 |
+| A thread that the censuses saw blocked keeps its own age, though the call ahead was younger. A truncate or write that has its answer may still wait for pages. | 10 of 2,000 |
+| A request shows trouble while it waits, not only once it ends. A failed check of permissions does not end an `open`. | 6 of 2,000 |
+| A census no longer forgets a thread that has just left its queue. It is taken more often while a call is about to break the promise. | 1 of 3,000 |
+
+Any program can look like an overtaken call. So these guesses are made only when some request has really waited 11 s during that
+call, which one failure does not cause and a user cannot feign. Then they can fail calls that were not in the way.
+
 ## What is left
 
+- **About one seed in a thousand still has a call of over 30 s**: 22 (a rename) at the time of writing, and 1491 (a write) before. Both had queued
+  for 24 s, and their causes were not found. So `waits` is not yet part of `make test`.
 - A loop of lookups or `stat`s that each take over 3 s can still be taken for one call, and then one of them fails.
 - An old call may really queue behind another user's young one, and that one then gets as little as 3 s.
 - A node without a lease fails all its calls together. They do all wait for the same thing.

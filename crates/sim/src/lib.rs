@@ -41,6 +41,8 @@ pub enum Subject {
     Moves,
     /// Races between users, while modes and owners change.
     Permissions,
+    /// The length of system calls, beside a hostile user and through long outages.
+    Waits,
 }
 
 impl Subject {
@@ -55,6 +57,7 @@ impl Subject {
             Self::Names => "names",
             Self::Moves => "moves",
             Self::Permissions => "permissions",
+            Self::Waits => "waits",
         }
     }
 
@@ -74,6 +77,7 @@ impl Subject {
             Self::Sizes => world::run(seed, replay, detail, races::simulate(Theme::Sizes)),
             Self::Names => world::run(seed, replay, detail, races::simulate(Theme::Names)),
             Self::Moves => world::run(seed, replay, detail, races::simulate(Theme::Moves)),
+            Self::Waits => world::run(seed, replay, detail, races::waits::simulate()),
             Self::Permissions => {
                 world::run(seed, replay, detail, races::simulate(Theme::Permissions))
             }

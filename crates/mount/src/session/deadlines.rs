@@ -27,8 +27,6 @@ const TICK: Duration = Duration::from_millis(250);
 /// Ages are followed from when a request is found to be this old, until none has been for `CALM`.
 const SLOW: Duration = Duration::from_millis(100);
 const CALM: Duration = Duration::from_secs(2);
-/// A census reads about every thread of the machine. An age can be too high by this much.
-const CENSUS_INTERVAL: Duration = Duration::from_secs(3);
 /// A call that comes out of a queue too late still gets the time for a healthy answer, as long as
 /// the queue has taken less than `OVERTIME` to empty.
 const LAST_CHANCE: Duration = Duration::from_millis(20);
@@ -48,6 +46,8 @@ pub struct Deadlines {
     last_slow: Cell<Instant>,
     /// When the latest call began that has used up all its time.
     last_overdue: Cell<Option<Instant>>,
+    /// A request that is answered after its deadline may well have succeeded.
+    has_just_failed: Cell<bool>,
 }
 
 struct Parked {
@@ -74,7 +74,8 @@ impl Deadlines {
         let is_timed = operation != opcode::SETLKW;
         // Writeback belongs to no call, though calls can queue behind it.
         let thread = if request.is_write_back() { 0 } else { thread };
-        let step = Step { thread, operation, inode, name: FxBuildHasher.hash_one(name) };
+        let name = request.pages_to_fill().map_or(FxBuildHasher.hash_one(name), |it| it.start);
+        let step = Step { thread, operation, inode, name };
         let (now, came) = (now(), request.came);
         if is_timed && now - came >= SLOW {
             self.note_slow_request(came);
@@ -91,8 +92,16 @@ impl Deadlines {
         self.follow(|ages| ages.will_start_over(thread));
     }
 
+    /// Call in the last poll of a request that fails.
+    pub fn note_failure(&self) {
+        self.has_just_failed.set(true);
+    }
+
     fn beginning(&self, step: Step, came: Instant) -> Instant {
         if step.thread != 0 {
+            if step.operation != opcode::READ {
+                self.follow(|ages| ages.end_failed_fault(step.thread));
+            }
             return self.follow(|ages| ages.asked(step.thread, came)).unwrap_or(came);
         }
         // It is in a process namespace that we cannot see into, so nothing tells whether it was
@@ -116,6 +125,7 @@ impl Deadlines {
             let earliest = self.parked.borrow().iter().map(|(_, it)| it.came).min();
             if let Some(came) = earliest.filter(|came| came.elapsed() >= SLOW) {
                 self.note_slow_request(came);
+                self.follow(|ages| ages.still_waits(came, now()));
             } else if self.last_slow.get().elapsed() >= CALM && !cache.link.is_covering() {
                 self.ages.take();
             }
@@ -136,8 +146,8 @@ impl Deadlines {
                 continue;
             }
             let taken = now();
-            let blind_since = self.oldest_parked().zip(self.follow(|ages| ages.last_census()));
-            if blind_since.is_some_and(|(began, last)| taken - began.max(last) >= CENSUS_INTERVAL) {
+            let is_due = |oldest| self.follow(|ages| ages.needs_a_census(oldest, taken));
+            if self.oldest_parked().and_then(is_due) == Some(true) {
                 let blocked =
                     cache.machine.start(async |worker| worker.blocked_threads().await).await;
                 self.follow(|ages| ages.count(blocked, taken));
@@ -199,9 +209,10 @@ impl Timing {
 
 impl Drop for Timing {
     fn drop(&mut self) {
+        let has_failed = self.deadlines.has_just_failed.take();
         let (deadlines, Some(step)) = (&self.deadlines, self.step) else { return };
         let parked = self.place.map(|place| deadlines.parked.borrow_mut().remove(place));
-        let ran_out = parked.is_some() && self.deadline.has_passed();
+        let ran_out = has_failed && parked.is_some() && self.deadline.has_passed();
         if ran_out && self.began.elapsed() >= Deadline::LIMIT {
             deadlines.last_overdue.set(Some(self.began));
         }

@@ -83,7 +83,8 @@ impl<F: Operations> Session<F> {
     }
 
     pub(super) async fn remove_extended(&self, call: &mut Call) -> Outcome {
-        let name = take_supported_name(call, Errno::ENODATA)?;
+        // A truncate that was told twice of capabilities removes them, and forgives only this error.
+        let name = take_supported_name(call, Errno::EOPNOTSUPP)?;
         let remove = async |caller: &_| {
             self.filesystem.remove_extended_attribute(caller, call.inode, &name).await
         };

@@ -294,6 +294,7 @@ impl<F: Operations> Session<F> {
         if errno == Errno::EIO {
             self.observer.note_failed_call();
         }
+        self.deadlines.note_failure();
         call.fail(errno);
     }
 

@@ -12,6 +12,7 @@ use zerocopy::IntoBytes;
 use super::Session;
 use super::attributes::has_type;
 use super::call::{Call, Outcome};
+use super::deadlines::in_time;
 use super::handles::{Access, Locker};
 use super::names::new_inode;
 use super::retries::Race;
@@ -43,7 +44,7 @@ impl<F: Operations> Session<F> {
             self.filesystem.close(call.inode);
             return Err(errno.into());
         }
-        let handle = self.make_handle(call, call.inode, flags, opened).await;
+        let handle = self.make_handle(call, call.inode, flags, opened).await?;
         if !call.deliver(handle.as_bytes(), &[]) {
             self.drop_handle(handle.handle);
         }
@@ -69,7 +70,7 @@ impl<F: Operations> Session<F> {
                 break found;
             }
         };
-        let handle = self.make_handle(call, InodeId(entry.stat.inode), flags, opened).await;
+        let handle = self.make_handle(call, InodeId(entry.stat.inode), flags, opened).await?;
         if !call.deliver(entry.as_bytes(), handle.as_bytes()) {
             self.drop_handle(handle.handle);
         }
@@ -143,12 +144,19 @@ impl<F: Operations> Session<F> {
 
     /// Writes bypass the page cache: there, a write holds its page locked while it waits, and an
     /// append goes where the kernel believes the end to be.
-    async fn make_handle(&self, call: &Call, inode: InodeId, flags: u32, file: Opened) -> OpenOut {
+    async fn make_handle(
+        &self,
+        call: &Call,
+        inode: InodeId,
+        flags: u32,
+        file: Opened,
+    ) -> Outcome<OpenOut> {
         let access = Access::of(flags);
         let handle = self.handles.borrow_mut().add(inode, access, call.request.header.user);
         let can_map_direct = self.cache.kernel.get().maps_direct_handles;
         if access == Access::Both && can_map_direct {
-            self.cache.recall_read_only_pages(inode).await;
+            let recalled = in_time(self.cache.recall_read_only_pages(inode)).await;
+            recalled.inspect_err(|_| self.drop_handle(handle))?;
         }
         let bypass = has_flag(flags, libc::O_DIRECT) || file.contended && can_map_direct;
         let kind = match access {
@@ -158,7 +166,7 @@ impl<F: Operations> Session<F> {
         };
         // Even a handle that only reads needs its flushes. Closing it drops all of the process's
         // locks on the file, including those that it takes later.
-        OpenOut { handle, flags: kind | opened::KEEP_CACHE, padding: 0 }
+        Ok(OpenOut { handle, flags: kind | opened::KEEP_CACHE, padding: 0 })
     }
 
     /// Declining this request would save it, but would make the kernel cache listings for as long

@@ -85,7 +85,7 @@ impl<F: Operations> Session<F> {
             return Ok(Some(attributes));
         }
         self.admit_shown(&attributes).await?;
-        self.cache.recall_read_only_pages(inode).await;
+        in_time(self.cache.recall_read_only_pages(inode)).await?;
         in_time(self.cache.see_landed(inode, |_| true)).await?;
         if !self.cache.knows_size(inode) {
             self.cache.introduce_size(inode, attributes.size);

@@ -191,7 +191,9 @@ impl<F: Operations> Session<F> {
             return Some(call);
         };
         let request = &call.request;
-        if request.is_write_back() || request.pages_to_fill().is_some() {
+        // A close shows nothing, and must take effect.
+        let closes = matches!(request.header.opcode, opcode::RELEASE | opcode::FLUSH);
+        if closes || request.is_write_back() || request.pages_to_fill().is_some() {
             return Some(call);
         }
         if request.header.opcode == opcode::SETATTR
@@ -201,8 +203,12 @@ impl<F: Operations> Session<F> {
             return None;
         }
         let session = Rc::clone(self);
-        self.start(None, async move {
-            recall.await;
+        let errand = call.errand();
+        let timing = self.deadlines.start(&call.request, &errand);
+        self.start(Some((errand, timing)), async move {
+            if let Err(errno) = in_time(recall).await {
+                return call.fail(errno);
+            }
             call.leave_unanswered();
             session.dispatch(call.request.clone());
         });

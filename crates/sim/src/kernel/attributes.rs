@@ -27,8 +27,11 @@ impl Thread {
     ) -> Result {
         let has_capabilities = self.ask_for_capabilities(inode).await;
         let _locked = self.lock(inode).await;
-        if has_capabilities {
-            assert!(!self.ask_for_capabilities(inode).await, "their removal is not modelled");
+        if has_capabilities && self.ask_for_capabilities(inode).await {
+            match self.ask(opcode::REMOVEXATTR, inode.node, &[b"security.capability\0"]).await {
+                Ok(_) | Err(Errno::EOPNOTSUPP) => {}
+                Err(error) => return Err(error),
+            }
         }
         let valid = change::SIZE | handle.map_or(0, |_| change::HANDLE);
         let handle = handle.unwrap_or(0);

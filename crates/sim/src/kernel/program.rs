@@ -139,6 +139,16 @@ impl Program {
         };
         self.0.thread.enter(make).await
     }
+
+    /// Asks about the open file as the kernel does before a truncate. Any user can, by `fgetxattr`.
+    pub async fn feign_a_truncate(&self) {
+        let file = self.0.file.borrow().clone().expect("a file is open");
+        let ask = async move |thread: &Thread| {
+            thread.activity.system_call.set(libc::SYS_fgetxattr);
+            thread.ask_for_capabilities(&file.inode).await;
+        };
+        self.0.thread.enter(ask).await;
+    }
 }
 
 impl State {

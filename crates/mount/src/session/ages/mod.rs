@@ -26,16 +26,27 @@ const HANDOVER: Duration = Duration::from_millis(500);
 /// How long an overdue call stays in its queue before we doubt which lock it is queued for.
 const BENEFIT_OF_THE_DOUBT: Duration = Duration::from_secs(2);
 
+/// A call that is still blocked at this age was never queued behind us.
+const PROMISED: Duration = Duration::from_secs(30);
+/// One failure costs a request less than this. So a longer wait shows that the cluster is in
+/// trouble, which no user can feign.
+const TROUBLE: Duration = Duration::from_secs(11);
+/// An age can be too high by this much.
+const CENSUS_INTERVAL: Duration = Duration::from_secs(3);
+/// While a call that we cannot fail is about to break the promise.
+const URGENT_CENSUS_INTERVAL: Duration = Duration::from_millis(750);
+
 /// One request of a system call.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Step {
     pub thread: u32,
     pub operation: u32,
     pub inode: u64,
-    /// A hash of the name that it looks up.
+    /// A hash of the name that it looks up, or the first page that it fills.
     pub name: u64,
 }
 
+#[derive(Default)]
 pub struct Ages {
     threads: FxHashMap<u32, Thread>,
     /// When the latest request ended that a queue may have formed behind, and when its call began.
@@ -43,8 +54,14 @@ pub struct Ages {
     last_census: Instant,
     /// The threads that it found in an uninterruptible sleep, as in a queue for a kernel lock.
     blocked: FxHashMap<u32, Blocked>,
-    /// Those of them that are in the middle of a call.
+    /// Those that only the census before found so. Their requests may be on the way to us.
+    released: FxHashMap<u32, (Blocked, Option<Thread>)>,
+    /// The blocked threads that we have heard from, and those whose faults will read again.
     queued: Vec<u32>,
+    /// When each call began that is nearly out of time and has been overtaken, and when it last was.
+    overtaken: Vec<(u32, Instant, Instant)>,
+    /// When a request last showed [`TROUBLE`].
+    last_trouble: Option<Instant>,
 }
 
 #[derive(Clone, Copy)]
@@ -52,6 +69,8 @@ struct Blocked {
     /// It was not blocked before this.
     since: Instant,
     sleeps: u64,
+    /// The latest census that found it to have woken, and gone back to sleep.
+    stirred: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -64,7 +83,10 @@ struct Thread {
     goes_on: bool,
     /// How many requests of the present call have run out of time.
     failures: usize,
+    /// The file, and when the call began, if the kernel ends that call by dropping the file's pages.
+    dropping_pages: Option<(u64, Instant)>,
     unanswered: u32,
+    last_asked: Instant,
     last_heard: Instant,
 }
 
@@ -91,9 +113,22 @@ impl Thread {
         ends.into_iter().flatten().max()
     }
 
-    /// Queues are fair, so only a call that was under way when it fell silent can be ahead of it.
+    fn failed_read(&self) -> Option<Step> {
+        let &(last, ..) = self.steps.back().filter(|_| self.failures > 0)?;
+        (last.operation == opcode::READ).then_some(last)
+    }
+
+    /// A fault must lock its page again for each try, and younger ones can get there first.
+    fn will_read_again(&self, step: Step, now: Instant) -> bool {
+        let is_same = |failed: Step| Step { thread: step.thread, ..failed } == step;
+        self.unanswered == 0
+            && self.failed_read().is_some_and(is_same)
+            && now - self.began < PROMISED
+    }
+
+    /// Within one queue, only a call that was under way when it fell silent can be ahead of it.
     fn may_be_behind(&self, began: Instant) -> bool {
-        self.unanswered == 0 && began <= self.last_heard + HANDOVER
+        self.unanswered == 0 && !self.steps.is_empty() && began <= self.last_heard + HANDOVER
     }
 
     /// For a thread in a queue. The kernel does not say which lock it wants, but that is nearly
@@ -111,13 +146,15 @@ impl Thread {
 impl Ages {
     /// No call that is waiting began before `start`.
     pub fn new(start: Instant) -> Self {
-        let (threads, blocked) = Default::default();
-        Self { threads, departed: None, last_census: start, blocked, queued: Vec::new() }
+        Self { last_census: start, ..Self::default() }
     }
 
     /// For a request that left the kernel at `came`. Returns when its call began.
     pub fn asked(&mut self, id: u32, came: Instant) -> Instant {
-        let blocked = self.blocked.remove(&id);
+        let released = self.released.remove(&id).filter(|_| came - self.last_census <= HANDOVER);
+        let (released, known) = released.unzip();
+        self.threads.extend(known.flatten().map(|thread| (id, thread)));
+        let blocked = self.blocked.remove(&id).or(released);
         let thread = self.threads.entry(id).or_insert_with(|| Thread {
             began: blocked.map_or(self.last_census, |blocked| blocked.since).min(came),
             ..Thread::default()
@@ -125,16 +162,29 @@ impl Ages {
         let ahead = self.departed.filter(|&(ended, _)| came - ended <= HANDOVER);
         let may_have_queued = ahead.is_some() || blocked.is_some();
         if thread.unanswered == 0 && thread.steps.is_empty() {
-            // A new call may have been queueing, but only behind a call that is older still.
-            thread.begin_no_sooner_than(ahead.map_or(came, |(_, began)| began.min(came)));
+            // A new call may have been queueing, but as a rule only behind one that is older still.
+            let since = blocked.map(|it| it.since).filter(|&it| self.last_trouble >= Some(it));
+            let began = ahead.map_or(came, |(_, began)| since.unwrap_or(began));
+            thread.begin_no_sooner_than(began.min(came));
         } else if thread.unanswered == 0 && !may_have_queued && came - thread.last_heard > HANDOVER
         {
             thread.begin_no_sooner_than(came);
         }
-        (thread.last_heard, thread.goes_on) = (came, false);
+        (thread.last_heard, thread.goes_on, thread.dropping_pages) = (came, false, None);
+        thread.last_asked = came;
         thread.unanswered += 1;
         self.queued.retain(|&other| other != id);
+        self.overtaken.retain(|&(other, ..)| other != id);
         thread.began
+    }
+
+    /// Call before [`Self::asked`], for any request but a read.
+    pub fn end_failed_fault(&mut self, thread: u32) {
+        if let Some(thread) = self.threads.get_mut(&thread).filter(|it| it.failed_read().is_some())
+        {
+            // The read may have been a read ahead, and the thread in another call ever since.
+            thread.begin_no_sooner_than(thread.last_asked);
+        }
     }
 
     /// For a request whose answer will be `ESTALE`.
@@ -150,6 +200,7 @@ impl Ages {
         thread.unanswered = thread.unanswered.saturating_sub(1);
         let began = thread.began;
         thread.steps.push_back((step, came, now));
+        thread.dropping_pages = drops_pages(step.operation).then_some((step.inode, began));
         let ended = if ran_out {
             thread.failures += 1;
             (thread.failures >= tries(step.operation)).then_some(now)
@@ -161,7 +212,17 @@ impl Ages {
         if let Some(ended) = ended {
             thread.begin_no_sooner_than(ended);
         }
+        if thread.failed_read().is_some() {
+            self.queued.push(step.thread);
+        }
         self.depart(began, now);
+    }
+
+    /// Call often for the request that has waited longest.
+    pub fn still_waits(&mut self, came: Instant, now: Instant) {
+        if now - came >= TROUBLE {
+            self.last_trouble = Some(now);
+        }
     }
 
     /// A request has ended, and so the next in a kernel queue may come. Its call began at `began`.
@@ -173,7 +234,9 @@ impl Ages {
 
     /// Takes in a census that began at `taken`: each blocked thread, and how often it has ever slept.
     pub fn count(&mut self, found: impl IntoIterator<Item = (u32, u64)>, taken: Instant) {
-        let last_census = std::mem::replace(&mut self.last_census, taken);
+        // Censuses pause only while no call is old enough to have had a queue for so long.
+        let longest_gap = CENSUS_INTERVAL + HANDOVER;
+        let last_census = std::mem::replace(&mut self.last_census, taken).max(taken - longest_gap);
         let before = std::mem::take(&mut self.blocked);
         for (id, sleeps) in found {
             let earlier = before.get(&id);
@@ -182,16 +245,31 @@ impl Ages {
                 self.forget_if_silent(id, taken);
             }
             let since = has_stayed.map_or(last_census, |earlier| earlier.since);
-            self.blocked.insert(id, Blocked { since, sleeps });
+            let stirred =
+                has_stayed.and_then(|it| (it.sleeps != sleeps).then_some(taken).or(it.stirred));
+            self.blocked.insert(id, Blocked { since, sleeps, stirred });
         }
+        let released = before.into_iter().filter(|(id, _)| !self.blocked.contains_key(id));
+        let released = Vec::from_iter(released).into_iter();
+        self.released =
+            released.map(|(id, it)| (id, (it, self.forget_if_silent(id, taken)))).collect();
         self.queued.clear();
         for id in self.threads.keys().copied().collect::<Vec<_>>() {
             if !self.blocked.contains_key(&id) {
                 self.forget_if_silent(id, taken);
-            } else if !self.threads[&id].steps.is_empty() {
+            } else {
                 self.queued.push(id);
             }
         }
+        let overtaken = self.blocked.iter().filter_map(|(id, blocked)| {
+            let known = self.threads.get(id);
+            let in_a_call = known.filter(|it| !it.steps.is_empty());
+            let began = in_a_call.map_or(blocked.since, |it| it.began);
+            let stirred = blocked.stirred.max(in_a_call.map(|it| it.last_heard))?;
+            let is_old = (Deadline::LIMIT - CENSUS_INTERVAL..PROMISED).contains(&(taken - began));
+            (is_old && known.is_none_or(|it| it.unanswered == 0)).then_some((*id, began, stirred))
+        });
+        self.overtaken = overtaken.collect();
     }
 
     /// Keeps the table small while there is no reason for a census. No queue is older than `time`.
@@ -201,21 +279,48 @@ impl Ages {
         }
     }
 
-    fn forget_if_silent(&mut self, id: u32, now: Instant) {
+    fn forget_if_silent(&mut self, id: u32, now: Instant) -> Option<Thread> {
         let is_silent = |it: &Thread| it.unanswered == 0 && now - it.last_heard >= HANDOVER;
-        if self.threads.get(&id).is_some_and(is_silent) {
-            self.threads.remove(&id);
-        }
+        self.threads.get(&id).filter(|thread| is_silent(thread))?;
+        self.threads.remove(&id)
     }
 
-    pub fn last_census(&self) -> Instant {
-        self.last_census
+    /// `oldest` is when the oldest call began that has a request waiting.
+    pub fn needs_a_census(&self, oldest: Instant, now: Instant) -> bool {
+        let is_late = |began| {
+            self.last_trouble >= Some(began) && (Deadline::LIMIT..PROMISED).contains(&(now - began))
+        };
+        let is_unseen = |it: &&Thread| it.unanswered == 0 && !it.steps.is_empty();
+        let mut unseen = self.threads.values().filter(is_unseen).map(|it| it.began);
+        let is_urgent = unseen.any(is_late) || self.blocked.values().any(|it| is_late(it.since));
+        now - oldest.max(self.last_census) >= CENSUS_INTERVAL
+            || is_urgent && now - self.last_census >= URGENT_CENSUS_INTERVAL
     }
 
     /// Whether a call that is out of time is queued in the kernel behind this request.
     pub fn is_in_the_way(&self, step: Step, now: Instant) -> bool {
-        self.threads.get(&step.thread).is_some_and(|holder| {
-            self.queued_behind(holder.began).any(|it| it.is_overdue_behind(step.inode, now))
+        let Some(holder) = self.threads.get(&step.thread) else { return false };
+        let mut queued = self.queued.iter().filter_map(|id| self.threads.get(id));
+        queued.any(|it| {
+            let waits_for_the_page = it.dropping_pages.is_some_and(|(inode, began)| {
+                (step.operation, step.inode) == (opcode::READ, inode)
+                    && (Deadline::LIMIT..PROMISED).contains(&(now - began))
+                    && self.last_trouble >= Some(began)
+            });
+            waits_for_the_page
+                || it.will_read_again(step, now)
+                || it.may_be_behind(holder.began) && it.is_overdue_behind(step.inode, now)
+        }) || self.may_have_overtaken(holder.began, now)
+    }
+
+    /// A call that needs several locks, or a page's, can end up behind any younger one, and may
+    /// never have sent us a request. Any program can look like that, so this guess is the last
+    /// resort, and is made only when the cluster has been in trouble during that call.
+    fn may_have_overtaken(&self, holder_began: Instant, now: Instant) -> bool {
+        self.overtaken.iter().any(|&(_, began, stirred)| {
+            now - began >= Deadline::LIMIT + BENEFIT_OF_THE_DOUBT
+                && holder_began <= stirred + CENSUS_INTERVAL
+                && self.last_trouble >= Some(began)
         })
     }
 
@@ -236,14 +341,21 @@ fn may_be_followed(operation: u32) -> bool {
     matches!(operation, LOOKUP | GETATTR | READLINK | GETXATTR | READ)
 }
 
+/// Whether the kernel may wait for the file's pages after it has the answer.
+fn drops_pages(operation: u32) -> bool {
+    matches!(operation, opcode::SETATTR | opcode::WRITE | opcode::FALLOCATE | opcode::OPEN)
+}
+
 /// How many such requests of one call can fail before the program hears of it.
 fn tries(operation: u32) -> usize {
     match operation {
         // A fault reads up to two windows around its page, and then the page alone, twice over.
         // Many programs catch the signal and fault once more before they die of it.
         opcode::READ => 12,
-        // A cached name that cannot be confirmed is looked up afresh.
-        opcode::LOOKUP => 2,
+        // An `open` that cannot learn whether it may create a file goes on to look for one, and a
+        // cached name that cannot be confirmed is looked up afresh.
+        opcode::GETATTR => 2,
+        opcode::LOOKUP => 3,
         // The kernel goes on with a truncate or a write though its question has failed.
         opcode::GETXATTR => 3,
         _ => 1,

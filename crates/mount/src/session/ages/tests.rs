@@ -79,8 +79,8 @@ fn a_stranger_is_as_old_as_the_call_that_it_follows_only_if_it_was_seen_queueing
 }
 
 #[test]
-fn a_fault_keeps_its_age_while_the_kernel_asks_again_and_a_failed_stat_does_not() {
-    for (operation, began) in [(opcode::READ, 100), (opcode::GETATTR, 125)] {
+fn a_fault_keeps_its_age_while_the_kernel_asks_again_and_a_failed_readlink_does_not() {
+    for (operation, began) in [(opcode::READ, 100), (opcode::READLINK, 125)] {
         let mut ages = Ages::new(at(100));
         request(&mut ages, 1, 100, &[operation; 3]);
         ages.asked(1, at(109));

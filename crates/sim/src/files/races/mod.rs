@@ -6,6 +6,7 @@
 mod judge;
 mod reference;
 mod scenes;
+pub mod waits;
 
 use std::cell::RefCell;
 use std::rc::Rc;
