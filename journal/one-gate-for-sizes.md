@@ -3,7 +3,7 @@
 **Conclusion.** No reply may make the kernel's size of a file greater: a notification does that first. A reply makes it smaller only
 while the cluster's lock holds the file still. A page is handed out only when the kernel's size agrees with it, and a file grows only
 after its old last page has been recalled. `session/sizes.rs` has the rules, and `cache/sizes` the record that they need. This replaces
-[the earlier special cases](sizes-that-come-late.md). Four differences from a local file system remain, and are at the end.
+[the earlier special cases](sizes-that-come-late.md). Five differences from a local file system remain, and are at the end.
 
 ## The problem
 
@@ -35,8 +35,8 @@ a fill may simply wait until such a caller has run. Only a shrink needs more, an
 - **A lookup carries the kernel's size**, with no timeout if that is not the file's. Nobody is shown it.
 - **`O_TRUNC` is an open and a truncate.** As one request it emptied the file twice, once under no lock. It costs one more request.
 - **Proof that a reply has landed** is the caller's next request, or any request that needs the lock which it held. If somebody is waiting, a
-  thread of ours makes such a request. That works for callers in another process namespace too. `/proc` is consulted as well, because our
-  request can queue behind a call that is waiting for us.
+  thread of ours makes such a request. It can queue behind a call that is waiting for us, so `/proc` is consulted as well. A caller in
+  another process namespace is not in `/proc`, so its reply is marked in the access time's nanoseconds, and we watch for the mark.
 - **A hold lends its lock** to this node's fills, which the cut waits for. It ends after 2.5 s, or the node would be fenced.
 - **The node that grows a hot file takes the old last page**, after a first try is refused. The host cannot: it would wait for a page
   while applying an outbox, and that page's holder for its own outbox.
@@ -58,6 +58,7 @@ A stress of mappers, readers, appenders and truncaters on three nodes found each
 - The kernel counts an append on from its own size. After another node's truncate, steady appends undid every correction. A change of
   attributes by a thread of ours, which queues for the kernel's lock between them, ends that.
 - The notice waited for proof of an earlier cut, which needed the lock that its own caller held. One race in 857 took 25 s.
+- I took our own request to be proof enough for callers in another process namespace. Their `chmod` beside a `SEEK_END` hung for 25 s.
 - For a punch I left this node's pages in place, showing the old bytes until the kernel wiped them. The test still failed: the kernel goes
   over the range twice, and a fault between the passes is wiped by the second. It was taken out.
 
@@ -72,6 +73,9 @@ A stress of mappers, readers, appenders and truncaters on three nodes found each
   file systems block faults meanwhile. We can only leave a fault's read unanswered, and the wipe waits for that read.
 - **A direct read into a mapping** pins the page. A recall drops it all the same, and reports success. If the read is from another file
   system, we never hear of it. A read from our own could be recognised through `/proc` and refused; that was not built.
+- **A write that is answered just before another node shortens the file** extends the kernel's size afterwards, when its caller runs. Until
+  we have lowered it again, `sendfile`, or a cached `read` that already holds the last page, can show zeros past the end. The simulator found
+  that once in 600 seeds. The fill cannot wait for that caller, which may be waiting to drop the same page. Nothing that is stored is affected.
 - **A caller that gets no processor for 2.5 s in the middle of a shrink** loses its hold. If the file then grows within its last page, a
   fault on that page waits for the caller, or fails if the caller waits for it. `EBUSY` needs a notice that lapses, which now takes 10 s
   without a processor, or a caller that `/proc` does not show to be truncating.

@@ -213,8 +213,7 @@ impl<F: Operations> Session<F> {
         let inode = call.inode;
         let hold = self.filesystem.change_space(inode, offset..offset + length, change).await?;
         if !keep_size {
-            // The kernel clears its pages from its own size up to this one, whatever they hold.
-            self.keep_size(inode, offset + length, call.thread()).await?;
+            self.admit_allocation(inode, offset + length, call.thread()).await?;
         }
         if let Some(hold) = hold {
             self.admit_wipe(hold, call.thread());

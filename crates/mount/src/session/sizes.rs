@@ -113,7 +113,7 @@ impl<F: Operations> Session<F> {
     /// whether the attributes may be kept.
     pub(super) async fn admit_shown(&self, attributes: &Attributes) -> Outcome<bool> {
         let (inode, size) = (attributes.inode, attributes.size);
-        if !is_regular(attributes) || self.cache.size_bounds(inode) == Bounds::exactly(size) {
+        if !is_regular(attributes) || self.may_install(attributes) {
             return Ok(true);
         }
         if self.cache.size_bounds(inode).ceiling > size {
@@ -153,12 +153,15 @@ impl<F: Operations> Session<F> {
         }
         drop(hold);
         attributes.size = self.keep_size(inode, attributes.size, thread).await?;
+        if let Some(marked) = self.cache.find_pending(inode, Pending::is_marked) {
+            attributes.accessed.nanoseconds = marked.mark();
+        }
         Ok(())
     }
 
     /// Gives the kernel a size of at least `least`, and keeps it so until `thread`, which has the
     /// kernel's lock on the file, is done. Returns that size. The reply must follow in the same poll.
-    pub(super) async fn keep_size(&self, inode: InodeId, least: u64, thread: u32) -> Outcome<u64> {
+    async fn keep_size(&self, inode: InodeId, least: u64, thread: u32) -> Outcome<u64> {
         loop {
             self.raise_size(inode, least.max(self.cache.size_bounds(inode).ceiling)).await?;
             in_time(self.cache.see_landed(inode, comes_unlocked)).await?;
@@ -168,6 +171,18 @@ impl<F: Operations> Session<F> {
                 return Ok(floor);
             }
         }
+    }
+
+    /// For the reply to an allocation that makes the file at least `end` long. The kernel clears its
+    /// pages from its own size up to that, whatever they hold by then. So it is given the size first.
+    pub(super) async fn admit_allocation(&self, inode: InodeId, end: u64, thread: u32) -> Outcome {
+        if thread != 0 {
+            return self.keep_size(inode, end, thread).await.map(drop);
+        }
+        // This reply has no room for a mark, so nothing must come to wait for it.
+        self.raise_size(inode, end).await?;
+        self.admit_extension(inode, end, thread);
+        Ok(())
     }
 
     /// The kernel *wipes* a punched or zeroed range from its pages as late as it cuts them. Nobody
@@ -359,9 +374,15 @@ impl<F: Operations> Session<F> {
         });
     }
 
+    /// Whether the kernel has this very size, and no mark that these attributes would erase.
+    fn may_install(&self, &Attributes { inode, size, .. }: &Attributes) -> bool {
+        self.cache.size_bounds(inode) == Bounds::exactly(size)
+            && !self.cache.is_pending(inode, Pending::is_marked)
+    }
+
     /// Makes the kernel drop the reply, unless it has that size already. Returns whether it has.
     fn drop_unless_exact(&self, attributes: &Attributes) -> bool {
-        let is_exact = self.cache.size_bounds(attributes.inode) == Bounds::exactly(attributes.size);
+        let is_exact = self.may_install(attributes);
         if !is_exact {
             let node = self.cache.node_of(attributes.inode);
             let _not_cached = self.cache.machine.invalidate_attributes(node);

@@ -3,7 +3,7 @@
 //! The usual proofs cost nothing: the caller's next request, or any request that needs the kernel's
 //! lock on the file, which the caller held. If somebody cannot wait for those, a thread of ours makes
 //! such a request. That can queue behind a call that is waiting for us, so the caller is also
-//! watched in `/proc`.
+//! watched in `/proc`, or failing that the kernel's attributes are watched for a mark in the reply.
 
 use std::future::pending;
 use std::time::Duration;
@@ -113,7 +113,17 @@ impl KernelCache {
         }
     }
 
-    async fn see_run(&self, inode: InodeId, Pending { thread, effect, .. }: Pending) {
+    async fn see_run(&self, inode: InodeId, entry: Pending) {
+        let Pending { thread, effect, .. } = entry;
+        if entry.is_marked() {
+            let read = async |file: &dyn OwnFile| file.cached_access_nanoseconds().await;
+            while self.through_own_mount(inode, Purpose::Probe, read).await.ok()
+                != Some(entry.mark())
+            {
+                sleep(USUAL_SILENCE).await;
+            }
+            return;
+        }
         if thread == 0 {
             return pending().await;
         }

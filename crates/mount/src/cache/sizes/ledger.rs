@@ -81,6 +81,18 @@ pub struct Pending {
     pub is_chased: bool,
 }
 
+impl Pending {
+    /// A caller that cannot be watched is given a reply that can be recognised in the kernel.
+    pub fn is_marked(&self) -> bool {
+        self.thread == 0 && self.effect == Effect::Keep
+    }
+
+    /// The nanoseconds of the access time in such a reply. It has no timeout, so `stat` asks again.
+    pub fn mark(&self) -> u32 {
+        999_000_000 + (self.number % 1_000_000) as u32
+    }
+}
+
 #[derive(Default)]
 pub struct Ledger {
     /// For each regular file that the kernel has. The ceiling leaves out what is pending.
