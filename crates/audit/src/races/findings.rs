@@ -8,11 +8,13 @@ use super::model::{Protections, Refusal};
 use super::plan::Plan;
 use super::search::{Impasse, Judgement, judge};
 use super::stamps;
-use crate::time::{MILLISECOND, Nanos, Span};
+use crate::time::{MILLISECOND, Nanos, SECOND, Span};
 
 const MOST_STATES: usize = 400_000;
 const MOST_STATES_WHILE_SHRINKING: usize = 5000;
 const MOST_FINDINGS_IN_A_RACE: usize = 4;
+/// Even a failure may cost a call no more than this, and here nothing fails.
+const LONGEST_CALL: Nanos = 10 * SECOND;
 const LINES_IN_A_STORY: usize = 22;
 
 pub struct Finding {
@@ -47,6 +49,11 @@ pub fn find(history: &[Entry], protections: Protections) -> Vec<Finding> {
             break;
         }
         history.retain(|entry| entry.call.kind() != call.kind());
+    }
+    if let Some(slow) = history.iter().find(|entry| entry.span.length() > LONGEST_CALL) {
+        let symptom = format!("{} took over {} s", slow.call.kind(), LONGEST_CALL / SECOND);
+        let before = history.iter().filter(|entry| entry.span.from < slow.span.from + SECOND);
+        findings.push(Finding { symptom, history: before.cloned().collect(), impasse: None });
     }
     if let Some(places) = stamps::find_unchanged(&history) {
         let history = places.map(|place| history[place].clone()).to_vec();
