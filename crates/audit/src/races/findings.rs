@@ -1,9 +1,11 @@
 //! Turns a history that is not legal into findings, each with a story short enough to read.
 
+use std::collections::BTreeSet;
 use std::fmt::Write;
 
 use super::call::{Call, Entry, Reply, error_name};
 use super::conduct::role;
+use super::differences::{self, Difference};
 use super::model::{Protections, Refusal};
 use super::plan::Plan;
 use super::search::{Impasse, Judgement, judge};
@@ -61,6 +63,25 @@ pub fn find(history: &[Entry], protections: Protections) -> Vec<Finding> {
         findings.push(Finding { symptom, history, impasse: None });
     }
     findings
+}
+
+/// Takes out the answers that the documents allow for, and says which of those were really wrong.
+pub fn set_aside(history: &[Entry], protections: Protections) -> (Vec<Entry>, Vec<Difference>) {
+    let cases: Vec<_> = history.iter().map(|entry| differences::of(entry, history)).collect();
+    let keeping = |kept: Option<Difference>| -> Vec<Entry> {
+        let entries =
+            history.iter().zip(&cases).filter(|(_, case)| case.is_none() || **case == kept);
+        entries.map(|(entry, _)| entry.clone()).collect()
+    };
+    let is_illegal = |kept| {
+        matches!(
+            judge(&keeping(kept), protections, MOST_STATES_WHILE_SHRINKING),
+            Judgement::Illegal(_)
+        )
+    };
+    let possible: BTreeSet<_> = cases.iter().flatten().copied().collect();
+    let shown = possible.into_iter().filter(|&it| is_illegal(Some(it)) && !is_illegal(None));
+    (keeping(None), shown.collect())
 }
 
 /// Local calls are so quick that few overlap. Reading a coarser clock makes many do so, and a legal

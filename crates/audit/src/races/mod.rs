@@ -7,6 +7,7 @@
 
 mod call;
 mod conduct;
+mod differences;
 mod findings;
 mod hog;
 mod model;
@@ -69,6 +70,9 @@ pub struct Options {
     /// Race in this local directory and not on a cluster, which checks the judge itself
     #[arg(long)]
     local: Option<PathBuf>,
+    /// Fail even on the differences that docs/semantics.md lists
+    #[arg(long)]
+    strict: bool,
     /// Show the moves
     #[arg(long)]
     list: bool,
@@ -192,8 +196,12 @@ impl Run<'_> {
         let mut race = Race::new(&plan, mounts, &lane.join(number.to_string()))?;
         let outcome = race.run(&self.hog);
         ensure!(!interrupted(), "interrupted");
+        let (judged, differences) = match self.options.strict || self.options.local.is_some() {
+            true => (race.history.clone(), Vec::new()),
+            false => findings::set_aside(&race.history, self.protections),
+        };
         let mut findings = match outcome {
-            Ok(()) => findings::find(&race.history, self.protections),
+            Ok(()) => findings::find(&judged, self.protections),
             Err(error) => {
                 self.is_stuck.store(true, Relaxed);
                 vec![Finding::trouble(&error, &race.history)]
@@ -210,7 +218,7 @@ impl Run<'_> {
         }
 
         let tally = || self.tally.lock().expect("not poisoned");
-        tally().count(&plan, &race.history, &findings);
+        tally().count(&plan, &race.history, &findings, &differences);
         for mut finding in findings {
             if tally().wants_a_story(&finding.symptom) {
                 finding.shrink(self.protections);
@@ -221,13 +229,16 @@ impl Run<'_> {
     }
 
     fn command_to_repeat(&self, seed: u64) -> String {
-        let Options { pair, without, hot_policy, local, .. } = self.options;
+        let Options { pair, without, hot_policy, local, strict, .. } = self.options;
         let mut command = format!("audit races --seed {seed} --repeat --races 300");
         for (flag, moves) in [("--pair", pair), ("--without", without)] {
             if !moves.is_empty() {
                 let names: Vec<_> = moves.iter().map(|it| it.name).collect();
                 command += &format!(" {flag} {}", names.join(","));
             }
+        }
+        if *strict {
+            command += " --strict";
         }
         match local {
             Some(local) => format!("{command} --local {}", local.display()),

@@ -6,6 +6,7 @@ use std::{fmt, fs, io};
 
 use super::call::Entry;
 use super::conduct::Race;
+use super::differences::Difference;
 use super::findings::{Finding, line};
 use super::plan::Plan;
 use crate::time::{Nanos, now, seconds};
@@ -29,6 +30,8 @@ pub struct Tally {
     longest_call: Nanos,
     pairs: BTreeSet<[&'static str; 2]>,
     symptoms: BTreeMap<String, Symptom>,
+    /// In how many races each documented difference showed.
+    differences: BTreeMap<Difference, u64>,
     /// What was wrong with a cluster as a whole.
     troubles: Vec<String>,
 }
@@ -44,6 +47,7 @@ impl Tally {
             longest_call: 0,
             pairs: BTreeSet::new(),
             symptoms: BTreeMap::new(),
+            differences: BTreeMap::new(),
             troubles: Vec::new(),
         }
     }
@@ -56,7 +60,14 @@ impl Tally {
         self.troubles.push(text);
     }
 
-    pub fn count(&mut self, plan: &Plan, history: &[Entry], findings: &[Finding]) {
+    pub fn count(
+        &mut self,
+        plan: &Plan,
+        history: &[Entry],
+        findings: &[Finding],
+        differences: &[Difference],
+    ) {
+        differences.iter().for_each(|&it| *self.differences.entry(it).or_default() += 1);
         self.races += 1;
         self.failed_races += u64::from(!findings.is_empty());
         self.calls += history.len();
@@ -106,6 +117,9 @@ impl fmt::Display for Tally {
                 out,
                 "{races:6} races, the first after {first:.0} s: {text}; seeds {seeds:?}"
             )?;
+        }
+        for (difference, races) in &self.differences {
+            writeln!(out, "{races:6} races, as documented: {}", difference.describe())?;
         }
         self.troubles.iter().try_for_each(|trouble| writeln!(out, "WRONG: {trouble}"))?;
         let Self { races, failed_races, calls, .. } = self;

@@ -9,6 +9,7 @@ use super::call::Slot::{Fresh, ReadWrite};
 use super::call::{
     At, Attributes, Entry, Family, Hold, On, PAGE, Path, Renaming, Reply, Time, User, Via,
 };
+use super::findings::set_aside;
 use super::model::Protections;
 use super::moves::MOVES;
 use super::plan::{Menu, Plan};
@@ -20,8 +21,8 @@ const USER: User = 1000;
 const OK: Reply = Reply::Done;
 const FILE: On = On::Descriptor(ReadWrite);
 
-/// Starts with `/a/d` and `/b`, and with `/a/f` of 100 bytes open in racers 0 to 2. Racer 2 is
-/// not root.
+/// Starts with `/a/d` and `/b`, and with `/a/f` of 100 bytes open in racers 0 to 2. Each is on a
+/// node of its own, and racer 2 is not root.
 #[derive(Clone)]
 struct History(Vec<Entry>);
 
@@ -63,7 +64,7 @@ impl History {
     }
 
     fn add(&self, racer: usize, span: Span, call: Call, reply: Reply) -> Self {
-        Self([&self.0[..], &[Entry { racer, node: 0, span, call, reply }]].concat())
+        Self([&self.0[..], &[Entry { racer, node: racer as u16, span, call, reply }]].concat())
     }
 
     /// A call that begins after the last one has ended.
@@ -174,6 +175,18 @@ fn a_page_faults_only_beyond_the_end() {
     grown.then(0, read(PAGE, Via::Mapping), Reply::Error(EFAULT)).is_illegal();
     grown.then(0, read(2 * PAGE, Via::Mapping), Reply::Byte(0)).is_illegal();
     grown.then(0, read(PAGE, Via::Sendfile), Reply::EndOfFile).is_illegal();
+}
+
+#[test]
+fn an_old_end_is_set_aside_only_until_its_node_calls_stat() {
+    let fault = |before: History| {
+        let history = before.then(0, read(PAGE, Via::Mapping), Reply::Error(EFAULT));
+        History(set_aside(&history.0, Protections::default()).0)
+    };
+    let grown_by = |racer| History::new().then(racer, Truncate(FILE, 2 * PAGE), OK);
+    fault(grown_by(1)).is_legal();
+    fault(grown_by(0)).is_illegal();
+    fault(grown_by(1).then(0, Stat(FILE), file_with(|it| it.size = 2 * PAGE))).is_illegal();
 }
 
 #[test]

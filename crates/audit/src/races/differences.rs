@@ -1,0 +1,80 @@
+//! The wrong answers that `docs/semantics.md` owns up to, because FUSE leaves no way round them.
+//!
+//! Each is a call that changed nothing. It is counted and set aside, and the rest of the history
+//! must then be legal. None of them may be lost data, a way past permissions or a second winner.
+
+use super::call::{Call, Entry, On, Reply, Slot, Start, Via};
+use crate::time::{Nanos, SECOND};
+
+/// How long `getcwd` may take to learn of another node's rename.
+const A_MOMENT: Nanos = SECOND;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Difference {
+    OldEnd,
+    OldWorkingDirectory,
+    FreedInode,
+}
+
+impl Difference {
+    pub fn describe(self) -> &'static str {
+        match self {
+            Self::OldEnd => "a file that another node had grown ended too soon, until a stat",
+            Self::OldWorkingDirectory => "getcwd was wrong just after another node's change",
+            Self::FreedInode => "an inode that another node had removed gave ESTALE",
+        }
+    }
+}
+
+/// The documented difference that this call's answer could be a case of.
+pub fn of(entry: &Entry, history: &[Entry]) -> Option<Difference> {
+    let elsewhere = history.iter().filter(|it| {
+        it.node != entry.node
+            && it.span.from < entry.span.to
+            && !matches!(it.reply, Reply::Error(_))
+    });
+    let happened_since = |since: Nanos, is_cause: fn(&Call) -> bool| {
+        elsewhere.clone().any(|it| it.span.to > since && is_cause(&it.call))
+    };
+    match (&entry.call, &entry.reply) {
+        (
+            Call::Read(_, _, Via::Mapping) | Call::Write(_, _, Via::Mapping, _),
+            Reply::Error(libc::EFAULT),
+        )
+        | (Call::Read(_, _, Via::Sendfile | Via::CopyFileRange), Reply::EndOfFile) => {
+            happened_since(last_stat(entry, history), may_grow).then_some(Difference::OldEnd)
+        }
+        (Call::Getcwd, Reply::Text(_) | Reply::Error(libc::ENOENT)) => {
+            let since = entry.span.from.saturating_sub(A_MOMENT);
+            happened_since(since, removes_a_name).then_some(Difference::OldWorkingDirectory)
+        }
+        (Call::Open(path, ..), Reply::Error(libc::ESTALE | libc::ENOENT))
+            if path.start == Start::Descriptor(Slot::PathOnly) =>
+        {
+            happened_since(0, removes_a_name).then_some(Difference::FreedInode)
+        }
+        _ => None,
+    }
+}
+
+/// When the latest `fstat` of the file began that this call's node had finished by then.
+fn last_stat(entry: &Entry, history: &[Entry]) -> Nanos {
+    let is_of_the_file = |call: &Call| {
+        matches!(
+            call,
+            Call::Stat(On::Descriptor(Slot::ReadWrite | Slot::ReadOnly | Slot::PathOnly))
+        )
+    };
+    let earlier = history.iter().filter(|it| it.node == entry.node && it.span.to < entry.span.from);
+    earlier.filter(|it| is_of_the_file(&it.call)).map(|it| it.span.from).max().unwrap_or(0)
+}
+
+fn may_grow(call: &Call) -> bool {
+    use Call::*;
+    matches!(call, Write(_, _, Via::Plain | Via::CopyFileRange, _) | Append(..))
+        || matches!(call, Truncate(..) | Fallocate(..))
+}
+
+fn removes_a_name(call: &Call) -> bool {
+    matches!(call, Call::Rename(..) | Call::Rmdir(_) | Call::Unlink(_))
+}
