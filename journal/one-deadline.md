@@ -65,14 +65,15 @@ overtaken by younger ones, before it has sent us any request.
 | A thread that the censuses saw blocked keeps its own age, though the call ahead was younger. A truncate or write that has its answer may still wait for pages. | 10 of 2,000 |
 | A request shows trouble while it waits, not only once it ends. A failed check of permissions does not end an `open`. | 6 of 2,000 |
 | A census no longer forgets a thread that has just left its queue. It is taken more often while a call is about to break the promise. | 1 of 3,000 |
+| A late answer that succeeds is not counted as a failure. A failed read ahead does not end the call that its thread has gone on to. | 0 of 2,500 |
 
 Any program can look like an overtaken call. So these guesses are made only when some request has really waited 11 s during that
 call, which one failure does not cause and a user cannot feign. Then they can fail calls that were not in the way.
 
 ## What is left
 
-- **About one seed in a thousand still has a call of over 30 s**: 22 (a rename) at the time of writing, and 1491 (a write) before. Both had queued
-  for 24 s, and their causes were not found. So `waits` is not yet part of `make test`.
+- In seed 1230 of that last run, a healthy node gave up during the outage, because a dirty page could not be written back.
+- None of this has been run with 96 nodes.
 - A loop of lookups or `stat`s that each take over 3 s can still be taken for one call, and then one of them fails.
 - An old call may really queue behind another user's young one, and that one then gets as little as 3 s.
 - A node without a lease fails all its calls together. They do all wait for the same thing.
