@@ -21,7 +21,6 @@ use super::walk::{Path, Trust, with_one_retry};
 use super::{Kernel, Result, Temper, Thread};
 use crate::world::{ProcessId, detail, world};
 
-const RELEASE: (u32, u32) = (6, 18);
 const LONGEST_PROC_READ: Duration = Duration::from_micros(60);
 
 /// What the daemon, or its supervisor, has of the kernel.
@@ -99,7 +98,7 @@ impl Machine for Access {
     }
 
     fn release(&self) -> Option<(u32, u32)> {
-        Some(RELEASE)
+        Some(super::RELEASE)
     }
 
     fn start_job(&self, job: Job) {
@@ -191,7 +190,7 @@ impl Worker for Thread {
         let name = Bytes::copy_from_slice(name);
         Box::pin(self.enter(async move |thread| {
             let path = thread.path_from(directory, name).await?;
-            thread.activity.system_call.set(libc::SYS_statx);
+            thread.begin_call(libc::SYS_statx);
             let find = async |trust| thread.find(&path, trust).await;
             Ok(with_one_retry(Trust::Cached, find).await?.inode()?.stat.get().inode)
         }))
@@ -203,7 +202,7 @@ impl Worker for Thread {
         Box::pin(self.enter(async move |thread| {
             let from = thread.path_from(from.0, from.1).await?;
             let to = thread.path_from(to.0, to.1).await?;
-            thread.activity.system_call.set(libc::SYS_renameat2);
+            thread.begin_call(libc::SYS_renameat2);
             Ok(Thread::rename(thread, &from, &to, 0).await?)
         }))
     }

@@ -47,6 +47,9 @@ use self::scheduler::Activity;
 pub use self::scheduler::{Identity, Temper};
 use crate::world::{ProcessId, world};
 
+/// The version of Linux that the model follows.
+pub const RELEASE: (u32, u32) = (7, 3);
+
 pub type Result<T = ()> = std::result::Result<T, Errno>;
 
 /// One mount on one machine.
@@ -173,6 +176,11 @@ impl Thread {
 
     fn is_privileged(&self) -> bool {
         self.activity.identity.is_privileged
+    }
+
+    /// Says which system call it is making, for `/proc` to show.
+    pub(crate) fn begin_call(&self, number: i64) {
+        self.activity.system_call.set(number);
     }
 
     /// Runs `work` as this thread, inside the kernel.

@@ -132,7 +132,7 @@ impl Program {
         let state = Rc::clone(&self.0);
         let make = async move |thread: &Thread| {
             detail(format_args!("thread {} calls {call:?}", thread.id));
-            thread.activity.system_call.set(call.number());
+            thread.begin_call(call.number());
             let answer = state.perform(thread, &call).await;
             detail(format_args!("thread {} ends {call:?}: {answer:?}", thread.id));
             answer

@@ -11,7 +11,7 @@ mod script;
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use glockworks_sim::kernel::{Kernel, Program, Temper};
+use glockworks_sim::kernel::{Kernel, Program, RELEASE, Temper};
 use glockworks_sim::world::{self, Detail, world};
 use libtest_mimic::{Arguments, Failed, Trial};
 
@@ -73,5 +73,15 @@ fn main() {
     }
     let name = "the_model_asks_and_answers_as_linux_does";
     let trial = Trial::test(name, the_model_asks_and_answers_as_linux_does);
+    // Releases differ in what they ask, and the model can follow only one.
+    let system = nix::sys::utsname::uname().unwrap();
+    let (major, minor) = RELEASE;
+    let is_modelled = system.release().to_string_lossy().starts_with(&format!("{major}.{minor}."));
+    if !is_modelled {
+        eprintln!(
+            "The model follows Linux {major}.{minor}. Pass --ignored to see where this one differs."
+        );
+    }
+    let trial = trial.with_ignored_flag(!is_modelled);
     libtest_mimic::run(&Arguments::from_args(), vec![trial]).exit();
 }

@@ -114,7 +114,12 @@ impl Translator {
     }
 
     async fn attempt(&self, thread: &Thread, call: &Call, trust: Trust) -> Result<Answer> {
-        let reach = async |inode| in_time(call, self.reach(thread, inode, trust)).await;
+        let reach = async |inode| {
+            thread.begin_call(libc::SYS_openat);
+            let dentry = in_time(call, self.reach(thread, inode, trust)).await;
+            thread.begin_call(system_call(call));
+            dentry
+        };
         let mut paths = Vec::new();
         for at in call.names() {
             paths.push(Path { start: reach(at.directory).await?, text: at.name.clone() });
@@ -135,7 +140,9 @@ impl Translator {
             Call::Write(..) | Call::ChangeSpace(..) => O_WRONLY,
             _ => return in_time(call, self.call_on_inode(thread, call, dentry, &paths)).await,
         };
+        thread.begin_call(libc::SYS_openat);
         let file = in_time(call, thread.open_inode(dentry.inode()?, Some(dentry), flags)).await?;
+        thread.begin_call(system_call(call));
         let answer = in_time(call, call_on_file(thread, call, &file)).await;
         in_time(call, thread.flush(&file)).await.and(answer)
     }
@@ -258,6 +265,7 @@ impl Translator {
         let change = |place: &mut [u8]| (!self.is_over()).then(|| change(place));
         let mut touched = thread.touch(&open.mapping, offset, true, &change).await;
         if touched.is_err() && offset >= open.file.inode.size() {
+            thread.begin_call(libc::SYS_statx);
             if offset >= thread.attributes(&open.file.inode, part::ALL, None).await?.size {
                 return Err(Errno::ENXIO);
             }
@@ -305,6 +313,18 @@ impl Translator {
 
     fn id_of(&self, inode: &Inode) -> InodeId {
         if inode.node == abi::ROOT_NODE { self.root } else { InodeId(inode.node) }
+    }
+}
+
+/// The mount asks `/proc` which call a thread is in, but tells only a few apart.
+fn system_call(call: &Call) -> i64 {
+    match call {
+        Call::Lookup(_) | Call::Stat(_) => libc::SYS_statx,
+        Call::Rename(..) => libc::SYS_renameat2,
+        Call::Truncate(..) => libc::SYS_truncate,
+        Call::Open(_) | Call::List(_) | Call::Create { open: true, .. } => libc::SYS_openat,
+        Call::Store(..) | Call::Increment(..) => -1,
+        _ => libc::SYS_ioctl,
     }
 }
 
