@@ -234,12 +234,10 @@ impl Thread {
                 if let Some(locked) = self.lock_page(&page).await.filter(|_| !page.is_filled()) {
                     self.read_page(inode, file.handle, locked).await?;
                 }
-                if !page.is_filled() {
-                    continue;
-                }
-            } else {
-                world().count("pages from the kernel's cache", 1);
+                // The page may have been dropped while this thread waited for it.
+                continue;
             }
+            world().count("pages from the kernel's cache", 1);
             let end = bytes.end.min(inode.size()).min((index + 1) * PAGE_BYTES).max(offset);
             let within = |byte| (byte - index * PAGE_BYTES) as usize;
             read.extend_from_slice(&page.data.borrow()[within(offset)..within(end)]);
