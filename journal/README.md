@@ -72,6 +72,7 @@ One entry for each decision that mattered: the problem, what was tried, and what
 **Proof**
 - [Checking the lock machines](checking-the-lock-machines.md)
 - [The simulator](simulator-runs.md), and [the bugs that it found](bugs-found-by-the-simulator.md)
+- [A model of the kernel](a-model-of-the-kernel.md), under which the simulator runs the real mount
 - [Judging from outside](judging-from-outside.md), [bugs planted for the audit](planting-bugs-for-the-audit.md),
   [those that it found](bugs-found-by-the-audit.md), and [the soak runs](soak-runs.md)
 - [Racing every pair of calls](racing-every-pair-of-calls.md), and [two gaps in the audit](two-gaps-in-the-audit.md): syncs of names, and slow runs

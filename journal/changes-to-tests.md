@@ -205,3 +205,13 @@ Not yet checked by a second reader.
 ## Stores that a full volume refused
 
 `a_store_that_a_hot_file_has_no_room_for_fails_the_sync_of_every_handle` also checks that both nodes and the mapping agree afterwards. That only adds to it.
+
+## The simulator's workloads through the real mount
+
+Not yet checked by a second reader. [The journal](a-model-of-the-kernel.md) tells why.
+
+| Change | As strict? |
+|---|---|
+| The crowd's log, and the tenants' model, accept an append that does not say where it went. | Only the new subject `mounts` gives such an answer. Its lines are held to the same order when a reader finds them. Under the stand-in, every check is as before. |
+| In `mounts`, an inode's first sync after its node has been fenced may fail with no fault to excuse it. | It is how a loss is reported. Nothing is taken as synced, and a second failure needs an excuse. |
+| The judge of simulated races no longer takes a change at once because it would do nothing now. | It had rejected right histories. It still accepts only those for which it finds an order. |

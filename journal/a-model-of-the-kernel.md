@@ -1,0 +1,79 @@
+# A model of the kernel
+
+**The simulator now runs the real mount and its supervisor, under a model of Linux. From random seeds, with no script for any
+of them, it finds the size bugs, the two winners of a rename and the sticky rename within seconds.** The model is checked against
+the real kernel request by request, and that check showed that Linux 7.3 does not behave as the source that we could read says.
+
+## The problem
+
+Some twenty bugs were found from outside at `49bafaa`, nearly all in `mount`. It was the one part that the simulator did not run.
+Its stand-in for the kernel called the file system directly and took each answer in at once, so it had none of the behaviour that
+the bugs came from: late replies, dropped replies, and checks that the kernel makes by itself.
+
+## The interface
+
+| Option | Why or why not |
+|---|---|
+| A trait with one method for each of the cache's needs, such as "wait until this caller has run" | The inference from `/proc` is where the bugs were, and it would have stayed outside the simulator. |
+| Run the blocking closures on real threads, in lock step with the simulator | No change to the mount, but a thread switch for each step, and determinism would rest on discipline. |
+| **Jobs are `async` closures that are handed a `Worker`** | Chosen. On Linux each of its futures blocks its thread when polled. In the simulator it is an ordinary future. `/proc` is passed as text, so the parsers run too. |
+
+The node's thread has only a `Machine`, which cannot block, so the types now keep a rule that used to be a comment.
+
+## What it finds without the fixes
+
+The code is `450053f`, which has neither the gate for sizes nor the new rename. For the last row the check of the sticky bit in
+`fs/src/access/rules.rs` was switched off too. The model and the judge are those of `8068097`. Each subject ran seeds 0 to 999, in
+33 to 68 s on four cores of a busy machine.
+
+| Subject | Seeds that fail | By the first answer that no order explains | For example |
+|---|---|---|---|
+| `sizes` | 147 | 111 wrong words read or loaded, 12 stores past the end, 7 `EBUSY`, 7 `ENOENT` from `link`, 4 wrong sizes, 2 `SIGBUS`, 3 truncates, and one seed that did not end in 30 s | 2, 17 and 18: the kernel zeroes data in a page, and a later read shows zeros |
+| `names` | 147 | 80 renames that should have failed, 26 wrong `stat`s, and 41 others | 9, 23, 62 |
+| `moves` | 539 | 465 `ESTALE`, 39 wrong `stat`s, 27 `ENOENT` for a live directory, and 8 others | 0, 63, 2 |
+| `permissions` | 68 | 42 renames that should have failed. Most are two winners. | 192: user 1 renames over a file that root has just made, in a sticky directory. 67: two winners. |
+
+Only the examples were read one by one. A seed means nothing at another commit.
+
+It also found bugs in the redesign within minutes of its landing. The worst was a hang of 25 s whenever a `chown` or `fallocate`
+followed another thread's truncate: the mount waited for the inode's kernel lock, which the waiting caller held.
+
+## Checking the model
+
+The plan was to run scripts on the model and on real Glockworks mounts, and to compare their answers. But a right file system gives
+the same answers under any kernel, so that would say little about the model. Instead both kernels get the same daemon, which makes
+its answers up: names, sizes and owners change without notice, requests fail, and replies are overtaken by invalidations. Every
+request and every answer of an 80-step script must then be the same.
+
+The first model was written from the source of about Linux 6.15, and from memory. It differed from 7.3 in 78 of 80 scripts. After five
+rounds of corrections it differed in none of 700. What Linux 7.3 does:
+
+- **Growth zeroes too.** A `SETATTR` reply with a greater size clears the cached pages from the kernel's old size on, dirty or not. So
+  does a `fallocate` that extends the file. A direct write, a `stat` and a store notification do not.
+- Changing or expiring a name leaves the directory's mode and owner cached. The older source marks all its attributes stale.
+- A revalidation that fails with `ENOENT` or `ESTALE` only drops the dentry. Any other error fails the call, and keeps the dentry.
+- An overtaken `SETATTR` reply is installed, but without its timeout.
+
+And what we had simply misremembered:
+
+- A walk has one retry on `ESTALE`, and the call does not add another. The last lookup of `mkdir` and `link` has none.
+- The kernel renews a new file's attributes after `CREATE`, and a link's source's before `LINK`.
+- A fault gets three reads before `SIGBUS`. It maps its cached neighbours, and a store to a mapped page checks no size.
+
+## Wrong guesses
+
+- **The judge took a step at once if it changed nothing**, to shorten its search. But a punch of zeros changes nothing only now, and
+  may have to come after a store. That failed about 90 right histories in 1,000, and for a few minutes they were blamed on the new gate
+  for sizes. Now only steps that merely look are taken early, and a unit test has the case.
+- Having seen that `fallocate` clears the gap, we made a direct write clear it too. About 85 of 2,000 scripts said otherwise.
+- A cached reader in the model kept its page while it waited for it, and so read zeros from one that had been dropped. Linux looks
+  the page up again. The comparison cannot see this, since its scripts make one call at a time.
+
+## What is left
+
+- **Which locks a call holds, and for how long, is not compared with Linux.** That needs scripts that hold a reply back while a
+  second call runs.
+- The stand-in remains, for `files`, `repair`, `decay`, `scale` and the scripts. They cut calls of the file system short, and need to
+  know where an append went, which no kernel allows. `mounts` runs the same workloads and faults through the real mount.
+- A reader is not preempted between finding a page and checking the size, though in Linux it can be.
+- The races have no faults, and `mounts` has only one user.
