@@ -39,7 +39,8 @@ a truncate, so it meets this far more often than a mount does.
 
 **One seed still fails**, of 5,000 fresh ones at `62668c9`: `files` 20236. A hung node shrinks a file of which it has a page that
 is writable but clean, and gets `EBUSY`. The check allows that only for a dirty page, and no daemon can tell the two apart. The
-check has been left as it is.
+check has been left as it is. That seed passes now, but it no longer tells the same story. A real mount recalls such a page
+[before the truncate](one-gate-for-sizes.md), which the stand-in kernel does not.
 
 ## Two that it missed
 

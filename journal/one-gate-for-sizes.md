@@ -3,7 +3,7 @@
 **Conclusion.** No reply may make the kernel's size of a file greater: a notification does that first. A reply makes it smaller only
 while the cluster's lock holds the file still. A page is handed out only when the kernel's size agrees with it, and a file grows only
 after its old last page has been recalled. `session/sizes.rs` has the rules, and `cache/sizes` the record that they need. This replaces
-[the earlier special cases](sizes-that-come-late.md). Five differences from a local file system remain, and are at the end.
+[the earlier special cases](sizes-that-come-late.md). Six differences from a local file system remain, and are at the end.
 
 ## The problem
 
@@ -45,6 +45,14 @@ a fill may simply wait until such a caller has run. Only a shrink needs more, an
   again after, if the first answer was yes. With a mapper, an appender and a truncater on one node, a truncate used to wait a quarter of a second
   for its notice to lapse (10 truncates in 2 s; now 594 in 6 s), and with the appender on another node the very first gave `EBUSY`.
 
+## What it costs
+
+The aim was less code, and that was missed: about 1,400 lines, where the modules that it replaces had about 650 and their callers some more.
+
+`render` on 8 nodes gave right answers in every run, on a machine with a load of 90 to 380. At saturation it made 636, 732 and 738 tasks/s,
+against 912 and 951 at 49bafaa. At 100 tasks/s the p99 was 60, 102 and 118 ms, against 60 and 83. But that compares a debug build with a
+release one, and includes other changes, so it is only an upper bound. A truncate of a mapped file makes one more request, and reads `/proc`.
+
 ## Wrong guesses
 
 A stress of mappers, readers, appenders and truncaters on three nodes found each of these within seconds.
@@ -76,6 +84,10 @@ A stress of mappers, readers, appenders and truncaters on three nodes found each
 - **A write that is answered just before another node shortens the file** extends the kernel's size afterwards, when its caller runs. Until
   we have lowered it again, `sendfile`, or a cached `read` that already holds the last page, can show zeros past the end. The simulator found
   that once in 600 seeds. The fill cannot wait for that caller, which may be waiting to drop the same page. Nothing that is stored is affected.
+- **A cached `read` can show zeros in place of an append that it races.** The kernel takes the last page, and only then reads the size. If the
+  reader loses its processor in between, we recall that page and the size rises, but the reader copies from the page that it still holds. We
+  are not told of such a reader, and a notification cannot put bytes into the page without raising the size first. Reading past the cache
+  would end it. The simulator found it (`mounts` seed 6 at bcd8cf7). It is listed as a bug, and nothing that is stored is affected.
 - **A caller that gets no processor for 2.5 s in the middle of a shrink** loses its hold. If the file then grows within its last page, a
   fault on that page waits for the caller, or fails if the caller waits for it. `EBUSY` needs a notice that lapses, which now takes 10 s
   without a processor, or a caller that `/proc` does not show to be truncating.
