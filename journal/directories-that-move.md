@@ -31,3 +31,5 @@ rename lock until they have *heard*. So a second pass that takes that lock, and 
 - That whoever asks for a directory's attributes is walking. A rename also asks, under the locks that our thread needs, and so does `O_CREAT` between its
   two lookups of one name. Those wait only briefly. Others that ask under a lock, such as a `mkdir` in a directory that is moving, can lose two seconds.
 - That our rename is still right when it gets its turn. A local rename had moved the directory on, and we moved it back. It is now checked when it arrives.
+- That every call starts over. `mkdir`, `mknod`, `symlink` and `link` do not, if it is the lookup of their new name that fails: the simulator found that
+  in 17 of 1,500 seeds. Those calls are now shown a stand-in (`session/stand_ins.rs`).

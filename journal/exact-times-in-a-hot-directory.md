@@ -19,3 +19,6 @@ missed 31 of 200 modules that other nodes had just made.
 | Read the system call from `/proc`, on another thread | **Chosen.** No host changes a directory's mode, owners or parent, so one description serves every check. A call that cannot be told is taken for a `stat` |
 
 The kernel may no longer cache a hot directory's attributes at all, since `stat` would be served from them.
+
+**The cost** was measured only roughly: the main job on 8 nodes at 120 tasks a second, once each, development builds, on a machine at a load of 100. The nodes used
+9.1 s of processor time before and 10.5 s after, with other changes to the mount between the two. The p50 was 18 and 19 ms, and the p99 69 and 52. It has not been measured on 96 nodes.

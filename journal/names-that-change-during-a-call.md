@@ -58,7 +58,11 @@ Wrong guesses, each found by six processes on three nodes renaming the same two 
 
 ## What is left
 
-A call that loses twice gives `ESTALE`, having done nothing.
+A call that loses twice gives `ESTALE`, having done nothing. With six processes moving the same two directories between parents for four seconds,
+that was up to 9 calls in 1,500; a later run with starved callers had none. The simulator's `names` and `moves` each show it in
+about 1 seed in 700, and `audit races --pair rename` did once in 313 races. In 1,500 seeds of the simulator's `moves`, two renames also got `EISDIR` or `ENOTDIR` from two
+lookups that were never true together. One renamed a name to itself. In the other the second lookup seems to have found a directory where the kernel already had it,
+which is never refused, since that would detach the mounts beneath it.
 
 Threads outside the daemon's process namespace all have the number 0, so their lookups cannot be told apart when several run at once.
 

@@ -99,24 +99,29 @@ pub enum SystemCall {
     Rename,
     Stat,
     Open,
+    /// It makes a name, and fails if that exists.
+    Make,
     Other,
     /// It may be any of these.
     Unknown,
 }
 
 /// Each list has the numbers for 64-bit programs, and then those for 32-bit ones. `/proc` does not
-/// say which kind a thread is, so a few other calls are taken for these, which is only slower.
+/// say which kind a thread is, so a few other calls are taken for these, which is only slower. A mistake
+/// about `Make` would not be, so it has only 64-bit numbers.
 #[cfg(target_arch = "x86_64")]
 const NUMBERS: &[(SystemCall, &[u64])] = &[
     (SystemCall::Rename, &[82, 264, 316, 38, 302, 353]),
     (SystemCall::Stat, &[4, 5, 6, 262, 332, 106, 107, 108, 195, 196, 197, 300, 383]),
     (SystemCall::Open, &[2, 85, 257, 437, 8, 295]),
+    (SystemCall::Make, &[49, 83, 86, 88, 133, 258, 259, 265, 266]),
 ];
 #[cfg(target_arch = "aarch64")]
 const NUMBERS: &[(SystemCall, &[u64])] = &[
     (SystemCall::Rename, &[38, 276, 329, 382]),
     (SystemCall::Stat, &[79, 80, 291, 106, 107, 108, 195, 196, 197, 327, 397]),
     (SystemCall::Open, &[56, 437, 5, 8, 322]),
+    (SystemCall::Make, &[33, 34, 36, 37, 200]),
 ];
 #[cfg(not(any(target_arch = "x86_64", target_arch = "aarch64")))]
 const NUMBERS: &[(SystemCall, &[u64])] = &[];

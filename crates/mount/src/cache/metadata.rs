@@ -216,16 +216,25 @@ impl KernelCache {
     /// rename has left here. So that inode's recall waits for the entry to go.
     ///
     /// The entry may also stand for an inode that had lost the name already. It then lapses.
-    pub fn renamed(&self, from: Place, to: Place, renamed: Renamed, caller: Caller) {
+    /// `mistakes` has any such inode for each of the two names.
+    pub fn renamed(
+        &self,
+        from: Place,
+        to: Place,
+        renamed: Renamed,
+        mistakes: [Option<InodeId>; 2],
+        caller: Caller,
+    ) {
         let moves = [(from, to), (to, from)];
         let moves = &moves[..1 + usize::from(renamed.exchanged.is_some())];
         let is_for = |answer: &Answer, place: Place| {
             answer.name.as_ref().is_some_and(|(directory, name, _)| (*directory, name) == place)
         };
         self.awaited(|answer| moves.iter().any(|&(from, _)| is_for(answer, from)));
-        let carried = moves.iter().filter_map(|&(from, to)| {
+        let carried = moves.iter().zip(mistakes).filter_map(|(&(from, to), mistake)| {
             let given = self.given_name(from)?;
-            Some((to, Given { is_stray: given.is_stray || from.0 != to.0, ..given }))
+            let (child, is_stray) = (mistake.or(given.child), given.is_stray || from.0 != to.0);
+            Some((to, Given { child, is_stray, ..given }))
         });
         let carried: Vec<_> = carried.collect();
         self.names_changed(&[from, to], caller);

@@ -20,6 +20,7 @@ mod removals;
 mod retries;
 mod shares;
 mod sizes;
+mod stand_ins;
 mod syncing;
 mod truncates;
 
@@ -47,6 +48,7 @@ use self::moves::Attempts;
 use self::pairs::Trails;
 use self::retries::Retries;
 use self::shares::Shares;
+use self::stand_ins::StandIns;
 use self::truncates::Truncates;
 use crate::cache::KernelCache;
 use crate::kernel::Request;
@@ -64,6 +66,7 @@ pub struct Session<F> {
     trails: RefCell<Trails>,
     attempts: Attempts,
     recounts: Recounts,
+    stand_ins: StandIns,
     truncates: RefCell<Truncates>,
     /// By request. Sending tells the wait of a signal, and dropping the sender just ends it.
     lock_waiters: RefCell<FxHashMap<u64, oneshot::Sender<()>>>,
@@ -97,6 +100,7 @@ impl<F: Operations> Session<F> {
             trails: RefCell::default(),
             attempts: Attempts::default(),
             recounts: Recounts::default(),
+            stand_ins: StandIns::default(),
             truncates: RefCell::default(),
             lock_waiters: RefCell::default(),
             parked: Tasks::default(),
@@ -111,6 +115,7 @@ impl<F: Operations> Session<F> {
         let code = request.header.opcode;
         match code {
             opcode::FORGET => {
+                self.stand_ins.forget(request.header.node);
                 let lookups = request.peek().unwrap_or(0);
                 return self.cache.forgotten(self.cache.inode_of(request.header.node), lookups);
             }
@@ -139,6 +144,9 @@ impl<F: Operations> Session<F> {
             return call.fail(Errno::ENOTCONN);
         }
 
+        if self.refuse_stand_in(&mut call) {
+            return;
+        }
         let opens = matches!(code, opcode::OPEN | opcode::CREATE);
         if opens && !self.handles.borrow().has_room_for(call.request.header.user) {
             return call.fail(Errno::ENFILE);
@@ -301,6 +309,7 @@ impl<F: Operations> Session<F> {
     fn forget_many(&self, mut request: Request) {
         if request.take::<BatchForgetIn>().is_ok() {
             while let Ok(Forgotten { node, lookups }) = request.take() {
+                self.stand_ins.forget(node);
                 self.cache.forgotten(self.cache.inode_of(node), lookups);
             }
         }

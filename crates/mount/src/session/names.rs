@@ -10,7 +10,7 @@ use zerocopy::IntoBytes;
 use super::Session;
 use super::attributes::has_type;
 use super::call::{Call, Outcome};
-use crate::cache::{Caller, Place};
+use crate::cache::{Caller, Place, SystemCall};
 use crate::kernel::abi::{
     DirectoryEntryOut, EntryOut, MakeDirectoryIn, MakeNodeIn, TransferIn, opcode,
 };
@@ -81,6 +81,7 @@ impl<F: Operations> Session<F> {
             return Err(Errno::ESTALE.into());
         }
         let (mut may_keep, mut may_recount, mut checked) = (true, true, None);
+        let mut system_call = None;
         // An answer must be given in the poll in which it was read, so each wait is followed by
         // another look.
         loop {
@@ -99,6 +100,16 @@ impl<F: Operations> Session<F> {
                     Box::pin(self.check_pair(call, place, child, names)).await?;
                     checked = Some(child.inode);
                     continue;
+                }
+            }
+            if let Some(child) = child.filter(|child| self.may_need_stand_in(call, child)) {
+                match system_call {
+                    Some(SystemCall::Make) => return self.give_stand_in(call, place, child.inode),
+                    Some(_) => {}
+                    None => {
+                        system_call = Some(Box::pin(call.system_call()).await);
+                        continue;
+                    }
                 }
             }
             if child.is_none() && self.recounts.are_due() && std::mem::take(&mut may_recount) {

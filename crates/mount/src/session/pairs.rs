@@ -186,7 +186,12 @@ impl<F: Operations> Session<F> {
             return Ok(());
         };
         let second = (place.0, place.1.clone());
+        let was_looked_up =
+            self.trails.borrow().first_of_pair(call.thread(), place).as_ref() == Some(&first);
         self.start_over(call.thread(), Race::Change(vec![first, second.clone()]));
+        if !was_looked_up {
+            self.retries.borrow().pass_of(call.thread()).inspect(|pass| pass.note_guess());
+        }
         let refused = Some((second, self.cache.withhold_attributes(place.0)));
         self.trails.borrow_mut().start_afresh(call.thread(), self.cache.number()).refused = refused;
         Err(Errno::ESTALE.into())

@@ -56,6 +56,12 @@ impl<F: Operations> Session<F> {
         };
         let from = (call.inode, &call.request.take_name()?);
         let to = (new_directory, &call.request.take_name()?);
+        // The kernel asks this only if its two lookups of the name differed.
+        if from == to {
+            return Err(self
+                .start_over(call.thread(), Race::Change(vec![(to.0, to.1.clone())]))
+                .into());
+        }
         let sources = self.beliefs(call, trail.as_ref(), from);
         let targets = match mode {
             // With this flag the kernel asks only if it has found nothing there.
@@ -74,7 +80,11 @@ impl<F: Operations> Session<F> {
         let outcome = self.unless_unexpected(call, &[from, to], outcome)?;
         let renamed = outcome.or_else(|error| self.note_change(call, &[from, to], Err(error)))?;
 
-        self.cache.renamed(from, to, renamed, call.caller());
+        let mistake =
+            |beliefs: &[InodeId], real| beliefs.iter().copied().find(|&it| Some(it) != real);
+        let mistakes =
+            [mistake(&sources, Some(renamed.moved)), mistake(&targets, renamed.exchanged)];
+        self.cache.renamed(from, to, renamed, mistakes, call.caller());
         let believed = if mode == RenameMode::Replace { &*targets } else { &[] };
         self.note_unlinked(call, to, believed, renamed.replaced);
         for inode in [Some(renamed.moved), renamed.exchanged].into_iter().flatten() {

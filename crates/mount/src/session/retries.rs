@@ -59,7 +59,7 @@ pub struct SecondPass {
     is_creating: bool,
     /// Its first name is missing, so it is about to end.
     has_found_nothing: Cell<bool>,
-    /// It is a rename, and we know only its first name.
+    /// It is a rename, and we know only one of its names for certain.
     lacks_a_name: Cell<bool>,
     /// Until the walk reaches one of these directories, when it holds no lock of the kernel's yet.
     first_stop: RefCell<Vec<Withheld>>,
@@ -95,6 +95,10 @@ impl SecondPass {
     /// True just once.
     pub fn is_at_first_stop(&self) -> bool {
         !self.first_stop.take().is_empty()
+    }
+
+    pub fn note_guess(&self) {
+        self.lacks_a_name.set(true);
     }
 
     pub fn note_system_call(&self, call: SystemCall) {
@@ -205,9 +209,13 @@ impl<F: Operations> Session<F> {
         let Some(pass) = call.second_pass.as_ref() else { return Ok(false) };
         let first = self.trails.borrow().first_of_pair(call.thread(), place);
         let mut names = pass.names.borrow().clone();
-        if pass.lacks_a_name.get() && first.is_some_and(|first| names.contains(&first)) {
+        let is_known = |first: &Name| names.contains(first) || has(&names, place);
+        if let Some(first) = first.filter(|first| pass.lacks_a_name.get() && is_known(first)) {
             pass.lacks_a_name.set(false);
-            names.push((place.0, place.1.clone()));
+            if pass.keeps(place) && names.contains(&first) {
+                return Ok(false);
+            }
+            names = vec![first, (place.0, place.1.clone())];
             pass.names.replace(names.clone());
         } else {
             // The other way round, the call is about to fail, or to open a file that is held for it.
