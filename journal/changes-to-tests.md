@@ -215,3 +215,6 @@ Not yet checked by a second reader. [The journal](a-model-of-the-kernel.md) tell
 | The crowd's log, and the tenants' model, accept an append that does not say where it went. | Only the new subject `mounts` gives such an answer. Its lines are held to the same order when a reader finds them. Under the stand-in, every check is as before. |
 | In `mounts`, an inode's first sync after its node has been fenced may fail with no fault to excuse it. | It is how a loss is reported. Nothing is taken as synced, and a second failure needs an excuse. |
 | The judge of simulated races no longer takes a change at once because it would do nothing now. | It had rejected right histories. It still accepts only those for which it finds an order. |
+
+The simulated `a_store_that_was_refused_is_gone_on_its_own_node_too` was removed minutes after it was added, because it passed without its fix: it had
+the other node read first, which drops the page anyway. `a_store_that_a_full_volume_refused_is_gone_on_its_own_node_too`, on real mounts, fails at 49bafaa.

@@ -91,6 +91,32 @@ fn a_store_that_a_hot_file_has_no_room_for_fails_the_sync_of_every_handle() {
     farm.stop_and_check();
 }
 
+#[test]
+fn a_store_that_a_full_volume_refused_is_gone_on_its_own_node_too() {
+    let farm = Farm::start("--nodes 2 --size 1G");
+    let frame = open_frame(&farm, 0);
+    frame.set_len(8192).unwrap();
+    let filler = File::create_new(farm.on(0, "filler")).unwrap();
+    for bytes in [1024 * MIB as i64, 2048 * MIB as i64] {
+        fallocate(&filler, FallocateFlags::empty(), 0, bytes).unwrap_err();
+    }
+
+    let mapping = memmap2::MmapRaw::map_raw(&frame).unwrap();
+    let memory = File::options().read(true).write(true).open("/proc/self/mem").unwrap();
+    let address = mapping.as_ptr().addr() as u64;
+    memory.write_all_at(b"hello", address).unwrap();
+    assert_eq!(mapping.flush().unwrap_err().kind(), ErrorKind::StorageFull);
+    // This node first, since another's read would take the page away in any case.
+    eventually("the refused store is gone", seconds(5), || {
+        let mut mapped = [1; 5];
+        memory.read_exact_at(&mut mapped, address).unwrap();
+        mapped == [0; 5]
+    });
+    assert_eq!(fs::read(farm.on(1, "frame")).unwrap()[..5], [0; 5]);
+    drop((mapping, frame, filler));
+    farm.stop_and_check();
+}
+
 /// A lookup is answered from what the node last saw, which the kernel takes for the size and owner.
 #[test]
 fn looking_up_a_hot_file_loses_no_stores_and_shows_nothing_old() {

@@ -243,25 +243,3 @@ fn space_that_was_set_aside_can_be_written_in_any_order() {
         }
     });
 }
-
-#[test]
-fn a_store_that_was_refused_is_gone_on_its_own_node_too() {
-    tell(TINY, async |_, [a, b, _]| {
-        let mut files = Vec::new();
-        for name in 0..4 {
-            files.push(a.make_file(name, bytes(1, 4096)).await);
-            a.does(Call::Truncate(files[name], 1 << 20)).await;
-        }
-        fill(&a).await;
-        for (number, file) in files.into_iter().enumerate() {
-            if number % 2 == 0 {
-                heat(file, [&b, &a]).await;
-            }
-            a.does(Call::Store(file, 8192, Data(bytes(2, 8)))).await;
-            if number / 2 == 0 {
-                assert_eq!(a.mount.call(Call::Sync(file)).await, Err(NO_SPACE));
-            }
-            assert_eq!([b.word(file, 8192).await, a.word(file, 8192).await], [0, 0]);
-        }
-    });
-}
