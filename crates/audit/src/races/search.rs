@@ -131,11 +131,13 @@ impl Search {
 /// Without these hints, each order of a burst of appends would be a state of its own until the
 /// file was read at the end. They rule out only orders that would be refused later.
 fn prepare(history: &[Entry]) -> Vec<Vec<Case>> {
-    let (mut found, mut writes) = (HashMap::new(), HashMap::<u8, usize>::new());
+    let mut found = HashMap::<u8, BTreeSet<u64>>::new();
+    let mut writes = HashMap::<u8, usize>::new();
     for Entry { call, reply, .. } in history {
+        let mut find = |offset, value| found.entry(value).or_default().insert(offset);
         match (call, reply) {
-            (Call::Read(_, at, _), Reply::Byte(value)) => drop(found.insert(*value, at.offset())),
-            (_, Reply::Contents(_, bytes)) => found.extend(bytes.iter().map(|&(at, it)| (it, at))),
+            (Call::Read(_, at, _), &Reply::Byte(value)) => _ = find(at.offset(), value),
+            (_, Reply::Contents(_, bytes)) => bytes.iter().for_each(|&(at, it)| _ = find(at, it)),
             (Call::Write(.., value) | Call::Append(_, value), _) => {
                 *writes.entry(*value).or_default() += 1;
             }
@@ -160,8 +162,9 @@ fn prepare(history: &[Entry]) -> Vec<Vec<Case>> {
             {
                 *value = UNSEEN;
             }
-            Call::Append(_, value) if writes[value] == 1 => {
-                case.found_at = found.get(value).copied()
+            // If each write of this value was found, then this one is among them.
+            Call::Append(_, value) => {
+                case.found_at = found.get(value).filter(|all| all.len() >= writes[value]).cloned();
             }
             _ => {}
         }

@@ -97,10 +97,13 @@ impl Steps<'_> {
     }
 
     fn put(&mut self, id: Id, offset: Option<u64>, value: u8) -> Step {
-        let (by_root, found_at) = (self.user == ROOT, self.case.found_at);
+        let (by_root, found_at) = (self.user == ROOT, self.case.found_at.as_ref());
         self.locked(id, |inode| {
             inode.begin_change(by_root);
-            agree(found_at.is_none_or(|at| at == inode.size), "offset, by where its byte was found")
+            agree(
+                found_at.is_none_or(|all| all.contains(&inode.size)),
+                "offset, by where its byte was found",
+            )
         })?;
         self.locked(id, |inode| {
             inode.bytes.insert(offset.unwrap_or(inode.size), Byte { value, is_fleeting: false });

@@ -13,6 +13,7 @@ mod paths;
 mod steps;
 mod world;
 
+use std::collections::BTreeSet;
 use std::fs;
 
 use steps::{Step, Steps, Stop};
@@ -49,8 +50,8 @@ pub struct Case {
     pub place: usize,
     /// The names that calls which overlap it may change.
     pub contested: Vec<String>,
-    /// For an append, the offset at which somebody later found its byte.
-    pub found_at: Option<u64>,
+    /// For an append, the offsets at which its byte was later found, of which one is its own.
+    pub found_at: Option<BTreeSet<u64>>,
 }
 
 pub enum Progress {
