@@ -64,6 +64,10 @@ about 1 seed in 700, and `audit races --pair rename` did once in 313 races. In 1
 lookups that were never true together. One renamed a name to itself. In the other the second lookup seems to have found a directory where the kernel already had it,
 which is never refused, since that would detach the mounts beneath it.
 
+`audit races` also saw `ESTALE` from three renames, in 2,000 races, whose names no other node was changing. Two likely causes were mended: a name stayed listed as
+overtaken after this node had changed it, and a second pass took the end of its walk for the rename's first name. Those races could not be made to fail again, before or
+after, so it is not shown that these were the causes.
+
 Threads outside the daemon's process namespace all have the number 0, so their lookups cannot be told apart when several run at once.
 
 Two waits remain in `docs/semantics.md`, and FUSE leaves no way round either. A name is expired only under the kernel's lock on its directory, and

@@ -49,6 +49,7 @@ impl KernelCache {
 
     /// Call in the same poll as the reply.
     pub fn names_changed(&self, places: &[Place], caller: Caller) {
+        places.iter().for_each(|&place| self.forget_overtaken(place));
         if !caller.can_be_watched() {
             return self.names_in_doubt(places);
         }

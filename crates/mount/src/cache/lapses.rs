@@ -36,6 +36,7 @@ pub struct Lapsed {
 }
 
 /// Names whose lock has gone, and that a call which has its directory locked may still be using.
+#[derive(Clone)]
 pub struct Overtaken {
     /// From [`KernelCache::number`].
     pub number: u64,
@@ -62,6 +63,15 @@ impl KernelCache {
 
     pub fn overtaken(&self) -> Vec<Rc<Overtaken>> {
         self.overtaken.borrow().clone()
+    }
+
+    /// For a name that a call here has changed. It had the directory locked, so no other is using it.
+    pub(super) fn forget_overtaken(&self, (directory, name): Place) {
+        for overtaken in self.overtaken.borrow_mut().iter_mut() {
+            if overtaken.directory == directory {
+                Rc::make_mut(overtaken).names.retain(|(other, ..)| other != name);
+            }
+        }
     }
 
     /// Lists `names` as overtaken until their `expiry`, after which no call can find them, and then

@@ -113,6 +113,10 @@ impl Trails {
         answers.flatten().any(|answer| answer.name.0 == inode || answer.child == Some(inode))
     }
 
+    pub fn child_before(&self, thread: u32, place: Place) -> Option<InodeId> {
+        self.0.get(&thread)?.before(place)?.child
+    }
+
     pub fn last_found(&self, thread: u32) -> Option<InodeId> {
         self.0.get(&thread)?.answers[0].as_ref()?.child
     }

@@ -209,7 +209,10 @@ impl<F: Operations> Session<F> {
         let Some(pass) = call.second_pass.as_ref() else { return Ok(false) };
         let first = self.trails.borrow().first_of_pair(call.thread(), place);
         let mut names = pass.names.borrow().clone();
-        let is_known = |first: &Name| names.contains(first) || has(&names, place);
+        // A directory that was found just before may only be the end of the walk to the other name.
+        let found_before = self.trails.borrow().child_before(call.thread(), place);
+        let follows_a_file = found_before.is_some_and(|it| !self.cache.tree.borrow().has(it));
+        let is_known = |first: &Name| names.contains(first) || follows_a_file && has(&names, place);
         if let Some(first) = first.filter(|first| pass.lacks_a_name.get() && is_known(first)) {
             pass.lacks_a_name.set(false);
             if pass.keeps(place) && names.contains(&first) {
