@@ -107,7 +107,7 @@ fn main() -> Result<ExitCode> {
         }
         Command::Races(options) => {
             time::catch_interrupts()?;
-            return Ok(ExitCode::from(u8::from(!races::run(&options, &campaign)?)));
+            return Ok(ExitCode::from(races::run(&options, &campaign)? as u8));
         }
         Command::Apart(command) => return command.run().map(|()| ExitCode::SUCCESS),
         Command::List => {

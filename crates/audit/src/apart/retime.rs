@@ -20,7 +20,6 @@ pub fn calls(mut lines: Vec<Line>, last_alive: Nanos, bounds: &Bounds) -> Vec<Li
         match line {
             Line::Begin(at, _) => *at = bounds.at(*at).from,
             Line::Lap(at) | Line::End(at, _) => *at = bounds.at(*at).to,
-            Line::Starved(_) => {}
         }
     }
     lines

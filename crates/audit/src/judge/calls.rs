@@ -10,7 +10,6 @@ const LONGEST_ADDED_WAIT: Nanos = 10 * SECOND;
 /// A fault's 10 s are added to the longest wait without one, so a farm that is slow all the time
 /// would loosen that limit for itself.
 const LONGEST_CALM_WAIT: Nanos = 3 * SECOND;
-const LONGEST_STARVED_TRUNCATE: Nanos = 5 * SECOND / 2;
 
 pub fn judge(record: &Record, verdict: &mut Verdict) {
     let holds = holds(record);
@@ -121,15 +120,6 @@ fn counted(record: &Record, call: &Call, wait: Span) -> Nanos {
     wait.without(excused).iter().map(|part| part.length()).sum()
 }
 
-/// A thread that gets no processor for so long within a truncate may be refused. A
-/// call that was slow because it waited for the cluster has no such excuse.
-fn is_starved_truncate(record: &Record, call: &Call) -> bool {
-    let mut freezes = record.faults.iter().filter_map(|fault| fault.frozen);
-    matches!(call.request, Request::Write(Object::Margin(_), 0))
-        && (call.starved >= LONGEST_STARVED_TRUNCATE
-            || freezes.any(|(node, span)| node == call.node && span.overlaps(call.span)))
-}
-
 fn judge_failure(record: &Record, call: &Call, verdict: &mut Verdict) {
     // A full volume explains `ENOSPC`, and no other error.
     let mut faults = record.faults_during(call.span).filter(|fault| !fault.fills_volume);
@@ -147,7 +137,6 @@ fn judge_failure(record: &Record, call: &Call, verdict: &mut Verdict) {
         Reply::Error(libc::ENOTCONN | libc::ECONNABORTED) | Reply::Signal(libc::SIGKILL) => struck,
         Reply::Error(libc::ENOENT) if call.request == Request::Chore(Chore::Attach) => struck,
         Reply::Error(libc::ESTALE | libc::ENOLCK | libc::ETIMEDOUT) => reached,
-        Reply::Error(libc::EBUSY) if is_starved_truncate(record, call) => true,
         _ => return verdict.blame(Promise::Freshness, "an error that no fault explains", &[call]),
     };
     if !expected {
@@ -204,15 +193,11 @@ mod tests {
     }
 
     #[test]
-    fn only_a_truncate_that_got_no_processor_may_be_refused() {
+    fn nothing_excuses_a_truncate_that_is_refused_as_busy() {
         let crop = Request::Write(Object::Margin(Margin::Inner), 0);
-        let refused = |request| Story::new().call(0, 1.0, request, Reply::Error(libc::EBUSY));
-        refused(crop).breaks(Promise::Freshness);
-        refused(crop).until(1.3).breaks(Promise::Freshness);
-        refused(crop).until(4.0).starved(2.0).breaks(Promise::Freshness);
-        refused(crop).until(4.0).starved(2.5).passes();
-        refused(crop).until(9.0).freeze(0, 1.1, 8.0).passes();
-        refused(SYNC).until(4.0).starved(2.5).breaks(Promise::Freshness);
+        let refused = || Story::new().call(0, 1.0, crop, Reply::Error(libc::EBUSY));
+        refused().breaks(Promise::Freshness);
+        refused().until(9.0).freeze(0, 1.1, 8.0).breaks(Promise::Freshness);
     }
 
     #[test]

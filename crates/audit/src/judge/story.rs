@@ -27,8 +27,7 @@ impl Story {
     /// A call of 10 ms, by the node's only client.
     pub fn call(mut self, node: Node, at: f64, request: Request, reply: Reply) -> Self {
         let (span, laps) = (Span::new(time(at), time(at + 0.01)), Vec::new());
-        let call =
-            Call { client: node.into(), node, request, reply, span, laps, starved: 0, attached: 0 };
+        let call = Call { client: node.into(), node, request, reply, span, laps, attached: 0 };
         self.record.calls.push(call);
         self
     }
@@ -44,12 +43,6 @@ impl Story {
     /// Makes the last call end then.
     pub fn until(mut self, to: f64) -> Self {
         self.record.calls.last_mut().unwrap().span.to = time(to);
-        self
-    }
-
-    /// Keeps the last call's thread from a processor for so long.
-    pub fn starved(mut self, length: f64) -> Self {
-        self.record.calls.last_mut().unwrap().starved = time(length);
         self
     }
 

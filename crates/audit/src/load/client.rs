@@ -146,14 +146,6 @@ impl Client {
         }
     }
 
-    /// If `work` fails, records how long the scheduler kept this thread waiting meanwhile.
-    pub fn noting_starvation(&self, work: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
-        let before = time_without_a_processor();
-        work().inspect_err(|_| {
-            self.recorder.append(&Line::Starved(time_without_a_processor().saturating_sub(before)));
-        })
-    }
-
     /// Sleeps about this long; longer in a large cluster, whose nodes all share one machine.
     pub fn think(&self, milliseconds: u64) -> Step<()> {
         let mean = milliseconds * 1000 * u64::from(self.nodes / 8).max(1);
@@ -177,10 +169,4 @@ impl Client {
     pub fn fresh_value(&self) -> u64 {
         now().wrapping_sub(self.orders.began) / 1000
     }
-}
-
-/// Zero on a kernel that does not count it, which excuses nothing.
-fn time_without_a_processor() -> Nanos {
-    let counts = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
-    counts.split(' ').nth(1).and_then(|count| count.parse().ok()).unwrap_or(0)
 }

@@ -94,8 +94,7 @@ pub fn crop(client: &Client) -> Step<()> {
     };
     loop {
         for margin in [OUTER, INNER] {
-            let cut = || canvas.set_len(layout::offset(margin));
-            change(margin, 0, &|| client.noting_starvation(cut))?;
+            change(margin, 0, &|| canvas.set_len(layout::offset(margin)))?;
         }
         for &(margin, ref mapping) in &margins {
             let (value, length) = (client.fresh_value(), layout::length(margin));

@@ -1,7 +1,8 @@
-//! The wrong answers that `docs/semantics.md` owns up to, because FUSE leaves no way round them.
+//! The wrong answers that we already know of: two of the README's known bugs, and one difference
+//! that `docs/semantics.md` lists because FUSE leaves no way round it.
 //!
-//! Each is a call that changed nothing. It is counted and set aside, and the rest of the history
-//! must then be legal. None of them may be lost data, a way past permissions or a second winner.
+//! Each is a call that changed nothing. It is counted and set aside, so that it cannot hide a new
+//! bug, and the rest of the history must then be legal. A run that meets a known bug is not clean.
 
 use super::call::{Call, Entry, On, Reply, Slot, Start, Via};
 use crate::time::{Nanos, SECOND};
@@ -17,6 +18,10 @@ pub enum Difference {
 }
 
 impl Difference {
+    pub fn is_a_bug(self) -> bool {
+        self != Self::OldWorkingDirectory
+    }
+
     pub fn describe(self) -> &'static str {
         match self {
             Self::OldEnd => "a file that another node had grown ended too soon, until a stat",
@@ -26,7 +31,7 @@ impl Difference {
     }
 }
 
-/// The documented difference that this call's answer could be a case of.
+/// The known difference that this call's answer could be a case of.
 pub fn of(entry: &Entry, history: &[Entry]) -> Option<Difference> {
     let elsewhere = history.iter().filter(|it| {
         it.node != entry.node
@@ -46,7 +51,8 @@ pub fn of(entry: &Entry, history: &[Entry]) -> Option<Difference> {
         }
         (Call::Getcwd, Reply::Text(_) | Reply::Error(libc::ENOENT)) => {
             let since = entry.span.from.saturating_sub(A_MOMENT);
-            happened_since(since, removes_a_name).then_some(Difference::OldWorkingDirectory)
+            happened_since(since, may_change_a_directory_path)
+                .then_some(Difference::OldWorkingDirectory)
         }
         (Call::Open(path, ..), Reply::Error(libc::ESTALE | libc::ENOENT))
             if path.start == Start::Descriptor(Slot::PathOnly) =>
@@ -73,6 +79,10 @@ fn may_grow(call: &Call) -> bool {
     use Call::*;
     matches!(call, Write(_, _, Via::Plain | Via::CopyFileRange, _) | Append(..))
         || matches!(call, Truncate(..) | Fallocate(..))
+}
+
+fn may_change_a_directory_path(call: &Call) -> bool {
+    matches!(call, Call::Rename(..) | Call::Rmdir(_))
 }
 
 fn removes_a_name(call: &Call) -> bool {

@@ -65,7 +65,7 @@ pub fn find(history: &[Entry], protections: Protections) -> Vec<Finding> {
     findings
 }
 
-/// Takes out the answers that the documents allow for, and says which of those were really wrong.
+/// Takes out the answers that may be known differences, and says which of those were really wrong.
 pub fn set_aside(history: &[Entry], protections: Protections) -> (Vec<Entry>, Vec<Difference>) {
     let cases: Vec<_> = history.iter().map(|entry| differences::of(entry, history)).collect();
     let keeping = |kept: Option<Difference>| -> Vec<Entry> {
@@ -73,14 +73,11 @@ pub fn set_aside(history: &[Entry], protections: Protections) -> (Vec<Entry>, Ve
             history.iter().zip(&cases).filter(|(_, case)| case.is_none() || **case == kept);
         entries.map(|(entry, _)| entry.clone()).collect()
     };
-    let is_illegal = |kept| {
-        matches!(
-            judge(&keeping(kept), protections, MOST_STATES_WHILE_SHRINKING),
-            Judgement::Illegal(_)
-        )
-    };
+    // A search that runs out of room has not shown that the answers were right.
+    let is_legal =
+        |kept| matches!(judge(&keeping(kept), protections, MOST_STATES), Judgement::Legal);
     let possible: BTreeSet<_> = cases.iter().flatten().copied().collect();
-    let shown = possible.into_iter().filter(|&it| is_illegal(Some(it)) && !is_illegal(None));
+    let shown = possible.into_iter().filter(|&it| !is_legal(Some(it)) && is_legal(None));
     (keeping(None), shown.collect())
 }
 

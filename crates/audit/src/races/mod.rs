@@ -33,7 +33,7 @@ use hog::Hog;
 use model::Protections;
 use moves::{MOVES, Move};
 use plan::{Menu, NODES, Plan};
-use tally::Tally;
+use tally::{Outcome, Tally};
 
 use crate::campaign::{Campaign, HOT_POLICIES};
 use crate::cluster::Cluster;
@@ -70,7 +70,7 @@ pub struct Options {
     /// Race in this local directory and not on a cluster, which checks the judge itself
     #[arg(long)]
     local: Option<PathBuf>,
-    /// Fail even on the differences that docs/semantics.md lists
+    /// Treat known bugs and documented differences like any other wrong answer
     #[arg(long)]
     strict: bool,
     /// Show the moves
@@ -92,11 +92,10 @@ struct Run<'a> {
     tally: Mutex<Tally>,
 }
 
-/// Says whether every race was clean.
-pub fn run(options: &Options, campaign: &Campaign) -> Result<bool> {
+pub fn run(options: &Options, campaign: &Campaign) -> Result<Outcome> {
     if options.list {
         MOVES.iter().for_each(|it| println!("{}", it.name));
-        return Ok(true);
+        return Ok(Outcome::Clean);
     }
     let menu = Menu { pair: options.pair.clone(), without: options.without.clone() };
     let moves = menu.moves().len() as u64;
@@ -130,10 +129,10 @@ pub fn run(options: &Options, campaign: &Campaign) -> Result<bool> {
 
     let tally = run.tally.into_inner().expect("not poisoned");
     println!("{tally}");
-    if tally.is_clean() {
+    if tally.outcome() != Outcome::Failed {
         fs::remove_dir_all(folder)?;
     }
-    Ok(tally.is_clean() && !interrupted())
+    Ok(if interrupted() { Outcome::Failed } else { tally.outcome() })
 }
 
 impl Run<'_> {

@@ -21,6 +21,15 @@ struct Symptom {
     seeds: Vec<u64>,
 }
 
+/// Each value is the program's exit status.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    Clean = 0,
+    Failed = 1,
+    /// The only wrong answers were those of bugs that the README lists.
+    KnownBugs = 3,
+}
+
 pub struct Tally {
     folder: PathBuf,
     began: Nanos,
@@ -30,7 +39,7 @@ pub struct Tally {
     longest_call: Nanos,
     pairs: BTreeSet<[&'static str; 2]>,
     symptoms: BTreeMap<String, Symptom>,
-    /// In how many races each documented difference showed.
+    /// In how many races each known difference showed.
     differences: BTreeMap<Difference, u64>,
     /// What was wrong with a cluster as a whole.
     troubles: Vec<String>,
@@ -52,8 +61,14 @@ impl Tally {
         }
     }
 
-    pub fn is_clean(&self) -> bool {
-        self.races > 0 && self.failed_races == 0 && self.troubles.is_empty()
+    pub fn outcome(&self) -> Outcome {
+        if self.races == 0 || self.failed_races > 0 || !self.troubles.is_empty() {
+            Outcome::Failed
+        } else if self.differences.keys().any(|it| it.is_a_bug()) {
+            Outcome::KnownBugs
+        } else {
+            Outcome::Clean
+        }
     }
 
     pub fn trouble(&mut self, text: String) {
@@ -119,7 +134,8 @@ impl fmt::Display for Tally {
             )?;
         }
         for (difference, races) in &self.differences {
-            writeln!(out, "{races:6} races, as documented: {}", difference.describe())?;
+            let kind = if difference.is_a_bug() { "a known bug" } else { "as documented" };
+            writeln!(out, "{races:6} races, {kind}: {}", difference.describe())?;
         }
         self.troubles.iter().try_for_each(|trouble| writeln!(out, "WRONG: {trouble}"))?;
         let Self { races, failed_races, calls, .. } = self;
@@ -127,7 +143,11 @@ impl fmt::Display for Tally {
             out,
             "{}: {failed_races} of {races} races failed, in {:.0} s; {} pairs, {calls} calls, the \
              longest {:.1} s",
-            if self.is_clean() { "PASSED" } else { "FAILED" },
+            match self.outcome() {
+                Outcome::Clean => "PASSED",
+                Outcome::Failed => "FAILED",
+                Outcome::KnownBugs => "NOT CLEAN, because of known bugs; apart from those",
+            },
             seconds(now() - self.began),
             self.pairs.len(),
             seconds(self.longest_call),

@@ -15,6 +15,7 @@ use super::moves::MOVES;
 use super::plan::{Menu, Plan};
 use super::search::{Judgement, judge};
 use super::stamps::find_unchanged;
+use super::tally::{Outcome, Tally};
 use crate::time::{Nanos, Span};
 
 const USER: User = 1000;
@@ -187,6 +188,21 @@ fn an_old_end_is_set_aside_only_until_its_node_calls_stat() {
     fault(grown_by(1)).is_legal();
     fault(grown_by(0)).is_illegal();
     fault(grown_by(1).then(0, Stat(FILE), file_with(|it| it.size = 2 * PAGE))).is_illegal();
+}
+
+#[test]
+fn a_run_that_meets_a_known_bug_is_not_clean() {
+    let outcome = |history: History| {
+        let (_, differences) = set_aside(&history.0, Protections::default());
+        let plan = Plan::new(0, &Menu { pair: Vec::new(), without: Vec::new() });
+        let mut tally = Tally::new("unused".into());
+        tally.count(&plan, &history.0, &[], &differences);
+        tally.outcome()
+    };
+    let grown = History::new().then(1, Truncate(FILE, 2 * PAGE), OK);
+    let load = read(PAGE, Via::Mapping);
+    assert_eq!(outcome(grown.then(0, load.clone(), Reply::Byte(0))), Outcome::Clean);
+    assert_eq!(outcome(grown.then(0, load, Reply::Error(EFAULT))), Outcome::KnownBugs);
 }
 
 #[test]

@@ -222,8 +222,6 @@ pub enum Line {
     Begin(Nanos, Request),
     /// One of the request's several system calls has returned.
     Lap(Nanos),
-    /// For this long, the caller was ready to run and got no processor.
-    Starved(Nanos),
     End(Nanos, Reply),
 }
 
@@ -236,8 +234,6 @@ pub struct Call {
     pub reply: Reply,
     pub span: Span,
     pub laps: Vec<Nanos>,
-    /// Measured only where a document makes it an excuse.
-    pub starved: Nanos,
     /// When the client last attached. None of its descriptors is older.
     pub attached: Nanos,
 }

@@ -129,19 +129,9 @@ impl Record {
                         attached = at;
                     }
                     let (reply, span, laps) = (Reply::Hung, Span::new(at, at), Vec::new());
-                    open = Some(Call {
-                        client,
-                        node,
-                        request,
-                        reply,
-                        span,
-                        laps,
-                        starved: 0,
-                        attached,
-                    });
+                    open = Some(Call { client, node, request, reply, span, laps, attached });
                 }
                 (Line::Lap(at), Some(call)) => call.laps.push(at),
-                (Line::Starved(length), Some(call)) => call.starved = length,
                 (Line::End(at, reply), Some(call)) => {
                     (call.span.to, call.reply) = (at, reply);
                     self.calls.extend(open.take());

@@ -45,8 +45,8 @@ struct Program {
     working_directory: usize,
     file: usize,
     appends: bool,
-    /// The least size that its file has had since it last asked. `docs/semantics.md` allows `SIGBUS`
-    /// on pages beyond that.
+    /// The least size that its file has had since it last asked. `SIGBUS` on pages beyond that is
+    /// a known bug, which the README lists. It is let pass here so that it does not hide others.
     known_size: u64,
 }
 
