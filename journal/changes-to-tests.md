@@ -134,14 +134,16 @@ some older ones. 13ba9b8 narrowed them all, and d271ee5 followed the documents t
 Still wide: the 10 s are added to the run's longest wait without a fault, which with 96 nodes on 8 cores is several
 seconds; and when faults overlap, a daemon that ends by itself without a panic goes unnoticed.
 
+## From 49bafaa on
+
+The sections from here on are the authors' own accounts. [The second reader's verdicts](#the-second-reading-from-49bafaa-on) follow them.
+
 ## The format's version, and its witnesses
 
 `format/tests/format/making.rs` checked that a superblock of format 2 is refused as newer. Format 2 now exists
-([a witness for each group](a-witness-for-each-group.md)), so the same check uses 3. Not yet checked by a second reader.
+([a witness for each group](a-witness-for-each-group.md)), so the same check uses 3.
 
 ## With the grading of links
-
-None of these has had a second reader yet.
 
 | The change | Why | As strict? |
 |---|---|---|
@@ -155,8 +157,6 @@ None of these has had a second reader yet.
 
 ## One deadline, and the hostile user
 
-Not yet checked by a second reader.
-
 | Change | Why |
 |---|---|
 | The mount tests' double has no `hurry`. Its slow lookups end at the call's deadline instead. | `hurry` has gone. The tests that use those lookups are unchanged. |
@@ -167,7 +167,7 @@ Not yet checked by a second reader.
 
 ## Overloaded runs, and syncs of names
 
-Not yet checked by a second reader. [The journal](two-gaps-in-the-audit.md) tells why.
+[The journal](two-gaps-in-the-audit.md) tells why.
 
 | Change | As strict? |
 |---|---|
@@ -182,11 +182,7 @@ Not yet checked by a second reader. [The journal](two-gaps-in-the-audit.md) tell
   their own scenario, which is one of the soak's five turns. `any` and `overlapping` gain three kinds that stall the store's flushes.
 - The simulator draws stalled flushes, and on tiny volumes a full store, so a seed no longer tells the story that it did.
 
-Not yet checked by a second reader.
-
 ## Names that change during a call
-
-Not yet checked by a second reader.
 
 | Change | Why |
 |---|---|
@@ -194,8 +190,6 @@ Not yet checked by a second reader.
 | The fuzzer of calls between nodes also makes the message that a directory has moved, and a reply is a bare outcome. | Those are the types on the wire. |
 
 ## The truncate that outlives its notice
-
-Not yet checked by a second reader.
 
 | Change | As strict? |
 |---|---|
@@ -208,7 +202,7 @@ Not yet checked by a second reader.
 
 ## The simulator's workloads through the real mount
 
-Not yet checked by a second reader. [The journal](a-model-of-the-kernel.md) tells why.
+[The journal](a-model-of-the-kernel.md) tells why.
 
 | Change | As strict? |
 |---|---|
@@ -218,3 +212,40 @@ Not yet checked by a second reader. [The journal](a-model-of-the-kernel.md) tell
 
 The simulated `a_store_that_was_refused_is_gone_on_its_own_node_too` was removed minutes after it was added, because it passed without its fix: it had
 the other node read first, which drops the page anyway. `a_store_that_a_full_volume_refused_is_gone_on_its_own_node_too`, on real mounts, fails at 49bafaa.
+
+## The second reading, from 49bafaa on
+
+A reviewer who wrote none of it read every change to an existing test, test double, simulator check and audit check since 49bafaa, from the
+differences and not from the lists above. No fault test was run for this. No limit or fixed seed of a test that existed at 49bafaa was eased.
+
+### Less strict
+
+| Change | Verdict |
+|---|---|
+| 289ec03, the races count "documented differences" apart | **Less strict, and now restored.** A run with a `SIGBUS` inside the file, a short `sendfile`, or `ESTALE` from a removed inode said PASSED. [Those are bugs](what-fuse-leaves-no-way-to-do.md). Such a run now says that it is not clean, and ends with status 3. A case on which the search ran out of room was dropped without being counted, and is now counted. A wrong `getcwd` was excused after any `unlink` or `rmdir`, though the document speaks only of renames. It is still wide: after another node's rename of anything, any path passes for a second. |
+| 68566bb, two bad links leave `audit short` | **Less strict than the commit before, and not restored.** Nothing that `short` had at 49bafaa is lost, and the scenario that failed is unchanged. But the run was taken out because the same check had failed, and nobody has shown that check to be wrong. That is changing a workload to avoid a failure. The stand-ins do not replace it: `make test` now loses no packets at random on real mounts. Putting it back is two lines in `Campaign::short`, and needs a run on a quiet machine. The failure is in the README until it is explained. |
+| `audit short` runs four clusters at once, in place of three | Each run's faults, seed and limits are the same. But more load lengthens the calm wait, to which the 10 s are added. Under `defer` the new limit of 3 s bounds that. Under `bounce` nothing does, so that run is **slightly looser**. |
+
+### As strict
+
+| Change | Verdict |
+|---|---|
+| Overloaded runs | Stricter. Violations are judged first, as before, and an overloaded run fails `make test`. |
+| 8068097 and e24fca4, both judges of races put off a change that would do nothing at first | They were wrong, and are as strict. Only the search's shortcut changed, and not the model, so a history still passes only if a legal order is found. Each has a test with the history that it had wrongly refused. |
+| The simulator's seeds, and the audit's, deal other faults | As strict. No test keeps a seed for a bug: those are scripts, which name their faults. The ranges of seeds are the same, and so are the checks that they reached replays, fences and full volumes. Old faults are drawn about a sixth less often. A seed that the journal names means something only at its own commit. |
+| The truncate that outlives its notice | The old test was wrong, and the new one is stricter: all 512 stores must succeed before the truncate goes on. It still accepts `EIO` for up to 5 s afterwards, which is a known bug. |
+| The mount tests' double | As strict. It follows new calls, and now also checks who may change attributes. Its slow lookups end at a deadline, and the tests on them keep their limits. |
+| The unit tests of `ages` and `cache/size.rs` | They tested mechanisms that have gone. The tests on real mounts of the same promises are unchanged. |
+| An append need not say where it went; a first sync after a fence may fail | As strict under the stand-in, where neither can happen. In `mounts` the sync's excuse does not ask whether that inode lost anything. |
+| The store's reserve is left out of a sum; format 3 is the newer one; padded greetings; `Lag`; `queued_bytes`; the fstab helpers; `bench locks` leaves with no limit of its own | As strict. No assertion or limit changed. With `queued_bytes` at zero, the simulator cannot reach a master's new limit on its backlog. |
+| 3f0909c, the test of refused stores is replaced | The old one could not fail for its bug. Its hot files are still covered on real mounts. |
+
+### What the simulator still lets pass
+
+These are not changes, but they are known bugs which no seed will report. Its races accept `SIGBUS` beyond the size that a program last saw.
+Its workloads accept `EBUSY` from a truncate, and `ESTALE` for an inode that has been removed. Under the real mount, nothing checks that the `EBUSY` had a dirty page to explain it.
+
+### The reviewer's own changes
+
+Both only tighten. The races' exit status is above. And the audit no longer excuses a truncate's `EBUSY` at all. It had allowed it after 2.5 s
+without a processor, or on a frozen machine, which made a known bug count as clean.

@@ -3,7 +3,8 @@
 **Conclusion.** No reply may make the kernel's size of a file greater: a notification does that first. A reply makes it smaller only
 while the cluster's lock holds the file still. A page is handed out only when the kernel's size agrees with it, and a file grows only
 after its old last page has been recalled. `session/sizes.rs` has the rules, and `cache/sizes` the record that they need. This replaces
-[the earlier special cases](sizes-that-come-late.md). Six differences from a local file system remain, and are at the end.
+[the earlier special cases](sizes-that-come-late.md). Six wrong answers remain, and are at the end. An independent reader
+[judged them all to be bugs](what-fuse-leaves-no-way-to-do.md).
 
 ## The problem
 
