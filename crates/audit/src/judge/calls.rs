@@ -2,7 +2,7 @@
 
 use super::contention::{Hold, holds};
 use super::{Promise, Verdict};
-use crate::record::{Call, Chore, Fault, Object, Reach, Record, Reply, Request};
+use crate::record::{Call, Chore, Fault, Reach, Record, Reply, Request};
 use crate::time::{Nanos, SECOND, Span, seconds};
 
 const LONGEST_CALL: Nanos = 30 * SECOND;
@@ -148,7 +148,7 @@ fn judge_failure(record: &Record, call: &Call, verdict: &mut Verdict) {
 mod tests {
     use super::*;
     use crate::judge::story::Story;
-    use crate::record::{Guard, Margin};
+    use crate::record::{Guard, Margin, Object};
 
     const SYNC: Request = Request::Sync(Object::Log(0));
     const COUNTER: Object = Object::Counter(Guard::Flock);

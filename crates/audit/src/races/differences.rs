@@ -1,4 +1,4 @@
-//! The wrong answers that we already know of: two of the README's known bugs, and one difference
+//! The wrong answers that we already know of: three of the README's known bugs, and one difference
 //! that `docs/semantics.md` lists because FUSE leaves no way round it.
 //!
 //! Each is a call that changed nothing. It is counted and set aside, so that it cannot hide a new
@@ -14,6 +14,7 @@ const A_MOMENT: Nanos = SECOND;
 pub enum Difference {
     OldEnd,
     OldWorkingDirectory,
+    RemovedWorkingDirectory,
     FreedInode,
 }
 
@@ -25,7 +26,8 @@ impl Difference {
     pub fn describe(self) -> &'static str {
         match self {
             Self::OldEnd => "a file that another node had grown ended too soon, until a stat",
-            Self::OldWorkingDirectory => "getcwd was wrong just after another node's change",
+            Self::OldWorkingDirectory => "getcwd was wrong just after another node's rename",
+            Self::RemovedWorkingDirectory => "getcwd was wrong just after another node's rmdir",
             Self::FreedInode => "an inode that another node had removed gave ESTALE",
         }
     }
@@ -51,8 +53,11 @@ pub fn of(entry: &Entry, history: &[Entry]) -> Option<Difference> {
         }
         (Call::Getcwd, Reply::Text(_) | Reply::Error(libc::ENOENT)) => {
             let since = entry.span.from.saturating_sub(A_MOMENT);
-            happened_since(since, may_change_a_directory_path)
-                .then_some(Difference::OldWorkingDirectory)
+            if happened_since(since, |call| matches!(call, Call::Rmdir(_))) {
+                return Some(Difference::RemovedWorkingDirectory);
+            }
+            let was_renamed = happened_since(since, |call| matches!(call, Call::Rename(..)));
+            was_renamed.then_some(Difference::OldWorkingDirectory)
         }
         (Call::Open(path, ..), Reply::Error(libc::ESTALE | libc::ENOENT))
             if path.start == Start::Descriptor(Slot::PathOnly) =>
@@ -79,10 +84,6 @@ fn may_grow(call: &Call) -> bool {
     use Call::*;
     matches!(call, Write(_, _, Via::Plain | Via::CopyFileRange, _) | Append(..))
         || matches!(call, Truncate(..) | Fallocate(..))
-}
-
-fn may_change_a_directory_path(call: &Call) -> bool {
-    matches!(call, Call::Rename(..) | Call::Rmdir(_))
 }
 
 fn removes_a_name(call: &Call) -> bool {
