@@ -20,8 +20,34 @@ fn files_match_the_model_under_faults() {
 }
 
 #[test]
+fn files_match_the_model_under_faults_through_real_mounts() {
+    let tally = common::run_seeds(Subject::Mounts, 0..12);
+    for what in [
+        "crowd scenes",
+        "journals replayed",
+        "pages written back",
+        "requests from the kernel",
+        "trees compared with the model",
+    ] {
+        assert!(tally.get(what) > 0, "the seeds had no {what}");
+    }
+}
+
+#[test]
+fn racing_system_calls_give_the_answers_of_one_machine() {
+    for subject in [Subject::Sizes, Subject::Names, Subject::Moves, Subject::Permissions] {
+        let tally = common::run_seeds(subject, 0..20);
+        for what in ["replies that the kernel dropped", "scenes judged", "threads starved"] {
+            assert!(tally.get(what) > 0, "the seeds of {subject:?} had no {what}");
+        }
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     common::check_replay(Subject::Files, 1);
+    common::check_replay(Subject::Mounts, 1);
+    common::check_replay(Subject::Sizes, 1);
 }
 
 #[test]

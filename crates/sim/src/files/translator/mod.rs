@@ -169,15 +169,6 @@ impl Translator {
             Call::Create { ref at, file_type, ref link_target, .. } => {
                 let mode = file_type | FIRST_OWNERSHIP.permissions;
                 let made = thread.make(&paths[0], mode, &link_target.0).await?;
-                if file_type == libc::S_IFLNK {
-                    let Ownership { permissions, .. } = FIRST_OWNERSHIP;
-                    let wanted = SetAttributesIn {
-                        valid: change::MODE,
-                        mode: permissions,
-                        ..Default::default()
-                    };
-                    thread.change_attributes(&made, &wanted).await?;
-                }
                 return Ok(self.found(at, made.inode()?.stat.get()));
             }
             Call::Unlink(_) => thread.remove(&paths[0], false).await?,
@@ -363,6 +354,10 @@ async fn call_on_file(thread: &Thread, call: &Call, file: &File) -> Result<Answe
 fn status(Stat { inode, mode, links, user, group, size, .. }: Stat) -> Answer {
     let (inode, file_type) = (InodeId(inode), mode & libc::S_IFMT);
     let ownership = Ownership { permissions: mode & !libc::S_IFMT, user, group };
+    // Linux gives every new symbolic link the same permissions, whatever the workload asks for.
+    let is_new_link = file_type == libc::S_IFLNK
+        && ownership == Ownership { permissions: 0o777, ..FIRST_OWNERSHIP };
+    let ownership = if is_new_link { FIRST_OWNERSHIP } else { ownership };
     let size = if file_type == libc::S_IFDIR { 0 } else { size };
     Answer::Status(Status { inode, file_type, links, ownership, size })
 }
