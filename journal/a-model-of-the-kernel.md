@@ -69,6 +69,24 @@ And what we had simply misremembered:
 - A cached reader in the model kept its page while it waited for it, and so read zeros from one that had been dropped. Linux looks
   the page up again. The comparison cannot see this, since its scripts make one call at a time.
 
+## What still fails
+
+At `2e6a541`. `make test` runs the first 20 seeds of `sizes`, `names` and `moves`, and the first 12 of `mounts`. It does not run
+`permissions`, because seed 16 meets the first bug below. None of these loses data or lets a user in.
+
+| Subject | Fail | Seeds | What |
+|---|---|---|---|
+| `permissions` | 9 of 1,000 | 16, 65, 247 and five more | A rename of a name to itself gives `EPERM` in a sticky directory, if another node replaces the file between the kernel's two lookups. |
+| | | 688 | A `stat` by path shows no links. |
+| `sizes` | 2 of 1,000 | 737 | `SEEK_END` gives an old size, if the file was shortened before the call and grows during it. |
+| | | 841 | `link` gives `ENOENT` for a live file. |
+| `names`, `moves` | 1 of 1,000 each | 85 and 134 | A rename gives `ESTALE`. |
+| `mounts` | 0 of 300 | | |
+
+A rename can also give `ESTALE` with no race at all, if the lock cache is so full that the directory's lock is evicted between its two
+lookups. With a cache of 4 locks that failed 7 of 120 seeds of `mounts`. No real node has fewer than 64, so `mounts` now has that floor.
+With 64 it was seen once in 250 seeds, at `f65361b`.
+
 ## What is left
 
 - **Which locks a call holds, and for how long, is not compared with Linux.** That needs scripts that hold a reply back while a
