@@ -79,4 +79,19 @@ one setting, so it takes many passes to say that a rare bug is gone.
 - `mknod` giving `ESTALE` after one lost race, `link` giving `ENOENT` for a live file, and `getcwd` giving `ENOENT` after two renames on one node.
 - `getcwd` giving the path of a directory that another node had removed 2 s before.
 
-LASTRUN
+## Where it stands
+
+**No pass has been clean, so the races are not part of `make test`, and the clean hour has not been run.** But since the fixes for
+sizes, names and permissions, about 27,000 races have shown no lost data, no way past permissions and no second winner.
+
+| Commit | Races | Failed | How |
+|---|---|---|---|
+| e93d259 | 6,250 | 22 | 16 renames and a `mknod` gave `ESTALE`; 3 wrong answers from `getcwd`; the search ran out of room twice |
+| e93d259, under `bounce` | 4,245 | 10 | 9 renames gave `ESTALE`, and a `link` gave `ENOENT` |
+| f33d8e4 | 6,280 | 5 | 3 renames gave `ESTALE`; `getcwd` twice outlived another node's `rmdir` by 2 s |
+| 2e6a541 | 3,203 | 2 | One of each of those |
+| 2e6a541, ten pairs picked as likely to fail | 2,663 | 5 | 4 of 219 races of `exchange,exchange` gave `ESTALE`; `O_TRUNC` gave `EBUSY` after 1.3 s in 1 of 288 of `open-truncate,store-last` |
+| 6de2d30 | 4,274 | 5 | 2 renames gave `ESTALE`; `getcwd` twice gave `ENOENT` in a live directory, and once `/b/.glockworks-moving` |
+
+Those counts leave out the wrong answers that are counted apart. In the last run, 35 races met the old end of a grown file, 28 a `getcwd` just after
+another node's `rmdir`, and 25 a `getcwd` just after another node's `rename`. The longest call in each pass took 2.5 s; at 49bafaa it took under 1.
