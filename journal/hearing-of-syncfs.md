@@ -35,4 +35,8 @@ such cases.
   unmounts before it closes the process's files. Holding the namespace open as a file puts the unmount after them.
   `a_node_that_is_killed_as_the_last_in_its_mount_namespace_ends` tests that.
 
+**At first it recalled every writable page**, to get the stores out of the kernel. A direct read into a mapping loses its data if the page is
+recalled meanwhile, so anybody's `sync` spoiled such reads on a single node: 109 of 172 beside a loop of `syncfs`. A thread of ours now has
+the pages written where they are, with `sync_file_range`, and the recall is left for when that fails.
+
 A machine's plain `sync` now waits for the volume too, as it does for NFS, for at most a call's deadline.

@@ -1,6 +1,7 @@
 //! Tests of the real program: real processes, sockets, etcd and mounts. They need root.
 
 mod bad_input;
+mod bystanders;
 mod commands;
 mod deployment;
 mod device;

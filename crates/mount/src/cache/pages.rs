@@ -6,6 +6,7 @@
 //! way. A piece ends when its notification returns; a read that lands in it cuts it in two.
 
 use std::collections::VecDeque;
+use std::io;
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
@@ -19,7 +20,8 @@ use tokio::sync::oneshot;
 
 use super::barrier::await_writeback;
 use super::callers::Sleeper;
-use super::{Cached, KernelCache};
+use super::{Cached, KernelCache, Purpose};
+use crate::machine::OwnFile;
 use crate::runs::{overlap, without};
 use crate::supervisor::Listing;
 
@@ -264,19 +266,35 @@ impl KernelCache {
     }
 
     pub async fn recall_all_pages(&self) {
-        self.recall_from_every_file(Which::All).await;
+        self.for_every_file(|inode| self.take_back_pages(inode, 0..u64::MAX, Which::All)).await;
     }
 
     /// Ends when every store that has been made to a mapping has reached the file system.
-    pub async fn recall_writable_pages(&self) {
-        self.recall_from_every_file(Which::Writable).await;
+    ///
+    /// The pages stay if they can, since a recall would spoil a direct read into one of them. This
+    /// serves `syncfs`, and every kernel that passes that on can wait for writeback.
+    pub async fn write_dirty_pages(&self) {
+        self.for_every_file(async |inode| {
+            if self.has_writable_pages(inode) && self.write_in_place(inode).await.is_err() {
+                self.take_back_pages(inode, 0..u64::MAX, Which::Writable).await;
+            }
+        })
+        .await;
+        self.link.caught_up().await;
     }
 
-    async fn recall_from_every_file(&self, which: Which) {
+    async fn write_in_place(&self, inode: InodeId) -> io::Result<()> {
+        let (own, file) = (self.own_calls.clone(), (inode, self.node_of(inode)));
+        // It must not wait for a program to give up a lease on the file.
+        let how = (Purpose::Probe, libc::O_RDONLY | libc::O_NONBLOCK);
+        let write = async |file: &dyn OwnFile| file.write_dirty_pages().await;
+        self.machine.start(async move |worker| own.make(worker, file, how, write).await).await
+    }
+
+    async fn for_every_file<Work: Future>(&self, work: impl Fn(InodeId) -> Work) {
         let inodes: Vec<_> = self.inodes.borrow().keys().copied().collect();
         for some in inodes.chunks(16) {
-            let recall = |&inode| self.take_back_pages(inode, 0..u64::MAX, which);
-            join_all(some.iter().map(recall)).await;
+            join_all(some.iter().copied().map(&work)).await;
         }
     }
 

@@ -229,6 +229,18 @@ impl OwnFile for OwnedFd {
             Ok(())
         })
     }
+
+    #[expect(unsafe_code, reason = "there is no safe wrapper for this call")]
+    fn write_dirty_pages(&self) -> Blocking<'_, io::Result<()>> {
+        let how = libc::SYNC_FILE_RANGE_WAIT_BEFORE
+            | libc::SYNC_FILE_RANGE_WRITE
+            | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+        Box::pin(async move {
+            // SAFETY: the call takes no pointer, and the descriptor is open.
+            Errno::result(unsafe { libc::sync_file_range(self.as_raw_fd(), 0, 0, how) })?;
+            Ok(())
+        })
+    }
 }
 
 fn size_of_file(file: &OwnedFd, how: AtFlags) -> io::Result<u64> {

@@ -155,4 +155,7 @@ pub trait OwnFile {
     /// Reads each page that lies within the kernel's size into the page cache, one at a time and
     /// without asking for attributes. It goes on past reads that fail.
     fn touch_pages(&self, pages: Range<u64>) -> Blocking<'_, io::Result<()>>;
+
+    /// Has every dirty page written back, and waits for our replies. It takes no lock on the inode.
+    fn write_dirty_pages(&self) -> Blocking<'_, io::Result<()>>;
 }

@@ -9,7 +9,8 @@ use nix::errno::Errno;
 use super::Session;
 use super::call::{Call, Outcome};
 use super::truncates::Notice;
-use crate::kernel::abi::{GetExtendedAttributeIn, LengthOut, SetExtendedAttributeIn};
+use crate::kernel::Request;
+use crate::kernel::abi::{GetExtendedAttributeIn, LengthOut, SetExtendedAttributeIn, opcode};
 
 const CAPABILITIES: &[u8] = b"security.capability";
 
@@ -22,6 +23,14 @@ fn take_supported_name(call: &mut Call, otherwise: Errno) -> Result<Bytes, Errno
         return Err(Errno::EOPNOTSUPP);
     }
     if name == CAPABILITIES { Err(otherwise) } else { Ok(name) }
+}
+
+/// Whether this is the question that the kernel asks before it changes a file.
+pub(super) fn asks_for_capabilities(request: &Request) -> bool {
+    let name = || request.body[size_of::<GetExtendedAttributeIn>()..].strip_suffix(&[0]);
+    request.header.opcode == opcode::GETXATTR
+        && request.peek().is_ok_and(|get: GetExtendedAttributeIn| get.room == 0)
+        && name() == Some(CAPABILITIES)
 }
 
 fn reply_within(call: &mut Call, room: u32, value: &[u8]) -> Outcome {
@@ -38,13 +47,10 @@ impl<F: Operations> Session<F> {
         call: &mut Call,
         notice: Option<Notice>,
     ) -> Outcome {
-        let GetExtendedAttributeIn { room, .. } = call.request.take()?;
-        if room == 0
-            && call.request.body.strip_suffix(&[0]) == Some(CAPABILITIES)
-            && self.heed_notice(call, notice).await
-        {
+        if asks_for_capabilities(&call.request) && self.heed_notice(call, notice).await {
             return call.reply(&LengthOut { length: 1, padding: 0 });
         }
+        let GetExtendedAttributeIn { room, .. } = call.request.take()?;
         let name = take_supported_name(call, Errno::ENODATA)?;
         let get =
             async |caller: &_| self.filesystem.extended_attribute(caller, call.inode, &name).await;

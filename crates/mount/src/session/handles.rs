@@ -6,6 +6,7 @@ use nix::errno::Errno;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::losses::Losses;
+use super::rollbacks::Rollbacks;
 
 /// For each user but root. An open file keeps about 2 KiB of the daemon's memory in use.
 const MOST_HANDLES: usize = 1 << 17;
@@ -44,6 +45,7 @@ pub struct Handles {
     /// Inodes whose changes the last incarnation took with it.
     fenced_with_changes: FxHashSet<InodeId>,
     pub losses: Losses,
+    pub rollbacks: Rollbacks,
 }
 
 struct Handle {

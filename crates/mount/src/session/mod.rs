@@ -18,6 +18,7 @@ mod own_calls;
 mod pairs;
 mod removals;
 mod retries;
+mod rollbacks;
 mod shares;
 mod sizes;
 mod stand_ins;
@@ -154,6 +155,10 @@ impl<F: Operations> Session<F> {
 
         let Some(mut call) = self.unless_in_doubt(call) else { return };
 
+        if self.handles.borrow_mut().rollbacks.recognize(&call.request, inode) {
+            return call.fail(Errno::EIO);
+        }
+
         let changed = call.request.nodes_to_change();
 
         self.recounts.heard_from(call.thread());
@@ -230,6 +235,7 @@ impl<F: Operations> Session<F> {
         self.cache.sweep();
         self.collect_losses();
         self.handles.borrow_mut().losses.sweep(|inode| !self.filesystem.is_durable(inode));
+        self.handles.borrow_mut().rollbacks.sweep();
         self.truncates.borrow_mut().sweep();
         self.shares.sweep();
         self.trails.borrow_mut().sweep();

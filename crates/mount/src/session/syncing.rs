@@ -20,7 +20,7 @@ impl<F: Operations> Session<F> {
 
     pub(super) async fn sync_all(&self, call: &mut Call) -> Outcome {
         // Newer kernels only start their own writeback of a FUSE mount, and may skip pages.
-        in_time(self.cache.recall_writable_pages()).await?;
+        in_time(self.cache.write_dirty_pages()).await?;
         let synced = self.filesystem.sync_all().await;
         self.collect_losses();
         self.handles.borrow_mut().report_any_loss(call.thread())?;

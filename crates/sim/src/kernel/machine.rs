@@ -278,6 +278,14 @@ impl OwnFile for Opened {
         Box::pin(self.thread.enter(async move |thread| Ok(thread.set_access_time(&inode).await?)))
     }
 
+    fn write_dirty_pages(&self) -> Blocking<'_, io::Result<()>> {
+        let inode = Rc::clone(&self.inode);
+        Box::pin(self.thread.enter(async move |thread| {
+            thread.write_and_wait(&inode, 0..u64::MAX).await;
+            Ok(())
+        }))
+    }
+
     fn touch_pages(&self, pages: Range<u64>) -> Blocking<'_, io::Result<()>> {
         let file = self.file.clone();
         Box::pin(self.thread.enter(async move |thread| {
