@@ -250,3 +250,11 @@ Its workloads accept `EBUSY` from a truncate, and `ESTALE` for an inode that has
 
 Both only tighten. The races' exit status is above. And the audit no longer excuses a truncate's `EBUSY` at all. It had allowed it after 2.5 s
 without a processor, or on a frozen machine, which made a known bug count as clean.
+
+## A mapping whose stores a fencing lost
+
+Not yet checked by a second reader.
+
+| Change | As strict? |
+|---|---|
+| `a_fenced_node_shows_nothing_old_and_writes_nothing_late` wants a second `msync` of that mapping to fail too. | Stricter. The documents promised it, but only the first failed, so a process that shared the handle had its lost stores confirmed. |

@@ -10,6 +10,7 @@ use glockworks_fs::interface::{
 };
 use glockworks_runtime::{sleep, timeout};
 use nix::errno::Errno;
+use rustc_hash::FxHashSet;
 use scopeguard::ScopeGuard;
 
 use super::Session;
@@ -128,7 +129,15 @@ impl<F: Operations> Session<F> {
         while self.write_backs.get() > 0 {
             sleep(Duration::from_millis(1)).await;
         }
+        let mut spoiled = FxHashSet::default();
         while let Some(request) = self.cache.link.next_kept() {
+            let inode = self.cache.inode_of(request.header.node);
+            let page = request.peek().map_or(0, |it: TransferIn| it.offset / PAGE_BYTES);
+            if !self.cache.may_be_dirty(inode, page) && spoiled.insert(inode) {
+                // A fencing has lost it, which nobody knew when the files were opened again.
+                let broken = self.handles.borrow_mut().break_writers(inode);
+                (0..broken).for_each(|_| self.filesystem.close(inode));
+            }
             let _shows_at_the_next_sync = self.store_pages(request).await;
         }
     }
@@ -143,7 +152,14 @@ impl<F: Operations> Session<F> {
             self.handles.borrow_mut().note_loss(inode, errno);
         });
         let stored = if self.cache.may_be_dirty(inode, offset / PAGE_BYTES) {
-            self.filesystem.write_back(inode, offset, request.body).await
+            let fencing = scopeguard::guard((), |()| {
+                self.handles.borrow_mut().note_fenced_with_changes(inode);
+            });
+            let stored = self.filesystem.write_back(inode, offset, request.body).await;
+            if stored != Err(Error::Fenced) {
+                ScopeGuard::into_inner(fencing);
+            }
+            stored
         } else {
             Err(Error::Fenced)
         };

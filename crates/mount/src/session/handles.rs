@@ -185,6 +185,13 @@ impl Handles {
         intact.map(|(&number, handle)| (number, handle.inode)).collect()
     }
 
+    /// Returns how many were still open in this incarnation.
+    pub fn break_writers(&mut self, inode: InodeId) -> usize {
+        let is_writer = |it: &&mut Handle| it.inode == inode && it.access != Access::Read;
+        let intact = self.handles.values_mut().filter(is_writer).filter(|it| !it.broken);
+        intact.map(|handle| handle.broken = true).count()
+    }
+
     pub fn break_handle(&mut self, handle: u64) {
         if let Some(handle) = self.handles.get_mut(&handle) {
             handle.broken = true;

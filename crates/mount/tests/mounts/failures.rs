@@ -74,7 +74,10 @@ pub fn a_fenced_node_shows_nothing_old_and_writes_nothing_late() {
         assert_eq!(load.join().unwrap(), 2);
     });
     clean.sync().unwrap();
-    assert_eq!(dirty.sync().unwrap_err().raw_os_error(), Some(libc::EIO));
+    // Processes that share the mapping share its handle, so one error would reach only one of them.
+    for _ in 0..2 {
+        assert_eq!(dirty.sync().unwrap_err().raw_os_error(), Some(libc::EIO));
+    }
     for node in [0, 1] {
         assert_eq!(fs::read(farm.path(node, "dirty")).unwrap()[..8], 2u64.to_ne_bytes());
     }
