@@ -20,7 +20,7 @@ looked at the neighbours of a call that ran out of time.
 |---|---|
 | How does a deadline reach a wait? | It is set while the call's future is polled, as the head start was, and the head start is now part of it. An argument would have changed about a hundred signatures, to be forgotten in the next. |
 | How old is the call? | As before, from the requests of its thread. |
-| How old is a thread that comes out of a kernel queue? | As old as the call ahead, but no older than the last *census* that did not find it blocked. A census reads `/proc` for every thread of the machine. It is taken every 3 s, and only while a call of 3 s or more is waiting. It replaces the roll call, and what that knew of user time and birth. |
+| How old is a thread that comes out of a kernel queue? | As old as the call ahead, but no older than the last *census* that did not find it blocked. A census reads `/proc` for every thread of the machine. It is taken every 3 s for as long as ages are followed ([why](attacking-as-an-ordinary-user.md)). It replaces the roll call, and what that knew of user time and birth. |
 | What if an old call queues behind a young one? | The young one is failed, if it was under way when the old one fell silent, and is about an inode that the old one had just asked about. If the old one is still queued 2 s later, the other requests that were under way go too; for that only waits that we have seen count, and no guesses. |
 | And the supervisor? | A request carries its age between the two processes. The supervisor fails its calls when the oldest is 25 s old. |
 

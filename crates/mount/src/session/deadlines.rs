@@ -146,13 +146,10 @@ impl Deadlines {
                 continue;
             }
             let taken = now();
-            let is_due = |oldest| self.follow(|ages| ages.needs_a_census(oldest, taken));
-            if self.oldest_parked().and_then(is_due) == Some(true) {
+            if self.follow(|ages| ages.needs_a_census(taken)) == Some(true) {
                 let blocked =
                     cache.machine.start(async |worker| worker.blocked_threads().await).await;
                 self.follow(|ages| ages.count(blocked, taken));
-            } else {
-                self.follow(|ages| ages.forget_before(taken - Deadline::LIMIT));
             }
         }
     }

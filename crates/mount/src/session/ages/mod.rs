@@ -35,6 +35,9 @@ const TROUBLE: Duration = Duration::from_secs(11);
 const CENSUS_INTERVAL: Duration = Duration::from_secs(3);
 /// While a call that we cannot fail is about to break the promise.
 const URGENT_CENSUS_INTERVAL: Duration = Duration::from_millis(750);
+/// Any user can make a thread look queued and overdue. So while the cluster is not in trouble, no call
+/// is failed for another's sake until it has waited this long itself, or has been seen in a queue.
+const LEAST_WAIT: Duration = Duration::from_secs(1);
 
 /// One request of a system call.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -81,6 +84,8 @@ struct Thread {
     /// It was told `ESTALE`, so the kernel goes through the call a second time.
     starts_over: bool,
     goes_on: bool,
+    /// A census has found it blocked during the present call.
+    has_queued: bool,
     /// How many requests of the present call have run out of time.
     failures: usize,
     /// The file, and when the call began, if the kernel ends that call by dropping the file's pages.
@@ -94,7 +99,7 @@ impl Thread {
     fn begin_no_sooner_than(&mut self, time: Instant) {
         self.began = self.began.max(time);
         self.steps.retain(|&(_, _, answered)| answered > time);
-        (self.starts_over, self.failures) = (false, 0);
+        (self.starts_over, self.has_queued, self.failures) = (false, false, 0);
     }
 
     /// The answer to the latest of its requests that are too many to be part of one call.
@@ -136,10 +141,14 @@ impl Thread {
     /// the other suspects too. Then only the time that we have seen it wait counts, and no guesses.
     fn is_overdue_behind(&self, inode: u64, now: Instant) -> bool {
         let is_likely = self.steps.iter().rev().take(2).any(|(step, ..)| step.inode == inode);
-        let waited: Duration = self.steps.iter().map(|&(_, came, answered)| answered - came).sum();
         now - self.began >= Deadline::LIMIT
-            && (is_likely
-                || waited + (now - self.last_heard) >= Deadline::LIMIT + BENEFIT_OF_THE_DOUBT)
+            && (is_likely || self.seen_waiting(now) >= Deadline::LIMIT + BENEFIT_OF_THE_DOUBT)
+    }
+
+    /// For a thread that is waiting now, in a queue or for an answer.
+    fn seen_waiting(&self, now: Instant) -> Duration {
+        let waited: Duration = self.steps.iter().map(|&(_, came, answered)| answered - came).sum();
+        waited + (now - self.last_heard)
     }
 }
 
@@ -172,6 +181,7 @@ impl Ages {
         }
         (thread.last_heard, thread.goes_on, thread.dropping_pages) = (came, false, None);
         thread.last_asked = came;
+        thread.has_queued |= blocked.is_some();
         thread.unanswered += 1;
         self.queued.retain(|&other| other != id);
         self.overtaken.retain(|&(other, ..)| other != id);
@@ -234,7 +244,7 @@ impl Ages {
 
     /// Takes in a census that began at `taken`: each blocked thread, and how often it has ever slept.
     pub fn count(&mut self, found: impl IntoIterator<Item = (u32, u64)>, taken: Instant) {
-        // Censuses pause only while no call is old enough to have had a queue for so long.
+        // A census that comes late must not make those whom it finds look old.
         let longest_gap = CENSUS_INTERVAL + HANDOVER;
         let last_census = std::mem::replace(&mut self.last_census, taken).max(taken - longest_gap);
         let before = std::mem::take(&mut self.blocked);
@@ -272,34 +282,32 @@ impl Ages {
         self.overtaken = overtaken.collect();
     }
 
-    /// Keeps the table small while there is no reason for a census. No queue is older than `time`.
-    pub fn forget_before(&mut self, time: Instant) {
-        if self.last_census < time {
-            self.count([], time);
-        }
-    }
-
     fn forget_if_silent(&mut self, id: u32, now: Instant) -> Option<Thread> {
         let is_silent = |it: &Thread| it.unanswered == 0 && now - it.last_heard >= HANDOVER;
         self.threads.get(&id).filter(|thread| is_silent(thread))?;
         self.threads.remove(&id)
     }
 
-    /// `oldest` is when the oldest call began that has a request waiting.
-    pub fn needs_a_census(&self, oldest: Instant, now: Instant) -> bool {
+    /// It is needed even while no request is old. A new call can be taken for as old as the last
+    /// census, and any user can keep the ages followed with requests that are only a little slow.
+    pub fn needs_a_census(&self, now: Instant) -> bool {
         let is_late = |began| {
             self.last_trouble >= Some(began) && (Deadline::LIMIT..PROMISED).contains(&(now - began))
         };
         let is_unseen = |it: &&Thread| it.unanswered == 0 && !it.steps.is_empty();
         let mut unseen = self.threads.values().filter(is_unseen).map(|it| it.began);
         let is_urgent = unseen.any(is_late) || self.blocked.values().any(|it| is_late(it.since));
-        now - oldest.max(self.last_census) >= CENSUS_INTERVAL
+        now - self.last_census >= CENSUS_INTERVAL
             || is_urgent && now - self.last_census >= URGENT_CENSUS_INTERVAL
     }
 
     /// Whether a call that is out of time is queued in the kernel behind this request.
     pub fn is_in_the_way(&self, step: Step, now: Instant) -> bool {
         let Some(holder) = self.threads.get(&step.thread) else { return false };
+        let is_in_trouble = self.last_trouble.is_some_and(|last| now - last < PROMISED);
+        if !(is_in_trouble || holder.has_queued || holder.seen_waiting(now) >= LEAST_WAIT) {
+            return false;
+        }
         let mut queued = self.queued.iter().filter_map(|id| self.threads.get(id));
         queued.any(|it| {
             let waits_for_the_page = it.dropping_pages.is_some_and(|(inode, began)| {

@@ -121,3 +121,33 @@ fn a_thread_that_is_blocked_for_reasons_of_its_own_costs_nobody_anything() {
         ages.answered(step(2, opcode::FSYNC, DIRECTORY), at(time + 1), false);
     }
 }
+
+#[test]
+fn a_thread_that_poses_as_overdue_cannot_fail_a_call_that_has_just_come() {
+    for has_queued in [false, true] {
+        let mut ages = Ages::new(at(100));
+        // It asks now and then, and spends the rest of its time blocked, as in `vfork`.
+        for (time, inode) in [(100, ELSEWHERE), (127, DIRECTORY)] {
+            ages.asked(1, at(time));
+            ages.answered(step(1, opcode::GETATTR, inode), at(time), false);
+            ages.count([(1, 0)].into_iter().chain(has_queued.then_some((2, 0))), at(time));
+        }
+        ages.asked(2, at(127));
+        let is_in_the_way = |time| ages.is_in_the_way(step(2, opcode::MKDIR, DIRECTORY), at(time));
+        assert_eq!([127, 128].map(is_in_the_way), [has_queued, true]);
+    }
+}
+
+#[test]
+fn a_thread_that_poses_as_an_old_call_does_not_make_a_new_one_old() {
+    let mut ages = Ages::new(at(100));
+    for time in (100..130).step_by(3) {
+        if ages.needs_a_census(at(time)) {
+            ages.count([(1, 0)], at(time));
+        }
+        ages.asked(1, at(time));
+        ages.answered(step(1, opcode::GETATTR, time), at(time), false);
+    }
+    assert_eq!(ages.asked(1, at(127)), at(100));
+    assert!(at(127) - ages.asked(2, at(127)) <= CENSUS_INTERVAL);
+}
