@@ -20,7 +20,7 @@ as POSIX allows. A `close` always works. One person can have many user ids, so o
 
 Bounded is not yet cheap. An unlock made the master compare every waiter with every holder, which for 40,000 of each is 1.6 billion
 steps. With the interval tree it is linear in the waiters. My first tree still walked past the asker's own ranges, so that each
-`F_GETLK` by an owner with 250,000 of them cost a full scan; it now skips each owner's run at once. The search for deadlocks stops after 65,536 locks.
+`F_GETLK` by an owner with 250,000 of them cost a full scan; it now skips each owner's run at once. The search for deadlocks stops after 8,192 locks. Linear was [not yet enough](attacking-as-an-ordinary-user.md).
 
 On real mounts a hostile user got 258,107 ranges, and then tested the file from 64 threads. Another user's lock and unlock of that file
 took at most 18 ms meanwhile, and 194 ms when the hostile process ended and all its ranges went at once.

@@ -11,6 +11,7 @@ mod records;
 mod shard;
 mod table;
 mod values;
+mod waiters;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -122,6 +123,8 @@ struct Context {
     settings: MasterSettings,
     /// The time of the event being handled.
     now: Instant,
+    /// When to serve the waiters for record locks that an unlock has left unserved.
+    crowds_due: Option<Instant>,
     live: BTreeSet<Incarnation>,
     actions: VecDeque<MasterAction>,
     counters: MasterCounters,
@@ -138,6 +141,7 @@ impl Master {
             context: Context {
                 settings,
                 now: Instant::ORIGIN,
+                crowds_due: None,
                 live: BTreeSet::new(),
                 actions: VecDeque::new(),
                 counters: MasterCounters::default(),
@@ -207,10 +211,14 @@ impl Master {
     }
 
     pub fn next_timeout(&self) -> Option<Instant> {
-        self.next_tick
+        self.next_tick.into_iter().chain(self.context.crowds_due).min()
     }
 
     pub fn handle_timeout(&mut self, now: Instant) {
+        if self.context.crowds_due.take_if(|due| *due <= now).is_some() {
+            self.context.now = now;
+            self.shards.values_mut().for_each(|shard| shard.serve_crowds(&mut self.context));
+        }
         if self.next_tick.is_none_or(|due| now < due) {
             return;
         }

@@ -1,11 +1,13 @@
 //! A master's side of [record locks](crate::records), for one shard.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use glockworks_runtime::Instant;
 
 use super::holdings::{Holdings, Party};
 use super::peers::Scope;
+use super::waiters::Waiters;
 use super::{RecordClaim, RecordDump};
 use crate::records::{
     Answer, Conflict, Family, FromOwner, HeldRecord, Owner, Range, RecordMode, Since, Target,
@@ -15,27 +17,35 @@ use crate::{Incarnation, RequestId, ToClient};
 /// Bound what one file adds to a dump.
 const MOST_WAITERS_SHOWN: usize = 200;
 const MOST_BLOCKERS_SHOWN: usize = 8;
-/// The search for a deadlock gives up after this many locks, as that of Linux does much sooner.
-const MOST_BLOCKERS_FOLLOWED: usize = 1 << 16;
+/// The search for a deadlock gives up at some point, as that of Linux does much sooner. Each lock in
+/// the way is one step, and each wait that is followed is several.
+const MOST_STEPS_OF_A_SEARCH: usize = 1 << 13;
+const STEPS_OF_A_WAIT: usize = 16;
+/// An unlock makes the master look at every waiter. With more than this they are a *crowd*, which is
+/// served a moment later. A burst of unlocks then costs one look at it, and not one for each.
+const MOST_SERVED_AT_ONCE: usize = 128;
+const CROWD_DELAY: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Debug, Default, Hash)]
 pub(super) struct RecordTable {
     files: BTreeMap<Target, File>,
     /// What came during the rebuild, in order.
     parked: Vec<(Incarnation, Target, FromOwner)>,
+    /// The files whose crowds have not been served since an unlock.
+    unserved: BTreeSet<Target>,
 }
 
 #[derive(Clone, Debug, Default, Hash)]
 struct File {
     held: Holdings,
-    /// Oldest first. As on a local file system, a waiter holds up nobody.
-    waiters: Vec<Raise>,
+    /// As on a local file system, a waiter holds up nobody.
+    waiters: Waiters,
 }
 
 #[derive(Clone, Copy, Debug, Hash)]
-struct Raise {
-    member: Incarnation,
-    id: RequestId,
+pub(super) struct Raise {
+    pub member: Incarnation,
+    pub id: RequestId,
     owner: Owner,
     mode: RecordMode,
     range: Range,
@@ -58,7 +68,9 @@ impl RecordTable {
             FromOwner::Raise { id, owner, mode, range, wait } => {
                 let since = Since(scope.context.now);
                 let raise = Raise { member, id, owner, mode, range, since };
-                reply(member, target, id, file.request(raise, wait, target.family), scope);
+                let must_queue = wait && self.unserved.contains(&target);
+                let answer = file.request(raise, wait, must_queue, target.family);
+                reply(member, target, id, answer, scope);
             }
             FromOwner::Lower { id, owner, range, keeps } => {
                 if file.held.by_party().contains_key(&(member, owner)) {
@@ -68,18 +80,21 @@ impl RecordTable {
                     });
                 }
                 reply(member, target, id, Answer::Done, scope);
-                file.serve_waiters(target, scope);
+                if file.waiters.len() <= MOST_SERVED_AT_ONCE {
+                    file.serve_waiters(target, scope);
+                } else {
+                    self.unserved.insert(target);
+                    scope.context.crowds_due.get_or_insert(scope.context.now + CROWD_DELAY);
+                }
             }
             FromOwner::Test { id, owner, mode, range } => {
                 let conflict = conflicts(&file.held, (member, owner), mode, range).next();
                 let answer = conflict.map_or(Answer::Done, |(_, found)| Answer::Conflict(found));
                 reply(member, target, id, answer, scope);
             }
-            FromOwner::Withdraw { id } => {
-                file.waiters.retain(|waiter| (waiter.member, waiter.id) != (member, id));
-            }
+            FromOwner::Withdraw { id } => file.waiters.remove(member, id),
         }
-        if file.held.by_party().is_empty() {
+        if file.held.by_party().is_empty() && file.waiters.is_empty() {
             self.files.remove(&target);
         }
     }
@@ -103,7 +118,16 @@ impl RecordTable {
                 holding.set(range, mode);
             });
         }
-        for target in lowered {
+        self.serve(lowered, scope);
+    }
+
+    pub fn serve_crowds(&mut self, scope: &mut Scope) {
+        let unserved = std::mem::take(&mut self.unserved);
+        self.serve(unserved, scope);
+    }
+
+    fn serve(&mut self, targets: impl IntoIterator<Item = Target>, scope: &mut Scope) {
+        for target in targets {
             let file = self.files.entry(target).or_default();
             file.serve_waiters(target, scope);
             if file.held.by_party().is_empty() {
@@ -166,13 +190,16 @@ impl File {
         dump
     }
 
-    fn request(&mut self, raise: Raise, wait: bool, family: Family) -> Answer {
-        let Some((_, conflict)) = raise.conflicts(&self.held).next() else {
-            raise.apply(&mut self.held, raise.since);
-            return Answer::Done;
-        };
-        if !wait {
-            return Answer::Conflict(conflict);
+    /// `must_queue` keeps a program that locks in a loop from passing an unserved crowd for ever.
+    fn request(&mut self, raise: Raise, wait: bool, must_queue: bool, family: Family) -> Answer {
+        let conflict = raise.conflicts(&self.held).next();
+        match conflict {
+            None if !must_queue => {
+                raise.apply(&mut self.held, raise.since);
+                return Answer::Done;
+            }
+            Some((_, conflict)) if !wait => return Answer::Conflict(conflict),
+            _ => {}
         }
         if family == Family::Fcntl && self.would_deadlock(&raise) {
             return Answer::Deadlock;
@@ -197,18 +224,21 @@ impl File {
         if !self.held.by_party().contains_key(&raise.party()) {
             return false;
         }
-        let mut waits_of: BTreeMap<Party, Vec<&Raise>> = BTreeMap::new();
-        for waiter in &self.waiters {
-            waits_of.entry(waiter.party()).or_default().push(waiter);
-        }
-        let (mut to_follow, mut steps_left) = (vec![raise], MOST_BLOCKERS_FOLLOWED);
+        let (mut to_follow, mut steps_left) = (vec![raise], MOST_STEPS_OF_A_SEARCH);
+        let mut followed = BTreeSet::new();
         while let Some(wait) = to_follow.pop() {
-            for blocker in wait.blockers(&self.held).take(steps_left) {
-                steps_left -= 1;
+            for blocker in wait.blockers(&self.held) {
                 if blocker == raise.party() {
                     return true;
                 }
-                to_follow.extend(waits_of.remove(&blocker).unwrap_or_default());
+                let mut waits = self.waiters.of(blocker).peekable();
+                if waits.peek().is_some() && followed.insert(blocker) {
+                    let before = to_follow.len();
+                    to_follow.extend(waits.take(steps_left / STEPS_OF_A_WAIT));
+                    steps_left -= (to_follow.len() - before) * STEPS_OF_A_WAIT;
+                }
+                let Some(left) = steps_left.checked_sub(1) else { return false };
+                steps_left = left;
             }
         }
         false
@@ -216,7 +246,7 @@ impl File {
 }
 
 impl Raise {
-    fn party(&self) -> Party {
+    pub fn party(&self) -> Party {
         (self.member, self.owner.id)
     }
 

@@ -137,6 +137,11 @@ impl Shard {
         }
     }
 
+    pub fn serve_crowds(&mut self, context: &mut Context) {
+        let (_, records, mut scope) = self.parts(context);
+        records.serve_crowds(&mut scope);
+    }
+
     pub fn needs_ticks(&self) -> bool {
         self.rebuild.is_some() || self.glocks.needs_ticks()
     }

@@ -232,6 +232,27 @@ fn a_user_who_has_spent_their_allowance_takes_nothing_from_others() {
     assert_eq!(lock(&mut rig, 2, 1000), DONE);
 }
 
+#[test]
+fn a_crowd_is_served_once_for_a_burst_of_unlocks_and_nobody_who_waits_passes_it() {
+    let mut rig = Rig::new(2);
+    assert_eq!(rig.call(A, set(Write, Range::WHOLE)), DONE);
+    for id in 2..1002 {
+        rig.on_node(B, |node| node.record(FCNTL, Owner { id, pid: 100 }, wait(Read, bytes(0, 9))));
+    }
+    rig.deliver_all();
+    rig.start(A, UNLOCK_ALL);
+    rig.deliver_all();
+    rig.start(A, wait(Write, Range::WHOLE));
+    rig.deliver_all();
+    assert_eq!(rig.nodes[B].record_results.len(), 0);
+    let delay = rig.master().next_timeout().unwrap() - rig.now;
+    assert!(delay.as_millis() <= 1);
+    rig.jump(delay);
+    rig.deliver_all();
+    assert_eq!(rig.nodes[B].record_results, [Ok(None); 1000]);
+    assert_eq!(rig.nodes[A].record_calls.len(), 1);
+}
+
 proptest! {
     /// The reference keeps a mode for each byte, so it has no splitting or merging to get wrong.
     #[test]

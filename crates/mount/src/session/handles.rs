@@ -1,10 +1,10 @@
 //! The files that are open through this mount. They outlive the node's incarnations.
 
-use glockworks_cluster::records::Family;
 use glockworks_fs::interface::InodeId;
 use nix::errno::Errno;
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::lockers::{Locker, Lockers};
 use super::losses::Losses;
 use super::rollbacks::Rollbacks;
 
@@ -27,13 +27,6 @@ impl Access {
             _ => Self::Both,
         }
     }
-}
-
-/// Somebody who holds a record lock.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub struct Locker {
-    pub family: Family,
-    pub owner: u64,
 }
 
 #[derive(Default)]
@@ -60,8 +53,7 @@ struct Handle {
 struct OpenFile {
     handles: usize,
     mappable: usize,
-    /// With the handles that they locked through.
-    lockers: Vec<(u64, Locker)>,
+    lockers: Lockers,
 }
 
 impl Handles {
@@ -109,25 +101,20 @@ impl Handles {
 
     pub fn add_locker(&mut self, handle: u64, locker: Locker) {
         let file = self.handles.get(&handle).and_then(|handle| self.files.get_mut(&handle.inode));
-        if let Some(file) = file.filter(|file| !file.lockers.contains(&(handle, locker))) {
-            file.lockers.push((handle, locker));
+        if let Some(file) = file {
+            file.lockers.add(handle, locker);
         }
     }
 
     /// Returns it if it held any lock on the file.
     pub fn remove_locker(&mut self, inode: InodeId, locker: Locker) -> Option<Locker> {
-        let lockers = &mut self.files.get_mut(&inode)?.lockers;
-        lockers.extract_if(.., |(_, other)| *other == locker).last().map(|_| locker)
+        self.files.get_mut(&inode)?.lockers.remove(locker).then_some(locker)
     }
 
     /// Returns those who have locked through this handle alone, as its own description does. A
     /// process that has locked through another as well keeps what it holds.
     pub fn take_lockers(&mut self, inode: InodeId, handle: u64) -> Vec<Locker> {
-        let Some(OpenFile { lockers, .. }) = self.files.get_mut(&inode) else { return Vec::new() };
-        let mut taken: Vec<_> =
-            lockers.extract_if(.., |it| it.0 == handle).map(|it| it.1).collect();
-        taken.retain(|locker| lockers.iter().all(|(_, other)| other != locker));
-        taken
+        self.files.get_mut(&inode).map_or_else(Vec::new, |file| file.lockers.close(handle))
     }
 
     pub fn is_open(&self, inode: InodeId) -> bool {
@@ -177,8 +164,11 @@ impl Handles {
         for handle in self.handles.values_mut() {
             handle.broken |= handle.access != Access::Read && changed.contains(&handle.inode);
         }
-        let lockers = self.files.values_mut().flat_map(|file| std::mem::take(&mut file.lockers));
-        for (handle, _) in lockers.collect::<Vec<_>>() {
+        let lockers = self
+            .files
+            .values_mut()
+            .flat_map(|file| std::mem::take(&mut file.lockers).into_handles());
+        for handle in lockers.collect::<Vec<_>>() {
             self.break_handle(handle);
         }
         let intact = self.handles.iter().filter(|(_, handle)| !handle.broken);

@@ -18,7 +18,7 @@ use tokio::sync::oneshot;
 
 use super::Session;
 use super::call::{Call, Outcome};
-use super::handles::Locker;
+use super::lockers::Locker;
 use crate::kernel::abi::{self, FileLock, LockIn, opcode};
 
 struct Wanted {

@@ -9,6 +9,7 @@ mod data;
 mod deadlines;
 mod extended;
 mod handles;
+mod lockers;
 mod locks;
 mod losses;
 mod moves;

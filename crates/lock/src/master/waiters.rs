@@ -1,0 +1,67 @@
+//! The calls that wait for record locks on one file.
+//!
+//! One user can have tens of thousands of them, and end them all at once. So nothing that a single
+//! call does here may look through all the others.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{Hash, Hasher};
+
+use super::holdings::Party;
+use super::records::Raise;
+use crate::{Incarnation, RequestId};
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Waiters {
+    by_place: BTreeMap<u64, Raise>,
+    places_by_request: BTreeMap<(Incarnation, RequestId), u64>,
+    places_by_party: BTreeSet<(Party, u64)>,
+}
+
+/// Only the order of the places matters.
+impl Hash for Waiters {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.iter().collect::<Vec<_>>().hash(state);
+    }
+}
+
+impl Waiters {
+    pub fn len(&self) -> usize {
+        self.by_place.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.by_place.is_empty()
+    }
+
+    /// Oldest first.
+    pub fn iter(&self) -> impl Iterator<Item = &Raise> {
+        self.by_place.values()
+    }
+
+    pub fn of(&self, party: Party) -> impl Iterator<Item = &Raise> {
+        let places = self.places_by_party.range((party, 0)..=(party, u64::MAX));
+        places.map(|(_, place)| &self.by_place[place])
+    }
+
+    pub fn push(&mut self, raise: Raise) {
+        self.remove(raise.member, raise.id);
+        let place = self.by_place.last_key_value().map_or(0, |(last, _)| last + 1);
+        self.by_place.insert(place, raise);
+        self.places_by_request.insert((raise.member, raise.id), place);
+        self.places_by_party.insert((raise.party(), place));
+    }
+
+    pub fn remove(&mut self, member: Incarnation, id: RequestId) {
+        if let Some(place) = self.places_by_request.remove(&(member, id))
+            && let Some(raise) = self.by_place.remove(&place)
+        {
+            self.places_by_party.remove(&(raise.party(), place));
+        }
+    }
+
+    /// Asks about the oldest first.
+    pub fn retain(&mut self, mut stays: impl FnMut(&Raise) -> bool) {
+        let leaving: Vec<_> = self.iter().filter(|raise| !stays(raise)).copied().collect();
+        leaving.into_iter().for_each(|raise| self.remove(raise.member, raise.id));
+    }
+}
