@@ -51,6 +51,9 @@ pub fn relieve() -> bool {
 struct Precedence {
     thread: u32,
     usual_policy: i32,
+    /// A thread that starts another program takes over the number of its process, and must not
+    /// keep the loan that way. `None` if the thread with that number has this policy by right.
+    process: Option<u32>,
 }
 
 const LENT_POLICY: i32 = libc::SCHED_FIFO | libc::SCHED_RESET_ON_FORK;
@@ -61,17 +64,24 @@ impl Precedence {
         let usual_policy = policy_of(thread);
         let ordinary = [libc::SCHED_OTHER, libc::SCHED_BATCH, libc::SCHED_IDLE];
         let is_eligible = ordinary.contains(&(usual_policy & !libc::SCHED_RESET_ON_FORK));
-        ((is_eligible || thread == 0) && set_policy(thread, LENT_POLICY, priority))
-            .then(|| Self { thread, usual_policy })
+        let process = status_of(thread, ["Tgid:"]).and_then(|[process]| process.parse().ok());
+        let process = process.filter(|&process| policy_of(process) != LENT_POLICY);
+        ((is_eligible || thread == 0) && set_policy(thread, LENT_POLICY, priority)).then(|| Self {
+            thread,
+            usual_policy,
+            process,
+        })
     }
 }
 
 impl Drop for Precedence {
     fn drop(&mut self) {
-        // It may have chosen another policy meanwhile.
-        if policy_of(self.thread) == LENT_POLICY {
-            let is_real_time = [libc::SCHED_RR, libc::SCHED_FIFO].contains(&self.usual_policy);
-            set_policy(self.thread, self.usual_policy, is_real_time.into());
+        for thread in [self.thread].into_iter().chain(self.process) {
+            // It may have chosen another policy meanwhile.
+            if policy_of(thread) == LENT_POLICY {
+                let is_real_time = [libc::SCHED_RR, libc::SCHED_FIFO].contains(&self.usual_policy);
+                set_policy(thread, self.usual_policy, is_real_time.into());
+            }
         }
     }
 }
@@ -88,4 +98,44 @@ fn set_policy(thread: u32, policy: i32, sched_priority: i32) -> bool {
     let parameters = libc::sched_param { sched_priority };
     // SAFETY: the call only reads `parameters`, which outlives it.
     unsafe { libc::sched_setscheduler(thread as i32, policy, &parameters) == 0 }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Read, Write};
+    use std::os::unix::process::CommandExt;
+    use std::process::{Command, Stdio};
+
+    use super::*;
+
+    const IS_THE_BORROWER: &str = "GLOCKWORKS_TEST_BORROWER";
+
+    /// The test program plays the borrower too.
+    #[test]
+    fn a_thread_cannot_keep_a_loan_by_starting_another_program() {
+        if std::env::var_os(IS_THE_BORROWER).is_some() {
+            let borrow = || {
+                writeln!(std::io::stderr(), "{}", nix::unistd::gettid()).unwrap();
+                std::io::stdin().read_exact(&mut [0]).unwrap();
+                Command::new("sh").args(["-c", "echo started >&2; read line"]).exec()
+            };
+            panic!("{}", std::thread::spawn(borrow).join().unwrap());
+        }
+        let mut borrower = Command::new(std::env::current_exe().unwrap())
+            .arg("a_thread_cannot_keep_a_loan")
+            .env(IS_THE_BORROWER, "1")
+            .stdin(Stdio::piped())
+            .stdout(Stdio::null())
+            .stderr(Stdio::piped())
+            .spawn()
+            .unwrap();
+        let mut lines = BufReader::new(borrower.stderr.take().unwrap()).lines().map(Result::unwrap);
+        let loan = Precedence::give(lines.next().unwrap().parse().unwrap(), 1).unwrap();
+        borrower.stdin.as_ref().unwrap().write_all(b"!").unwrap();
+        assert_eq!(lines.next().unwrap(), "started");
+        assert_eq!(policy_of(borrower.id()), LENT_POLICY);
+        drop(loan);
+        assert_ne!(policy_of(borrower.id()), LENT_POLICY);
+        borrower.wait().unwrap();
+    }
 }
