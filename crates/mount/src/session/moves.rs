@@ -39,7 +39,9 @@ const SILENCE: Duration = Duration::from_millis(500);
 const MOST_TRIES: u32 = 200;
 const PAUSE: Duration = Duration::from_millis(2);
 /// The name under which a directory leaves its old parent. Its real one may be another's by now.
-const PASSING_NAME: &[u8] = b".glockworks-moving";
+/// It is too long for the volume, so no user can have put a file of their own, or its absence, into
+/// the kernel's cache under it. The kernel would rename that without a lookup.
+const PASSING_NAME: &[u8] = &[b'~'; 256];
 const LISTED_AT_ONCE: usize = 1024;
 
 /// By thread, the lookups that asked the kernel to move a directory.
