@@ -54,7 +54,7 @@ One entry for each decision that mattered: the problem, what was tried, and what
 **Running it**
 - [Mounting from fstab](mounting-from-fstab.md)
 - [What an ordinary user could do](what-an-ordinary-user-could-do.md)
-- [A hostile user](a-hostile-user.md)
+- [A hostile user](a-hostile-user.md), and [a second attack](attacking-as-an-ordinary-user.md) by somebody who wrote none of the code
 - [Looking into a stuck farm](looking-into-a-stuck-farm.md)
 
 **Speed**
