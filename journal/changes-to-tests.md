@@ -258,3 +258,12 @@ Not yet checked by a second reader.
 | Change | As strict? |
 |---|---|
 | `a_fenced_node_shows_nothing_old_and_writes_nothing_late` wants a second `msync` of that mapping to fail too. | Stricter. The documents promised it, but only the first failed, so a process that shared the handle had its lost stores confirmed. |
+
+## After the review
+
+| Change | As strict? |
+|---|---|
+| The two bad links are back in `audit short`, with the same seed and limits. | This undoes the one change that the review found less strict. |
+| A stall of the store's thread no longer fails a run if another fault has that thread stopped already. | The injector was wrong: two stalls overlapped (`overlapping`, seed 4035115661, at 5c44e67), and a thread can have only one tracer. A thread that was never seen stopped still fails the run. No judge changed. |
+
+The reviewer's two changes to the audit, above, had a second reader in turn, who found that both only tighten.

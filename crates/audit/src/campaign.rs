@@ -8,6 +8,7 @@ use std::{fmt, fs};
 use anyhow::{Context, Result};
 use rand::seq::IndexedRandom;
 
+use crate::faults::Kind;
 use crate::judge::judge;
 use crate::record::{Record, files_in};
 use crate::run::Plan;
@@ -167,6 +168,8 @@ impl Campaign {
         }
         plans.push(self.plan(Scenario { seconds: 15, ..named("lock-faults")? }, 3, "defer"));
         plans.push(self.plan(Scenario { nodes, ..named("hostile")? }, 4, "defer"));
+        let faults = vec![Kind::SmallMtuNode, Kind::LossyNode];
+        plans.push(self.plan(Scenario { nodes: 3, faults, ..named("bad-links")? }, 4, "defer"));
         let mut plans = plans.into_iter();
         self.run_all(clusters, || plans.next())
     }

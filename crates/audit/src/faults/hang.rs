@@ -34,7 +34,7 @@ impl Injection<'_> {
     }
 }
 
-/// Says how many there were.
+/// Says how many there were, with those that another fault had stopped already.
 pub fn stop_threads_named(name: &str, pid: u32, length: Nanos) -> Result<usize> {
     // The threads go on when the thread that traces them ends.
     thread::scope(|scope| {
@@ -44,16 +44,21 @@ pub fn stop_threads_named(name: &str, pid: u32, length: Nanos) -> Result<usize> 
 
 /// Keeps looking, because the daemon may start more.
 fn stop_threads(wanted: &str, pid: u32, length: Nanos) -> Result<usize> {
-    let mut stopped = BTreeSet::new();
+    let (mut stopped, mut stopped_by_another) = (BTreeSet::new(), BTreeSet::new());
     wait_until(length, || {
         for task in files_in(format!("/proc/{pid}/task").as_ref()) {
             if fs::read_to_string(task.join("comm")).is_ok_and(|name| name.trim() == wanted)
                 && let Some(id) = task.file_name().and_then(|name| name.to_str()?.parse().ok())
                 && !stopped.contains(&id)
-                && ptrace::seize(Pid::from_raw(id), ptrace::Options::empty()).is_ok()
             {
-                let _ = ptrace::interrupt(Pid::from_raw(id));
-                stopped.insert(id);
+                if ptrace::seize(Pid::from_raw(id), ptrace::Options::empty()).is_ok() {
+                    let _ = ptrace::interrupt(Pid::from_raw(id));
+                    stopped.insert(id);
+                } else if fs::read_to_string(task.join("status"))
+                    .is_ok_and(|status| status.contains("(tracing stop)"))
+                {
+                    stopped_by_another.insert(id);
+                }
             }
         }
         // A daemon that is killed meanwhile lingers until its tracer has collected these.
@@ -62,5 +67,5 @@ fn stop_threads(wanted: &str, pid: u32, length: Nanos) -> Result<usize> {
         }
         false
     })?;
-    Ok(stopped.len())
+    Ok(stopped.union(&stopped_by_another).count())
 }
