@@ -40,3 +40,7 @@ recalled meanwhile, so anybody's `sync` spoiled such reads on a single node: 109
 the pages written where they are, with `sync_file_range`, and the recall is left for when that fails.
 
 A machine's plain `sync` now waits for the volume too, as it does for NFS, for at most a call's deadline.
+
+**`SYNCFS` names no handle**, so at first a loss was told only to the first caller and to the threads that had made the lost changes. A job
+whose children wrote its files then got success, if anybody else had synced first. Now each process that was running at that first
+report gets the error once. Processes outside the daemon's process namespace cannot be told apart, and share one error.

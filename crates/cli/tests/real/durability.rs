@@ -58,6 +58,27 @@ fn no_sync_confirms_names_or_attributes_that_a_fencing_undid() {
     farm.stop_and_check();
 }
 
+#[test]
+fn a_strangers_syncfs_does_not_use_up_the_error_of_a_program_whose_child_lost_a_change() {
+    let farm = Farm::start("--nodes 2 --size 4G");
+    let run = |script| shell(script).current_dir(farm.on(0, "")).output().unwrap().status.success();
+    let root = File::open(farm.on(0, "")).unwrap();
+    assert!(run("echo old > frame && sync frame"));
+    let cut = farm.cut_off("node-0");
+    assert!(run("echo new >> frame"));
+    assert_eq!(fs::read(farm.on(1, "frame")).unwrap(), b"old\n");
+    drop(cut);
+    eventually("the node is back", seconds(30), || fs::read(farm.on(0, "frame")).is_ok());
+    if can_confirm_syncfs(&farm) {
+        assert!(!run("sync -f ."));
+        assert!(syncfs(&root).is_err());
+        syncfs(&root).expect("the error is given once");
+        assert!(run("sync -f ."), "a program that began later has lost nothing");
+    }
+    drop(root);
+    farm.stop_and_check();
+}
+
 /// Older kernels do not pass the call on, and the node must then say so.
 fn can_confirm_syncfs(farm: &Farm) -> bool {
     let kernel = procfs::KernelVersion::current().unwrap();

@@ -121,6 +121,10 @@ impl Worker for Linux {
         Box::pin(async move { all_threads().filter_map(sight).collect() })
     }
 
+    fn processes(&self) -> Blocking<'_, Vec<u32>> {
+        Box::pin(async { numbers_in("/proc".into()).collect() })
+    }
+
     fn is_in_our_user_namespace(&self, thread: u32) -> Blocking<'_, bool> {
         Box::pin(async move {
             let theirs = read_link(format!("/proc/{thread}/ns/user"));

@@ -106,6 +106,9 @@ pub trait Worker {
     /// kernel lock, with how often it has ever gone to sleep.
     fn blocked_threads(&self) -> Blocking<'_, Vec<(u32, u64)>>;
 
+    /// The ids of all the machine's processes.
+    fn processes(&self) -> Blocking<'_, Vec<u32>>;
+
     fn is_in_our_user_namespace(&self, thread: u32) -> Blocking<'_, bool>;
 
     /// One of the kernel's settings in `/proc/sys/fs`.

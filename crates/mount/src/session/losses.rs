@@ -7,7 +7,8 @@
 //! - every handle that was opened before the first sync learnt of the loss, as on a local disk;
 //! - every thread that had changed the inode, so that a neighbour's sync cannot use up its error.
 //!
-//! `syncfs` follows the same rule, with the whole mount in place of an inode.
+//! `syncfs` follows the same rule, with the whole mount in place of an inode. It comes with no handle,
+//! so every process that was running when the first one learnt of the loss is taken to have had one.
 
 use std::collections::VecDeque;
 
@@ -31,6 +32,7 @@ pub struct Losses {
     of_inodes: FxHashMap<InodeId, Loss>,
     oldest_first: VecDeque<InodeId>,
     of_the_mount: Option<Loss>,
+    untold_processes: FxHashSet<u32>,
 }
 
 struct Loss {
@@ -107,6 +109,19 @@ impl Losses {
             None => self.of_the_mount.as_mut(),
         };
         loss.and_then(|loss| loss.tell(handle, thread, newest)).map_or(Ok(()), Err)
+    }
+
+    pub fn has_any(&self) -> bool {
+        self.of_the_mount.is_some()
+    }
+
+    /// The error that a `syncfs` owes to its `process`. Call just before [`Self::tell`].
+    pub fn tell_process(&mut self, process: u32, running: Vec<u32>) -> Result<(), Errno> {
+        let Some(loss) = &self.of_the_mount else { return Ok(()) };
+        if loss.reported_at.is_none() {
+            self.untold_processes = running.into_iter().collect();
+        }
+        if self.untold_processes.remove(&process) { Err(loss.error) } else { Ok(()) }
     }
 
     /// The error that closing a handle must end with. Few programs look at that, so it does not

@@ -6,6 +6,13 @@ use nix::errno::Errno;
 use super::Session;
 use super::call::{Call, Outcome};
 use super::deadlines::in_time;
+use crate::machine::Worker;
+
+async fn process_of(worker: &dyn Worker, thread: u32) -> Option<u32> {
+    let status = worker.read_about_thread(thread, "status").await?;
+    let status = String::from_utf8_lossy(&status);
+    status.lines().find_map(|line| line.strip_prefix("Tgid:"))?.trim().parse().ok()
+}
 
 impl<F: Operations> Session<F> {
     pub(super) async fn sync(&self, call: &mut Call) -> Outcome {
@@ -23,7 +30,15 @@ impl<F: Operations> Session<F> {
         in_time(self.cache.write_dirty_pages()).await?;
         let synced = self.filesystem.sync_all().await;
         self.collect_losses();
-        self.handles.borrow_mut().report_any_loss(call.thread())?;
+        let (thread, mut owed_to_process) = (call.thread(), Ok(()));
+        if self.handles.borrow().losses.has_any() {
+            let look = async move |worker: &dyn Worker| {
+                (process_of(worker, thread).await.unwrap_or(thread), worker.processes().await)
+            };
+            let (process, running) = in_time(self.cache.machine.start(look)).await?;
+            owed_to_process = self.handles.borrow_mut().losses.tell_process(process, running);
+        }
+        self.handles.borrow_mut().report_any_loss(thread).and(owed_to_process)?;
         synced?;
         call.reply(&())
     }

@@ -173,6 +173,11 @@ impl Worker for Thread {
         Box::pin(async move { Some(u32::from(name == "protected_hardlinks")) })
     }
 
+    /// Each thread is a process of its own.
+    fn processes(&self) -> Blocking<'_, Vec<u32>> {
+        Box::pin(async { self.kernel.threads.borrow().keys().copied().collect() })
+    }
+
     fn blocked_threads(&self) -> Blocking<'_, Vec<(u32, u64)>> {
         Box::pin(async {
             let threads = self.kernel.threads.borrow();
