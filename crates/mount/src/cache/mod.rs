@@ -43,8 +43,8 @@ use self::pages::Pages;
 pub use self::protections::History;
 use self::protections::Protections;
 use self::receipts::Receipts;
-use self::sizes::Sizes;
 pub use self::sizes::{Bounds, Effect, Pending};
+use self::sizes::{Readers, Sizes};
 pub use self::streams::Found;
 use self::streams::Streams;
 use self::tree::Tree;
@@ -68,6 +68,7 @@ pub struct KernelCache {
     pub root: Cell<InodeId>,
     pub own_calls: OwnCalls,
     sizes: Sizes,
+    pub readers: RefCell<Readers>,
     pub protections: RefCell<Protections>,
     pub streams: RefCell<Streams>,
     pub tree: RefCell<Tree>,
@@ -105,6 +106,7 @@ impl KernelCache {
             root: Cell::new(InodeId(abi::ROOT_NODE)),
             own_calls: OwnCalls::default(),
             sizes: Sizes::default(),
+            readers: RefCell::default(),
             protections: RefCell::default(),
             receipts: Receipts::default(),
             streams: Streams::new(stream_bytes).into(),

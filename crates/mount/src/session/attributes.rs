@@ -59,6 +59,8 @@ impl<F: Operations> Session<F> {
     }
 
     pub(super) async fn get_attributes(&self, call: &mut Call) -> Outcome {
+        let GetAttributesIn { handle, .. } = call.request.peek()?;
+        self.cache.readers.borrow_mut().note_use(handle, call.thread());
         if self.may_be_starting_over(call) {
             Box::pin(self.prepare_second_pass(call)).await?;
         }
@@ -71,7 +73,7 @@ impl<F: Operations> Session<F> {
         let attributes = self.attributes_to_judge_by(call).await;
         // A cached read comes here first. Its file may have been freed while this node was fenced.
         if let Err(Error::Stale) = attributes {
-            self.handles.borrow().check(call.request.peek::<GetAttributesIn>()?.handle)?;
+            self.handles.borrow().check(handle)?;
             return Box::pin(self.show_freed(call)).await;
         }
         let attributes = attributes?;

@@ -30,6 +30,7 @@ impl<F: Operations> Session<F> {
         let TransferIn { handle, offset, length, .. } = call.request.peek()?;
         let mut read = self.cache.read_arrived(inode, pages.clone());
         self.handles.borrow().check(handle)?;
+        self.cache.readers.borrow_mut().note_use(handle, call.thread());
         if !self.fills_writable(inode) {
             self.read_ahead(inode, &pages);
         }
@@ -47,6 +48,9 @@ impl<F: Operations> Session<F> {
                 continue;
             }
             read.hand_out(writable, call.thread());
+            if given < length.into() {
+                self.cache.readers.borrow_mut().note_last_page(inode, end);
+            }
             if given == 0 || end <= self.cache.size_bounds(inode).floor {
                 break parts;
             }
@@ -200,8 +204,8 @@ impl<F: Operations> Session<F> {
         }
         let placed = self.filesystem.write(call.inode, at, data, drop_privileges).await?;
         let (end, syncs) = (offset + u64::from(length), flags & libc::O_DSYNC as u32 != 0);
-        let _announced =
-            (syncs || placed < offset).then(|| self.announce_extension(call.inode, end));
+        let must_wait = syncs || placed < offset || self.cache.is_growth_unsafe(call.inode, end);
+        let _announced = must_wait.then(|| self.announce_extension(call.inode, end));
         if placed < offset {
             self.correct_append(call.inode, placed + u64::from(length)).await?;
         }
@@ -210,6 +214,9 @@ impl<F: Operations> Session<F> {
         }
         if syncs {
             self.make_durable(call.inode).await?;
+        }
+        if must_wait {
+            Box::pin(self.cache.outwait_readers(call.inode, end)).await;
         }
         self.admit_extension(call.inode, end, call.thread());
         call.reply(&LengthOut { length, padding: 0 })

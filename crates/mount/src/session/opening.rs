@@ -165,6 +165,9 @@ impl<F: Operations> Session<F> {
             Access::Read => 0,
             Access::Write | Access::Both => opened::DIRECT | opened::PARALLEL_WRITES,
         };
+        if kind & opened::DIRECT == 0 {
+            self.cache.note_cached_open(inode, handle, call.thread());
+        }
         // Even a handle that only reads needs its flushes. Closing it drops all of the process's
         // locks on the file, including those that it takes later.
         Ok(OpenOut { handle, flags: kind | opened::KEEP_CACHE, padding: 0 })
@@ -204,6 +207,7 @@ impl<F: Operations> Session<F> {
     }
 
     fn drop_handle(&self, handle: u64) {
+        self.cache.readers.borrow_mut().note_close(handle);
         let inode = self.handles.borrow_mut().remove(handle);
         if let Some(inode) = inode {
             self.filesystem.close(inode);

@@ -238,6 +238,8 @@ impl Thread {
                 continue;
             }
             world().count("pages from the kernel's cache", 1);
+            // It has the page now, even if that is dropped, and has yet to read the size.
+            self.may_be_preempted().await;
             let end = bytes.end.min(inode.size()).min((index + 1) * PAGE_BYTES).max(offset);
             let within = |byte| (byte - index * PAGE_BYTES) as usize;
             read.extend_from_slice(&page.data.borrow()[within(offset)..within(end)]);

@@ -7,6 +7,7 @@ mod contention;
 mod crashes;
 mod crowds;
 mod economy;
+mod followers;
 mod full;
 mod full_store;
 mod growing;

@@ -6,12 +6,14 @@
 //!
 //! - [`ledger`] records where the size can be, and all that may still change it.
 //! - [`landing`] finds out when a reply has had its effect.
+//! - [`readers`] keeps the size from rising under a `read` that has an old last page.
 //! - This module raises the size, which cuts nothing, lowers it, and reads it.
 //!
 //! The rules for using them are in `session::sizes`.
 
 mod landing;
 mod ledger;
+mod readers;
 
 use std::cell::RefCell;
 use std::io;
@@ -25,6 +27,7 @@ use tokio::sync::{Notify, oneshot};
 
 use self::ledger::Ledger;
 pub use self::ledger::{Bounds, Effect, Pending};
+pub use self::readers::Readers;
 use super::callers::waits_for_a_page;
 use super::{KernelCache, Purpose};
 use crate::machine::OwnFile;
@@ -80,6 +83,9 @@ impl KernelCache {
     pub fn send_size(&self, inode: InodeId, thread: u32, size: u64, effect: Effect) -> u64 {
         let number = self.sizes.ledger.borrow_mut().send(inode, thread, size, effect);
         self.sizes.changed.notify_waiters();
+        if effect.cuts() {
+            self.readers.borrow_mut().note_last_page(inode, size);
+        }
         // Our thread must be in the queue for the lock before that caller's next call is.
         if thread == 0 && (effect.sets_size() || effect == Effect::Wipe) {
             self.chase(inode, |it| it.number == number);
@@ -92,6 +98,7 @@ impl KernelCache {
     pub fn raise_size(&self, inode: InodeId, size: u64) -> LocalBoxFuture<'static, ()> {
         let (cache, number) = (self.shared(), self.send_size(inode, 0, size, Effect::OwnRaise));
         let raised = async move {
+            cache.outwait_readers(inode, size).await;
             cache.see_landed(inode, |it| it.effect.sets_size() && it.size < size).await;
             cache.notify_size(inode, size).await;
             cache.land(inode, |it| it.number == number);

@@ -1,0 +1,118 @@
+//! Waiting for readers that may still hold a file's old last page, before the kernel's size rises.
+//!
+//! A cached `read` takes its pages first, and only then looks at the size. A recall removes a page
+//! from the cache, but not from a reader that has it. If that reader loses its processor in between,
+//! and the size rises meanwhile, it copies the zeros that followed the old end. It does not sleep
+//! there, so it is enough to see that each reader has run, or sleeps, once the page has gone.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use glockworks_fs::interface::InodeId;
+use glockworks_runtime::now;
+use rustc_hash::FxHashMap;
+
+use crate::cache::{Caller, KernelCache, Watch};
+use crate::machine::Worker;
+
+/// For each file. Those that were heard from last are kept.
+const MOST_THREADS: usize = 64;
+/// Any user who may read a file can starve a thread on purpose, and its writers here wait meanwhile.
+const LONGEST_WAIT: Duration = Duration::from_secs(3);
+
+/// Only files that have a handle which reads through the page cache are listed.
+#[derive(Default)]
+pub struct Readers {
+    files: FxHashMap<InodeId, ReadFile>,
+    handles: FxHashMap<u64, InodeId>,
+}
+
+#[derive(Clone, Default)]
+struct ReadFile {
+    handles: usize,
+    /// Those that have opened the handles, or have sent a request through one.
+    threads: Vec<u32>,
+    /// Where the file may end in any last page that a reader may have.
+    ends: Option<RangeInclusive<u64>>,
+}
+
+impl Readers {
+    pub fn note_use(&mut self, handle: u64, thread: u32) {
+        let file = self.handles.get(&handle).and_then(|inode| self.files.get_mut(inode));
+        if let Some(file) = file.filter(|_| thread != 0) {
+            file.threads.retain(|&other| other != thread);
+            file.threads.drain(..file.threads.len().saturating_sub(MOST_THREADS - 1));
+            file.threads.push(thread);
+        }
+    }
+
+    /// The kernel is about to have a page with zeros from `end` on.
+    pub fn note_last_page(&mut self, inode: InodeId, end: u64) {
+        if let Some(file) = self.files.get_mut(&inode) {
+            let (least, most) = file.ends.take().map_or((end, end), RangeInclusive::into_inner);
+            file.ends = Some(least.min(end)..=most.max(end));
+        }
+    }
+
+    pub fn note_close(&mut self, handle: u64) {
+        let Some(inode) = self.handles.remove(&handle) else { return };
+        let file = self.files.get_mut(&inode).expect("every handle is counted");
+        file.handles -= 1;
+        if file.handles == 0 {
+            self.files.remove(&inode);
+        }
+    }
+}
+
+impl KernelCache {
+    pub fn note_cached_open(&self, inode: InodeId, handle: u64, thread: u32) {
+        let mut readers = self.readers.borrow_mut();
+        let first = || {
+            let bounds = self.size_bounds(inode);
+            let ends = self.has_pages(inode).then_some(bounds.floor..=bounds.ceiling);
+            ReadFile { ends, ..ReadFile::default() }
+        };
+        readers.files.entry(inode).or_insert_with(first).handles += 1;
+        readers.handles.insert(handle, inode);
+        readers.note_use(handle, thread);
+    }
+
+    /// Whether a reader may have a page that would be wrong if the kernel's size were `size`.
+    pub fn is_growth_unsafe(&self, inode: InodeId, size: u64) -> bool {
+        let readers = self.readers.borrow();
+        readers
+            .files
+            .get(&inode)
+            .and_then(|it| it.ends.as_ref())
+            .is_some_and(|it| *it.start() < size)
+    }
+
+    /// Call when the file has grown to `size`, so that its old last pages have been recalled. Ends
+    /// when the kernel may be told.
+    pub async fn outwait_readers(&self, inode: InodeId, size: u64) {
+        if !self.is_growth_unsafe(inode, size) {
+            return;
+        }
+        let ReadFile { threads, ends, .. } = self.readers.borrow().files[&inode].clone();
+        let watch = |thread| Watch::new(Caller { thread, inode, may_block: false }, now());
+        let watches: Vec<_> = threads.into_iter().map(watch).collect();
+        let look = async move |worker: &dyn Worker| {
+            // The first look at each starts its count of processor time, so the waits overlap.
+            let mut running = Vec::new();
+            for mut watch in watches {
+                if !watch.has_run(worker).await {
+                    running.push(watch);
+                }
+            }
+            for mut watch in running {
+                watch.wait(worker, |it| it.answered.elapsed() > LONGEST_WAIT).await;
+            }
+        };
+        self.machine.start(look).await;
+        if let Some(file) =
+            self.readers.borrow_mut().files.get_mut(&inode).filter(|it| it.ends == ends)
+        {
+            file.ends = ends.map(|ends| size..=*ends.end()).filter(|ends| !ends.is_empty());
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! Programs that follow a growing file, through real mounts on the kernel's model.
+
+use std::time::Duration;
+
+use futures::future::join;
+use glockworks_sim::files::races::{Actor, Stage};
+use glockworks_sim::files::{Simulation, Upper};
+use glockworks_sim::kernel::{Answer, Call, Temper};
+use glockworks_sim::world::{self, Detail, world};
+use libc::{O_APPEND, O_CREAT, O_RDONLY, O_WRONLY};
+
+use crate::stage::ROOMY;
+
+const WORD: u64 = 8;
+const WORDS: u64 = 200;
+
+fn play(seeds: u64, script: impl AsyncFn(&Stage, u64) + Copy + 'static) {
+    for seed in 0..seeds {
+        let replay = format!("run this test again; it failed with seed {seed}");
+        world::run(seed, replay, Detail::OnFailure, async move {
+            let simulation = Simulation::start_under(Upper::RealMount, ROOMY).await;
+            let stage = Stage::new(&simulation, String::new());
+            script(&stage, seed).await;
+            simulation.stop().await;
+        });
+    }
+}
+
+async fn open(stage: &Stage, node: usize, flags: i32, temper: Temper) -> Actor {
+    let actor = stage.cast(node, 0, temper);
+    stage.call(&actor, Call::Open("/log".into(), flags, 0o666)).await.unwrap();
+    actor
+}
+
+async fn pause(longest_milliseconds: u64) {
+    let longest = Duration::from_millis(longest_milliseconds);
+    world().sleep(world().dice.duration(Duration::ZERO..longest)).await;
+}
+
+/// The reader opens the log while it is quiet, so it reads through the page cache.
+#[test]
+fn a_starved_reader_sees_no_zeros_in_place_of_an_append() {
+    play(8, async |stage, seed| {
+        let node = seed as usize % 2;
+        let writer = open(stage, node, O_CREAT | O_WRONLY | O_APPEND, Temper::PROMPT).await;
+        stage.call(&writer, Call::Write(0, u64::MAX)).await.unwrap();
+        let starved = Temper { starved: Some((2, Duration::from_millis(40))), computes: false };
+        let reader = open(stage, 0, O_RDONLY, starved).await;
+        let append = async {
+            for _ in 0..WORDS {
+                pause(100).await;
+                stage.call(&writer, Call::Write(0, u64::MAX)).await.unwrap();
+                stage.call(&writer, Call::StatFile).await.unwrap();
+            }
+        };
+        let follow = async {
+            // Each read starts within the file, and reaches into the next append.
+            for offset in (0..WORDS).map(|word| word * WORD + WORD / 2) {
+                let answer = loop {
+                    match stage.call(&reader, Call::Read(offset)).await {
+                        Ok(Answer::End) => pause(5).await,
+                        answer => break answer,
+                    }
+                };
+                assert_eq!(answer, Ok(Answer::Number(u64::MAX)), "at {offset}");
+            }
+        };
+        join(append, follow).await;
+        for actor in [writer, reader] {
+            stage.call(&actor, Call::Close).await.unwrap();
+        }
+    });
+}
