@@ -34,6 +34,8 @@ use crate::machine::OwnFile;
 const LONGEST_HOLD: Duration = Duration::from_millis(2500);
 const LOOK_INTERVAL: Duration = Duration::from_millis(1);
 const LOOKS_FOR_A_CUT: u32 = 5;
+/// Steady writes can keep the ceiling above the file's size for as long as they go on.
+const ROUNDS_TO_FOLLOW: u32 = 3;
 /// How often a fill that waits for a cut makes sure that the cut does not wait for the fill.
 const DEADLOCK_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -112,18 +114,19 @@ impl<F: Operations> Session<F> {
     /// For the reply to a `stat`, whose caller may then count on the size that it was shown. Returns
     /// whether the attributes may be kept.
     pub(super) async fn admit_shown(&self, attributes: &Attributes) -> Outcome<bool> {
-        let (inode, size) = (attributes.inode, attributes.size);
+        let (inode, mut size) = (attributes.inode, attributes.size);
         if !is_regular(attributes) || self.may_install(attributes) {
             return Ok(true);
         }
-        if self.cache.size_bounds(inode).ceiling > size {
+        // `SEEK_END` goes by the kernel's size, which must follow the file if that changes meanwhile.
+        for _ in 0..ROUNDS_TO_FOLLOW {
+            if self.cache.size_bounds(inode).ceiling <= size {
+                break;
+            }
             in_time(Box::pin(self.lower_size(inode, size))).await??;
-            // It may have had less than its ceiling. The file may have shrunk again, too.
-            let size = self.filesystem.attributes(inode).await?.value.size.min(size);
-            self.raise_size(inode, size).await?;
-        } else {
-            self.raise_size(inode, size).await?;
+            size = self.filesystem.attributes(inode).await?.value.size;
         }
+        self.raise_size(inode, size).await?;
         self.drop_unless_exact(attributes);
         Ok(false)
     }

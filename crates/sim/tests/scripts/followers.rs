@@ -71,3 +71,25 @@ fn a_starved_reader_sees_no_zeros_in_place_of_an_append() {
         }
     });
 }
+
+/// The kernel's size is too great when the call starts, and too small by the time that we look at it.
+#[test]
+fn seek_end_gives_no_size_from_before_a_truncate() {
+    play(4, async |stage, _| {
+        let writer = open(stage, 1, O_CREAT | O_WRONLY, Temper::PROMPT).await;
+        let reader = open(stage, 0, O_RDONLY, Temper::PROMPT).await;
+        for size in (1..WORDS).map(|words| words * WORD) {
+            stage.call(&reader, Call::StatFile).await.unwrap();
+            stage.call(&writer, Call::Truncate(0)).await.unwrap();
+            let grow = async {
+                pause(2).await;
+                stage.call(&writer, Call::Truncate(size)).await.unwrap();
+            };
+            let (end, ()) = join(stage.call(&reader, Call::SeekEnd), grow).await;
+            assert!([0, size].map(|it| Ok(Answer::Number(it))).contains(&end), "{end:?} of {size}");
+        }
+        for actor in [writer, reader] {
+            stage.call(&actor, Call::Close).await.unwrap();
+        }
+    });
+}
