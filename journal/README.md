@@ -46,6 +46,7 @@ One entry for each decision that mattered: the problem, what was tried, and what
 - [Names that change during a call](names-that-change-during-a-call.md), [directories that move](directories-that-move.md), and [exact times in a hot one](exact-times-in-a-hot-directory.md)
 - [Sizes that come late](sizes-that-come-late.md), and [one gate for them](one-gate-for-sizes.md)
 - [The kernel's own truncate](the-kernels-own-truncate.md)
+- [Readers of a growing file](readers-of-a-growing-file.md)
 - [Checking permissions again](checking-permissions-again.md)
 - [What FUSE leaves no way to do](what-fuse-leaves-no-way-to-do.md), and what only seemed so
 - [The supervisor](the-supervisor.md)

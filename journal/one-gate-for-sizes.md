@@ -78,6 +78,7 @@ A stress of mappers, readers, appenders and truncaters on three nodes found each
   would bring them to us, but `SEEK_END` and a reader that already has the last page read the size at moments that we cannot see, and would get
   it wrong silently. What would work is for every growth to wait while each node that has the file open raises its size. That is a round
   to all readers for each append. It was not built, so this one is a cost and not an impossibility.
+  [A cheaper design](readers-of-a-growing-file.md#not-built-telling-other-nodes-of-growth) is written down.
 - **A store that this node makes into a range while it is punching that range** can be wiped, even after a load has shown the zeros. Local
   file systems block faults meanwhile. We can only leave a fault's read unanswered, and the wipe waits for that read.
 - **A direct read into a mapping** pins the page. A recall drops it all the same, and reports success. If the read is from another file
@@ -85,10 +86,8 @@ A stress of mappers, readers, appenders and truncaters on three nodes found each
 - **A write that is answered just before another node shortens the file** extends the kernel's size afterwards, when its caller runs. Until
   we have lowered it again, `sendfile`, or a cached `read` that already holds the last page, can show zeros past the end. The simulator found
   that once in 600 seeds. The fill cannot wait for that caller, which may be waiting to drop the same page. Nothing that is stored is affected.
-- **A cached `read` can show zeros in place of an append that it races.** The kernel takes the last page, and only then reads the size. If the
-  reader loses its processor in between, we recall that page and the size rises, but the reader copies from the page that it still holds. We
-  are not told of such a reader, and a notification cannot put bytes into the page without raising the size first. Reading past the cache
-  would end it. The simulator found it (`mounts` seed 6 at bcd8cf7). It is listed as a bug, and nothing that is stored is affected.
+- **A cached `read` can show zeros in place of an append that it races.** The size now waits for the readers that we know of, so this
+  needs [one that we do not](readers-of-a-growing-file.md#what-is-left). Nothing that is stored is affected.
 - **A caller that gets no processor for 2.5 s in the middle of a shrink** loses its hold. If the file then grows within its last page, a
   fault on that page waits for the caller, or fails if the caller waits for it. `EBUSY` needs a notice that lapses, which now takes 10 s
   without a processor, or a caller that `/proc` does not show to be truncating.
