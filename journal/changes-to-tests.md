@@ -223,9 +223,12 @@ differences and not from the lists above. No fault test was run for this. No lim
 
 | Change | Verdict |
 |---|---|
-| 289ec03, the races count "documented differences" apart | **Less strict, and now restored.** A run with a `SIGBUS` inside the file, a short `sendfile`, or `ESTALE` from a removed inode said PASSED. [Those are bugs](what-fuse-leaves-no-way-to-do.md). Such a run now says that it is not clean, and ends with status 3. A case on which the search ran out of room was dropped without being counted, and is now counted. A wrong `getcwd` was excused after any `unlink` or `rmdir`, though the document speaks only of renames. It is still wide: after another node's rename of anything, any path passes for a second. |
-| 68566bb, two bad links leave `audit short` | **Less strict than the commit before, and not restored.** Nothing that `short` had at 49bafaa is lost, and the scenario that failed is unchanged. But the run was taken out because the same check had failed, and nobody has shown that check to be wrong. That is changing a workload to avoid a failure. The stand-ins do not replace it: `make test` now loses no packets at random on real mounts. Putting it back is two lines in `Campaign::short`, and needs a run on a quiet machine. The failure is in the README until it is explained. |
+| 289ec03, the races count "documented differences" apart | **Less strict, and now restored.** A run with a `SIGBUS` inside the file, a short `sendfile`, or `ESTALE` from a removed inode said PASSED. [Those are bugs](what-fuse-leaves-no-way-to-do.md). Such a run now says that it is not clean, and ends with status 3. A case on which the search ran out of room was dropped without being counted, and is now counted. Any answer from `getcwd` was excused after any `unlink`, `rmdir` or rename, though the document speaks only of an old path after a rename. It is still a little wide: the judge does not ask what was renamed, or whether the directory ever had that path. |
+| 68566bb, two bad links leave `audit short` | **Less strict than the commit before, and since restored (8d4789d).** Nothing that `short` had at 49bafaa is lost, and the scenario that failed is unchanged. But the run was taken out because the same check had failed, and nobody has shown that check to be wrong. That is changing a workload to avoid a failure. The stand-ins did not replace it, since they lose no packets at random on real mounts. The failure is in the README until it is explained. |
 | `audit short` runs four clusters at once, in place of three | Each run's faults, seed and limits are the same. But more load lengthens the calm wait, to which the 10 s are added. Under `defer` the new limit of 3 s bounds that. Under `bounce` nothing does, so that run is **slightly looser**. |
+| 0f2d747, the simulator's races on permissions leave `make test` | **Less strict, and not restored.** Seed 16 failed on a real bug, and the subject was taken out. The test was not wrong. The bug is in the README, but `make test` passes only because it does not look. Mend the rename of a name to itself, and put `Subject::Permissions` back. |
+| 3dc0566, `mounts` has a lock cache of at least 64 | **Less strict, and not restored.** A cache of 4 cannot be configured, but the `ESTALE` that it showed in 7 of 120 seeds is real: it was seen with 64 too, once in 250. The workload was changed to make a failure rare. The bug is in the README. |
+| e3c5613, the model's comparison with Linux runs 300 scripts in place of 400, and tries each up to 10 times in place of 5 | **Less strict, not restored, and it was in no list.** Trying again suits its claim, which is only that Linux *can* do what the model does. But a model that is right in one run of ten now passes, and no reason is recorded for dropping 100 scripts. It tests the model and not the file system. |
 
 ### As strict
 
@@ -240,6 +243,11 @@ differences and not from the lists above. No fault test was run for this. No lim
 | An append need not say where it went; a first sync after a fence may fail | As strict under the stand-in, where neither can happen. In `mounts` the sync's excuse does not ask whether that inode lost anything. |
 | The store's reserve is left out of a sum; format 3 is the newer one; padded greetings; `Lag`; `queued_bytes`; the fstab helpers; `bench locks` leaves with no limit of its own | As strict. No assertion or limit changed. With `queued_bytes` at zero, the simulator cannot reach a master's new limit on its backlog. |
 | 3f0909c, the test of refused stores is replaced | The old one could not fail for its bug. Its hot files are still covered on real mounts. |
+| 8d4789d, two stalls of one thread may overlap | The injector was wrong, and is as strict. The thread must still be seen stopped, and it is taken over as soon as the other fault lets go. No judge changed. |
+| 0e7f81b, `mounts` takes a new symbolic link's mode of 777 for the one that it asked for | The workload was wrong, since Linux gives every link that mode. Only that exact mode, with the first owners, is let pass. |
+| a03f077, an append's byte may have been found at several offsets | As strict. It is a hint that only shortens the search. |
+| 180ea49, a second `msync` after a loss must fail too | Stricter. |
+| The audit's judge of bad links | New, so nothing is lost. But it adds the calm wait to the 5 s in which calls must work again, so under `defer` it allows up to 8. |
 
 ### What the simulator still lets pass
 
@@ -248,12 +256,10 @@ Its workloads accept `EBUSY` from a truncate, and `ESTALE` for an inode that has
 
 ### The reviewer's own changes
 
-Both only tighten. The races' exit status is above. And the audit no longer excuses a truncate's `EBUSY` at all. It had allowed it after 2.5 s
+They only tighten. The races' exit status and their excuse for `getcwd` are above. And the audit no longer excuses a truncate's `EBUSY` at all. It had allowed it after 2.5 s
 without a processor, or on a frozen machine, which made a known bug count as clean.
 
 ## A mapping whose stores a fencing lost
-
-Not yet checked by a second reader.
 
 | Change | As strict? |
 |---|---|
@@ -263,7 +269,8 @@ Not yet checked by a second reader.
 
 | Change | As strict? |
 |---|---|
-| The two bad links are back in `audit short`, with the same seed and limits. | This undoes the one change that the review found less strict. |
+| The two bad links are back in `audit short`, with the same seed and limits. | This undoes one of the changes that the review found less strict. |
 | A stall of the store's thread no longer fails a run if another fault has that thread stopped already. | The injector was wrong: two stalls overlapped (`overlapping`, seed 4035115661, at 5c44e67), and a thread can have only one tracer. A thread that was never seen stopped still fails the run. No judge changed. |
 
-The reviewer's two changes to the audit, above, had a second reader in turn, who found that both only tighten.
+The reviewer's two changes to the audit, above, had a second reader in turn, who found that both only tighten. The later narrowing of the
+excuse for `getcwd` has had none.

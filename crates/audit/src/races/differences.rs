@@ -56,8 +56,10 @@ pub fn of(entry: &Entry, history: &[Entry]) -> Option<Difference> {
             if happened_since(since, |call| matches!(call, Call::Rmdir(_))) {
                 return Some(Difference::RemovedWorkingDirectory);
             }
+            // Only an old path is documented. The mount moves a directory by way of a name of tildes.
+            let is_a_path = matches!(&entry.reply, Reply::Text(path) if !path.contains('~'));
             let was_renamed = happened_since(since, |call| matches!(call, Call::Rename(..)));
-            was_renamed.then_some(Difference::OldWorkingDirectory)
+            (is_a_path && was_renamed).then_some(Difference::OldWorkingDirectory)
         }
         (Call::Open(path, ..), Reply::Error(libc::ESTALE | libc::ENOENT))
             if path.start == Start::Descriptor(Slot::PathOnly) =>

@@ -237,6 +237,16 @@ fn a_time_differs_after_each_change() {
 }
 
 #[test]
+fn another_nodes_rename_excuses_only_an_old_path_from_getcwd() {
+    let moved = History::new().then(0, Chdir(path("/a/d")), OK).then(1, rename("/a/d", "/b/d"), OK);
+    let rest =
+        |reply| History(set_aside(&moved.then(0, Getcwd, reply).0, Protections::default()).0);
+    rest(Reply::Text("/a/d".into())).is_legal();
+    rest(Reply::Text("/a/~~~".into())).is_illegal();
+    rest(Reply::Error(ENOENT)).is_illegal();
+}
+
+#[test]
 fn a_working_directory_moves_with_its_directory() {
     let moved = History::new().then(0, Chdir(path("/a/d")), OK).then(1, rename("/a/d", "/b/d"), OK);
     moved.then(0, Getcwd, Reply::Text("/b/d".into())).is_legal();
