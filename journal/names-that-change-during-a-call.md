@@ -40,6 +40,17 @@ and we can never be sure that it was. `ESTALE` is always safe.
 An error from a lookup of a *cached* name is not passed on: the kernel just looks again. So the refusal stands until the thread sends another
 request, and the directory's attributes are withheld to make sure that a second pass sends one.
 
+## Threads that cannot be told apart
+
+Threads outside the daemon's process namespace all have the number 0, so any request of one wiped the trail of another. With one racer and
+one bystander the new test failed in only 1 of 6 runs. With six of each it failed in 3 of 3 within a second: two winners, or a wrong `EEXIST`.
+
+`session/strangers.rs` has a rule that needs no trail. It records every name under which such a thread has found an inode. None is shown that
+inode under a new name until the kernel's lock on the old name's directory has been free. A lookup waits 100 ms for that, since it may hold the lock itself,
+and then gives `ESTALE`, so that the call lets go and starts over. The price is that wait, for a lookup within about a second of another node's rename.
+
+Not tried: keeping the directory's lock for every such lookup, which would slow all other nodes, and refusing to mount in a container.
+
 ## The hold
 
 Holding the locks would shut out the very call that they are for. So the lock client has *keepers*: while there is one, a recall waits and
@@ -68,7 +79,8 @@ which is never refused, since that would detach the mounts beneath it.
 overtaken after this node had changed it, and a second pass took the end of its walk for the rename's first name. Those races could not be made to fail again, before or
 after, so it is not shown that these were the causes.
 
-Threads outside the daemon's process namespace all have the number 0, so their lookups cannot be told apart when several run at once.
+Outside the daemon's process namespace, only a pair of lookups that finds one inode twice is sure to be caught. Other pairs can still give a wrong error,
+and a `mkdir` or `link` onto a name that another node has just renamed something to can give `ESTALE` for `EEXIST`.
 
 Two waits remain in `docs/semantics.md`, and FUSE leaves no way round either. A name is expired only under the kernel's lock on its directory, and
 the one notification that takes no lock, a new epoch, detaches mounts. A reply is installed when its thread next runs, and nothing can withdraw it.

@@ -23,6 +23,7 @@ mod rollbacks;
 mod shares;
 mod sizes;
 mod stand_ins;
+mod strangers;
 mod syncing;
 mod truncates;
 
@@ -51,6 +52,7 @@ use self::pairs::Trails;
 use self::retries::Retries;
 use self::shares::Shares;
 use self::stand_ins::StandIns;
+use self::strangers::Sightings;
 use self::truncates::Truncates;
 use crate::cache::KernelCache;
 use crate::kernel::Request;
@@ -66,6 +68,7 @@ pub struct Session<F> {
     shares: Shares,
     retries: RefCell<Retries>,
     trails: RefCell<Trails>,
+    sightings: Rc<Sightings>,
     attempts: Attempts,
     recounts: Recounts,
     stand_ins: StandIns,
@@ -100,6 +103,7 @@ impl<F: Operations> Session<F> {
             shares: Shares::default(),
             retries: RefCell::default(),
             trails: RefCell::default(),
+            sightings: Rc::default(),
             attempts: Attempts::default(),
             recounts: Recounts::default(),
             stand_ins: StandIns::default(),
@@ -240,6 +244,7 @@ impl<F: Operations> Session<F> {
         self.truncates.borrow_mut().sweep();
         self.shares.sweep();
         self.trails.borrow_mut().sweep();
+        self.sweep_sightings();
         self.sweep_attempts();
         let unpinned = self.retries.borrow_mut().sweep();
         unpinned.into_iter().for_each(|inode| self.filesystem.close(inode));

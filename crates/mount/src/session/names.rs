@@ -81,7 +81,7 @@ impl<F: Operations> Session<F> {
             return Err(Errno::ESTALE.into());
         }
         let (mut may_keep, mut may_recount, mut checked) = (true, true, None);
-        let mut system_call = None;
+        let (mut system_call, mut outwaited) = (None, None);
         // An answer must be given in the poll in which it was read, so each wait is followed by
         // another look.
         loop {
@@ -92,6 +92,14 @@ impl<F: Operations> Session<F> {
                 && std::mem::take(&mut may_keep)
                 && Box::pin(self.keep_names(call, place, child.is_some())).await?
             {
+                continue;
+            }
+            if let Some(child) = child.filter(|child| outwaited != Some(child.inode))
+                && !call.caller().can_be_watched()
+                && !self.other_names_in_use(place, child.inode).is_empty()
+            {
+                Box::pin(self.outwait_old_names(place, child)).await?;
+                outwaited = Some(child.inode);
                 continue;
             }
             if let Some(child) = child.filter(|child| checked != Some(child.inode)) {
@@ -160,6 +168,9 @@ impl<F: Operations> Session<F> {
         let inode = child.map(|child| child.inode);
         let recalls = (!keep_for.is_zero()).then(|| self.cache.recalls.get());
         self.trails.borrow_mut().note(call.thread(), place, inode, recalls);
+        if let Some(inode) = inode.filter(|_| !call.caller().can_be_watched()) {
+            self.sightings.note(place, inode, self.cache.number());
+        }
         self.note_place(call, place, child);
     }
 

@@ -90,6 +90,8 @@ impl<F: Operations> Session<F> {
         for inode in [Some(renamed.moved), renamed.exchanged].into_iter().flatten() {
             self.cache.attributes_changed(inode);
         }
+        self.sightings.forget(from, renamed.moved);
+        renamed.exchanged.inspect(|&other| self.sightings.forget(to, other));
         let (expected, mut tree) = (expected?, self.cache.tree.borrow_mut());
         tree.note_removal(from);
         expected.from.inspect(|&directory| tree.note_arrival(to, directory));
@@ -145,6 +147,7 @@ impl<F: Operations> Session<F> {
     ) {
         self.cache.tree.borrow_mut().note_removal(place);
         unlinked.inspect(|unlinked| self.cache.attributes_changed(unlinked.inode));
+        unlinked.inspect(|unlinked| self.sightings.forget(place, unlinked.inode));
         let has_gone = |inode| unlinked.is_some_and(|it| it.inode == inode && !it.has_other_names);
         let mut lowered = believed.to_vec();
         lowered.extend(unlinked.map(|it| it.inode).filter(|inode| !believed.contains(inode)));
