@@ -2,7 +2,8 @@
 
 **Conclusion.** Before the kernel's size of a file rises, we wait until each thread that reads it through the page cache has run or
 sleeps (`cache/sizes/readers.rs`). That ends the zeros which a log's reader could see in place of an append, for every reader that we
-know of. `SEEK_END` also no longer gives a size from before a truncate. Telling other nodes of growth is designed here, and not built.
+know of. `SEEK_END` also no longer gives a size from before a truncate, and nor does `fstat`.
+Telling other nodes of growth is designed here, and not built.
 
 ## Zeros in place of an append
 
@@ -38,6 +39,17 @@ process namespace. And the wait ends after 3 s, because any user who can read a 
 `SEEK_END` asks us for attributes, and then goes by the kernel's size. Suppose that was 16, the file was 0 when we read it, and it grew to
 32 while we prepared to lower the size. Nothing needed lowering then, and we raised the size only as far as 0. So the call gave 16.
 The simulator found this in 2 of 2,500 `sizes` seeds. Now the kernel's size follows the file's newest, for up to three changes in one call.
+
+## `fstat` during an append after a truncate
+
+The audit's races once showed a size of 2 for a file that never had more than 1 byte. An append starts from the kernel's size, here 1,
+though another node had emptied the file. If a `stat` puts that size right before the append reaches us, the kernel caches the attributes.
+After our reply it sets the size to 2, and only then marks them as stale. Now we invalidate them first, whenever an append went elsewhere
+than the kernel thinks.
+
+That this caused the audit's finding is an inference: 1,700 races of appends and truncating opens on real mounts did not show it again,
+and nor did 1,563 rounds of a program written for it. The model shows it, once a writer can be delayed at those two points. My first
+scripts passed without the fix. The one that fails has a writable handle beside the appender, as the audit's race had.
 
 ## Not built: telling other nodes of growth
 

@@ -209,7 +209,8 @@ impl<F: Operations> Session<F> {
         if placed < offset {
             self.correct_append(call.inode, placed + u64::from(length)).await?;
         }
-        if drop_privileges {
+        // The kernel takes `end` for the size a moment before it stops trusting its attributes.
+        if drop_privileges || placed != offset {
             self.cache.attributes_changed(call.inode);
         }
         if syncs {

@@ -259,6 +259,7 @@ impl Thread {
         let mode = if is_parallel { Mode::Shared } else { Mode::Exclusive };
         let _locked = inode.lock.take(self, mode).await;
         let offset = if appends { inode.size() } else { offset };
+        self.may_be_preempted().await;
         let pages = pages_under(&(offset..offset + data.len() as u64));
         self.write_and_wait(inode, pages.clone()).await;
         self.invalidate_pages(inode, pages.clone()).await;
@@ -277,7 +278,11 @@ impl Thread {
             }
         }
         self.invalidate_pages(inode, pages).await;
-        inode.extend_to(offset + written);
+        // A `stat` on another processor can see the new size before it is marked as stale.
+        inode.note_change();
+        inode.set_size(inode.size().max(offset + written));
+        self.may_be_preempted().await;
+        inode.mark_stale(part::SIZE | part::TIMES);
         Ok(written)
     }
 

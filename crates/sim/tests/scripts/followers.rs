@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use futures::future::join;
+use glockworks_lock::HotPolicy;
 use glockworks_sim::files::races::{Actor, Stage};
-use glockworks_sim::files::{Simulation, Upper};
+use glockworks_sim::files::{Shape, Simulation, Upper};
 use glockworks_sim::kernel::{Answer, Call, Temper};
 use glockworks_sim::world::{self, Detail, world};
-use libc::{O_APPEND, O_CREAT, O_RDONLY, O_WRONLY};
+use libc::{O_APPEND, O_CREAT, O_RDONLY, O_RDWR, O_WRONLY};
 
 use crate::stage::ROOMY;
 
@@ -18,7 +19,9 @@ fn play(seeds: u64, script: impl AsyncFn(&Stage, u64) + Copy + 'static) {
     for seed in 0..seeds {
         let replay = format!("run this test again; it failed with seed {seed}");
         world::run(seed, replay, Detail::OnFailure, async move {
-            let simulation = Simulation::start_under(Upper::RealMount, ROOMY).await;
+            let policy = [HotPolicy::Defer, HotPolicy::Bounce][seed as usize / 2 % 2];
+            let shape = Shape { policy, ..ROOMY };
+            let simulation = Simulation::start_under(Upper::RealMount, shape).await;
             let stage = Stage::new(&simulation, String::new());
             script(&stage, seed).await;
             simulation.stop().await;
@@ -89,6 +92,36 @@ fn seek_end_gives_no_size_from_before_a_truncate() {
             assert!([0, size].map(|it| Ok(Answer::Number(it))).contains(&end), "{end:?} of {size}");
         }
         for actor in [writer, reader] {
+            stage.call(&actor, Call::Close).await.unwrap();
+        }
+    });
+}
+
+/// The kernel counts an append on from the size that it had when the call began.
+#[test]
+fn an_append_after_a_truncate_shows_no_size_from_before_it() {
+    play(8, async |stage, _| {
+        let starved = Temper { starved: Some((2, Duration::from_millis(30))), computes: false };
+        let writer = open(stage, 0, O_CREAT | O_WRONLY | O_APPEND, starved).await;
+        let cutter = open(stage, 1, O_WRONLY, Temper::PROMPT).await;
+        // Its node lowers the size under the exclusive lock, so the append needs no other.
+        let reader = open(stage, 0, O_RDWR, Temper::PROMPT).await;
+        for _ in 0..WORDS {
+            stage.call(&reader, Call::Truncate(10 * WORD)).await.unwrap();
+            stage.call(&cutter, Call::Truncate(0)).await.unwrap();
+            let watch = async {
+                for _ in 0..20 {
+                    let answer = stage.call(&reader, Call::StatFile).await;
+                    assert!(
+                        matches!(answer, Ok(Answer::Status(it)) if it.size <= WORD),
+                        "{answer:?}"
+                    );
+                    pause(4).await;
+                }
+            };
+            join(stage.call(&writer, Call::Write(0, 1)), watch).await.0.unwrap();
+        }
+        for actor in [writer, cutter, reader] {
             stage.call(&actor, Call::Close).await.unwrap();
         }
     });
