@@ -274,3 +274,9 @@ without a processor, or on a frozen machine, which made a known bug count as cle
 
 The reviewer's two changes to the audit, above, had a second reader in turn, who found that both only tighten. The later narrowing of the
 excuse for `getcwd` has had none.
+
+## Three more places where the kernel's model can delay a thread
+
+They are between a cached read's taking its page and reading the size, after a write has chosen its offset, and between a write's setting
+the size and marking it as stale. [Two bugs](readers-of-a-growing-file.md) needed them. No check or limit changed, but every seed that runs
+the real mount now draws other timings. No second reader has checked this yet.
