@@ -29,8 +29,7 @@ notified again by a new thread. The old thread is still there, and goes on when 
 that all walked the same file, and other files' recalls queued behind them. Now a piece that has been cut four times waits 20 ms to see
 whether the read goes away, and reads ahead in such a file are failed at once.
 
-The flood still fills the kernel's queue, which is one for all users, so every request waits up to a second. A smaller queue would
-mend that. But the supervisor must hold each `close`, and those could then crowd out the writeback that a purge needs.
+The flood still filled the kernel's queue, which is one for all users. [That queue is now kept short](a-short-queue-in-the-kernel.md).
 
 ## Starved threads
 

@@ -154,6 +154,7 @@ impl Mount {
             mount_table::mount(device, &self.source, &self.mount_point, self.restrictions)?;
         let connection = served.connection;
         self.service.connect(membership, &self.mount_point, connection).await?;
+        self.service.cache.background.attach(connection);
         tuning::limit_dirty_bytes(connection, self.dirty_bytes);
         (self.on_mounted)();
         Ok(served)

@@ -7,6 +7,7 @@ mod deployment;
 mod device;
 mod durability;
 mod farm;
+mod floods;
 mod fstab;
 mod large_packets;
 mod lock_faults;

@@ -48,8 +48,8 @@ use self::sizes::{Readers, Sizes};
 pub use self::streams::Found;
 use self::streams::Streams;
 use self::tree::Tree;
-use crate::kernel::abi;
 use crate::kernel::handshake::Kernel;
+use crate::kernel::{BackgroundLimit, abi};
 use crate::machine::Machine;
 use crate::supervisor::Link;
 
@@ -65,6 +65,7 @@ pub struct KernelCache {
     pub machine: Rc<dyn Machine>,
     pub link: Link,
     pub kernel: Cell<Kernel>,
+    pub background: BackgroundLimit,
     pub root: Cell<InodeId>,
     pub own_calls: OwnCalls,
     sizes: Sizes,
@@ -103,6 +104,7 @@ impl KernelCache {
             machine,
             link,
             kernel: Cell::default(),
+            background: BackgroundLimit::default(),
             root: Cell::new(InodeId(abi::ROOT_NODE)),
             own_calls: OwnCalls::default(),
             sizes: Sizes::default(),

@@ -51,8 +51,7 @@ pub fn answer(machine: &dyn Machine, mut request: Request) -> Result<Kernel, Err
         readahead_bytes: init.readahead_bytes,
         capabilities: agreed as u32,
         more_capabilities: (agreed >> 32) as u32,
-        // Reads that wait for locks must never use up the room that writeback needs.
-        background_limit: u16::MAX,
+        background_limit: super::background::WIDEST,
         congestion_threshold: u16::MAX,
         largest_write: abi::LARGEST_WRITE_BYTES as u32,
         most_pages: (abi::LARGEST_WRITE_BYTES as u64 / PAGE_BYTES) as u16,

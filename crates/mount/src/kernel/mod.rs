@@ -1,6 +1,7 @@
 //! The FUSE protocol, with no policy: its messages, its device, and mounting.
 
 pub mod abi;
+mod background;
 mod device;
 pub mod handshake;
 mod loop_device;
@@ -8,5 +9,6 @@ pub mod mount_table;
 mod request;
 pub mod tuning;
 
+pub use background::BackgroundLimit;
 pub use device::{Device, Reader};
 pub use request::Request;

@@ -60,6 +60,13 @@ impl Request {
             .is_some_and(|write| write.transfer_flags & abi::WRITE_FROM_CACHE != 0)
     }
 
+    /// Whether this may count against the kernel's [`super::BackgroundLimit`].
+    pub fn may_be_in_background(&self) -> bool {
+        matches!(self.header.opcode, opcode::RELEASE | opcode::RELEASEDIR)
+            || self.is_write_back()
+            || self.pages_to_fill().is_some()
+    }
+
     /// The inodes that this names and changes. Call before anything has been taken from it.
     pub fn nodes_to_change(&self) -> [Option<u64>; 2] {
         use opcode::*;

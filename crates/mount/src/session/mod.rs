@@ -179,7 +179,9 @@ impl<F: Operations> Session<F> {
                 let session = Rc::clone(self);
                 let errand = call.errand();
                 let timing = self.deadlines.start(&call.request, &errand);
+                let room = call.request.may_be_in_background().then(|| self.take_background_room());
                 self.start(Some((errand, timing)), async move {
+                    let _room = room;
                     let outcome = session.$handler(&mut call $(, $argument)?).await;
                     session.end_step(&mut call);
                     if let Err(failure) = outcome {
@@ -243,6 +245,7 @@ impl<F: Operations> Session<F> {
         self.handles.borrow_mut().rollbacks.sweep();
         self.truncates.borrow_mut().sweep();
         self.shares.sweep();
+        self.fit_background_limit();
         self.trails.borrow_mut().sweep();
         self.sweep_sightings();
         self.sweep_attempts();

@@ -20,8 +20,8 @@ use super::deadlines::in_time;
 
 /// The data of one user's direct reads and writes.
 const TRANSFER_BYTES: usize = 256 << 20;
-/// The kernel has room for 65,535 requests in the background. If reads ahead took it all, there
-/// could be no writeback, so no recall would end, and the node would be fenced.
+/// The kernel has room for at most 65,535 requests in the background. If reads ahead took it all,
+/// there could be no writeback, so no recall would end, and the node would be fenced.
 const MOST_READS_AHEAD: usize = 1024;
 const MOST_AWAITED_FILLS: usize = 8192;
 
@@ -121,6 +121,26 @@ impl Shares {
 }
 
 impl<F: Operations> Session<F> {
+    /// Counts a request against the kernel's limit, until the result is dropped.
+    pub(super) fn take_background_room(&self) -> impl Drop + use<F> {
+        if self.cache.background.count_request() {
+            self.leave_room_for_the_supervisor();
+        }
+        scopeguard::guard(Rc::clone(&self.cache), |cache| cache.background.count_answer())
+    }
+
+    pub(super) fn fit_background_limit(&self) {
+        self.cache.background.fit();
+        self.leave_room_for_the_supervisor();
+    }
+
+    /// It widens the limit when it begins to cover, which we may just have undone.
+    fn leave_room_for_the_supervisor(&self) {
+        if self.cache.link.is_covering() {
+            self.cache.background.widen();
+        }
+    }
+
     pub(super) async fn fill_while_there_is_room(self: &Rc<Self>, call: &mut Call) -> Outcome {
         let (user, thread, fills) = (call.request.header.user, call.thread(), &self.shares.fills);
         let in_the_way = |inode| self.cache.is_recall_hampered(inode);

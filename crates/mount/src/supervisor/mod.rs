@@ -39,7 +39,7 @@ use self::cover::Cover;
 pub use self::link::{Link, Listing};
 use self::undertaker::Charge;
 use crate::MountError;
-use crate::kernel::{Device, Request, mount_table};
+use crate::kernel::{BackgroundLimit, Device, Request, mount_table};
 use crate::machine::{Linux, Machine, Requests};
 
 /// Covering begins when this much of the lease is left.
@@ -113,7 +113,9 @@ async fn supervise_over(socket: UnixStream, died: impl Future<Output = ()>) -> i
             }
         }
     };
-    let mut supervisor = Supervisor { machine, board, orders, reports };
+    let background = BackgroundLimit::default();
+    background.attach(connection);
+    let mut supervisor = Supervisor { machine, board, background, orders, reports };
     supervisor.report(Report::Watching);
     tokio::select! {
         biased;
@@ -121,6 +123,7 @@ async fn supervise_over(socket: UnixStream, died: impl Future<Output = ()>) -> i
         outcome = supervisor.watch() => outcome?,
         never = replace_undertakers => never,
     }
+    supervisor.background.widen();
     undertaker::lay_to_rest(&supervisor.machine, &supervisor.board, &charge).await.map(drop)
 }
 
@@ -133,7 +136,8 @@ pub fn in_this_process(
     let board = Board::open(&file, Rc::clone(&machine)).expect("the board takes little memory");
     let ((give_orders, orders), (reports, take_reports)) =
         (unbounded_channel(), unbounded_channel());
-    let mut supervisor = Supervisor { machine, board, orders, reports };
+    let background = BackgroundLimit::default();
+    let mut supervisor = Supervisor { machine, board, background, orders, reports };
     let live = async move |died| {
         if let Some(Order::Watch { .. }) = supervisor.orders.recv().await {
             supervisor.report(Report::Watching);
@@ -151,6 +155,7 @@ pub fn in_this_process(
 struct Supervisor {
     machine: Rc<dyn Machine>,
     board: Board,
+    background: BackgroundLimit,
     orders: UnboundedReceiver<Order>,
     reports: UnboundedSender<Report>,
 }
@@ -180,6 +185,7 @@ impl Supervisor {
     async fn cover(&mut self, mut order: Option<Order>) -> io::Result<()> {
         tracing::warn!("the node has no lease; emptying the kernel's cache and holding calls");
         let mut cover = Cover::begin(self.machine.clone(), &self.board);
+        self.background.widen();
         let mut reader = Some(self.machine.requests());
         // One deadline serves for all the calls, since they all wait for the same lease.
         let mut refuse_at = now() + Deadline::LIMIT.saturating_sub(self.board.age_of_oldest_call());

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use super::board::Board;
 use super::cover::Cover;
 use super::{channel, next_request, start_as};
-use crate::kernel::{Device, mount_table};
+use crate::kernel::{BackgroundLimit, Device, mount_table};
 use crate::machine::{Linux, Machine, blocking, status_of};
 
 /// Its first argument, by which this program knows its part.
@@ -83,6 +83,9 @@ pub fn run(socket: UnixStream) -> io::Result<()> {
         if !device.is_connected() {
             return Ok(());
         }
+        let background = BackgroundLimit::default();
+        background.attach(charge.connection);
+        background.widen();
         let machine: Rc<dyn Machine> = Rc::new(Linux::new(device, &charge.mount_point));
         let board = Board::open(&board.into(), Rc::clone(&machine))?;
         let mut cover = lay_to_rest(&machine, &board, &charge).await?;
