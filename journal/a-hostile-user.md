@@ -44,6 +44,31 @@ A fault holds its page's lock until the thread has run again, and the kernel's p
 A thread that changes its own policy during a loan gets `EPERM`, because the loan is marked so that children do not inherit it. The attack's
 own script met that, in 28 of its 40 threads, so its result above is weaker than it looks. The audit's version does not.
 
+## Starved threads that hold up no recall: not mended
+
+In the audit's `hostile-stall`, another user still waits up to about 8 s. Sampling the threads' kernel stacks showed two causes.
+
+- **A store to a mapped page can lose every time.** The kernel throws a file's pages away when a `stat` brings a new modification
+  time. Twenty starved threads stand in the queue for the page's lock to do that, and one is always ahead of the fault. Such a wait
+  often ends only with the attack.
+- **A starved thread holds a directory's kernel lock**, and no recall is waiting, so nobody lends it a processor.
+
+| Tried, on 8 cores of a busy machine | Longest wait in each run, in seconds |
+|---|---|
+| Nothing | 6.0, 7.7 |
+| Lending for 10 s after a recall was held up | 5.0 |
+| Remembering who was starved | 3.5, 4.2, 5.2 |
+| Also passing over threads that are merely busy | 4.8, 8.4, 8.7 |
+| Also lending to a whole queue at once | 3.8 to 8.9 in six runs |
+| Only having the kernel drop the attributes of a writable file that has pages | 4.0, 4.8, 5.1, all now on the directory |
+| That, and remembering starved threads of low priority | 1.6, 7.2, 7.5 |
+| That, and watching callers of low priority for starvation | 1.8, 2.4, 3.3 |
+| That, but dropping attributes only during starvation, and only of files with one link | 3.3 to 8.3 in six runs |
+
+The first four tries rested on a wrong guess, that the queue only moved too slowly. The best one is wrong: the simulator found that `link`
+then fails in 4 of 200 seeds, because the kernel's count of links is never put right. Why the narrower rule loses the gain is not known.
+So none of them was kept. The way on is to drop only those replies that differ from the kernel's copy in nothing but their times.
+
 ## What is left
 
 - Limits are for each user number. Somebody who may use a range of them, in a user namespace, has the limits that many times over.
