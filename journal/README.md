@@ -57,6 +57,7 @@ One entry for each decision that mattered: the problem, what was tried, and what
 - [What an ordinary user could do](what-an-ordinary-user-could-do.md)
 - [A hostile user](a-hostile-user.md), and [a second attack](attacking-as-an-ordinary-user.md) by somebody who wrote none of the code
 - [A short queue in the kernel](a-short-queue-in-the-kernel.md)
+- [Changes that land twice, late, or in the wrong place](changes-that-land-twice-or-late.md)
 - [Looking into a stuck farm](looking-into-a-stuck-farm.md)
 
 **Speed**

@@ -261,6 +261,9 @@ without a processor, or on a frozen machine, which made a known bug count as cle
 
 ## A mapping whose stores a fencing lost
 
+A second reader, who did not write it, found it stricter. The one assertion is now made twice, and no timing, workload or other
+check has changed. docs/semantics.md asks for the second failure: such a handle "gives `EIO` for good".
+
 | Change | As strict? |
 |---|---|
 | `a_fenced_node_shows_nothing_old_and_writes_nothing_late` wants a second `msync` of that mapping to fail too. | Stricter. The documents promised it, but only the first failed, so a process that shared the handle had its lost stores confirmed. |
@@ -280,3 +283,11 @@ excuse for `getcwd` has had none.
 They are between a cached read's taking its page and reading the size, after a write has chosen its offset, and between a write's setting
 the size and marking it as stale. [Two bugs](readers-of-a-growing-file.md) needed them. No check or limit changed, but every seed that runs
 the real mount now draws other timings. No second reader has checked this yet.
+
+## Changes that land twice or late
+
+Not yet checked by a second reader.
+
+| Change | As strict? |
+|---|---|
+| `each_call_ends_in_time_and_fails_only_what_it_waited_behind` has a fifth case. The mount tests' volume delays one more name and one more kind of data, and knows `WriteAt::ExpectedEnd`. | These only add. No earlier test uses that name or that data. |

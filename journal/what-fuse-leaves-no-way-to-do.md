@@ -14,7 +14,7 @@ excerpts. Those marked † were not read at all, and the verdict there rests on 
 
 | Bug | What decides it in the kernel | How it could be ended |
 |---|---|---|
-| `RWF_APPEND` can overwrite another node's appends, and `RWF_NOAPPEND` is ignored, even on one node | `fuse_write_flags` sends the descriptor's flags and not the call's. The offset is the kernel's own idea of the end. | Only a write at exactly the kernel's size, when that is not the file's, can be such an append. Look up its thread's flags in `/proc`, or refuse it if they cannot be seen. The same look would find `RWF_NOAPPEND`. |
+| `RWF_APPEND` can overwrite another node's appends, and `RWF_NOAPPEND` is ignored, even on one node | `fuse_write_flags` sends the descriptor's flags and not the call's. The offset is the kernel's own idea of the end. | A plain `pwritev2` is now [found through `/proc`](changes-that-land-twice-or-late.md). For the callers that it does not show, we could only refuse every write at an old end. The same look would find most uses of `RWF_NOAPPEND`. |
 | A direct read into a shared mapping can lose its data | `fuse_get_user_pages` pins the page, and `fuse_reverse_inval_inode` drops it all the same. Every read through a writable handle is direct. | A read from our own volume could be recognised through `/proc` and refused. For a read from another file system, we know no way. |
 | A punch wipes a store that the same node makes during it | `fuse_file_fallocate` clears the cached range after the reply, and keeps faults out only for DAX files. | Refuse to punch while this node can have writable pages of the file, and fail the writable fills that come during a punch. A clear error is allowed; a lost store is not. |
 | A shrink or a punch whose caller gets no processor for 2.5 s loses its hold. A fault can then fail, or a later write be zeroed | `fuse_do_setattr` and `fuse_file_fallocate` change the cache whenever their caller next runs. | The 2.5 s are ours. Past them, give the lock up, but hand out none of the affected pages on this node until the caller has run. A fault would get an error, and nothing would be zeroed. |

@@ -150,6 +150,9 @@ pub enum WriteAt {
     Offset(u64),
     /// The true end of the file, wherever the caller believes that to be.
     End,
+    /// This offset, but only if it is cheap to be sure that the file ends there. Otherwise nothing
+    /// is written, and the error is [`Error::EndInDoubt`].
+    ExpectedEnd(u64),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -239,6 +242,8 @@ pub enum Error {
     Unavailable(String),
     #[error("this node has been fenced, and will rejoin by itself")]
     Fenced,
+    #[error("the file may not end where it was expected to")]
+    EndInDoubt,
 }
 
 impl Error {
@@ -258,7 +263,7 @@ impl Error {
             Self::NoSuchAttribute => libc::ENODATA,
             Self::PastTheEnd => libc::ENXIO,
             Self::NoSpace => libc::ENOSPC,
-            Self::Stale | Self::Unexpected => libc::ESTALE,
+            Self::Stale | Self::Unexpected | Self::EndInDoubt => libc::ESTALE,
             Self::Busy => libc::EBUSY,
             Self::OnePageAtATime | Self::Damaged(_) | Self::Unavailable(_) | Self::Fenced => {
                 libc::EIO

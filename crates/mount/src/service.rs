@@ -214,10 +214,12 @@ async fn serve_requests<F: Operations>(
             outcome = dispatch_requests(reader, session, link) => if outcome.is_err() { return },
         }
         while membership.lease_left() < 2 * LEASE_MARGIN {
+            session.drop_refused_calls();
             sleep(ANXIOUS_INTERVAL).await;
         }
         link.publish_lease(|| membership.lease_left());
         link.take_back().await;
+        session.drop_refused_calls();
         session.store_kept_pages().await;
         if link.take_refusal() {
             session.end_lock_calls().await;

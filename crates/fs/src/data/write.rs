@@ -30,13 +30,19 @@ impl Node {
         drop_privileges: bool,
     ) -> Attempt<u64> {
         let held = self.lock(inode, Mode::Exclusive).await?;
+        if let WriteAt::ExpectedEnd(end) = at {
+            let size = |reading: &mut Transaction| Ok(regular_file(reading, inode)?.size.get());
+            if held.is_deferred() || self.inspect(View::Current, size).await? != end {
+                return Err(Error::EndInDoubt.into());
+            }
+        }
         let length = data.len() as u64;
         let offset = match at {
             WriteAt::End => {
                 let append = |serial| Work::Append { data, drop_privileges, serial };
                 answer!(Offset, self.perform_once(&held, append).await?)
             }
-            WriteAt::Offset(offset) => {
+            WriteAt::Offset(offset) | WriteAt::ExpectedEnd(offset) => {
                 let segment =
                     Segment { offset, data, may_grow: true, last_page: None, drop_privileges };
                 self.overwrite(&held.state, segment).await?;

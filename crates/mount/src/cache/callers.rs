@@ -130,17 +130,25 @@ const ANY_CALL: u64 = 426;
 /// The kernel says nothing of a thread until it has fallen asleep, which it is about to do.
 const LOOKS_FOR_SLEEP: u32 = 8;
 
+/// What `/proc` says of the call of a thread that is waiting for our reply.
+pub async fn system_call_of(worker: &dyn Worker, thread: u32) -> Option<Vec<u8>> {
+    for look in 0..LOOKS_FOR_SLEEP {
+        match worker.read_about_thread(thread, "syscall").await {
+            Some(text) if text.starts_with(b"running") => {}
+            text => return text,
+        }
+        worker.sleep(Duration::from_micros(20 << look)).await;
+    }
+    None
+}
+
 impl SystemCall {
     /// For a thread that is waiting for our reply.
     pub async fn of(worker: &dyn Worker, thread: u32) -> Self {
-        for look in 0..LOOKS_FOR_SLEEP {
-            match worker.read_about_thread(thread, "syscall").await {
-                Some(text) if text.starts_with(b"running") => {}
-                text => return text.and_then(|it| Self::parse(&it)).unwrap_or(Self::Unknown),
-            }
-            worker.sleep(Duration::from_micros(20 << look)).await;
-        }
-        Self::Unknown
+        system_call_of(worker, thread)
+            .await
+            .and_then(|it| Self::parse(&it))
+            .unwrap_or(Self::Unknown)
     }
 
     /// The text starts with the call's number, and ends with the place in the program that made it.

@@ -30,7 +30,7 @@ use glockworks_runtime::{Instant, now};
 use nix::errno::Errno;
 use rustc_hash::FxHashMap;
 
-pub use self::callers::{Caller, SystemCall, Watch};
+pub use self::callers::{Caller, SystemCall, Watch, system_call_of};
 pub use self::changes::{Name, Place};
 use self::errands::{End, Errands};
 use self::familiarity::Familiarity;

@@ -191,7 +191,6 @@ impl<F: Operations> Session<F> {
         let (user, data) = (call.request.header.user, std::mem::take(&mut call.request.body));
         let (data, _room) = self.shares.admit_write(user, data, appends)?;
         let length = data.len() as u32;
-        let at = if appends { WriteAt::End } else { WriteAt::Offset(offset) };
         let drop_privileges = transfer_flags & abi::WRITE_DROPS_PRIVILEGES != 0;
         if let Some(install) = self.cache.install_under_way(call.inode) {
             in_time(install).await?;
@@ -202,7 +201,16 @@ impl<F: Operations> Session<F> {
         if drop_privileges && shown.is_some_and(|(file, _)| has_idle_bit(file.mode)) {
             Box::pin(self.drop_privileges(call)).await?;
         }
-        let placed = self.filesystem.write(call.inode, at, data, drop_privileges).await?;
+        let write =
+            async |at| self.filesystem.write(call.inode, at, data.clone(), drop_privileges).await;
+        let at = if appends { WriteAt::End } else { self.first_guess(call, offset) };
+        let placed = match write(at).await {
+            Err(Error::EndInDoubt) => {
+                Box::pin(async { Outcome::Ok(write(self.ask_caller(call, offset).await?).await?) })
+                    .await?
+            }
+            placed => placed?,
+        };
         let (end, syncs) = (offset + u64::from(length), flags & libc::O_DSYNC as u32 != 0);
         let must_wait = syncs || placed < offset || self.cache.is_growth_unsafe(call.inode, end);
         let _announced = must_wait.then(|| self.announce_extension(call.inode, end));
@@ -219,6 +227,7 @@ impl<F: Operations> Session<F> {
         if must_wait {
             Box::pin(self.cache.outwait_readers(call.inode, end)).await;
         }
+        self.note_kernels_size(call.inode, end);
         self.admit_extension(call.inode, end, call.thread());
         call.reply(&LengthOut { length, padding: 0 })
     }

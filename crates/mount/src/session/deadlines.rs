@@ -97,6 +97,11 @@ impl Deadlines {
         self.has_just_failed.set(true);
     }
 
+    /// Ends the waits of all the requests that are parked.
+    pub fn expire_all(&self) {
+        self.parked.borrow().iter().for_each(|(_, parked)| parked.deadline.expire());
+    }
+
     fn beginning(&self, step: Step, came: Instant) -> Instant {
         if step.thread != 0 {
             if step.operation != opcode::READ {

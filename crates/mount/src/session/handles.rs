@@ -54,6 +54,8 @@ struct OpenFile {
     handles: usize,
     mappable: usize,
     lockers: Lockers,
+    /// The least size that the kernel can have had then. Until the first, that at the first open.
+    size_at_last_write: u64,
 }
 
 impl Handles {
@@ -115,6 +117,14 @@ impl Handles {
     /// process that has locked through another as well keeps what it holds.
     pub fn take_lockers(&mut self, inode: InodeId, handle: u64) -> Vec<Locker> {
         self.files.get_mut(&inode).map_or_else(Vec::new, |file| file.lockers.close(handle))
+    }
+
+    pub fn note_write(&mut self, inode: InodeId, size: u64) {
+        self.files.entry(inode).and_modify(|file| file.size_at_last_write = size);
+    }
+
+    pub fn size_at_last_write(&self, inode: InodeId) -> u64 {
+        self.files.get(&inode).map_or(0, |file| file.size_at_last_write)
     }
 
     pub fn is_open(&self, inode: InodeId) -> bool {

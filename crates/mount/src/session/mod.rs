@@ -1,6 +1,7 @@
 //! Serving the kernel's requests from one incarnation of the file system.
 
 mod ages;
+mod appends;
 mod attributes;
 mod call;
 mod counts;
@@ -269,6 +270,14 @@ impl<F: Operations> Session<F> {
 
     pub async fn keep_deadlines(&self) -> Infallible {
         self.deadlines.keep(&self.cache).await
+    }
+
+    /// Once the supervisor has failed the calls in progress, their callers move on. A change that
+    /// went on waiting could then take effect after later ones.
+    pub fn drop_refused_calls(&self) {
+        if self.cache.link.has_refused() {
+            self.deadlines.expire_all();
+        }
     }
 
     /// Fails every call in progress.

@@ -92,7 +92,13 @@ impl<F: Operations> Session<F> {
         let file = found.value;
         // The kernel takes a file that it believes to be new for a regular one, and its size on
         // trust, dropping dirty pages beyond it. So it must take any harder case from the top.
-        if !has_type(&file, libc::S_IFREG) || self.handles.borrow().is_open(file.inode) {
+        let is_hard = !has_type(&file, libc::S_IFREG) || self.handles.borrow().is_open(file.inode);
+        // A file that the kernel has may turn out to be such a case after we have emptied it, and
+        // a second pass would then empty it again.
+        let may_empty_twice = has_flag(flags, libc::O_TRUNC)
+            && call.second_pass.is_none()
+            && self.cache.knows_size(file.inode);
+        if is_hard || may_empty_twice {
             return Err(self
                 .start_over(call.thread(), Race::Creation((call.inode, name.clone())))
                 .into());
@@ -153,7 +159,11 @@ impl<F: Operations> Session<F> {
         file: Opened,
     ) -> Outcome<OpenOut> {
         let access = Access::of(flags);
+        let is_first = !self.handles.borrow().is_open(inode);
         let handle = self.handles.borrow_mut().add(inode, access, call.request.header.user);
+        if is_first {
+            self.note_kernels_size(inode, 0);
+        }
         let can_map_direct = self.cache.kernel.get().maps_direct_handles;
         if access == Access::Both && can_map_direct {
             let recalled = in_time(self.cache.recall_read_only_pages(inode)).await;

@@ -152,6 +152,11 @@ impl Link {
         self.ask(Order::HandBack).await;
     }
 
+    /// Whether the supervisor has failed the calls in progress since [`Self::take_refusal`].
+    pub fn has_refused(&self) -> bool {
+        self.0.refused.get()
+    }
+
     /// Whether the supervisor has failed the calls in progress since this was last asked.
     pub fn take_refusal(&self) -> bool {
         self.0.refused.take()

@@ -9,9 +9,9 @@ use std::time::{Duration, Instant};
 
 use nix::sys::signal::Signal;
 
-use crate::double::UNREACHABLE;
+use crate::double::{CONTESTED_WRITE, UNREACHABLE};
 use crate::farm::Farm;
-use crate::tools::{PAGE, together};
+use crate::tools::{PAGE, eventually, together};
 
 const LONGEST_CALL: Duration = Duration::from_secs(30);
 
@@ -21,6 +21,7 @@ pub fn each_call_ends_in_time_and_fails_only_what_it_waited_behind() {
         an_old_call_ends_in_time_behind_a_young_one,
         a_fault_ends_in_time_though_the_kernel_reads_again,
         the_time_for_which_the_supervisor_held_a_call_counts,
+        a_write_that_the_supervisor_has_failed_does_not_land_later,
     ];
     let farms = cases.map(|_| Farm::start(1));
     together(cases.len(), |index| cases[index](&farms[index]));
@@ -91,4 +92,28 @@ fn the_time_for_which_the_supervisor_held_a_call_counts(farm: &Farm) {
             farm.signal_all(Signal::SIGCONT);
         }
     });
+}
+
+/// The supervisor fails all calls when the oldest is out of time, so the write has time left.
+fn a_write_that_the_supervisor_has_failed_does_not_land_later(farm: &Farm) {
+    fs::write(farm.path(0, "awaited"), UNREACHABLE).unwrap();
+    let awaited = File::open(farm.path(0, "awaited")).unwrap();
+    let file = File::create(farm.path(0, "file")).unwrap();
+    together(3, |index| match index {
+        0 => fails_in_time(|| awaited.read_at(&mut [0], 0)),
+        1 => {
+            sleep(seconds(20));
+            farm.signal_all(Signal::SIGSTOP);
+        }
+        _ => {
+            sleep(seconds(18));
+            let began = Instant::now();
+            fails_in_time(|| file.write_at(b"contested", 0));
+            farm.signal_all(Signal::SIGCONT);
+            eventually("the mount works again", || file.write_at(b"confirmed", 0).is_ok());
+            file.sync_all().unwrap();
+            sleep((CONTESTED_WRITE + seconds(1)).saturating_sub(began.elapsed()));
+        }
+    });
+    assert_eq!(fs::read_to_string(farm.path(0, "file")).unwrap(), "confirmed");
 }

@@ -34,11 +34,15 @@ pub const SLOW_TO_CHANGE: u64 = 18;
 pub const SIZE_OF_A_CLEAN_FILE: u64 = 16;
 /// An allocation at this offset lasts until the root has the name [`GO_ON`].
 pub const SLOW_OFFSET: u64 = 19;
+/// This name takes as long to create as to look up, so another node can make it in between.
+pub const SLOW_TO_CREATE: &str = "slower-to-create";
 pub const GO_ON: &str = "go-on";
 /// Writing back a page that starts with this takes a second.
 pub const SLOW_WORD: u64 = u64::from_ne_bytes(*b"slowpage");
 /// The pages of a file that starts with this never come.
 pub const UNREACHABLE: &[u8] = b"unreachable";
+/// A write of data that starts with `contested` waits this long, unless its deadline comes first.
+pub const CONTESTED_WRITE: Duration = Duration::from_secs(12);
 
 pub struct Volume(RefCell<BTreeMap<InodeId, Inode>>);
 
@@ -326,6 +330,9 @@ impl Operations for Node {
         new: NewInode,
         open: bool,
     ) -> Result<Entry> {
+        if name == SLOW_TO_CREATE.as_bytes() {
+            sleep(Duration::from_millis(600)).await;
+        }
         let _held = self.lock(directory, true).await?;
         let volume = &self.0.volume;
         if volume.with(directory, |it| it.names.contains_key(name)) {
@@ -392,9 +399,15 @@ impl Operations for Node {
 
     async fn write(&self, inode: InodeId, at: WriteAt, data: Bytes, _: bool) -> Result<u64> {
         dawdle(&data).await;
+        if data.starts_with(b"contested") {
+            Deadline::current().limit(sleep(CONTESTED_WRITE)).await?;
+        }
         let _held = self.lock(inode, true).await?;
         let start =
             if let WriteAt::Offset(offset) = at { offset } else { self.stat(inode).value.size };
+        if matches!(at, WriteAt::ExpectedEnd(end) if end != start) {
+            return Err(Error::EndInDoubt);
+        }
         let end = start + data.len() as u64;
         self.0.upper.recall_pages(inode, start / PAGE_BYTES..end.div_ceil(PAGE_BYTES), false).await;
         self.0.volume.with(inode, |it| it.data.resize(it.data.len().max(end as usize), 0));

@@ -3,7 +3,7 @@
 use std::fs::{self, File, Permissions};
 use std::io::ErrorKind;
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, chown};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt, chown};
 use std::path::Path;
 use std::sync::Barrier;
 use std::sync::atomic::AtomicU64;
@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use nix::unistd::{Uid, setfsuid};
 
+use crate::double::{SLOW_TO_CHANGE, SLOW_TO_CREATE};
 use crate::farm::Farm;
 use crate::tools::{eventually, rounds, run_in_real_time, together, turn_to_starve};
 
@@ -213,4 +214,38 @@ pub fn a_lookup_that_is_starved_past_a_recall_leaves_no_old_name() {
             }
         }
     });
+}
+
+pub fn a_create_that_meets_a_rival_empties_it_only_once() {
+    let farm = Farm::start(2);
+    fs::create_dir(farm.path(0, "folder")).unwrap();
+    fs::write(farm.path(1, "rival"), [1; SLOW_TO_CHANGE as usize]).unwrap();
+    let rival = File::options().write(true).open(farm.path(1, "rival")).unwrap();
+    fs::metadata(farm.path(0, "rival")).unwrap();
+    let name = format!("folder/{SLOW_TO_CREATE}");
+    let mut emptyings = 0;
+    scope(|scope| {
+        // It looks the name up, fails to make it, and looks again. It truncates from 1.8 s to 2.1 s.
+        let create = scope.spawn(|| File::create(farm.path(0, &name)).map(drop));
+        let other_handle = scope.spawn(|| {
+            sleep(Duration::from_millis(1950));
+            File::open(farm.path(0, "rival")).unwrap()
+        });
+        // A link's own lookup and change take 900 ms. The create wins only if we are starved.
+        if fs::hard_link(farm.path(1, "rival"), farm.path(1, &name)).is_err() {
+            return emptyings = 1;
+        }
+        let mut is_over = false;
+        while !is_over {
+            is_over = create.is_finished();
+            if rival.metadata().unwrap().len() == 0 {
+                emptyings += 1;
+                rival.write_all_at(b"confirmed", 0).and_then(|()| rival.sync_all()).unwrap();
+            }
+            sleep(Duration::from_millis(10));
+        }
+        create.join().unwrap().unwrap();
+        other_handle.join().unwrap();
+    });
+    assert_eq!(emptyings, 1);
 }

@@ -1,6 +1,7 @@
 //! File data, seen from several mounts at once.
 
 use std::fs::{self, File, Permissions};
+use std::io::IoSlice;
 use std::io::{Read, Write};
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::Path;
@@ -373,4 +374,19 @@ pub fn a_size_that_stat_has_shown_can_be_read() {
         }
     });
     assert!(fs::read(farm.path(1, "log")).unwrap().iter().all(|&byte| byte == 1));
+}
+
+pub fn a_write_that_asks_to_append_goes_to_the_true_end() {
+    use rustix::io::{ReadWriteFlags, pwritev2};
+    let farm = Farm::start(2);
+    let logs = [0, 1].map(|node| open_both(farm.path(node, "log")));
+    let write = |node: usize, data: &[u8], offset, flags| {
+        assert_eq!(pwritev2(&logs[node], &[IoSlice::new(data)], offset, flags), Ok(data.len()));
+    };
+    for (node, data) in [(0, b"aa"), (1, b"bb"), (0, b"cc"), (1, b"dd")] {
+        write(node, data, 0, ReadWriteFlags::APPEND);
+    }
+    // This is just where the first node's kernel believes the file to end.
+    write(0, b"e", 4, ReadWriteFlags::DSYNC);
+    assert_eq!(fs::read_to_string(farm.path(1, "log")).unwrap(), "aabbecdd");
 }
