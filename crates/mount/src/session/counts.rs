@@ -21,6 +21,8 @@ use crate::cache::{Purpose, Watch};
 
 /// The file's lock may be out of reach, and most lookups have nothing to do with that file.
 const PATIENCE: Duration = Duration::from_secs(1);
+/// The kernel drops our answer if a write ends meanwhile. A count of zero may also be the truth.
+const MOST_TRIES: u32 = 32;
 
 #[derive(Default)]
 pub struct Recounts(RefCell<Vec<Recount>>);
@@ -66,8 +68,13 @@ impl<F: Operations> Session<F> {
                 watch.wait(worker, |_| heard.try_recv().is_err()).await;
             }
             let _own = own.enter(worker, inode, Purpose::Refresh);
-            if let Ok(file) = worker.open(node, libc::O_PATH).await {
-                let _may_have_gone = file.fresh_size().await;
+            let Ok(file) = worker.open(node, libc::O_PATH).await else { return };
+            for _ in 0..MOST_TRIES {
+                if file.fresh_size().await.is_err()
+                    || !worker.cached_attributes(node).await.is_ok_and(|kept| kept.links == 0)
+                {
+                    break;
+                }
             }
         });
         // Until then the caller is still asleep, which would be taken for its having run.
