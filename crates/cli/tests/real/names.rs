@@ -1,7 +1,7 @@
 //! Names that another node changes in the middle of a call, or behind the kernel's back.
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
@@ -71,6 +71,7 @@ fn a_call_acts_on_what_its_names_stand_for_when_it_takes_effect() {
         a_directory_that_escapes_removal_stays_alive,
         a_file_that_is_replaced_unawares_loses_its_link,
         a_file_can_be_linked_after_losing_another_name,
+        a_file_that_is_being_written_can_be_linked_after_losing_another_name,
     ]);
 }
 
@@ -81,6 +82,7 @@ fn the_kernel_follows_what_other_nodes_do_to_directories() {
         paths_lead_through_directories_that_have_just_moved,
         what_has_been_freed_can_still_be_examined,
         a_hot_directory_has_a_new_time_after_every_change,
+        a_directory_keeps_its_path_when_a_walk_races_with_its_rename,
     ]);
 }
 
@@ -160,6 +162,27 @@ fn a_file_can_be_linked_after_losing_another_name(on: &[PathBuf]) {
     }
 }
 
+/// Each write that ends makes the kernel drop the attributes that are on their way to it.
+fn a_file_that_is_being_written_can_be_linked_after_losing_another_name(on: &[PathBuf]) {
+    let (first, second) = (on[0].join("first"), on[0].join("second"));
+    let mut file = File::options().create_new(true).append(true).open(&first).unwrap();
+    scope(|scope| {
+        scope.spawn(move || {
+            for _ in rounds(seconds(4)) {
+                file.write_all(b".").unwrap();
+                sleep(Duration::from_micros(100));
+            }
+        });
+        for _ in rounds(seconds(4)) {
+            // This kernel does not hear of the new link, and so counts down from one.
+            fs::hard_link(on[1].join("first"), on[1].join("second")).unwrap();
+            fs::remove_file(&second).unwrap();
+            fs::hard_link(&first, &second).unwrap();
+            fs::remove_file(&second).unwrap();
+        }
+    });
+}
+
 fn while_examining<T>(file: &File, work: impl FnOnce() -> T) {
     /// Ends the other thread even if the work panics.
     struct Done<'a>(&'a AtomicBool);
@@ -208,6 +231,20 @@ fn a_directory_in_use_has_its_new_parent(on: &[PathBuf]) {
     ["second", "third"].into_iter().for_each(make);
     mv("first/moving", "second/moving");
     fs::rename(on[0].join("second/moving"), on[0].join("third/moving")).unwrap();
+}
+
+fn a_directory_keeps_its_path_when_a_walk_races_with_its_rename(on: &[PathBuf]) {
+    for round in rounds(seconds(3)) {
+        let [old, new] = ["old", "new"].map(|name| on[0].join(format!("{name}-{round}")));
+        // Made elsewhere, so that the rename has locks to wait for.
+        fs::create_dir(on[1].join(old.file_name().unwrap())).unwrap();
+        let in_use = File::open(&old).unwrap();
+        let walk = || while old.exists() {};
+        race(round, walk, || fs::rename(&old, &new).unwrap());
+        // Like `getcwd`, this asks the file system nothing.
+        let is_shown = || fs::read_link(through(&in_use)).unwrap() == new;
+        eventually("the kernel has the new path", seconds(20), is_shown);
+    }
 }
 
 fn paths_lead_through_directories_that_have_just_moved(on: &[PathBuf]) {

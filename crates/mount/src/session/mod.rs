@@ -8,6 +8,7 @@ mod counts;
 mod credentials;
 mod data;
 mod deadlines;
+mod departures;
 mod extended;
 mod handles;
 mod lockers;
@@ -41,12 +42,13 @@ use glockworks_fs::interface::{Deadline, Error, Operations};
 use glockworks_runtime::{Tasks, sleep};
 use nix::errno::Errno;
 use rustc_hash::FxHashMap;
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, oneshot};
 
 use self::call::{Call, Failure};
 use self::counts::Recounts;
 pub use self::deadlines::Deadlines;
 use self::deadlines::Timing;
+use self::departures::Departures;
 pub use self::handles::Handles;
 use self::moves::Attempts;
 use self::pairs::Trails;
@@ -71,6 +73,7 @@ pub struct Session<F> {
     trails: RefCell<Trails>,
     sightings: Rc<Sightings>,
     attempts: Attempts,
+    departures: Departures,
     recounts: Recounts,
     stand_ins: StandIns,
     truncates: RefCell<Truncates>,
@@ -82,6 +85,7 @@ pub struct Session<F> {
     write_backs: Cell<usize>,
     lock_calls: Cell<usize>,
     closing: Cell<bool>,
+    last_call_ended: Notify,
 }
 
 impl<F: Operations> Session<F> {
@@ -106,6 +110,7 @@ impl<F: Operations> Session<F> {
             trails: RefCell::default(),
             sightings: Rc::default(),
             attempts: Attempts::default(),
+            departures: Departures::default(),
             recounts: Recounts::default(),
             stand_ins: StandIns::default(),
             truncates: RefCell::default(),
@@ -115,6 +120,7 @@ impl<F: Operations> Session<F> {
             write_backs: Cell::new(0),
             lock_calls: Cell::new(0),
             closing: Cell::new(false),
+            last_call_ended: Notify::new(),
         })
     }
 
@@ -250,6 +256,7 @@ impl<F: Operations> Session<F> {
         self.trails.borrow_mut().sweep();
         self.sweep_sightings();
         self.sweep_attempts();
+        self.departures.sweep();
         let unpinned = self.retries.borrow_mut().sweep();
         unpinned.into_iter().for_each(|inode| self.filesystem.close(inode));
     }
@@ -262,6 +269,7 @@ impl<F: Operations> Session<F> {
         while self.parked_count.get() > 0 {
             sleep(Duration::from_millis(2)).await;
         }
+        self.last_call_ended.notify_one();
         self.cache.recall_all_pages().await;
         let open = self.handles.borrow_mut().close_all();
         let pinned = self.retries.take().into_pinned();

@@ -175,10 +175,15 @@ impl<F: Operations> Session<F> {
             let next = poll_fn(|context| self.cache.moves.borrow_mut().poll_next(context));
             tokio::select! {
                 biased;
+                () = self.last_call_ended.notified() => break,
                 Some(()) = under_way.next() => {}
                 directory = next => under_way.push(self.run_errand(directory)),
             }
         }
+        // A node that is leaving gives each lock up as soon as it is idle. Work that went on then
+        // could take one again and again, and keep the node from leaving.
+        drop(under_way);
+        std::future::pending().await
     }
 
     /// Returns the latest.

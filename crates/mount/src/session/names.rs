@@ -80,6 +80,9 @@ impl<F: Operations> Session<F> {
         if self.trails.borrow_mut().is_refused(thread, place) {
             return Err(Errno::ESTALE.into());
         }
+        if let Some(repair) = self.departures.take_repair(call, place) {
+            Box::pin(repair).await;
+        }
         let (mut may_keep, mut may_recount, mut checked) = (true, true, None);
         let (mut system_call, mut outwaited) = (None, None);
         // An answer must be given in the poll in which it was read, so each wait is followed by
@@ -172,6 +175,7 @@ impl<F: Operations> Session<F> {
             self.sightings.note(place, inode, self.cache.number());
         }
         self.note_place(call, place, child);
+        self.repair_after_lookup(call, place, inode);
     }
 
     pub(super) async fn make_node(&self, call: &mut Call) -> Outcome {

@@ -94,8 +94,13 @@ impl<F: Operations> Session<F> {
         renamed.exchanged.inspect(|&other| self.sightings.forget(to, other));
         let (expected, mut tree) = (expected?, self.cache.tree.borrow_mut());
         tree.note_removal(from);
-        expected.from.inspect(|&directory| tree.note_arrival(to, directory));
-        expected.to.and(renamed.exchanged).inspect(|&other| tree.note_arrival(from, other));
+        let moves = [(from, to, expected.from), (to, from, expected.to.and(renamed.exchanged))];
+        for (from, to, directory) in moves {
+            if let Some(directory) = directory {
+                tree.note_arrival(to, directory);
+                self.departures.note(call, from, to, directory);
+            }
+        }
         call.reply(&())
     }
 
