@@ -33,11 +33,9 @@ fn files_match_the_model_under_faults_through_real_mounts() {
     }
 }
 
-/// `Permissions` belongs here too, once a rename of a name to itself can no longer be refused: see
-/// `journal/a-model-of-the-kernel.md`.
 #[test]
 fn racing_system_calls_give_the_answers_of_one_machine() {
-    for subject in [Subject::Sizes, Subject::Names, Subject::Moves] {
+    for subject in [Subject::Sizes, Subject::Names, Subject::Moves, Subject::Permissions] {
         let tally = common::run_seeds(subject, 0..20);
         for what in ["replies that the kernel dropped", "scenes judged", "threads starved"] {
             assert!(tally.get(what) > 0, "the seeds of {subject:?} had no {what}");

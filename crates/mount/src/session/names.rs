@@ -85,6 +85,7 @@ impl<F: Operations> Session<F> {
         }
         let (mut may_keep, mut may_recount, mut checked) = (true, true, None);
         let (mut system_call, mut outwaited) = (None, None);
+        let mut may_be_the_same_name = true;
         // An answer must be given in the poll in which it was read, so each wait is followed by
         // another look.
         loop {
@@ -103,6 +104,12 @@ impl<F: Operations> Session<F> {
             {
                 Box::pin(self.outwait_old_names(place, child)).await?;
                 outwaited = Some(child.inode);
+                continue;
+            }
+            if self.has_changed_since_last_lookup(call, place, child)
+                && std::mem::take(&mut may_be_the_same_name)
+            {
+                Box::pin(self.check_same_name(call, place)).await?;
                 continue;
             }
             if let Some(child) = child.filter(|child| checked != Some(child.inode)) {

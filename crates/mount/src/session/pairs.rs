@@ -196,7 +196,42 @@ impl<F: Operations> Session<F> {
         if !was_looked_up {
             self.retries.borrow().pass_of(call.thread()).inspect(|pass| pass.note_guess());
         }
-        let refused = Some((second, self.cache.withhold_attributes(place.0)));
+        self.refuse(call, second)
+    }
+
+    /// Whether the thread's last request found something else under this very name.
+    pub(super) fn has_changed_since_last_lookup(
+        &self,
+        call: &Call,
+        place: Place,
+        found: Option<&Attributes>,
+    ) -> bool {
+        let trails = self.trails.borrow();
+        let last = trails.0.get(&call.thread()).and_then(|trail| trail.answers[0].as_ref());
+        let before =
+            last.filter(|it| it.is_fresh && is_at(&it.name, place)).and_then(|it| it.child);
+        before.is_some_and(|before| Some(before) != found.map(|found| found.inode))
+    }
+
+    /// A rename of a name to itself must find one inode twice, or the kernel judges it as a real
+    /// rename, which the sticky bit may forbid. Any rename can look one name up twice, and starting
+    /// over uses up its only retry, so this is done only where that bit applies.
+    pub(super) async fn check_same_name(&self, call: &Call, place: Place<'_>) -> Outcome {
+        if call.request.header.user == 0
+            || self.filesystem.protection(place.0).await?.mode & libc::S_ISVTX == 0
+            || call.system_call().await != SystemCall::Rename
+        {
+            return Ok(());
+        }
+        let name = (place.0, place.1.clone());
+        self.start_over(call.thread(), Race::Change(vec![name.clone()]));
+        self.retries.borrow().pass_of(call.thread()).inspect(|pass| pass.note_guess());
+        self.refuse(call, name)
+    }
+
+    fn refuse(&self, call: &Call, name: Name) -> Outcome {
+        let withheld = self.cache.withhold_attributes(name.0);
+        let refused = Some((name, withheld));
         self.trails.borrow_mut().start_afresh(call.thread(), self.cache.number()).refused = refused;
         Err(Errno::ESTALE.into())
     }
