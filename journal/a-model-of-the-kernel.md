@@ -71,8 +71,8 @@ And what we had simply misremembered:
 
 ## What still fails
 
-At `2e6a541`. `make test` runs the first 20 seeds of `sizes`, `names` and `moves`, and the first 12 of `mounts`. It does not run
-`permissions`, because seed 16 meets the first bug below. None of these loses data or lets a user in.
+At `2e6a541`. `make test` runs the first 20 seeds of `sizes`, `names`, `moves` and `permissions`, and the first 12 of `mounts`.
+The `EPERM` and the `ENOENT` below have [since been mended](names-that-change-during-a-call.md#later-repairs). None of these loses data or lets a user in.
 
 | Subject | Fail | Seeds | What |
 |---|---|---|---|

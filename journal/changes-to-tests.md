@@ -291,3 +291,10 @@ Not yet checked by a second reader.
 | Change | As strict? |
 |---|---|
 | `each_call_ends_in_time_and_fails_only_what_it_waited_behind` has a fifth case. The mount tests' volume delays one more name and one more kind of data, and knows `WriteAt::ExpectedEnd`. | These only add. No earlier test uses that name or that data. |
+
+## Races on permissions
+
+| Change | As strict? |
+|---|---|
+| `racing_system_calls_give_the_answers_of_one_machine` runs `permissions` too, with the same 20 seeds. | Stricter. Seed 16 failed before a rename of a name to itself was mended. |
+| The two tests of `cli/tests/real/names.rs` that run cases side by side have one more case each. | Stricter. The other cases are unchanged. |

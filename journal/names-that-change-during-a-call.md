@@ -67,7 +67,24 @@ Wrong guesses, each found by six processes on three nodes renaming the same two 
 | Every directory ever seen under a name may be the one that the kernel means | Exchanges started over for nothing, and so used up their one retry |
 | A pass ends with a request | One that finds its name missing ends in silence, and the thread's next call waited behind its own hold |
 
+## Later repairs
+
+- **`link` gave `ENOENT` beside a writer.** A write that ends makes the kernel drop the attributes that are on their way, so its count stayed at zero.
+  We now ask again while it shows zero, up to 32 times. The new test failed in 2 of 2 runs before.
+- **`getcwd` gave `ENOENT` after a rename on the same node.** A walk's check of the old name failed, and the kernel discarded the entry that the rename had just
+  moved. `session/departures.rs` looks the new name up once the walker has run. The moment between remains, and so does a walker starved for over 2 s.
+- **A leaving node could be fenced**, in 1 of 2,000 seeds of `moves`. An errand on a hot directory went on while the node gave up each lock as soon as it was idle,
+  and took the host lock again and again for 20 s. Errands now end with the last call. Only that seed has shown it.
+- **A rename of a name to itself gave `EPERM`.** It now starts over if two lookups of one name differ. Doing that in every directory raised `ESTALE` in
+  `audit races --pair exchange,exchange` from 3 of 147 races to 13 of 209, so it is done only in sticky ones, which gave 5 of 215.
+  Since then 1 of 500 seeds of `permissions` has failed, with `EACCES` from such a rename.
+
 ## What is left
+
+**An exchange can succeed without doing anything.** `audit races --seed 312530904 --repeat --pair exchange,exchange --hot-policy defer` showed it in 28 of 233 races,
+before the repairs above. A user whom the sticky bit forbids was told of success while another node exchanged the same names. By reasoning, the kernel found
+one inode under both, since it refuses any other pair by itself. How that gets past `session/pairs.rs` is not known. One guess was that a second pass which ended unheard made the next call's
+cached name look kept. Mending that changed nothing (12 of 89 races) and gave more `ESTALE`, so it was taken back.
 
 A call that loses twice gives `ESTALE`, having done nothing. With six processes moving the same two directories between parents for four seconds,
 that was up to 9 calls in 1,500; a later run with starved callers had none. The simulator's `names` and `moves` each show it in
