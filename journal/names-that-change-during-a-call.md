@@ -78,13 +78,14 @@ Wrong guesses, each found by six processes on three nodes renaming the same two 
 - **A rename of a name to itself gave `EPERM`.** It now starts over if two lookups of one name differ. Doing that in every directory raised `ESTALE` in
   `audit races --pair exchange,exchange` from 3 of 147 races to 13 of 209, so it is done only in sticky ones, which gave 5 of 215.
   Since then 1 of 500 seeds of `permissions` has failed, with `EACCES` from such a rename.
+  The price remains in sticky directories. In the race of forbidden exchanges below, `ESTALE` rose from 3 of 233 races to 22 of 174, probably from this check.
 
 ## What is left
 
-**An exchange can succeed without doing anything.** `audit races --seed 312530904 --repeat --pair exchange,exchange --hot-policy defer` showed it in 28 of 233 races,
-before the repairs above. A user whom the sticky bit forbids was told of success while another node exchanged the same names. By reasoning, the kernel found
+**An exchange can succeed without doing anything.** `audit races --seed 312530904 --repeat --pair exchange,exchange --hot-policy defer` showed it in 28 of 233 races
+before the repairs above, and in 9 of 174 after them. A user whom the sticky bit forbids was told of success while another node exchanged the same names. By reasoning, the kernel found
 one inode under both, since it refuses any other pair by itself. How that gets past `session/pairs.rs` is not known. One guess was that a second pass which ended unheard made the next call's
-cached name look kept. Mending that changed nothing (12 of 89 races) and gave more `ESTALE`, so it was taken back.
+cached name look kept. Mending that changed nothing (12 of 89 races), so it was taken back.
 
 A call that loses twice gives `ESTALE`, having done nothing. With six processes moving the same two directories between parents for four seconds,
 that was up to 9 calls in 1,500; a later run with starved callers had none. The simulator's `names` and `moves` each show it in
