@@ -275,18 +275,18 @@ check has changed. docs/semantics.md asks for the second failure: such a handle 
 | The two bad links are back in `audit short`, with the same seed and limits. | This undoes one of the changes that the review found less strict. |
 | A stall of the store's thread no longer fails a run if another fault has that thread stopped already. | The injector was wrong: two stalls overlapped (`overlapping`, seed 4035115661, at 5c44e67), and a thread can have only one tracer. A thread that was never seen stopped still fails the run. No judge changed. |
 
-The reviewer's two changes to the audit, above, had a second reader in turn, who found that both only tighten. The later narrowing of the
-excuse for `getcwd` has had none.
+The reviewer's two changes to the audit, above, had a second reader in turn, who found that both only tighten. So does the later narrowing of the
+excuse for `getcwd`. The change to the stalls was read by the reviewer, and found as strict.
 
 ## Three more places where the kernel's model can delay a thread
 
 They are between a cached read's taking its page and reading the size, after a write has chosen its offset, and between a write's setting
 the size and marking it as stale. [Two bugs](readers-of-a-growing-file.md) needed them. No check or limit changed, but every seed that runs
-the real mount now draws other timings. No second reader has checked this yet.
+the real mount now draws other timings. A second reader found that this only adds orders of events.
 
 ## Changes that land twice or late
 
-Not yet checked by a second reader.
+A second reader found that these, and those of the next section, only add.
 
 | Change | As strict? |
 |---|---|

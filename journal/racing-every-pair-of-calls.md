@@ -82,7 +82,8 @@ one setting, so it takes many passes to say that a rare bug is gone.
 ## Where it stands
 
 **No pass has been clean, so the races are not part of `make test`, and the clean hour has not been run.** But since the fixes for
-sizes, names and permissions, about 27,000 races have shown no lost data, no way past permissions and no second winner.
+sizes, names and permissions, no race has shown lost data or let a user change what they may not. The first 27,000 showed no second winner either,
+but [a longer run](#the-longest-run-so-far) did.
 
 | Commit | Races | Failed | How |
 |---|---|---|---|
@@ -95,3 +96,23 @@ sizes, names and permissions, about 27,000 races have shown no lost data, no way
 
 Those counts leave out the wrong answers that are counted apart. In the last run, 35 races met the old end of a grown file, 28 a `getcwd` just after
 another node's `rmdir`, and 25 a `getcwd` just after another node's `rename`. The longest call in each pass took 2.5 s; at 49bafaa it took under 1.
+
+## The longest run so far
+
+At 5e50f21, each policy ran for 22 minutes on a machine of its own. Under `defer` 85 of 23,876 races failed, and under `bounce` 73 of 35,343.
+The old end of a grown file showed in 583 more, and `getcwd` after another node's `rmdir` in 361.
+
+| Wrong answer | `defer` | `bounce` | A seed |
+|---|---|---|---|
+| From `getcwd` | 63 | 61 | 3626351469 |
+| `ESTALE` from a rename | 8 | 8 | 3626359045 |
+| Another wrong error from a rename, `link` or `mknod` | 7 | 1 | 3626359193 |
+| **A rename succeeded that had to fail** | 2 | 0 | 3626357985, 3626353994 |
+| An old mode or group from `fstat` | 1 | 2 | 3626354478 |
+| A wrong listing | 2 | 0 | 3626360728 |
+| `EBUSY` from `open` | 2 | 0 | 3626355798 |
+| **A `fallocate` took 25 s** | 0 | 1 | 3358514272 |
+
+Both renames raced another node that was moving one file between the same two names. By their stories they changed nothing, which is what
+the kernel does when its two lookups find one inode. So `session::pairs` still misses some such pairs. The one `fstat` whose story was read was of a
+directory that another node had removed, and the one listing was beside such a removal. None of these has been traced.

@@ -1,5 +1,31 @@
 # The soak runs
 
+## The fourth round
+
+**There is still no clean soak, and no run has lasted an hour.** No run lost synced data, read stale data or left an unclean volume.
+These were development builds, on machines of 8 cores with whole clusters on each, and with fresh seeds unless a row says otherwise.
+
+| Commit | What | Runs | Faults | Failed |
+|---|---|---|---|---|
+| 5c44e67 | `soak --minutes 12`, on 6 machines | 24 | about 360 | **2** |
+| 5c44e67 | `short` | 4 | 18 | **1** |
+| 6de2d30, with a line of tracing | `any` with seed 684605937 again, beside two other clusters | 14 | 70 | **8** |
+| 6de2d30, with a line of tracing | Long outages, alone and among kills and fences | 80 | about 600 | 0 |
+| 74107e3 | `short`, on 6 machines | 30 | 123 | 0 |
+| 74107e3 | `any` on 96 nodes and 32 cores, for 90 s | 1 | 7 | 0 |
+| 5e50f21 | `soak --minutes 21`, on 10 machines | 70 | 948 | **3** |
+
+In the last row, the longest wait on another node was 7.4 s for a failure, and 9.3 s for a hostile user. Two runs with 96 nodes on
+8 cores took ten minutes just to prepare their files, and were stopped unjudged.
+
+| Seed | What was seen | State |
+|---|---|---|
+| 684605937, and `short` | A user's flood made others wait up to 13 s, and in four runs got its node fenced. The judge then also reported the locks and unsynced stores that the fenced node lost. | [Fixed](a-short-queue-in-the-kernel.md) in 74107e3 |
+| 4035115661 | Two stalls of the store overlapped, and the audit could not inject the second. | The audit was [mended](changes-to-tests.md#after-the-review) |
+| 684605937 | Two calls on one node took 37.9 and 36.2 s, and ended just as the masters came back. Both publish a file from the shared directory. | **Open.** The guess is a rename that got one directory's kernel lock after 25 s, and then queued for the other behind a young call. The last resort for that case logged nothing. In 250 more outages the longest call took 27.2 s. |
+| 1867489747, 4089016609 | A truncate on a node that was cut off gave `EBUSY` after the node had rejoined. | **Open** |
+| 669491699 | An `fsync` gave `EIO` 4.7 s after its node had rejoined. | **Open.** It looks like the [report of a loss](what-a-sync-answers-for.md), which waits for the next sync, while the judge excuses errors for only 3 s. That is not proved, and the judge is unchanged. |
+
 ## The third round, up to 9d15bf5
 
 Run by someone who wrote none of the file system, on separate machines of 8 cores (Linux 7.3), each with one to three whole
