@@ -89,6 +89,9 @@ With 64 it was seen once in 250 seeds, at `f65361b`.
 
 ## What is left
 
+- **Seven of the first 4,000 scripts differ** between the model and Linux 7.3 (871, 1826, 2510, 2820, 3095, 3724 and 3978). In five, one of
+  the two asks again for something that the other still has cached. In two, the model allows an access to a mapping that Linux refuses.
+  `make test` runs the first 400.
 - **Which locks a call holds, and for how long, is not compared with Linux.** That needs scripts that hold a reply back while a
   second call runs.
 - The stand-in remains, for `files`, `repair`, `decay`, `scale` and the scripts. They cut calls of the file system short, and need to

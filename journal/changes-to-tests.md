@@ -228,7 +228,7 @@ differences and not from the lists above. No fault test was run for this. No lim
 | `audit short` runs four clusters at once, in place of three | Each run's faults, seed and limits are the same. But more load lengthens the calm wait, to which the 10 s are added. Under `defer` the new limit of 3 s bounds that. Under `bounce` nothing does, so that run is **slightly looser**. |
 | 0f2d747, the simulator's races on permissions leave `make test` | **Less strict, and not restored.** Seed 16 failed on a real bug, and the subject was taken out. The test was not wrong. The bug is in the README, but `make test` passes only because it does not look. Mend the rename of a name to itself, and put `Subject::Permissions` back. |
 | 3dc0566, `mounts` has a lock cache of at least 64 | **Less strict, and not restored.** A cache of 4 cannot be configured, but the `ESTALE` that it showed in 7 of 120 seeds is real: it was seen with 64 too, once in 250. The workload was changed to make a failure rare. The bug is in the README. |
-| e3c5613, the model's comparison with Linux runs 300 scripts in place of 400, and tries each up to 10 times in place of 5 | **Less strict, not restored, and it was in no list.** Trying again suits its claim, which is only that Linux *can* do what the model does. But a model that is right in one run of ten now passes, and no reason is recorded for dropping 100 scripts. It tests the model and not the file system. |
+| e3c5613, the model's comparison with Linux runs 300 scripts in place of 400, and tries each up to 10 times in place of 5 | **Less strict, and it was in no list. It has since been restored**, and all 400 scripts agreed at the first try in eight runs of eight. Trying again suits its claim, which is only that Linux *can* do what the model does. But a model that is right in one run of ten now passes, and no reason is recorded for dropping 100 scripts. It tests the model and not the file system. |
 
 ### As strict
 

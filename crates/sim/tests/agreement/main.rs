@@ -15,12 +15,12 @@ use glockworks_sim::kernel::{Kernel, Program, RELEASE, Temper};
 use glockworks_sim::world::{self, Detail, world};
 use libtest_mimic::{Arguments, Failed, Trial};
 
-const SCRIPTS: u64 = 300;
+const SCRIPTS: u64 = 400;
 const USERS: [u32; 2] = [0, 1];
 /// Linux has choices that a script cannot fix: it may write back or reclaim anything at any time, and
 /// a mapping's address decides which neighbours a fault maps. The claim is that the model does
 /// something that Linux does, so one run of Linux that is the same throughout proves it.
-const MOST_RUNS_ON_LINUX: usize = 10;
+const MOST_RUNS_ON_LINUX: usize = 5;
 
 fn run_on_the_model(seed: u64) -> Vec<String> {
     let transcript = Rc::new(RefCell::new(Vec::new()));
