@@ -27,7 +27,7 @@ One entry for each decision that mattered: the problem, what was tried, and what
 
 **On disk**
 - [A journal of byte ranges](byte-range-journal.md)
-- [One tree for each inode](one-tree-for-each-inode.md)
+- [One tree for each inode](one-tree-for-each-inode.md), and [cutting whole branches](cutting-whole-branches.md) out of it, with what `statfs` shows
 - [Fixed inode tables](fixed-lazy-inode-tables.md), and [a witness for each group](a-witness-for-each-group.md)
 - [Repairing a volume](repairing-a-volume.md), and [growing one without telling anyone](growing-without-telling-anyone.md)
 - [fsck at full size](fsck-at-full-size.md), and [thirty million files](thirty-million-files.md)

@@ -24,7 +24,7 @@ No test saw it, because all our damage was random bytes, and was done while no n
 These were weighed by reading, and only the last was built. It needs no order between the two writes. Only a version that is durable
 in a journal is placed, so after any crash and replay the header is at least as new as its witness.
 
-The inode table filled its last block exactly, so it gave up one inode. Volumes of format 1 still mount, without witnesses.
+The inode table filled its last block exactly, so it gave up one inode. Format 3 has since replaced both formats.
 
 ## What else the test found
 
@@ -40,7 +40,38 @@ written earlier must stay exact. Then anything may decay, and no node may abort,
 By reading: a damaged header in one of a node's own groups failed all of that node's allocations, and now costs only that group. An orphan
 with a damaged tree was tried and logged twice a second, and is now left for `fsck`.
 
+## Tree nodes
+
+**Since format 3, each pointer carries its child's stamp, and a child with any other stamp is damaged.** A node gets a new stamp at each change, from its
+inode's version, which only rises. Every change rewrites the pointers above it, up to the inode. We had thought that too dear, but
+[truncates](cutting-whole-branches.md) need the same path rewritten, and it costs no request to the disk.
+
+So a tree node that goes back is always caught, unless every node above it and the inode go back with it. The call gets `EIO`, the log names the
+block, and nothing is read, written or freed through it. The stamps must be equal, and not merely in order, so an *inode* that goes back is caught
+too, wherever a node below it has changed since. `fsck` reports the mismatch, and a repair keeps what the nodes hold and lists that as a loss.
+
 ## Not caught
 
-An inode or tree node that goes back is believed, and its old extents may be another file's by then. Catching that needs each
-pointer to carry its target's version, so that every change would rewrite the path to the root and the directory above.
+**An inode that goes back is believed, as far as its tree has not changed below it.** That includes every file of up to 13 extents, whose whole tree is in the
+inode. It shows its old size, mode and owner. If it has been truncated or punched since, its old extents may be another file's by then. It then shows that
+file's data, a write to it overwrites that data, and deleting it frees those blocks. `fsck` finds the blocks with two owners.
+
+| Could catch it | Why not |
+|---|---|
+| Its version in the directory's entry | Every write would change the directory too, under the directory's lock, and each further name. |
+| A witness for each inode | One more write for each inode that is placed, and one more read for each that is loaded. Those are most of the main job's requests to the disk. |
+| A witness only for inodes that have lost blocks | The old copy does not know that it has one, so every load would still have to look. |
+| Asking the bitmap before a write | A block that another file has taken is marked, and so passes. The bitmap is also under another node's lock, and its copy on the disk is up to 30 s old, so sound files would fail. Freeing does check it: a block that is free already sets the group aside. |
+| Its version at the lock's master | It is gone once no node caches the lock, which is when the disk is read. |
+
+What other file systems do in the same case is from our knowledge of their formats; we did not try it on them.
+
+| File system | An inode that goes back | A tree node that goes back |
+|---|---|---|
+| ext4, with metadata checksums | Believed: the old copy has a good checksum. Its extents are only checked not to lie in the file system's own metadata. | Believed |
+| XFS, format 5 | Believed. A block has a log sequence number, but nothing says how new it must be. A scrub can find it by the reverse map. | Believed |
+| GFS2 | Believed. Its inodes have no checksum either. | Believed |
+| Btrfs, ZFS | Caught: they never write in place, and each pointer up to the superblock has its target's generation or checksum. | Caught |
+| Glockworks | As above | Caught |
+
+On ext4, XFS and GFS2 such an inode can show and overwrite another file's data in the same way. None of those three, nor Glockworks, notices when a block of file data goes back.

@@ -298,3 +298,11 @@ A second reader found that these, and those of the next section, only add.
 |---|---|
 | `racing_system_calls_give_the_answers_of_one_machine` runs `permissions` too, with the same 20 seeds. | Stricter. Seed 16 failed before a rename of a name to itself was mended. |
 | The two tests of `cli/tests/real/names.rs` that run cases side by side have one more case each. | Stricter. The other cases are unchanged. |
+
+## Format 3, and `statfs`
+
+| Change | As strict? |
+|---|---|
+| `a_superblock_that_is_not_ours_is_refused_with_the_reason` calls format 4 newer, and not 3. | The same check of the next format. |
+| `an_orphan_that_cannot_be_locked_does_not_keep_other_files_space` asks a third node for the usage, and first waits 3 s for that node to see the two files. | The deleting node now counts the space before it is freed, so its answer could no longer fail. The limit of 1.2 s is the same, and the counters must now also have reached the disk. |
+| The hostile and fuzz tests of trees also cut a range. | This only adds. |

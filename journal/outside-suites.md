@@ -22,7 +22,7 @@ needs a block for the file's tree. Taking that from the reserve for deletes woul
 use up the whole reserve, and then nothing could be deleted. It needs a second reserve, and was found too late to try that.
 
 generic/015 wants `df` to show a deleted file's space at once. `statfs` could wait for the reaper, but then it would wait for other
-nodes' groups too, so that stays. generic/683 to 685 want a set-group-id bit cleared on a file that its group cannot execute, if the
+nodes' groups too. It now [counts that space in advance](cutting-whole-branches.md#what-statfs-shows). generic/683 to 685 want a set-group-id bit cleared on a file that its group cannot execute, if the
 writer is not in that group. We could do that for `fallocate`, which is all that they try, but not for a write without looking up the
 writer's groups each time, so it was left.
 

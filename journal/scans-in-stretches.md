@@ -17,13 +17,10 @@ The tests' files were all small.
 | `SEEK_HOLE`, `SEEK_DATA` | Quadratic, locked | In stretches. After 10 s it calls the rest data |
 | `fallocate` over existing extents | Quadratic, locked | In stretches |
 | `listxattr` | Quadratic or endless | In stretches, skipping values, and no further than the 64 KiB that Linux can return |
-| Freeing a deleted file | Linear, locked | Lets go when the lock is called back |
+| Freeing a deleted file | Linear, locked | Its extents go in one step. For the rest, it lets go when the lock is called back |
 | A rename's search for loops | Quadratic in the depth, under the one rename lock | Linear in the distance between the two directories. After 1 s it gives way to other nodes |
-| Truncate | Linear, locked, with no excuse | Linear and locked, but each step tells the master of its progress |
-| Punch, listing, the search for loose inodes, the reaper's lists | In bounded steps | The same |
-
-A truncate keeps its lock because nobody may see a size that was never asked for. With 400,000 extents it took 1.6 s, and an append on
-another node waited 1.4 s. A file of several million would make others wait past the 10 s, and only a change of format would end that.
+| Truncate | Linear, locked, with no excuse | One step: see [cutting whole branches](cutting-whole-branches.md). So is a punch |
+| Listing, the search for loose inodes, the reaper's lists | In bounded steps | The same |
 
 On real mounts, `grep` on a log of 500,000 extents now takes 1.0 s, listing 1,000 attributes of 64 KiB takes 0.6 s, and a rename 80,000 directories
 down takes 0.04 s. Each got its node fenced before.

@@ -40,10 +40,10 @@ excerpts. Those marked † were not read at all, and the verdict there rests on 
 
 Three more had nothing to do with FUSE. Two of them were listed as choices.
 
-- **A crash can leave a long truncate part way.** The inode could be put on the orphan list with its new size, and the replay finish it.
-- **`statfs` is a few seconds late.** It could ask every node for its counts.
-- **An inode or tree node that the disk has put back to an older copy is believed.** Local file systems do no better, but it can
-  show another file's data, with no error. [A witness for each group](a-witness-for-each-group.md#not-caught) says what it would take.
+- **A crash could leave a long truncate part way.** It is now [one transaction](cutting-whole-branches.md).
+- **`statfs` was a few seconds late.** A node's own changes [now show at once](cutting-whole-branches.md#what-statfs-shows).
+- **An inode that the disk has put back to an older copy is believed**, though a tree node no longer is. It can show another file's data,
+  with no error, as on ext4, XFS and GFS2. [A witness for each group](a-witness-for-each-group.md#not-caught) says what it would take.
 
 ## What stays
 

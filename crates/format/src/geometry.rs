@@ -53,8 +53,6 @@ pub struct Geometry {
     /// A whole group: header, inode table and data.
     pub(crate) group_blocks: u32,
     pub(crate) group_inodes: u32,
-    /// Whether each inode table is followed by its group's witness. Format 1 had none.
-    pub(crate) has_witnesses: bool,
     /// How many groups a pointer may lie in: `groups`, unless growth is allowed for.
     pub(crate) reach: u32,
 }
@@ -80,7 +78,6 @@ impl Geometry {
             groups: 0,
             group_blocks: 0,
             group_inodes: 0,
-            has_witnesses: true,
             reach: 0,
         };
         geometry.check_slots()?;
@@ -280,7 +277,8 @@ impl Geometry {
     }
 
     fn inode_table_blocks(&self) -> u64 {
-        self.sectors(self.inodes_per_group() + u64::from(self.has_witnesses)).div_ceil(BLOCK_BYTES)
+        // The group's witness takes one more sector.
+        self.sectors(self.inodes_per_group() + 1).div_ceil(BLOCK_BYTES)
     }
 
     pub fn group_place(&self, group: u32) -> Place {

@@ -75,7 +75,8 @@ pub struct Inode {
     pub size: U64,
     pub modified: Time,
     pub changed: Time,
-    /// Data blocks and tree nodes. **Kept by [`crate::Tree`] and [`crate::extents`].**
+    /// Data blocks and tree nodes; in a slot inode, also the blocks that it has yet to free.
+    /// **Kept by [`crate::Tree`].**
     pub blocks: U64,
     /// Names in a directory, without `.` and `..`. **Kept by [`crate::directory`].**
     pub entries: U64,

@@ -33,12 +33,12 @@ pub use grow::grow;
 pub use inode::{FileType, Inode, Time};
 pub use items::inode_lists::{InodeList, LOOSE_INODES, ORPHANS, PENDING_INODES};
 pub use items::{
-    ItemKind, NAME_BYTES_MAX, directory, extended_attributes, extents, inline, pending_frees,
-    receipts, unsure_links,
+    ItemKind, NAME_BYTES_MAX, directory, extended_attributes, extents, inline, offcuts,
+    pending_frees, receipts, unsure_links,
 };
 pub use journal::{Replayed, replay};
 pub use mkfs::{MkfsError, MkfsOptions, mkfs};
 pub use repair::{Action, Repair, RepairError};
 pub use superblock::{FORMAT_VERSION, SUPERBLOCK_BYTES, SuperblockError};
-pub use tree::{Blocks, BlocksMut, Key, Tree, VALUE_BYTES_MAX};
+pub use tree::{Blocks, BlocksMut, Branch, Key, Tree, VALUE_BYTES_MAX};
 pub use volume::{VolumeError, read_geometry};

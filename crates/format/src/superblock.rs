@@ -6,8 +6,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 use crate::block::{checksum, view, view_mut};
 use crate::{Geometry, LayoutError};
 
-pub const FORMAT_VERSION: u32 = 2;
-const FORMAT_WITHOUT_WITNESSES: u32 = 1;
+pub const FORMAT_VERSION: u32 = 3;
 /// How much to read from the start of the disk for [`Geometry::from_superblock`].
 pub const SUPERBLOCK_BYTES: usize = 4096;
 
@@ -49,6 +48,11 @@ pub enum SuperblockError {
     Foreign,
     #[error("the volume has format {0}, and this program knows only {FORMAT_VERSION}; upgrade it")]
     Newer(u32),
+    #[error(
+        "the volume has format {0}, and this program knows only {FORMAT_VERSION}; \
+         mount it with the program that made it, and copy its files to a new volume"
+    )]
+    Older(u32),
     #[error("the superblock has a bad checksum; restore the volume from a backup")]
     Checksum,
     #[error("a repair of the volume has not finished; run `glockworks fsck --repair`")]
@@ -84,6 +88,9 @@ impl Geometry {
         if stored.checksum != checksum(&bytes[..CHECKED_BYTES]) {
             return Err(SuperblockError::Checksum);
         }
+        if stored.format_version < FORMAT_VERSION {
+            return Err(SuperblockError::Older(stored.format_version.get()));
+        }
         let geometry = Self {
             volume_id: stored.volume_id.get(),
             sector_bytes: stored.sector_bytes.get(),
@@ -93,7 +100,6 @@ impl Geometry {
             groups: stored.groups.get(),
             group_blocks: stored.group_blocks.get(),
             group_inodes: stored.group_inodes.get(),
-            has_witnesses: stored.format_version > FORMAT_WITHOUT_WITNESSES,
             reach: stored.groups.get(),
         };
         geometry.check()?;
@@ -118,11 +124,10 @@ impl Geometry {
 
     pub(crate) fn superblock_in(&self, condition: Condition) -> Vec<u8> {
         let mut bytes = vec![0; SUPERBLOCK_BYTES];
-        let format = if self.has_witnesses { FORMAT_VERSION } else { FORMAT_WITHOUT_WITNESSES };
         *view_mut(&mut bytes) = Superblock {
             magic: MAGIC,
             checksum: 0.into(),
-            format_version: format.into(),
+            format_version: FORMAT_VERSION.into(),
             sector_bytes: self.sector_bytes.into(),
             volume_id: self.volume_id.into(),
             journal_bytes: self.journal_bytes.into(),

@@ -14,9 +14,9 @@ use crate::block::view_mut;
 use crate::{BLOCK_BYTES, BlockKind, Damage, Geometry, Header, Place, seal};
 
 impl Geometry {
-    /// The witness of the block at `place`, if that is a group's header and the format has them.
+    /// The witness of the block at `place`, if that is a group's header.
     pub fn witness_place(&self, place: Place) -> Option<Place> {
-        (self.has_witnesses && place.kind == BlockKind::GroupHeader).then(|| Place {
+        (place.kind == BlockKind::GroupHeader).then(|| Place {
             address: self.inode_table(place.owner as u32).end,
             kind: BlockKind::GroupWitness,
             ..place

@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use glockworks_cluster::{Kind, Mode};
+use glockworks_cluster::Mode;
 use glockworks_format::{
     BLOCK_BYTES, FileType, Inode, NAME_BYTES_MAX, Time, extended_attributes, inline,
 };
@@ -17,7 +17,7 @@ use crate::interface::{
     AttributeChanges, Attributes, Cacheable, Error, ExtendedAttributeMode, InodeId, NewTime,
     Timestamp,
 };
-use crate::locking::{ALL_PAGES, Held, InodeState, lock_of};
+use crate::locking::{ALL_PAGES, Held, InodeState};
 use crate::names::require_sure;
 use crate::node::Node;
 use crate::setback::{Attempt, Setback};
@@ -93,17 +93,14 @@ pub(crate) fn change_hosted(
         return Err(Setback::Changed.into());
     }
     data::require_last_page(old, new, |page| last_page == Some(page))?;
-    apply(change, inode, changes).map(drop)
+    apply(change, inode, changes)
 }
 
-/// False if a file has too many extents to lose at once: it is then shorter, but not yet as asked.
-fn apply(change: &mut Transaction, inode: InodeId, changes: &AttributeChanges) -> Step<bool> {
+fn apply(change: &mut Transaction, inode: InodeId, changes: &AttributeChanges) -> Step<()> {
     require_sure(change, inode)?;
     if let Some(size) = changes.size {
         touch(change.inode_mut(inode)?);
-        if !data::resize(change, inode, size)? {
-            return Ok(false);
-        }
+        data::resize(change, inode, size)?;
     }
     let stored = change.inode_mut(inode)?;
     stored.changed = now();
@@ -122,7 +119,7 @@ fn apply(change: &mut Transaction, inode: InodeId, changes: &AttributeChanges) -
     };
     stored.accessed = changes.accessed.map_or(stored.accessed, time);
     stored.modified = changes.modified.map_or(stored.modified, time);
-    Ok(true)
+    Ok(())
 }
 
 pub(crate) fn extended(reading: &mut Transaction, inode: InodeId, name: &[u8]) -> Step<Bytes> {
@@ -215,21 +212,16 @@ impl Node {
         if sets_a_date(&changes) && !resizes {
             self.recall_pages(&access.state, ALL_PAGES, true).await;
         }
-        loop {
-            let done = self.transact(|change| {
-                let done = apply(change, inode, &changes)?;
-                Ok(done.then_some(attributes_of(&change.inode(inode)?)))
-            });
-            if let Some(attributes) = done.await? {
-                // A truncate can only clear set-id bits, and must not wait for other nodes.
-                let is_news = !resizes
-                    && !access.state.only_here.get()
-                    && before.must_announce(&(&attributes).into());
-                return Ok((self.cacheable(&access.state, attributes), is_news));
-            }
-            // Nobody may see a truncate half done, so the lock stays. Each step frees extents.
-            self.member.note_progress(lock_of(Kind::Inode, inode), self.next_number());
-        }
+        let changed = self.transact(|change| {
+            apply(change, inode, &changes)?;
+            Ok(attributes_of(&change.inode(inode)?))
+        });
+        let attributes = changed.await?;
+        // A truncate can only clear set-id bits, and must not wait for other nodes.
+        let is_news = !resizes
+            && !access.state.only_here.get()
+            && before.must_announce(&(&attributes).into());
+        Ok((self.cacheable(&access.state, attributes), is_news))
     }
 
     async fn change_at_host(

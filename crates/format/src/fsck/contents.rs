@@ -7,7 +7,7 @@ use glockworks_disk::DiskError;
 use super::{Checker, Met, ProblemClass};
 use crate::extended_attributes::{self, CHUNK_MASK, Head};
 use crate::unsure_links::{self, UnsureLink};
-use crate::{FileType, Inode, ItemKind, Key, VALUE_BYTES_MAX, extents};
+use crate::{FileType, Inode, ItemKind, Key, VALUE_BYTES_MAX, extents, items};
 
 /// What the items seen so far add up to.
 struct Tally<'a, 'disk> {
@@ -50,6 +50,9 @@ impl Checker<'_> {
                 self.claim(id, run);
                 whole = false;
             }
+            Met::OtherCopy(damage) | Met::Miscounted(damage) => {
+                self.problem(ProblemClass::Tree, damage);
+            }
         };
         self.volume.walk(sector, &mut meet).await?;
         if whole && !tally.inode.has_flag(Inode::DYING) {
@@ -73,7 +76,8 @@ impl Tally<'_, '_> {
             ItemKind::Orphan
             | ItemKind::PendingFree
             | ItemKind::PendingInode
-            | ItemKind::LooseInode => is_slot,
+            | ItemKind::LooseInode
+            | ItemKind::Offcut => is_slot,
             ItemKind::UnsureLink | ItemKind::Receipt | ItemKind::ExtendedAttribute => !is_slot,
             ItemKind::Entry => file_type == FileType::Directory,
             ItemKind::Extent => !is_slot && file_type == FileType::Regular,
@@ -86,6 +90,7 @@ impl Tally<'_, '_> {
     fn add(&mut self, key: Key, value: &[u8], visit: &mut impl FnMut(ItemKind, u64, &[u8])) {
         let kind = ItemKind::of(key).expect("the node has been verified");
         self.require(self.may_have(kind), format_args!("has a stray {kind:?} item"));
+        self.data_blocks = self.data_blocks.saturating_add(items::blocks_owned(key, value));
         // Items are taken from a dying inode one by one, in no special order.
         let dying = self.inode.has_flag(Inode::DYING);
         match kind {
@@ -102,7 +107,8 @@ impl Tally<'_, '_> {
             | ItemKind::Orphan
             | ItemKind::PendingFree
             | ItemKind::PendingInode
-            | ItemKind::LooseInode => {
+            | ItemKind::LooseInode
+            | ItemKind::Offcut => {
                 visit(kind, key.number, value);
             }
         }
@@ -113,7 +119,6 @@ impl Tally<'_, '_> {
         self.require(logical >= self.mapped_end, format_args!("maps its block {logical} twice"));
         self.require(logical > 0 || self.inline_bytes == 0, "has inline data and a block 0");
         self.mapped_end = extent.logical_end();
-        self.data_blocks += u64::from(extent.length);
         self.checker.claim(self.inode.id(), extent.run());
     }
 
@@ -139,7 +144,7 @@ impl Tally<'_, '_> {
 
     fn compare_with_fields(&self, nodes: u64) {
         self.require_whole_attribute();
-        let (counted, owned) = (self.inode.blocks.get(), self.data_blocks + nodes);
+        let (counted, owned) = (self.inode.blocks.get(), self.data_blocks.saturating_add(nodes));
         self.require(counted == owned, format_args!("counts {counted} blocks but has {owned}"));
         let is_directory = self.inode.file_type() == Some(FileType::Directory);
         self.require(is_directory || self.inode.entries == 0, "counts entries, but can have none");

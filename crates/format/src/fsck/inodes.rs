@@ -6,10 +6,11 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use glockworks_disk::DiskError;
 
-use super::{Checker, ProblemClass};
+use super::{Checker, Met, ProblemClass};
 use crate::inode::sector_number;
+use crate::offcuts::{self, Offcut};
 use crate::unsure_links::UnsureLink;
-use crate::{FileType, GroupHeader, Inode, ItemKind, pending_frees};
+use crate::{FileType, GroupHeader, Inode, ItemKind, Run, extents, pending_frees};
 
 const GROUPS_IN_FLIGHT: usize = 16;
 const INODES_IN_FLIGHT_PER_GROUP: usize = 16;
@@ -92,9 +93,15 @@ impl Checker<'_> {
             }
             blocks += i128::from(inode.slot_blocks.get());
             inodes += i128::from(inode.slot_inodes.get());
-            let visit =
-                |kind, number, value: &[u8]| self.list(&mut listed, id, kind, number, value);
+            let mut cut_off = Vec::new();
+            let visit = |kind, number, value: &[u8]| match kind {
+                ItemKind::Offcut => cut_off.push(offcuts::decode(value)),
+                _ => self.list(&mut listed, id, kind, number, value),
+            };
             self.examine_contents(sector, visit).await?;
+            for offcut in cut_off {
+                self.examine_offcut(id, offcut).await?;
+            }
         }
         let (used_blocks, used_inodes) = {
             let report = self.report.borrow();
@@ -113,6 +120,36 @@ impl Checker<'_> {
         Ok(listed)
     }
 
+    fn claim_pending(&self, slot_inode: u64, run: Run) {
+        self.report.borrow_mut().pending_blocks += u64::from(run.length);
+        self.claim(slot_inode, run);
+    }
+
+    async fn examine_offcut(&self, slot_inode: u64, offcut: Offcut) -> Result<(), DiskError> {
+        let mut meet = |met: Met<'_>| match met {
+            Met::Item(key, value) if ItemKind::of(key) == Some(ItemKind::Extent) => {
+                self.claim_pending(slot_inode, extents::decode(key.number, value).run());
+            }
+            Met::Item(..) => {
+                let description = "one of its offcuts has more than extents in it";
+                self.inode_problem(ProblemClass::Contents, slot_inode, description);
+            }
+            Met::Node(run) => self.claim_pending(slot_inode, run),
+            Met::BadNode(run, class, damage) => {
+                self.problem(class, damage);
+                self.claim_pending(slot_inode, run);
+            }
+            Met::OtherCopy(damage) | Met::Miscounted(damage) => {
+                self.problem(ProblemClass::Tree, damage);
+            }
+        };
+        match offcut {
+            Offcut::Run(run) => self.claim_pending(slot_inode, run),
+            Offcut::Branch(branch) => self.volume.walk_branch(branch, &mut meet).await?,
+        }
+        Ok(())
+    }
+
     fn list(
         &self,
         listed: &mut Listed,
@@ -126,9 +163,7 @@ impl Checker<'_> {
         } else if kind == ItemKind::LooseInode {
             listed.loose_inodes.insert(number);
         } else if kind == ItemKind::PendingFree {
-            let run = pending_frees::decode(number, value);
-            self.report.borrow_mut().pending_blocks += u64::from(run.length);
-            self.claim(slot_inode, run);
+            self.claim_pending(slot_inode, pending_frees::decode(number, value));
         } else if kind == ItemKind::PendingInode && !listed.pending_inodes.insert(number) {
             self.inode_problem(ProblemClass::Ownership, number, "two slots mean to free it");
         }

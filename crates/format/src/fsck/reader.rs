@@ -5,8 +5,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use glockworks_disk::{Disk, DiskError};
 
 use super::{Overlay, ProblemClass};
-use crate::tree::Node;
-use crate::{BLOCK_BYTES, BlockKind, Damage, Geometry, Inode, Key, Place, Run, Tree};
+use crate::tree::{Node, OLDER_COPY};
+use crate::{BLOCK_BYTES, BlockKind, Branch, Damage, Geometry, Inode, Key, Place, Run};
 
 const CHILDREN_IN_FLIGHT: usize = 16;
 /// Free inodes between two used ones are read too, up to this many, to save a request.
@@ -26,6 +26,10 @@ pub(crate) enum Met<'a> {
     Node(Run),
     /// A node that cannot be used, nor anything below it.
     BadNode(Run, ProblemClass, Damage),
+    /// The next node is sound, but is not the copy that its parent was written with.
+    OtherCopy(Damage),
+    /// The next node's parent has the wrong count of its blocks.
+    Miscounted(Damage),
 }
 
 impl Reader<'_> {
@@ -70,11 +74,18 @@ impl Reader<'_> {
         sector: &[u8],
         visit: &mut dyn FnMut(Met<'_>),
     ) -> Result<(), DiskError> {
-        let tree = self.geometry.tree(Inode::view(sector).id());
-        let root = Node::within(sector, BlockKind::Inode);
-        Walk { reader: *self, tree, visit }
-            .node(root, Bounds { lower: Key::MIN, upper: None })
-            .await
+        let (inode, root) = (Inode::view(sector).id(), Node::within(sector, BlockKind::Inode));
+        Walk { reader: *self, inode, visit }.node(root, Bounds::ANY).await
+    }
+
+    /// As [`Self::walk`], for a branch that has been cut off.
+    pub(crate) async fn walk_branch(
+        &self,
+        branch: Branch,
+        visit: &mut dyn FnMut(Met<'_>),
+    ) -> Result<(), DiskError> {
+        let block = self.block(branch.place()).await?;
+        Walk { reader: *self, inode: branch.inode, visit }.child(branch, block, Bounds::ANY).await
     }
 }
 
@@ -86,6 +97,8 @@ struct Bounds {
 }
 
 impl Bounds {
+    const ANY: Self = Self { lower: Key::MIN, upper: None };
+
     fn admit(self, node: Node<'_>) -> bool {
         let first_real_key = usize::from(node.level() > 0);
         first_real_key >= node.count()
@@ -101,7 +114,7 @@ impl Bounds {
 
 struct Walk<'a> {
     reader: Reader<'a>,
-    tree: Tree,
+    inode: u64,
     visit: &'a mut dyn FnMut(Met<'_>),
 }
 
@@ -116,27 +129,42 @@ impl Walk<'_> {
     }
 
     async fn children(&mut self, node: Node<'_>, bounds: Bounds) -> Result<(), DiskError> {
-        let (reader, tree) = (self.reader, self.tree);
+        let (reader, inode) = (self.reader, self.inode);
         let mut children = stream::iter(0..node.count())
             .map(async |index| {
-                let place = tree.node_place(node.child(index));
-                reader.block(place).await.map(|block| (index, place, block))
+                let branch = node.branch(inode, index);
+                reader.block(branch.place()).await.map(|block| (index, branch, block))
             })
             .buffered(CHILDREN_IN_FLIGHT);
-        while let Some((index, place, block)) = children.try_next().await? {
-            let run = Run { start: place.address / BLOCK_BYTES, length: 1 };
-            let bounds = bounds.of_child(node, index);
-            match block.as_deref().map(|block| Node::within(block, place.kind)) {
-                Ok(child) if child.level() + 1 == node.level() && bounds.admit(child) => {
-                    (self.visit)(Met::Node(run));
-                    self.node(child, bounds).await?;
+        while let Some((index, branch, block)) = children.try_next().await? {
+            self.child(branch, block, bounds.of_child(node, index)).await?;
+        }
+        Ok(())
+    }
+
+    async fn child(
+        &mut self,
+        branch: Branch,
+        block: Result<Bytes, Damage>,
+        bounds: Bounds,
+    ) -> Result<(), DiskError> {
+        let place = branch.place();
+        let run = Run { start: place.address / BLOCK_BYTES, length: 1 };
+        match block.as_deref().map(|block| (block, Node::within(block, place.kind))) {
+            Ok((block, child)) if child.level() == branch.level && bounds.admit(child) => {
+                if !branch.pointer.has_stamp_of(block) {
+                    (self.visit)(Met::OtherCopy(place.damage(OLDER_COPY)));
+                } else if branch.pointer.blocks != child.blocks_below().saturating_add(1) {
+                    (self.visit)(Met::Miscounted(place.damage("its parent miscounts its blocks")));
                 }
-                Ok(_) => {
-                    let damage = place.damage("its level or its keys do not fit its parent's");
-                    (self.visit)(Met::BadNode(run, ProblemClass::Tree, damage));
-                }
-                Err(&damage) => (self.visit)(Met::BadNode(run, ProblemClass::BadBlock, damage)),
+                (self.visit)(Met::Node(run));
+                self.node(child, bounds).await?;
             }
+            Ok(_) => {
+                let damage = place.damage("its level or its keys do not fit its parent's");
+                (self.visit)(Met::BadNode(run, ProblemClass::Tree, damage));
+            }
+            Err(&damage) => (self.visit)(Met::BadNode(run, ProblemClass::BadBlock, damage)),
         }
         Ok(())
     }

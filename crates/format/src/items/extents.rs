@@ -1,7 +1,7 @@
 //! Where a file's blocks are. An item's key is the first logical block that it maps.
 //!
 //! Extents may lie past the file's size, and the bytes past the size in its last block are
-//! garbage. These functions keep the inode's `blocks`; the groups' bitmaps are the caller's.
+//! garbage. The groups' bitmaps are the caller's.
 
 use std::ops::{ControlFlow, Range};
 
@@ -9,6 +9,7 @@ use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use super::ItemKind;
+use super::offcuts::Offcut;
 use crate::block::{Check, require, view};
 use crate::{BLOCK_BYTES, Blocks, BlocksMut, Geometry, Run, Tree};
 
@@ -148,8 +149,7 @@ pub fn insert<B: BlocksMut>(blocks: &mut B, tree: Tree, new: Extent) -> Result<(
         tree.remove(blocks, next_key)?;
         joined.length += after.length;
     }
-    put(blocks, tree, joined)?;
-    tree.count_blocks(blocks, new.length.into())
+    put(blocks, tree, joined)
 }
 
 /// Makes a hole of `range`, from its start, but cuts into no more than `limit` extents. Returns
@@ -177,11 +177,31 @@ pub fn remove<B: BlocksMut>(
         if let Some(tail) = extent.clip(&(range.end..u64::MAX)) {
             put(blocks, tree, tail)?;
         }
-        let piece = extent.clip(&range).expect("the scan shows only extents that overlap");
-        tree.count_blocks(blocks, -i64::from(piece.length))?;
-        removed.push(piece);
+        removed.push(extent.clip(&range).expect("the scan shows only extents that overlap"));
     }
     Ok(removed)
+}
+
+/// Makes a hole of all of `range`, and returns what was there. However many extents that is, this
+/// reads only a few nodes of each level, and returns no more than two nodes of each level can hold.
+///
+/// Allocates only if `range` ends inside an extent.
+pub fn cut<B: BlocksMut>(
+    blocks: &mut B,
+    tree: Tree,
+    range: Range<u64>,
+) -> Result<Vec<Offcut>, B::Error> {
+    let mut offcuts = Vec::new();
+    // Only the last extent that starts in the range can reach past it.
+    if let Some(last) = floor(blocks, tree, range.end.saturating_sub(1))?
+        && last.logical > range.start
+    {
+        let keys = ItemKind::Extent.key(range.start)..ItemKind::Extent.key(last.logical);
+        offcuts.extend(tree.detach(blocks, &keys)?.into_iter().map(Offcut::Branch));
+    }
+    let rest = remove(blocks, tree, range, usize::MAX)?;
+    offcuts.extend(rest.into_iter().map(|extent| Offcut::Run(extent.run())));
+    Ok(offcuts)
 }
 
 /// Makes all of an extent that [`floor`] returned read from the disk. Never allocates.

@@ -7,6 +7,7 @@ pub mod extended_attributes;
 pub mod extents;
 pub mod inline;
 pub mod inode_lists;
+pub mod offcuts;
 pub mod pending_frees;
 pub mod receipts;
 pub mod unsure_links;
@@ -32,10 +33,11 @@ pub enum ItemKind {
     PendingFree,
     PendingInode,
     LooseInode,
+    Offcut,
 }
 
 impl ItemKind {
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 11] = [
         Self::UnsureLink,
         Self::Receipt,
         Self::ExtendedAttribute,
@@ -46,6 +48,7 @@ impl ItemKind {
         Self::PendingFree,
         Self::PendingInode,
         Self::LooseInode,
+        Self::Offcut,
     ];
 
     pub fn key(self, number: u64) -> Key {
@@ -67,6 +70,19 @@ fn hash_name(volume: u64, name: &[u8]) -> u64 {
     SipHasher13::new_with_keys(volume, !volume).hash(name)
 }
 
+/// The blocks that count towards the inode's because it has this item.
+pub(crate) fn blocks_owned(key: Key, value: &[u8]) -> u64 {
+    const EXTENT: u8 = ItemKind::Extent as u8;
+    const PENDING_FREE: u8 = ItemKind::PendingFree as u8;
+    const OFFCUT: u8 = ItemKind::Offcut as u8;
+    match key.kind {
+        EXTENT => extents::decode(key.number, value).length.into(),
+        PENDING_FREE => pending_frees::decode(key.number, value).length.into(),
+        OFFCUT => offcuts::decode(value).blocks(),
+        _ => 0,
+    }
+}
+
 pub(crate) fn check(key: Key, value: &[u8], geometry: &Geometry) -> Check {
     match ItemKind::of(key).ok_or("unknown kind of item")? {
         ItemKind::UnsureLink => unsure_links::check(value, geometry),
@@ -78,6 +94,7 @@ pub(crate) fn check(key: Key, value: &[u8], geometry: &Geometry) -> Check {
         ItemKind::Orphan | ItemKind::PendingInode | ItemKind::LooseInode => {
             inode_lists::check(key.number, value, geometry)
         }
+        ItemKind::Offcut => offcuts::check(key.number, value, geometry),
         ItemKind::PendingFree => pending_frees::check(key.number, value, geometry),
     }
 }

@@ -90,6 +90,10 @@ impl Sifter<'_> {
         match met {
             Met::Item(key, value) => self.add(key, value),
             Met::Node(run) => self.contents.nodes.push(run),
+            Met::OtherCopy(_) => self
+                .contents
+                .lose("keep a tree that has partly gone back to an older copy; check its contents"),
+            Met::Miscounted(_) => self.contents.mend("count its blocks and entries again"),
             Met::BadNode(run, ..) => {
                 let what = match self.contents.file_type() {
                     FileType::Directory => "the names in it are gone",

@@ -1,16 +1,14 @@
 //! Putting and removing items, and the splits and merges that follow.
 
+use zerocopy::IntoBytes;
+
 use super::node::{Item, Node, NodeMut, cost};
-use super::{BlocksMut, Key, Tree, VALUE_BYTES_MAX, node_start, read, read_at_level};
+use super::{BlocksMut, Key, Tree, VALUE_BYTES_MAX, read, write};
 use crate::block::view_mut;
 use crate::{Header, Place};
 
 /// The nodes above one, from the root down, each with the index of the child that leads to it.
 type Above<'a> = &'a [(Place, usize)];
-
-fn write<B: BlocksMut>(blocks: &mut B, place: Place) -> Result<NodeMut<'_>, B::Error> {
-    Ok(NodeMut(&mut blocks.write(place)?[node_start(place.kind)..]))
-}
 
 /// Nodes are joined only if that leaves some room, or one item coming and going would make and
 /// free a block every time.
@@ -27,7 +25,7 @@ impl Tree {
         let index = match leaf.get().search(key) {
             Ok(index) if leaf.get().value(index).len() == value.len() => {
                 leaf.value_mut(index).copy_from_slice(value);
-                return Ok(());
+                return self.tell_ancestors(blocks, &path.above, path.leaf);
             }
             Ok(index) => {
                 leaf.remove(index);
@@ -48,15 +46,15 @@ impl Tree {
     ) -> Result<(), B::Error> {
         let mut node = write(blocks, place)?;
         if node.insert(index, item.0, item.1) {
-            return Ok(());
+            return self.tell_ancestors(blocks, above, place);
         }
         let old = node.0.to_vec();
         let old = Node(&old);
         let Some((&(parent, index_in_parent), above)) = above.split_last() else {
             // The root cannot move, so the tree grows by moving the root's items down.
             let child = self.new_node(blocks, old.level(), old.items())?;
-            let pointer = child.address.to_le_bytes();
-            write(blocks, place)?.rebuild(old.level() + 1, [(Key::MIN, &pointer[..])]);
+            let pointer = self.stamp(blocks, child)?;
+            write(blocks, place)?.rebuild(old.level() + 1, [(Key::MIN, pointer.as_bytes())]);
             return self.insert(blocks, &[(place, 0)], child, index, item);
         };
 
@@ -76,29 +74,41 @@ impl Tree {
         if index < split {
             assert!(left.insert(index, item.0, item.1), "the split left no room");
         }
-        let pointer = right.address.to_le_bytes();
-        self.insert(blocks, above, parent, index_in_parent + 1, (separator, &pointer))
+        self.tell_parent(blocks, place, (parent, index_in_parent))?;
+        let pointer = self.stamp(blocks, right)?;
+        self.insert(blocks, above, parent, index_in_parent + 1, (separator, pointer.as_bytes()))
     }
 
     /// Says whether the item was there. Never allocates.
     pub fn remove<B: BlocksMut>(self, blocks: &mut B, key: Key) -> Result<bool, B::Error> {
         let path = self.descend(blocks, key)?;
         let Ok(index) = read(blocks, path.leaf)?.search(key) else { return Ok(false) };
-        write(blocks, path.leaf)?.remove(index);
-        let mut place = path.leaf;
-        for &(parent, index) in path.above.iter().rev() {
-            let Some(gone) = self.dissolve(blocks, place, parent, index)? else { break };
-            let mut node = write(blocks, parent)?;
-            node.remove(gone);
-            if node.get().count() == 0 {
-                node.rebuild(0, []);
-            } else if gone == 0 {
-                node.set_key(0, Key::MIN);
-            }
-            place = parent;
-        }
-        self.collapse_root(blocks)?;
+        self.remove_at(blocks, &path.above, path.leaf, index)?;
         Ok(true)
+    }
+
+    /// Removes an item from a leaf, or a pointer from a node above the leaves.
+    pub(super) fn remove_at<B: BlocksMut>(
+        self,
+        blocks: &mut B,
+        above: Above<'_>,
+        place: Place,
+        index: usize,
+    ) -> Result<(), B::Error> {
+        let mut node = write(blocks, place)?;
+        node.remove(index);
+        if node.get().count() == 0 {
+            node.rebuild(0, []);
+        } else if index == 0 && node.get().level() > 0 {
+            node.set_key(0, Key::MIN);
+        }
+        if let Some((&(parent, index), above)) = above.split_last()
+            && let Some(gone) = self.dissolve(blocks, place, parent, index)?
+        {
+            return self.remove_at(blocks, above, parent, gone);
+        }
+        self.tell_ancestors(blocks, above, place)?;
+        self.collapse_root(blocks)
     }
 
     /// Frees a node that is empty, or merges a sparse one with a neighbour. Returns the index of
@@ -113,23 +123,23 @@ impl Tree {
         let node = read(blocks, place)?;
         let (level, capacity) = (node.level(), node.capacity());
         if node.count() == 0 {
-            self.free_node(blocks, place)?;
+            blocks.free(place)?;
             return Ok(Some(index));
         }
         if node.used() >= capacity / 4 {
             return Ok(None);
         }
-        let parent = read(blocks, parent)?;
+        let siblings = read(blocks, parent)?;
         let right_index = index.max(1);
-        if right_index >= parent.count() {
+        if right_index >= siblings.count() {
             return Ok(None);
         }
-        let separator = parent.key(right_index);
-        let left = self.node_place(parent.child(right_index - 1));
-        let right = self.node_place(parent.child(right_index));
-        let left_node = read_at_level(blocks, left, level)?;
+        let separator = siblings.key(right_index);
+        let [left, right] =
+            [right_index - 1, right_index].map(|index| siblings.branch(self.root.owner, index));
+        let left_node = left.read(blocks)?;
         let (left_used, left_last) = (left_node.used(), left_node.key(left_node.count() - 1));
-        let right_node = read_at_level(blocks, right, level)?;
+        let right_node = right.read(blocks)?;
         if !fits_with_room(left_used + right_node.used(), capacity) {
             return Ok(None);
         }
@@ -137,11 +147,13 @@ impl Tree {
         if level > 0 {
             NodeMut(&mut moved).set_key(0, separator);
         }
+        let (left, right) = (left.place(), right.place());
         if left == right || left_last >= Node(&moved).key(0) {
             return Err(right.damage("keys out of order").into());
         }
         write(blocks, left)?.extend(Node(&moved).items());
-        self.free_node(blocks, right)?;
+        self.tell_parent(blocks, left, (parent, right_index - 1))?;
+        blocks.free(right)?;
         Ok(Some(right_index))
     }
 
@@ -151,15 +163,15 @@ impl Tree {
             if root.level() == 0 || root.count() > 1 {
                 return Ok(());
             }
-            let (level, capacity) = (root.level() - 1, root.capacity());
-            let place = self.node_place(root.child(0));
-            let child = read_at_level(blocks, place, level)?;
+            let (branch, capacity) = (root.branch(self.root.owner, 0), root.capacity());
+            let child = branch.read(blocks)?;
             if !fits_with_room(child.used(), capacity) {
                 return Ok(());
             }
             let moved = child.0.to_vec();
-            write(blocks, self.root)?.rebuild(level, Node(&moved).items());
-            self.free_node(blocks, place)?;
+            write(blocks, self.root)?.rebuild(branch.level, Node(&moved).items());
+            blocks.free(branch.place())?;
+            self.tell_ancestors(blocks, &[], self.root)?;
         }
     }
 
@@ -172,23 +184,7 @@ impl Tree {
         let place = self.node_place(blocks.allocate(self.root.owner)?);
         *view_mut(blocks.write(place)?) = Header::new(self.volume, place);
         write(blocks, place)?.rebuild(level, items);
-        self.count_blocks(blocks, 1)?;
         Ok(place)
-    }
-
-    fn free_node<B: BlocksMut>(self, blocks: &mut B, place: Place) -> Result<(), B::Error> {
-        blocks.free(place)?;
-        self.count_blocks(blocks, -1)
-    }
-
-    pub(crate) fn count_blocks<B: BlocksMut>(
-        self,
-        blocks: &mut B,
-        change: i64,
-    ) -> Result<(), B::Error> {
-        let count = &mut self.inode_mut(blocks)?.blocks;
-        count.set(count.get().saturating_add_signed(change));
-        Ok(())
     }
 }
 

@@ -4,15 +4,20 @@
 //! a change half made: the caller works on private copies, and throws them away.
 
 mod change;
+mod detach;
 mod node;
+mod pointer;
 
 use std::ops::ControlFlow;
 
 use smallvec::SmallVec;
 
 use crate::block::{Check, HEADER_BYTES, require};
-use crate::{BLOCK_BYTES, BlockKind, Damage, Geometry, Inode, Place, items};
+use crate::{BlockKind, Damage, Geometry, Inode, Place, items};
 pub(crate) use node::Node;
+use node::NodeMut;
+pub use pointer::Branch;
+pub(crate) use pointer::{OLDER_COPY, Pointer};
 
 pub const VALUE_BYTES_MAX: usize = 1024;
 
@@ -78,7 +83,7 @@ impl Tree {
         self.volume
     }
 
-    pub(crate) fn node_place(self, address: u64) -> Place {
+    fn node_place(self, address: u64) -> Place {
         Place { address, kind: BlockKind::TreeNode, owner: self.root.owner }
     }
 
@@ -180,9 +185,9 @@ impl Tree {
                 path.upper = Some(path.upper.map_or(next, |upper| upper.min(next)));
             }
             path.above.push((path.leaf, index));
-            path.leaf = self.node_place(node.child(index));
-            let level = node.level() - 1;
-            node = read_at_level(blocks, path.leaf, level)?;
+            let branch = node.branch(self.root.owner, index);
+            path.leaf = branch.place();
+            node = branch.read(blocks)?;
         }
         // Otherwise a scan could show an item that no search finds, and nothing can remove.
         let belongs = |key| path.lower <= key && path.upper.is_none_or(|upper| key < upper);
@@ -195,7 +200,7 @@ impl Tree {
 }
 
 fn node_start(kind: BlockKind) -> usize {
-    if kind == BlockKind::Inode { size_of::<Inode>() } else { HEADER_BYTES }
+    if kind == BlockKind::Inode { size_of::<Inode>() } else { HEADER_BYTES + pointer::STAMP_BYTES }
 }
 
 impl<'a> Node<'a> {
@@ -208,14 +213,8 @@ fn read<B: Blocks>(blocks: &mut B, place: Place) -> Result<Node<'_>, B::Error> {
     Ok(Node::within(blocks.read(place)?, place.kind))
 }
 
-/// Levels must fall by one at each step, or a damaged tree could lead round in a circle.
-fn read_at_level<B: Blocks>(
-    blocks: &mut B,
-    place: Place,
-    level: u16,
-) -> Result<Node<'_>, B::Error> {
-    let node = read(blocks, place)?;
-    if node.level() == level { Ok(node) } else { Err(place.damage("at the wrong level").into()) }
+fn write<B: BlocksMut>(blocks: &mut B, place: Place) -> Result<NodeMut<'_>, B::Error> {
+    Ok(NodeMut(&mut blocks.write(place)?[node_start(place.kind)..]))
 }
 
 pub(crate) fn check_root(sector: &[u8], geometry: &Geometry) -> Check {
@@ -233,10 +232,7 @@ fn check(node: Node<'_>, geometry: &Geometry) -> Check {
     if node.level() == 0 {
         return node.items().try_for_each(|(key, value)| items::check(key, value, geometry));
     }
-    (0..node.count()).map(|index| node.child(index)).try_for_each(|child| {
-        let in_group = geometry.group_of_block(child / BLOCK_BYTES).is_some();
-        require(in_group && child.is_multiple_of(BLOCK_BYTES), "a child is not a data block")
-    })
+    (0..node.count()).try_for_each(|index| node.pointer(index).check(geometry))
 }
 
 /// The longest value that an otherwise empty root can hold.

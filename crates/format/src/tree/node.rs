@@ -7,13 +7,13 @@
 //! Cells stay where they are until the free space runs out, so that a change touches few bytes
 //! and makes a short journal entry. All zeros is an empty leaf.
 //!
-//! Above the leaves, a value is a child's address, and its key the least that the child may hold.
+//! Above the leaves, a value is a [`Pointer`] to a child, and its key the least that the child may hold.
 //! The first child's key is always [`Key::MIN`].
 
 use zerocopy::little_endian::{U16, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
-use super::{Key, VALUE_BYTES_MAX};
+use super::{Key, Pointer, VALUE_BYTES_MAX};
 use crate::block::{Check, require, view, view_mut};
 use crate::{BLOCK_BYTES, bitmap};
 
@@ -99,8 +99,8 @@ impl<'a> Node<'a> {
         &self.0[self.offset(index) + CELL_BYTES..][..self.cell(index).value_bytes.into()]
     }
 
-    pub(crate) fn child(self, index: usize) -> u64 {
-        view::<U64>(self.value(index)).get()
+    pub(super) fn pointer(self, index: usize) -> Pointer {
+        *view(self.value(index))
     }
 
     pub(crate) fn items(self) -> impl Iterator<Item = Item<'a>> {
@@ -142,7 +142,7 @@ impl<'a> Node<'a> {
             require(value_bytes <= VALUE_BYTES_MAX && end <= self.0.len(), "overlong item")?;
             require(bitmap::flip_to(&mut taken, start as u64..end as u64, true), "items overlap")?;
             require(index == 0 || self.key(index - 1) < self.key(index), "keys out of order")?;
-            require(self.level() == 0 || value_bytes == size_of::<U64>(), "bad child address")?;
+            require(self.level() == 0 || value_bytes == size_of::<Pointer>(), "bad pointer")?;
             live_bytes += end - start;
         }
         require(live_bytes == usize::from(self.summary().live_bytes), "wrong count of bytes")?;

@@ -38,6 +38,7 @@ pub fn use_everything(volume: &mut Volume, tree: Tree) -> Result<(), Damage> {
     extents::map(volume, tree, 0..u64::MAX)?;
     extents::mark_written(volume, tree, 0..100)?;
     extents::remove(volume, tree, 1..700, 1000)?;
+    extents::cut(volume, tree, 720..u64::MAX)?;
     _ = extended_attributes::set(volume, tree, b"user.note", &[2; 9000])?;
     while let Some(key) = tree.first_key(volume)? {
         assert!(tree.remove(volume, key)?, "a node that empties this tree would never finish");

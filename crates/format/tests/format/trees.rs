@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
+use glockworks_format::extents::Extent;
 use glockworks_format::journal::RecordBuilder;
+use glockworks_format::offcuts::Offcut;
 use glockworks_format::*;
 use proptest::prelude::*;
-use rand::prelude::{Rng, SeedableRng, SliceRandom, StdRng};
+use rand::prelude::{IndexedRandom, Rng, SeedableRng, SliceRandom, StdRng};
 
 use crate::volume::Volume;
 
@@ -89,6 +91,80 @@ proptest! {
             volume.verify_changes();
         }
         prop_assert!(tree.is_empty(&mut volume).unwrap() && volume.nodes.is_empty());
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(24))]
+
+    #[test]
+    fn a_cut_takes_exactly_its_range_and_reads_little(
+        seed: u64,
+        count in prop_oneof![10u64..3000, 20_000u64..40_000],
+    ) {
+        let mut random = StdRng::seed_from_u64(seed);
+        let mut volume = Volume::new(512);
+        let file = volume.new_inode(FileType::Regular);
+        extended_attributes::set(&mut volume, file, b"user.note", &[2; 9000]).unwrap().unwrap();
+        // They all share three blocks, which only fsck would mind.
+        let physical = volume.allocate_run(3).start;
+        let extent = |index| Extent { logical: index * 4, physical, length: 3, unwritten: false };
+        let mut model: Vec<_> = (0..count).map(extent).collect();
+        model.iter().for_each(|&extent| extents::insert(&mut volume, file, extent).unwrap());
+        volume.seal();
+        for _ in 0..4 {
+            let start = random.random_range(0..count * 4) * u64::from(random.random_bool(0.9));
+            let ends = [random.random_range(start..=count * 4), extents::LOGICAL_END];
+            let range = start..*ends.choose(&mut random).unwrap();
+            let offcuts = extents::cut(&mut volume, file, range.clone()).unwrap();
+            let changed = volume.seal().len();
+            prop_assert!(changed <= 12 && offcuts.len() < 800, "{changed}, {}", offcuts.len());
+
+            let length = |extent: &Extent| u64::from(extent.length);
+            let cut: u64 = model.iter().filter_map(|it| it.clip(&range)).map(|it| length(&it)).sum();
+            prop_assert_eq!(offcuts.into_iter().map(|it| free(&mut volume, it)).sum::<u64>(), cut);
+            let kept = |it: &Extent| [it.clip(&(0..range.start)), it.clip(&(range.end..u64::MAX))];
+            if !range.is_empty() {
+                model = model.iter().flat_map(kept).flatten().collect();
+            }
+            prop_assert_eq!(&extents::map(&mut volume, file, 0..u64::MAX).unwrap(), &model);
+            let owned = model.iter().map(length).sum::<u64>() + volume.nodes.len() as u64;
+            prop_assert_eq!(volume.inode(file).blocks.get(), owned);
+        }
+        let note = extended_attributes::get(&mut volume, file, b"user.note").unwrap();
+        prop_assert_eq!(note, Some(vec![2; 9000]));
+    }
+}
+
+/// Frees the nodes of an offcut, and returns how many data blocks it had.
+fn free(volume: &mut Volume, offcut: Offcut) -> u64 {
+    let Offcut::Branch(branch) = offcut else { return offcut.blocks() };
+    let parts = branch.parts(volume.read(branch.place()).unwrap()).unwrap();
+    assert_eq!(offcut.blocks(), 1 + parts.iter().map(|part| part.blocks()).sum::<u64>());
+    volume.free(branch.place()).unwrap();
+    parts.into_iter().map(|part| free(volume, part)).sum()
+}
+
+/// Whichever block of the path to an item goes back, the item's old value is not believed.
+#[test]
+fn a_block_that_has_gone_back_to_an_older_copy_is_damage() {
+    let mut volume = Volume::new(512);
+    let tree = volume.root();
+    for index in 0..40 * 20 {
+        tree.put(&mut volume, key(index), &VALUE).unwrap();
+    }
+    volume.seal();
+    let old = volume.cache.clone();
+    tree.put(&mut volume, key(100), &[2; 88]).unwrap();
+    let path = volume.seal();
+    assert_eq!(path.len(), 3);
+    let older = "it or its parent has gone back to an older copy";
+    for Place { address, .. } in path {
+        let new = volume.cache.insert(address, old[&address].clone()).unwrap();
+        assert_eq!(tree.get(&mut volume, key(100)).map_err(|it| it.problem), Err(older));
+        assert_eq!(tree.remove(&mut volume, key(100)).map_err(|it| it.problem), Err(older));
+        assert!(volume.check().to_string().contains(older));
+        volume.cache.insert(address, new);
     }
 }
 

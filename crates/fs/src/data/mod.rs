@@ -25,7 +25,7 @@ pub(crate) use self::fill::Guesses;
 pub(crate) use self::growth::require_last_page;
 pub(crate) use self::read::HOSTED_READ_BYTES_MAX;
 pub(crate) use self::read::Layout;
-pub(crate) use self::shape::{drop_last_extents, resize};
+pub(crate) use self::shape::{cut_out, resize};
 pub(crate) use self::straddles::Straddles;
 use crate::interface::{Error, InodeId, PAGE_BYTES};
 use crate::storage::{Step, Transaction};

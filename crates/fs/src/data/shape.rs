@@ -16,39 +16,15 @@ use crate::node::Node;
 use crate::setback::Attempt;
 use crate::storage::{Step, Transaction};
 
-/// Each extent that is freed can change a block, and a transaction must fit in the journal.
-fn extents_per_transaction(change: &Transaction) -> usize {
-    let journal = change.geometry.journal(0);
-    ((journal.end - journal.start) / PAGE_BYTES / 8).clamp(1, 2048) as usize
+/// Makes a hole of `pages`, however many extents they have. The reaper frees their blocks.
+pub(crate) fn cut_out(change: &mut Transaction, inode: InodeId, pages: Range<u64>) -> Step<()> {
+    change.may_use_reserve = true;
+    let offcuts = extents::cut(change, change.tree(inode), pages)?;
+    change.free_data(inode, offcuts);
+    Ok(())
 }
 
-/// Frees the blocks of `pages`, from their start. False if there are more.
-fn free_pages(change: &mut Transaction, inode: InodeId, pages: Range<u64>) -> Step<bool> {
-    let limit = extents_per_transaction(change);
-    let removed = extents::remove(change, change.tree(inode), pages, limit)?;
-    removed.iter().for_each(|extent| change.free_data(inode, extent.run()));
-    Ok(removed.len() < limit)
-}
-
-/// Frees the blocks from page `first` on, or as many of the last ones as fit in a transaction.
-/// Returns the page from which the file now has none, and keeps its size within that.
-pub(crate) fn drop_last_extents(change: &mut Transaction, inode: InodeId, first: u64) -> Step<u64> {
-    let (tree, mut cut) = (change.tree(inode), LOGICAL_END);
-    for _ in 0..extents_per_transaction(change) {
-        let last = extents::floor(change, tree, cut - 1)?;
-        cut = last.map_or(first, |extent| extent.logical.max(first));
-        if cut == first {
-            break;
-        }
-    }
-    free_pages(change, inode, cut..LOGICAL_END)?;
-    let size = &mut change.inode_mut(inode)?.size;
-    size.set(size.get().min(cut * PAGE_BYTES));
-    Ok(cut)
-}
-
-/// False if the file has become shorter, but has more to lose than fits in a transaction.
-pub(crate) fn resize(change: &mut Transaction, inode: InodeId, size: u64) -> Step<bool> {
+pub(crate) fn resize(change: &mut Transaction, inode: InodeId, size: u64) -> Step<()> {
     let old_size = regular_file(change, inode)?.size.get();
     if size > SIZE_MAX {
         return Err(Error::FileTooLarge.into());
@@ -56,18 +32,15 @@ pub(crate) fn resize(change: &mut Transaction, inode: InodeId, size: u64) -> Ste
     if size > old_size {
         clear_tail(change, inode, old_size)?;
     } else if size < old_size {
-        change.may_use_reserve = true;
-        let (first, tree) = (size.div_ceil(PAGE_BYTES), change.tree(inode));
-        if drop_last_extents(change, inode, first)? > first {
-            return Ok(false);
-        }
+        cut_out(change, inode, size.div_ceil(PAGE_BYTES)..LOGICAL_END)?;
+        let tree = change.tree(inode);
         let bytes = inline::read(change, tree)?;
         if bytes.len() as u64 > size {
             inline::write(change, tree, &bytes[..size as usize])?;
         }
     }
     change.inode_mut(inode)?.size.set(size);
-    Ok(true)
+    Ok(())
 }
 
 /// Zeroes `bytes`, which lie within one page.
@@ -83,19 +56,17 @@ fn zero_part(change: &mut Transaction, inode: InodeId, bytes: Range<u64>) -> Ste
     Ok(())
 }
 
-/// False if there is more to do.
-fn punch(change: &mut Transaction, inode: InodeId, bytes: &Range<u64>) -> Step<bool> {
+fn punch(change: &mut Transaction, inode: InodeId, bytes: &Range<u64>) -> Step<()> {
     regular_file(change, inode)?;
     touch(change.inode_mut(inode)?);
     let whole = bytes.start.div_ceil(PAGE_BYTES)..bytes.end / PAGE_BYTES;
     let head_end = (whole.start * PAGE_BYTES).min(bytes.end);
     zero_part(change, inode, bytes.start..head_end)?;
     zero_part(change, inode, (whole.end * PAGE_BYTES).max(head_end)..bytes.end)?;
-    change.may_use_reserve = true;
     if whole.contains(&0) {
         inline::write(change, change.tree(inode), &[])?;
     }
-    free_pages(change, inode, whole)
+    cut_out(change, inode, whole)
 }
 
 /// Gives blocks to the first hole in `pages`, or part of it. Returns the page to go on from.
@@ -128,8 +99,8 @@ fn allocate_ahead(change: &mut Transaction, inode: InodeId, pages: Range<u64>) -
 }
 
 impl Node {
-    /// An allocation lets go of the lock between steps, since there may be very many. Nobody may see
-    /// a punch half done, so that keeps the lock, and returns it as a hold.
+    /// An allocation lets go of the lock between steps, since there may be very many. A punch keeps
+    /// the lock, and returns it as a hold.
     pub(crate) async fn change_space(
         self: &Rc<Self>,
         inode: InodeId,
@@ -146,9 +117,7 @@ impl Node {
         if !matches!(kind, SpaceChange::Allocate { .. }) {
             let held = kept.insert(self.lock_exactly(inode, Mode::Exclusive).await?);
             self.recall_pages(held, pages.clone(), false).await;
-            while !self.transact(|change| punch(change, inode, &bytes)).await? {
-                note_progress();
-            }
+            self.transact(|change| punch(change, inode, &bytes)).await?;
         }
         while let SpaceChange::Allocate { keep_size } | SpaceChange::Zero { keep_size } = kind
             && !pages.is_empty()

@@ -83,27 +83,29 @@ impl Node {
         Ok(tally)
     }
 
-    async fn with_own_slot(self: &Rc<Self>, mut tally: Tally) -> Attempt<Tally> {
-        let own = |reading: &mut Transaction| reading.inode(self.space.slot_inode);
-        tally.add(&self.inspect(View::Current, own).await?);
-        Ok(tally)
-    }
-
     pub(super) async fn tally(self: &Rc<Self>) -> Attempt<Tally> {
-        let mut tally = self.with_own_slot(self.tally_others().await?).await?;
+        let mut tally = self.tally_others().await?;
+        tally.add(&self.inspect(View::Current, |at| at.inode(self.space.slot_inode)).await?);
         tally.last_freed_groups.sort_unstable();
         tally.last_freed_groups.dedup();
         Ok(tally)
     }
 
     pub(crate) async fn usage(self: &Rc<Self>) -> Attempt<Usage> {
-        let others = match self.space.others_usage.0.get() {
+        let mut tally = match self.space.others_usage.0.get() {
             Some((blocks, inodes, at)) if at.elapsed() < FRESH_FOR => {
                 Tally { blocks, inodes, ..Tally::default() }
             }
             _ => try_join(self.tally_others(), self.storage.notice_growth()).await?.0,
         };
-        Ok(self.with_own_slot(others).await?.usage(&self.storage.latest_geometry()))
+        let own = |at: &mut Transaction| {
+            Ok((at.inode(self.space.slot_inode)?, self.about_to_be_freed(at)?))
+        };
+        let (slot, (blocks, inodes)) = self.inspect(View::Current, own).await?;
+        tally.add(&slot);
+        tally.blocks = tally.blocks.saturating_sub_unsigned(blocks);
+        tally.inodes = tally.inodes.saturating_sub_unsigned(inodes);
+        Ok(tally.usage(&self.storage.latest_geometry()))
     }
 }
 

@@ -215,6 +215,23 @@ impl Cache {
         self.touch(address).freed_in = Some(commit);
     }
 
+    /// Frees a node that was cut out of its inode's tree, as a change to `slot`. This node may not
+    /// have the inode's lock, or may be giving it up, so the inode must not seem to have changed.
+    pub(super) fn free_offcut(&mut self, place: Place, image: Bytes, slot: InodeId) {
+        let address = place.address;
+        if let Some(holdings) = self.owners.get_mut(&Owner::of(place)) {
+            holdings.blocks.remove(&address);
+            // This commit forgets it. To do so again later could cancel its next user's changes.
+            holdings.journaled.remove(&address);
+            holdings.loading.retain(|(other, _)| *other != address);
+        }
+        self.insert_clean(Place { owner: slot.0, ..place }, image);
+        let slot = Owner::Inode(slot);
+        self.blocks.get_mut(&address).expect("it was just inserted").owner = slot;
+        self.owners.entry(slot).or_default().blocks.insert(address);
+        self.free(address);
+    }
+
     /// Makes `owner` part of the commit being gathered.
     pub(super) fn touch_owner(&mut self, owner: Owner) {
         let holdings = self.owners.entry(owner).or_default();

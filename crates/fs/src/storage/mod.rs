@@ -343,6 +343,18 @@ impl Storage {
         Ok(())
     }
 
+    /// The top node of a branch that has been cut off. Nothing changes it any more, so this needs
+    /// no lock, and whatever is not in the cache is in place.
+    pub(crate) async fn read_offcut(&self, place: Place) -> Result<Bytes> {
+        let cached = self.cache.borrow().get(place, View::Current)?.cloned();
+        if let Some(node) = cached {
+            return Ok(node);
+        }
+        let node = self.disk.read(place.address, BLOCK).await?;
+        self.verify(&node, place).await??;
+        Ok(node)
+    }
+
     /// The inode's sector as of the last durable commit, if it is cached.
     pub(crate) fn durable_inode(&self, inode: InodeId) -> Option<Bytes> {
         self.cache.borrow().get(self.geometry.inode_place(inode.0), View::Durable).ok()?.cloned()

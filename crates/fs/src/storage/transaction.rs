@@ -6,6 +6,7 @@
 
 use bytes::Bytes;
 use glockworks_format::journal::RecordBuilder;
+use glockworks_format::offcuts::{self, Offcut};
 use glockworks_format::{
     BLOCK_BYTES, BlockKind, Blocks, BlocksMut, Geometry, Inode, Place, Run, Tree, pending_frees,
 };
@@ -71,6 +72,8 @@ struct DataWrite {
 pub(super) struct Changes {
     copies: SmallVec<[PrivateCopy; 4]>,
     freed_nodes: Vec<u64>,
+    /// Nodes of offcuts, each with the slot that now answers for it.
+    freed_offcuts: Vec<(Place, Bytes, InodeId)>,
     data: Vec<DataWrite>,
     lost_data: Option<InodeId>,
     pub(super) backing_bytes: u64,
@@ -88,6 +91,7 @@ pub(crate) struct Transaction<'a> {
     changes: Changes,
     /// Recorded at the end, because the slot's own tree may be in the middle of a change.
     to_free: Vec<Run>,
+    offcuts: Vec<Offcut>,
 }
 
 impl<'a> Transaction<'a> {
@@ -98,9 +102,20 @@ impl<'a> Transaction<'a> {
         buffer: &'a DataBuffer,
         space: &'a Space,
     ) -> Self {
-        let (changes, to_free) = Default::default();
+        let (changes, to_free, offcuts) = Default::default();
         let (may_use_reserve, search) = (false, Search::Always);
-        Self { geometry, space, may_use_reserve, search, view, cache, buffer, changes, to_free }
+        Self {
+            geometry,
+            space,
+            may_use_reserve,
+            search,
+            view,
+            cache,
+            buffer,
+            changes,
+            to_free,
+            offcuts,
+        }
     }
 
     pub(crate) fn tree(&self, inode: InodeId) -> Tree {
@@ -169,9 +184,34 @@ impl<'a> Transaction<'a> {
     }
 
     /// The blocks can be used again only some time after this transaction is durable.
-    pub(crate) fn free_data(&mut self, inode: InodeId, run: Run) {
-        self.changes.lost_data = Some(inode);
-        self.to_free.push(run);
+    pub(crate) fn free_data(&mut self, inode: InodeId, offcuts: Vec<Offcut>) {
+        if !offcuts.is_empty() {
+            self.changes.lost_data = Some(inode);
+        }
+        self.offcuts.extend(offcuts);
+    }
+
+    /// Takes an offcut that has just left its list one step further. A branch comes with its top
+    /// node, from [`super::Storage::read_offcut`].
+    pub(crate) fn free_offcut(&mut self, offcut: Offcut, node: Option<&Bytes>) -> Step<()> {
+        match (offcut, node) {
+            (Offcut::Branch(branch), Some(node)) => {
+                let place = branch.place();
+                self.offcuts.extend(branch.parts(node)?);
+                self.cache.get(place, View::Current)?;
+                self.changes.freed_offcuts.push((place, node.clone(), self.space.slot_inode()));
+                self.to_free.push(Run { start: place.address / BLOCK_BYTES, length: 1 });
+            }
+            _ => self.offcuts.push(offcut),
+        }
+        Ok(())
+    }
+
+    /// Each pending free can change another block of the slot's tree, and a transaction must fit
+    /// in the journal. Any more runs than this wait among the offcuts.
+    fn pending_frees_max(&self) -> usize {
+        let journal = self.geometry.journal(0);
+        ((journal.end - journal.start) / BLOCK_BYTES / 8).max(1) as usize
     }
 
     fn copy_of(&self, place: Place) -> Option<usize> {
@@ -183,8 +223,18 @@ impl<'a> Transaction<'a> {
     }
 
     pub(super) fn finish(mut self) -> Step<Changes> {
+        let (slot, mut runs) = (self.slot_tree(), 0);
+        for offcut in std::mem::take(&mut self.offcuts) {
+            match offcut {
+                Offcut::Run(run) if runs < self.pending_frees_max() => {
+                    runs += 1;
+                    self.to_free.push(run);
+                }
+                _ => offcuts::push(&mut self, slot, offcut)?,
+            }
+            self.space.note_litter();
+        }
         while let Some(run) = self.to_free.pop() {
-            let slot = self.slot_tree();
             pending_frees::add(&mut self, slot, run)?;
             self.space.note_litter();
         }
@@ -252,6 +302,9 @@ impl Changes {
     pub(super) fn apply(self, cache: &mut Cache, buffer: &mut DataBuffer) {
         self.freed_nodes.into_iter().for_each(|address| cache.free(address));
         cache.change(self.copies.into_iter().map(|copy| (copy.place, copy.bytes.into(), copy.new)));
+        for (place, node, slot) in self.freed_offcuts {
+            cache.free_offcut(place, node, slot);
+        }
         if let Some(write) = self.data.first() {
             cache.touch_owner(Owner::Inode(write.inode));
         }

@@ -12,7 +12,7 @@ use glockworks_sim::files::mount::Failure;
 use glockworks_sim::files::{Shape, Simulation};
 use glockworks_sim::world::world;
 
-use crate::stage::{Node, ROOMY, bytes, seconds, tell_once};
+use crate::stage::{Node, ROOMY, TINY, bytes, seconds, tell_once};
 
 /// Its cache holds about 120 blocks.
 const FORGETFUL: Shape = Shape { memory_bytes: 64 << 10, ..ROOMY };
@@ -94,6 +94,70 @@ fn a_deleted_file_of_many_fragments_is_not_kept_locked_while_it_is_freed() {
     tell_once(FORGETFUL, async |simulation, [a, b, _]| {
         let file = fragmented(&a, false).await;
         beside(simulation, b.unlink("one"), a.mount.call(Call::Stat(file)), BRIEFLY).await;
+    });
+}
+
+#[test]
+fn a_truncate_or_a_punch_of_many_fragments_keeps_nobody_waiting() {
+    tell_once(FORGETFUL, async |simulation, [a, b, c]| {
+        let file = fragmented(&a, true).await;
+        let punch = b.does(Call::ChangeSpace(file, 4096..SIZE / 2, SpaceChange::PunchHole));
+        beside(simulation, punch, a.write(file, 0, bytes(2, 10)), BRIEFLY).await;
+        assert_eq!(c.does(Call::Seek(file, 4096, Seek::Data)).await.number(), SIZE / 2);
+
+        let truncate = b.does(Call::Truncate(file, SIZE / 2 + 100));
+        beside(simulation, truncate, a.write(file, 0, bytes(3, 10)), BRIEFLY).await;
+        // What was cut off is still being freed, and must not show through.
+        c.write(file, SIZE - 1, bytes(4, 1)).await;
+        assert_eq!(
+            a.does(Call::Seek(file, SIZE / 2 + 4096, Seek::Data)).await.number(),
+            SIZE - 4096
+        );
+    });
+}
+
+/// Each crash comes later than the last. The early ones meet the call, and the late ones the reaper.
+#[test]
+fn a_crash_leaves_a_truncate_or_a_punch_of_many_fragments_whole_or_not_begun() {
+    const PART: u64 = SIZE / 10;
+    tell_once(FORGETFUL, async |simulation, [a, b, _]| {
+        let file = fragmented(&a, true).await;
+        for round in 0..8 {
+            let (end, is_punch) = (SIZE - round * PART, round % 2 == 1);
+            let victim = Node::on(simulation, b.host).await;
+            let call = match is_punch {
+                true => Call::ChangeSpace(file, end - PART..end, SpaceChange::PunchHole),
+                false => Call::Truncate(file, end - PART),
+            };
+            let crash = async {
+                world().sleep(Duration::from_millis(10 << round)).await;
+                simulation.farm.kill(victim.host);
+            };
+            _ = join!(victim.mount.call(call), crash);
+            let size = a.does(Call::Stat(file)).await.status().size;
+            assert!([end, end - PART].contains(&size), "a size of {size} in round {round}");
+            if is_punch {
+                let edges = [a.word(file, end - PART).await, a.word(file, end - 8).await];
+                assert_eq!(edges[0], edges[1], "half a punch in round {round}");
+            }
+            a.does(Call::Truncate(file, end - PART)).await;
+            simulation.farm.start(victim.host);
+        }
+    });
+}
+
+#[test]
+fn a_file_of_many_fragments_can_be_truncated_on_a_full_volume() {
+    tell_once(TINY, async |_, [a, b, _]| {
+        let files = [a.create(a.root, "one").await, a.create(a.root, "other").await];
+        let page = bytes(1, 4096);
+        while a.append(files[0], page.clone()).await.is_ok() {
+            _ = a.append(files[1], page.clone()).await;
+        }
+        let size = a.does(Call::Stat(files[0])).await.status().size;
+        b.does(Call::Truncate(files[0], 100 * 4096)).await;
+        b.fill_volume(files[1]).await;
+        assert!(b.does(Call::Stat(files[1])).await.status().size > size * 3 / 2);
     });
 }
 

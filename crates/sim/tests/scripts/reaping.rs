@@ -86,6 +86,42 @@ fn an_orphan_that_cannot_be_locked_does_not_keep_a_node_from_its_slot() {
     });
 }
 
+#[test]
+fn a_node_sees_the_space_of_its_own_deletions_at_once() {
+    tell(ROOMY, async |_, [a, b, _]| {
+        let usage = async || a.does(Call::Usage).await.usage();
+        let empty = usage().await;
+        let (open, cut) = (a.create(a.root, "open").await, a.create(a.root, "cut").await);
+        for file in [open, cut, a.create(a.root, "plain").await] {
+            a.write(file, 0, bytes(1, 1 << 20)).await;
+        }
+        let in_use = async || {
+            let now = usage().await;
+            ((empty.free_bytes - now.free_bytes) >> 20, empty.free_inodes - now.free_inodes)
+        };
+        assert_eq!(in_use().await, (3, 3));
+        a.does(Call::Truncate(cut, 0)).await;
+        assert_eq!(in_use().await, (2, 3));
+        a.unlink("plain").await;
+        a.does(Call::Open(open)).await;
+        a.unlink("open").await;
+        // Nothing is counted twice, or not at all, at any step of the reaper's.
+        for _ in 0..1000 {
+            assert_eq!(in_use().await, (1, 2));
+            world().sleep(Duration::from_millis(1)).await;
+        }
+        a.does(Call::Close(open)).await;
+        assert_eq!(in_use().await, (0, 1));
+
+        a.write(cut, 0, bytes(1, 1 << 20)).await;
+        b.does(Call::Open(cut)).await;
+        a.unlink("cut").await;
+        seconds(1).await;
+        assert_eq!(in_use().await, (1, 1));
+        b.does(Call::Close(cut)).await;
+    });
+}
+
 async fn remount(simulation: &Simulation, node: &Node) {
     let life = &Node::on(simulation, node.host).await.mount.life;
     life.ask_to_leave();
@@ -95,17 +131,19 @@ async fn remount(simulation: &Simulation, node: &Node) {
 /// The whole round used to wait for it, so a full volume stayed full for as long.
 #[test]
 fn an_orphan_that_cannot_be_locked_does_not_keep_other_files_space() {
-    tell(ROOMY, async |simulation, [a, b, _]| {
+    tell(ROOMY, async |simulation, [a, b, c]| {
         let stuck = a.make_file("stuck", bytes(1, 1)).await;
         a.make_file("large", bytes(1, 1 << 20)).await;
-        let before = a.does(Call::Usage).await.usage();
+        // Node a counts space as free before it has freed it, so another node must be the judge.
+        seconds(3).await;
+        let before = c.does(Call::Usage).await.usage();
         b.does(Call::Open(stuck)).await;
         a.unlink("stuck").await;
         b.does(Call::Stat(stuck)).await;
         a.unlink("large").await;
         let freed = async {
             world().sleep(Duration::from_millis(1200)).await;
-            assert!(a.does(Call::Usage).await.usage().free_bytes >= before.free_bytes + (1 << 20));
+            assert!(c.does(Call::Usage).await.usage().free_bytes >= before.free_bytes + (1 << 20));
         };
         join!(simulation.farm.suffer(Fault::Hang(b.host), Duration::from_millis(1500)), freed);
         b.does(Call::Close(stuck)).await;

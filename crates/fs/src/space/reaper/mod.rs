@@ -1,12 +1,15 @@
 //! Frees what was deleted, in the background, from the lists in a slot's inode.
 //!
 //! An *orphan* is an inode that may have no name left. Once it has none and is open nowhere, its
-//! blocks become *pending frees* and the inode itself a *pending inode* ([`orphans`]). Those are then
-//! cleared in their groups' bitmaps ([`pending`]). Each step is a transaction, so whoever has the
-//! slot next can go on, or the [`caretaker`] if nobody has.
+//! blocks are cut out, as by a truncate, and the inode itself becomes a *pending inode* ([`orphans`]).
+//! What is cut out of a file becomes *pending frees*: at once if it is little, and otherwise bit by bit
+//! ([`offcuts`]). Those are then cleared in their groups' bitmaps ([`pending`]). Each step is a
+//! transaction, so whoever has the slot next can go on, or the [`caretaker`] if nobody has.
 
 mod caretaker;
 mod discards;
+mod forecast;
+mod offcuts;
 mod orphans;
 mod pending;
 mod sweep;
@@ -135,7 +138,7 @@ impl Node {
         let mut done = take_turn(turn, self.reap_orphans(slot, orphans, patience)).await;
         done &= take_turn(Some(CARETAKER_TURN), self.reap_loose_inodes(slot)).await;
         done &= take_turn(turn, self.clear_pending_inodes(slot, &mut groups)).await;
-        done &= take_turn(turn, self.clear_pending_frees(slot, &mut groups)).await;
+        done &= take_turn(turn, self.free_blocks(slot, &mut groups)).await;
         // Nodes in search of room read the headers and the counters in place.
         let counters = (!groups.is_empty()).then_some(Owner::Inode(slot));
         for owner in groups.into_iter().map(Owner::Group).chain(counters) {

@@ -4,11 +4,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use glockworks_cluster::{Holder, Kind, LockError, Mode, Request, Wait};
+use glockworks_format::extents::LOGICAL_END;
 use glockworks_format::{Inode, ORPHANS, PENDING_INODES, Tree};
 use glockworks_runtime::{Tasks, timeout};
 
 use super::{BATCH, Reaper};
-use crate::data::drop_last_extents;
+use crate::data::cut_out;
 use crate::interface::{Error, InodeId, Result};
 use crate::locking::lock_of;
 use crate::names::require_sure;
@@ -132,11 +133,8 @@ impl Node {
 
 /// Takes away part of an inode that nobody can reach. True once it is all gone.
 fn dismantle(change: &mut Transaction, slot: Tree, inode: InodeId) -> Step<bool> {
-    change.may_use_reserve = true;
     change.inode_mut(inode)?.set_flag(Inode::DYING, true);
-    if drop_last_extents(change, inode, 0)? > 0 {
-        return Ok(false);
-    }
+    cut_out(change, inode, 0..LOGICAL_END)?;
     let tree = change.tree(inode);
     for _ in 0..ITEMS_PER_TRANSACTION {
         let Some(key) = tree.first_key(change)? else {
