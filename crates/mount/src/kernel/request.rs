@@ -22,6 +22,11 @@ impl Request {
     pub fn parse(message: Bytes) -> Result<Self, Errno> {
         let mut request = Self { header: InHeader::default(), body: message, came: now() };
         request.header = request.take()?;
+        // Newer kernels name the thread that happened to queue such a request. It may be in the
+        // middle of another call by the time that the request comes, and it waits for no reply.
+        if request.is_release() || request.is_write_back() {
+            request.header.thread = 0;
+        }
         Ok(request)
     }
 
@@ -62,9 +67,11 @@ impl Request {
 
     /// Whether this may count against the kernel's [`super::BackgroundLimit`].
     pub fn may_be_in_background(&self) -> bool {
+        self.is_release() || self.is_write_back() || self.pages_to_fill().is_some()
+    }
+
+    fn is_release(&self) -> bool {
         matches!(self.header.opcode, opcode::RELEASE | opcode::RELEASEDIR)
-            || self.is_write_back()
-            || self.pages_to_fill().is_some()
     }
 
     /// The inodes that this names and changes. Call before anything has been taken from it.

@@ -139,7 +139,12 @@ impl<F: Operations> Session<F> {
         let inode = self.cache.inode_of(request.header.node);
         let mut call = Call::new(request, inode, Rc::clone(&self.cache.machine));
         self.observer.note_call(code, inode.0);
-        self.cache.heard_from(call.thread());
+        // A request from the background can come at any point in a later call of its thread, so it
+        // says nothing of how far that thread has got.
+        let is_next_step = !call.request.may_be_in_background();
+        if is_next_step {
+            self.cache.heard_from(call.thread());
+        }
         let notice = self.truncates.borrow_mut().take_notice(call.thread());
         self.cache.note_landings(&call.request, inode);
         let purpose = self.cache.own_calls.purpose(call.thread(), inode);
@@ -173,11 +178,14 @@ impl<F: Operations> Session<F> {
 
         let changed = call.request.nodes_to_change();
 
-        self.recounts.heard_from(call.thread());
-        self.begin_step(&mut call);
-        let trail = self.trails.borrow_mut().advance(&call);
-        if !call.is_part_of_a_walk() {
-            self.end_attempts(call.thread());
+        let mut trail = None;
+        if is_next_step {
+            self.recounts.heard_from(call.thread());
+            self.begin_step(&mut call);
+            trail = self.trails.borrow_mut().advance(&call);
+            if !call.is_part_of_a_walk() {
+                self.end_attempts(call.thread());
+            }
         }
 
         // One future for each kind, so that a cheap call does not pay for the largest.
