@@ -238,7 +238,7 @@ impl Operations for Filesystem {
         if !is_news {
             return Ok(attributes);
         }
-        Box::pin(self.node().announce_protection(inode)).await;
+        Box::pin(async { call!(self.announce_protection(inode)) }).await?;
         // The lock has been away meanwhile, so the size may be out of date.
         match Box::pin(self.attributes(inode)).await {
             Err(Error::Stale) => Ok(Cacheable { keep_for: Duration::ZERO, ..attributes }),

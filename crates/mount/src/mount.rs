@@ -12,6 +12,7 @@ use glockworks_fs::interface::{Operations, UpperCache};
 use glockworks_runtime::{now, sleep, timeout};
 use nix::errno::Errno;
 
+use crate::cache::KernelCache;
 use crate::kernel::{Device, mount_table, tuning};
 use crate::machine::{Linux, Machine, blocking};
 use crate::service::{Ended, Membership, Service};
@@ -89,10 +90,8 @@ impl Mount {
         self.service.observer = Rc::clone(observer);
     }
 
-    /// Tells whether some caller has long failed to take its answer in.
-    pub(crate) fn has_stragglers(&self) -> impl Fn() -> bool + use<> {
-        let cache = Rc::clone(&self.service.cache);
-        move || cache.has_stragglers()
+    pub(crate) fn cache(&self) -> Rc<KernelCache> {
+        Rc::clone(&self.service.cache)
     }
 
     pub fn upper_cache(&self) -> Rc<dyn UpperCache> {

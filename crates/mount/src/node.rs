@@ -7,10 +7,13 @@ use futures::FutureExt;
 use glockworks_cluster::{Environment, JoinError, Member, MemberSettings, RecordLocks};
 use glockworks_fs::interface::Error;
 use glockworks_fs::{Filesystem, StartError};
-use glockworks_runtime::{Tasks, now, sleep};
+use glockworks_runtime::{Tasks, now, sleep, sleep_until};
+use rustc_hash::FxHashSet;
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::machine::{blocking, starvation};
+use crate::cache::KernelCache;
+use crate::machine::blocking;
+use crate::machine::starvation::{self, Relief};
 use crate::{Ended, Membership, Mount, MountError, MountSettings};
 
 /// Of the node's memory: once for data read ahead, and once for the kernel's dirty pages, which it
@@ -51,7 +54,7 @@ pub async fn run(environment: &Environment, mut settings: NodeSettings) -> Resul
             let node = Incarnation::begin(environment, &settings, &mount, stop.clone()).await?;
             let Some(node) = node else { return Ok(()) };
             let (relief, filesystem) = (Tasks::default(), node.filesystem.clone());
-            relief.spawn(relieve_the_starved(filesystem.clone(), mount.has_stragglers()));
+            relief.spawn(relieve_the_starved(filesystem.clone(), mount.cache()));
             match mount.serve(filesystem, &node, stop.clone()).await? {
                 Ended::Stopped => return Ok(()),
                 Ended::Fenced => {
@@ -77,12 +80,18 @@ pub async fn run(environment: &Environment, mut settings: NodeSettings) -> Resul
 }
 
 /// Runs for as long as its incarnation.
-async fn relieve_the_starved(filesystem: Filesystem, has_stragglers: impl Fn() -> bool) {
+async fn relieve_the_starved(filesystem: Filesystem, cache: Rc<KernelCache>) {
+    let (mut relief, mut earlier) = (Relief::default(), FxHashSet::default());
     loop {
-        let is_held_up = filesystem.longest_stall() >= SUSPICIOUS_STALL || has_stragglers();
-        if !(is_held_up && blocking::start(starvation::relieve).await) {
-            sleep(SUSPICIOUS_STALL).await;
+        let next_round = now() + starvation::ROUND;
+        let answered = cache.answered.take();
+        relief.watch(earlier.difference(&answered).copied());
+        earlier = answered;
+        let is_held_up = filesystem.longest_stall() >= SUSPICIOUS_STALL || cache.has_stragglers();
+        if is_held_up || relief.has_work() {
+            relief = blocking::start(move || relief.round(is_held_up)).await;
         }
+        sleep_until(next_round).await;
     }
 }
 

@@ -41,6 +41,8 @@ pub enum Subject {
     Moves,
     /// Races between users, while modes and owners change.
     Permissions,
+    /// The same, on the checks that the kernel makes alone, with users who are often starved.
+    Verdicts,
     /// The length of system calls, beside a hostile user and through long outages.
     Waits,
 }
@@ -57,6 +59,7 @@ impl Subject {
             Self::Names => "names",
             Self::Moves => "moves",
             Self::Permissions => "permissions",
+            Self::Verdicts => "verdicts",
             Self::Waits => "waits",
         }
     }
@@ -77,6 +80,7 @@ impl Subject {
             Self::Sizes => world::run(seed, replay, detail, races::simulate(Theme::Sizes)),
             Self::Names => world::run(seed, replay, detail, races::simulate(Theme::Names)),
             Self::Moves => world::run(seed, replay, detail, races::simulate(Theme::Moves)),
+            Self::Verdicts => world::run(seed, replay, detail, races::simulate(Theme::Verdicts)),
             Self::Waits => world::run(seed, replay, detail, races::waits::simulate()),
             Self::Permissions => {
                 world::run(seed, replay, detail, races::simulate(Theme::Permissions))

@@ -44,6 +44,14 @@ fn racing_system_calls_give_the_answers_of_one_machine() {
 }
 
 #[test]
+fn starved_users_are_never_judged_by_an_old_mode_or_owner() {
+    let tally = common::run_seeds(Subject::Verdicts, 0..130);
+    for what in ["replies that the kernel dropped", "scenes judged", "threads starved"] {
+        assert!(tally.get(what) > 0, "the seeds had no {what}");
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     common::check_replay(Subject::Files, 1);
     common::check_replay(Subject::Mounts, 1);

@@ -6,6 +6,9 @@
 //! asked, and then judges by what it had before. So once the owners or the mode have changed, such
 //! a reply waits while we `stat` the inode through our own mount, until we see that the kernel has
 //! kept them.
+//!
+//! An older reply could undo that, since the kernel takes in the reply to a change of attributes, a
+//! link or a create however late its thread runs. So all such replies are waited for first.
 
 use std::io;
 use std::time::Duration;
@@ -14,23 +17,29 @@ use futures::FutureExt;
 use futures::future::{LocalBoxFuture, Shared};
 use glockworks_fs::access::Protection;
 use glockworks_fs::interface::InodeId;
-use glockworks_runtime::{now, sleep, spawn};
+use glockworks_runtime::{now, spawn};
 
 use super::{KernelCache, Purpose};
 use crate::machine::OwnFile;
 
 /// Only a program that keeps changing the inode on this node can have every reply dropped.
 const PATIENCE: Duration = Duration::from_secs(5);
-/// The kernel does not know an inode until the thread that looked it up has run.
-const ARRIVAL_PATIENCE: Duration = Duration::from_millis(100);
-const ARRIVAL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// Yields whether it has succeeded.
 pub type Install = Shared<LocalBoxFuture<'static, bool>>;
 
 impl KernelCache {
-    /// Ends when the kernel has had a protection that was the inode's own after this was called.
-    pub fn install_protection(&self, inode: InodeId) -> Install {
+    /// Ends when the kernel has a protection that was the inode's own after this was called, and
+    /// can never go back to an older one. Returns false if the kernel would not take it.
+    pub async fn install_protection(&self, inode: InodeId) -> bool {
+        if let Some(began_too_early) = self.install_under_way(inode) {
+            began_too_early.await;
+        }
+        let is_in_doubt = self.protections.borrow().is_in_doubt(inode);
+        !is_in_doubt || self.start_install(inode).await
+    }
+
+    fn start_install(&self, inode: InodeId) -> Install {
         if let Some(install) = self.install_under_way(inode) {
             return install;
         }
@@ -55,8 +64,10 @@ impl KernelCache {
     }
 
     async fn ask_until_kept(&self, inode: InodeId) -> io::Result<()> {
-        let began = now();
+        let mut first_asked = None;
         while self.protections.borrow_mut().begin_install(inode) {
+            self.outwait_descriptions(inode).await;
+            let began = *first_asked.get_or_insert_with(now);
             let ask = async move |file: &dyn OwnFile| {
                 file.fresh_size().await?;
                 Ok(Protection { inode, ..file.cached_protection().await? })
@@ -67,12 +78,7 @@ impl KernelCache {
                 Ok(_) if began.elapsed() < PATIENCE => {}
                 Ok(_) => return Err(io::ErrorKind::TimedOut.into()),
                 // The kernel does not have the inode, or it has been deleted.
-                Err(error) if error.raw_os_error() == Some(libc::ESTALE) => {
-                    if began.elapsed() >= ARRIVAL_PATIENCE {
-                        break;
-                    }
-                    sleep(ARRIVAL_INTERVAL).await;
-                }
+                Err(error) if error.raw_os_error() == Some(libc::ESTALE) => break,
                 Err(error) => return Err(error),
             }
         }

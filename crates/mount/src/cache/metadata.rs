@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, join, join_all};
+use glockworks_fs::access::Protection;
 use glockworks_fs::interface::{Deadline, InodeId, Renamed};
 use glockworks_runtime::{Instant, now, spawn, timeout_at};
 use nix::errno::Errno;
@@ -108,9 +109,13 @@ fn with_margin(keep_for: Duration) -> Duration {
 
 impl KernelCache {
     /// Notes that `caller` is being given attributes, and returns the timeout to give with them.
-    pub fn give_attributes(&self, inode: InodeId, keep_for: Duration, caller: Caller) -> Duration {
-        let timeout = with_margin(keep_for);
+    ///
+    /// Only an inode that the kernel has already gets one. No notification reaches any other, so
+    /// a caller that runs late would bring in attributes that have been recalled.
+    pub fn give_attributes(&self, of: Protection, keep_for: Duration, caller: Caller) -> Duration {
+        let (inode, timeout) = (of.inode, with_margin(keep_for));
         if timeout.is_zero()
+            || !self.protections.borrow().is_in_place(of)
             || !caller.can_be_watched()
             || self.guard_of(inode, caller.thread).is_some()
             || self.existing(inode, |cached| cached.metadata.withholds_attributes()) == Some(true)
@@ -278,7 +283,7 @@ impl KernelCache {
 
     pub(super) fn take_back_metadata(&self, inode: InodeId) -> LocalBoxFuture<'static, ()> {
         self.recalls.update(|count| count + 1);
-        let awaited =
+        let mut awaited =
             self.awaited(|answer| answer.has_name_in(inode) || answer.has_attributes_of(inode));
         let outstanding = self.existing(inode, |cached| {
             let metadata = &mut cached.metadata;
@@ -291,25 +296,20 @@ impl KernelCache {
         let mut names = in_use.clone();
         names.retain(|_, given| given.may_be_cached(now()));
         let node = self.node_of(inode);
-        // An inode that the kernel does not know may be on its way in, with these attributes.
+        // The kernel may have dropped the inode just before a lookup that we took to find it there.
         let arriving =
             attributes.is_some() && self.machine.invalidate_attributes(node) == Err(Errno::ENOENT);
-        let (with_names, mut awaited): (Vec<_>, _) =
-            awaited.into_iter().partition(|answer| answer.has_name_in(inode));
-        if !arriving {
-            awaited.clear();
-        }
-        self.lapse(inode, lasting, with_names.clone());
-        if names.len() > MOST_TO_LAPSE {
-            awaited.extend(with_names);
-        } else {
-            self.lapse(inode, std::mem::take(&mut names), with_names);
+        awaited.retain(|answer| answer.has_name_in(inode));
+        self.lapse(inode, lasting, awaited.clone());
+        if names.len() <= MOST_TO_LAPSE {
+            self.lapse(inode, std::mem::take(&mut names), std::mem::take(&mut awaited));
         }
         let cache = self.shared();
         let recall = (arriving || !names.is_empty() || is_recalling).then(|| {
             self.start_recall(inode, async move {
                 cache.see_in(awaited).await;
                 if arriving {
+                    cache.outwait(|answer| answer.has_attributes_of(inode)).await;
                     let _not_cached = cache.machine.invalidate_attributes(node);
                 }
                 cache.expire_or_outlast(inode, names).await;

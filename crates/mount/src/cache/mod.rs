@@ -24,11 +24,11 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{LocalBoxFuture, OptionFuture};
-use glockworks_fs::interface::{InodeId, MovedDirectory, UpperCache};
+use futures::future::LocalBoxFuture;
+use glockworks_fs::interface::{Attributes, InodeId, MovedDirectory, Timestamp, UpperCache};
 use glockworks_runtime::{Instant, now};
 use nix::errno::Errno;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 pub use self::callers::{Caller, SystemCall, Watch, system_call_of};
 pub use self::changes::{Name, Place};
@@ -76,6 +76,8 @@ pub struct KernelCache {
     pub moves: RefCell<Errands>,
     /// Counts the recalls of names and attributes, so that a caller can tell that there was none.
     pub recalls: Cell<u64>,
+    /// The threads that have had a reply lately, for [`crate::machine::starvation`] to take.
+    pub answered: RefCell<FxHashSet<u32>>,
     overtaken: RefCell<Vec<Rc<Overtaken>>>,
     /// Boxed, because a scan adds 100,000 records, and a table has room for two to four times its own.
     inodes: RefCell<FxHashMap<InodeId, Box<Cached>>>,
@@ -93,6 +95,8 @@ struct Cached {
     pages: Option<Box<Pages>>,
     /// The thread and first page of the latest fill, and when it was.
     last_fill: (u32, u64, Instant),
+    /// See [`KernelCache::unchanging_time`].
+    modified: Option<Timestamp>,
     last_used: Instant,
     awaits_review: bool,
 }
@@ -115,6 +119,7 @@ impl KernelCache {
             tree: RefCell::default(),
             moves: RefCell::default(),
             recalls: Cell::new(0),
+            answered: RefCell::default(),
             overtaken: RefCell::default(),
             inodes: RefCell::default(),
             reviews: RefCell::default(),
@@ -156,10 +161,14 @@ impl KernelCache {
         self.existing(inode, |cached| cached.pages.is_some()) == Some(true)
     }
 
+    /// A modification time that stays the same while the file is in use, for replies that nobody sees.
+    pub fn unchanging_time(&self, file: &Attributes) -> Timestamp {
+        self.record(file.inode, now(), |cached| *cached.modified.get_or_insert(file.modified))
+    }
+
     /// Drops the records that have run out.
     pub fn sweep(&self) {
         self.streams.borrow_mut().drop_idle();
-        self.protections.borrow_mut().sweep();
         let now = now();
         let (mut inodes, mut reviews) = (self.inodes.borrow_mut(), self.reviews.borrow_mut());
         while let Some((_, inode)) = reviews.pop_front_if(|(due, _)| *due <= now) {
@@ -212,9 +221,9 @@ impl UpperCache for KernelCache {
     }
 
     fn renew_protection(&self, inode: InodeId) -> LocalBoxFuture<'static, ()> {
-        let is_known = self.protections.borrow_mut().doubt(inode);
-        let install = OptionFuture::from(is_known.then(|| self.install_protection(inode)));
-        install.map(drop).boxed_local()
+        self.protections.borrow_mut().doubt(inode);
+        let cache = self.shared();
+        async move { _ = cache.install_protection(inode).await }.boxed_local()
     }
 
     fn directory_moved(&self, moved: MovedDirectory) {

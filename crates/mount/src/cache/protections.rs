@@ -4,23 +4,13 @@
 //! keeps the inode, whatever timeout we gave, so a record here lasts until the kernel forgets the
 //! inode. That costs about a thirtieth of the memory that the kernel spends on it.
 
-use std::time::Duration;
-
 use glockworks_fs::access::Protection;
 use glockworks_fs::interface::InodeId;
-use glockworks_runtime::{Instant, now};
 use rustc_hash::FxHashMap;
-
-/// No call lasts longer, so by then its thread has taken the reply in.
-const LONGEST_CALL: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub struct Protections {
     records: FxHashMap<InodeId, Record>,
-    /// When each inode's last reply was sent that the kernel installs however late it comes.
-    imposed: FxHashMap<InodeId, Instant>,
-    /// The same, for those whose protection another node has changed since.
-    outdated: FxHashMap<InodeId, Instant>,
 }
 
 #[derive(Clone, Copy)]
@@ -33,6 +23,10 @@ struct Record {
     mode: u16,
     history: History,
     certainty: Certainty,
+    /// The kernel has asked about the inode since it last forgot it.
+    has_arrived: bool,
+    /// For a directory. A count that reaches the greatest value stays there.
+    opens: u16,
 }
 
 /// Whether the kernel has the protection in the record. See [`super::installs`].
@@ -71,21 +65,31 @@ impl Protections {
             mode: shown.mode as u16,
             history: History::Steady,
             certainty: Certainty::Certain,
+            has_arrived: false,
+            opens: 0,
         };
         let record = self.records.entry(inode).or_insert(first);
         if record.protection(inode) != shown {
-            let history = record.history.max(if_different);
-            let certainty = match record.certainty {
-                Certainty::Certain if if_different == History::ChangedElsewhere => {
-                    Certainty::Doubtful
-                }
-                other => other,
-            };
-            *record = Record { lookups: record.lookups, history, certainty, ..first };
-            if if_different == History::ChangedElsewhere {
-                self.outdated.extend(self.imposed.remove_entry(&inode));
+            (record.user, record.group, record.mode) = (user, group, first.mode);
+            record.history = record.history.max(if_different);
+            if if_different == History::ChangedElsewhere || record.certainty != Certainty::Certain {
+                record.certainty = Certainty::Doubtful;
             }
         }
+    }
+
+    /// Call for a request for the inode's attributes, which proves that the kernel has it.
+    pub fn note_arrival(&mut self, inode: InodeId) {
+        self.records.entry(inode).and_modify(|record| record.has_arrived = true);
+    }
+
+    /// Whether the kernel has the inode, and with this very protection.
+    pub fn is_in_place(&self, protection: Protection) -> bool {
+        self.records.get(&protection.inode).is_some_and(|record| {
+            record.has_arrived
+                && record.certainty == Certainty::Certain
+                && record.protection(protection.inode) == protection
+        })
     }
 
     /// Call for every reply that gives the kernel a name for the inode, after [`Self::show`].
@@ -100,6 +104,11 @@ impl Protections {
             return;
         };
         record.lookups = u64::from(record.lookups).saturating_sub(lookups) as u32;
+        record.has_arrived = false;
+        // A late lookup may yet bring the inode back, as it was then.
+        if record.history != History::Steady {
+            record.certainty = Certainty::Doubtful;
+        }
         if record.lookups == 0 {
             self.records.remove(&inode);
             if self.records.capacity() > 8 * self.records.len().max(1024) {
@@ -108,30 +117,26 @@ impl Protections {
         }
     }
 
-    /// Call for a reply to a change of attributes, or to a link.
-    pub fn impose(&mut self, inode: InodeId) {
-        self.imposed.insert(inode, now());
-    }
-
-    pub fn sweep(&mut self) {
-        for replies in [&mut self.imposed, &mut self.outdated] {
-            replies.retain(|_, sent| sent.elapsed() < LONGEST_CALL);
-            replies.shrink_to(4 * replies.len());
+    pub fn count_directory_opens(&mut self, directory: InodeId, change: i16) {
+        if let Some(record) = self.records.get_mut(&directory).filter(|it| it.opens < u16::MAX) {
+            record.opens = record.opens.saturating_add_signed(change);
         }
     }
 
-    /// Returns false if the kernel does not have the inode.
-    pub fn doubt(&mut self, inode: InodeId) -> bool {
-        self.records.get_mut(&inode).map(|it| it.certainty = Certainty::Doubtful).is_some()
+    /// The directories that are open, and every FIFO, since we do not hear when one is opened.
+    pub fn open_without_a_handle(&self) -> impl Iterator<Item = InodeId> {
+        let may_be_open =
+            |it: &Record| it.opens > 0 || u32::from(it.mode) & libc::S_IFMT == libc::S_IFIFO;
+        self.records.iter().filter(move |(_, it)| may_be_open(it)).map(|(&inode, _)| inode)
     }
 
-    /// Whether the kernel may have another protection than `current`, which is about to be shown.
-    pub fn must_install(&mut self, current: Protection) -> bool {
-        let Some(record) = self.records.get_mut(&current.inode) else { return false };
-        if record.protection(current.inode) != current {
-            record.certainty = Certainty::Doubtful;
-        }
-        record.certainty != Certainty::Certain
+    pub fn doubt(&mut self, inode: InodeId) {
+        self.records.entry(inode).and_modify(|record| record.certainty = Certainty::Doubtful);
+    }
+
+    /// Whether the kernel may have another protection than the last that was shown.
+    pub fn is_in_doubt(&self, inode: InodeId) -> bool {
+        self.records.get(&inode).is_some_and(|record| record.certainty != Certainty::Certain)
     }
 
     /// Returns false if the kernel does not have the inode.
@@ -142,10 +147,9 @@ impl Protections {
     /// Returns whether what the kernel has `kept` is the newest that we know of.
     pub(super) fn end_install(&mut self, kept: Protection) -> bool {
         let Some(record) = self.records.get_mut(&kept.inode) else { return true };
-        let is_newest =
-            record.certainty == Certainty::Installing && record.protection(kept.inode) == kept;
-        // An older reply may yet undo this, so the next use must look again.
-        let will_last = is_newest && !self.outdated.contains_key(&kept.inode);
+        let is_newest = record.protection(kept.inode) == kept;
+        // If it has changed meanwhile, a reply from before that may yet undo this.
+        let will_last = is_newest && record.certainty == Certainty::Installing;
         record.certainty = if will_last { Certainty::Certain } else { Certainty::Doubtful };
         is_newest
     }
@@ -177,24 +181,24 @@ mod tests {
         look_up(&mut protections, 0o644);
         look_up(&mut protections, 0o644);
         protections.forget(INODE, 1);
-        assert!(protections.must_install(with_mode(0o600)));
+        protections.show(with_mode(0o600), History::ChangedElsewhere);
+        assert!(protections.is_in_doubt(INODE));
         protections.forget(INODE, 1);
         assert!(protections.records.is_empty());
     }
 
     #[test]
     fn an_install_lasts_unless_an_older_reply_may_still_undo_it() {
-        for is_older in [false, true] {
-            let mut protections = Protections::default();
-            look_up(&mut protections, 0o644);
-            if is_older {
-                protections.impose(INODE);
-            }
-            look_up(&mut protections, 0o600);
-            protections.impose(INODE);
-            assert!(protections.begin_install(INODE) && !protections.end_install(with_mode(0o644)));
-            assert!(protections.begin_install(INODE) && protections.end_install(with_mode(0o600)));
-            assert_eq!(protections.must_install(with_mode(0o600)), is_older);
-        }
+        let mut protections = Protections::default();
+        look_up(&mut protections, 0o644);
+        look_up(&mut protections, 0o600);
+        assert!(protections.begin_install(INODE) && !protections.end_install(with_mode(0o644)));
+
+        assert!(protections.begin_install(INODE));
+        look_up(&mut protections, 0o400);
+        assert!(protections.end_install(with_mode(0o400)) && protections.is_in_doubt(INODE));
+
+        assert!(protections.begin_install(INODE) && protections.end_install(with_mode(0o400)));
+        assert!(!protections.is_in_doubt(INODE));
     }
 }

@@ -15,12 +15,17 @@ use glockworks_fs::interface::InodeId;
 use glockworks_runtime::{now, sleep, spawn};
 use rustc_hash::FxHashMap;
 
-use super::KernelCache;
 use super::callers::{Caller, Watch};
 use super::metadata::Given;
+use super::{KernelCache, Purpose};
+use crate::machine::OwnFile;
 
 /// Three of these, which a busy thread needs, are less than a straggler's delay.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
+/// The same, while a call is waiting for the outcome.
+const URGENT_INTERVAL: Duration = Duration::from_millis(2);
+/// After this we take the lock that an unwatched thread had, to see that it has let go.
+const USUAL_SILENCE: Duration = Duration::from_millis(10);
 
 pub type Guard = Shared<LocalBoxFuture<'static, ()>>;
 
@@ -30,6 +35,9 @@ pub struct Receipts {
     awaited: RefCell<FxHashMap<u32, Answer>>,
     is_reviewing: Cell<bool>,
     guards: RefCell<FxHashMap<InodeId, Guard>>,
+    /// The answers to threads that we cannot watch, by the inode whose kernel lock each thread holds.
+    /// Each has a number, and the inode that it describes.
+    unwatched: RefCell<FxHashMap<InodeId, (u64, InodeId)>>,
 }
 
 #[derive(Clone)]
@@ -38,6 +46,8 @@ pub(super) struct Answer {
     /// With its directory.
     pub name: Option<(InodeId, Bytes, Given)>,
     pub attributes: Option<(InodeId, Given)>,
+    /// The inode whose mode and owners it carries, with or without a timeout.
+    describes: Option<InodeId>,
 }
 
 impl Answer {
@@ -84,11 +94,66 @@ impl KernelCache {
     }
 
     pub(super) fn await_receipt_of(&self, caller: Caller, fill: impl FnOnce(&mut Answer)) {
-        let blank = || Answer { watch: Watch::new(caller, now()), name: None, attributes: None };
+        let watch = Watch::new(caller, now());
+        let blank = || Answer { watch, name: None, attributes: None, describes: None };
         fill(self.receipts.awaited.borrow_mut().entry(caller.thread).or_insert_with(blank));
         if !self.receipts.is_reviewing.replace(true) {
             let cache = self.shared();
             spawn(async move { cache.review_quiet_callers().await });
+        }
+    }
+
+    /// Call for a reply that may put the inode into the kernel, or that the kernel cannot drop.
+    /// With `is_locked`, the caller has the kernel's exclusive lock on what it sent the request to.
+    pub fn await_description(&self, inode: InodeId, caller: Caller, is_locked: bool) {
+        if caller.can_be_watched() {
+            return self.await_receipt_of(caller, |answer| answer.describes = Some(inode));
+        }
+        if is_locked {
+            let (cache, locked, entry) = (self.shared(), caller.inode, (self.number(), inode));
+            self.receipts.unwatched.borrow_mut().insert(locked, entry);
+            spawn(async move { cache.see_unlocked(locked, entry).await });
+        }
+    }
+
+    /// Call for a request that has the kernel's exclusive lock on the inode.
+    pub(super) fn note_earlier_holders_gone(&self, locked: InodeId) {
+        self.receipts.unwatched.borrow_mut().remove(&locked);
+    }
+
+    async fn see_unlocked(&self, locked: InodeId, entry: (u64, InodeId)) {
+        let is_awaited = || self.receipts.unwatched.borrow().get(&locked) == Some(&entry);
+        sleep(USUAL_SILENCE).await;
+        while is_awaited() {
+            // Our request is the proof, and is refused.
+            let touch = async |file: &dyn OwnFile| file.touch().await;
+            let touched = self.through_own_mount(locked, Purpose::Probe, touch).await;
+            let error = touched.err().and_then(|error| error.raw_os_error());
+            if matches!(error, Some(libc::ESTALE | libc::EROFS)) && is_awaited() {
+                return self.note_earlier_holders_gone(locked);
+            }
+            sleep(REVIEW_INTERVAL).await;
+        }
+    }
+
+    /// Ends when the kernel has taken in all that has been [awaited](Self::await_description) of the
+    /// inode so far. This does wait for stragglers, so no lock may wait for it.
+    pub(super) async fn outwait_descriptions(&self, inode: InodeId) {
+        let began = self.number();
+        self.outwait(|answer| answer.describes == Some(inode)).await;
+        let is_awaited = |&(number, of): &(u64, InodeId)| of == inode && number < began;
+        while self.receipts.unwatched.borrow().values().any(is_awaited) {
+            sleep(URGENT_INTERVAL).await;
+        }
+    }
+
+    /// Ends when the answers that have been given so far, and that `matter`, have been taken in.
+    pub(super) async fn outwait(&self, matter: impl Fn(&Answer) -> bool) {
+        let began = now();
+        let is_awaited = |answer: &Answer| answer.watch.answered <= began && matter(answer);
+        while self.receipts.awaited.borrow().values().any(is_awaited) {
+            sleep(URGENT_INTERVAL).await;
+            self.review(is_awaited).await;
         }
     }
 
@@ -123,6 +188,10 @@ impl KernelCache {
 
     fn guard(&self, answer: Answer) {
         let Answer { mut watch, name, attributes, .. } = answer;
+        if let Some((inode, _)) = attributes {
+            // If it has not been taken in yet, it is dropped now.
+            let _not_cached = self.machine.invalidate_attributes(self.node_of(inode));
+        }
         let directory = name.as_ref().map_or(watch.caller.inode, |(directory, ..)| *directory);
         let cache = self.shared();
         self.hold_walks(directory, async move {
@@ -149,34 +218,39 @@ impl KernelCache {
     }
 
     async fn review_quiet_callers(&self) {
-        let awaited = &self.receipts.awaited;
-        while !awaited.borrow().is_empty() {
+        while !self.receipts.awaited.borrow().is_empty() {
             let quiet_since = now();
             sleep(REVIEW_INTERVAL).await;
-            let mut quiet: Vec<_> = awaited.borrow().values().map(|answer| answer.watch).collect();
-            quiet.retain(|watch| watch.answered <= quiet_since);
-            if quiet.is_empty() {
-                continue;
-            }
-            let seen = self.machine.start(async move |worker| {
-                let mut seen = Vec::new();
-                for mut watch in quiet {
-                    seen.push((watch.has_run(worker).await, watch));
-                }
-                seen
-            });
-            for (has_run, watch) in seen.await {
-                let is_current = awaited
-                    .borrow_mut()
-                    .get_mut(&watch.caller.thread)
-                    .filter(|answer| answer.watch.answered == watch.answered)
-                    .map(|answer| answer.watch = watch)
-                    .is_some();
-                if is_current && has_run {
-                    self.heard_from(watch.caller.thread);
-                }
-            }
+            self.review(|answer| answer.watch.answered <= quiet_since).await;
         }
         self.receipts.is_reviewing.set(false);
+    }
+
+    /// Takes one look at the threads that were given the `chosen` answers.
+    async fn review(&self, chosen: impl Fn(&Answer) -> bool) {
+        let awaited = &self.receipts.awaited;
+        let watches: Vec<_> =
+            awaited.borrow().values().filter(|it| chosen(it)).map(|it| it.watch).collect();
+        if watches.is_empty() {
+            return;
+        }
+        let seen = self.machine.start(async move |worker| {
+            let mut seen = Vec::new();
+            for mut watch in watches {
+                seen.push((watch.has_run(worker).await, watch));
+            }
+            seen
+        });
+        for (has_run, watch) in seen.await {
+            let is_current = awaited
+                .borrow_mut()
+                .get_mut(&watch.caller.thread)
+                .filter(|answer| answer.watch.answered == watch.answered)
+                .map(|answer| answer.watch = watch)
+                .is_some();
+            if is_current && has_run {
+                self.heard_from(watch.caller.thread);
+            }
+        }
     }
 }

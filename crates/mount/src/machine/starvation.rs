@@ -1,50 +1,122 @@
-//! Lending a processor to the threads that a recall is waiting for.
+//! Lending a processor to the threads that others are waiting for.
 //!
-//! A program's thread holds a page's lock for a moment in each fault. Any user can make that moment
-//! last for many seconds, by giving the thread the lowest priority on a busy processor. A recall
-//! then stands still, and the node would be fenced. The kernel's page locks pass on no priority, so
-//! we do: each starved thread is put ahead of all programs for an instant, one at a time.
+//! A program's thread holds a page's lock for a moment in each fault, and a directory's while it
+//! waits for our reply. Any user can make that moment last for many seconds, by giving the thread the
+//! lowest priority on a busy processor. Other users' calls then stand still, and so do recalls, for
+//! which the node would be fenced. The kernel's locks pass on no priority, so we do: each starved
+//! thread is put ahead of all programs for an instant, one at a time.
 
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
+use rustc_hash::FxHashMap;
+
 use super::linux::{all_threads, read_about_thread, status_of};
 
-/// A thread that can run, and has not for this long, is starved.
+/// A caller that can run, and has not from one round to the next, is starved.
+pub const ROUND: Duration = Duration::from_millis(200);
+/// The same for any thread, once somebody is known to be held up.
 const STARVED_AFTER: Duration = Duration::from_millis(100);
 /// Enough to leave the kernel, and too little to be worth having for anything else.
 const LOAN: Duration = Duration::from_micros(100);
-const ROUND: Duration = Duration::from_millis(400);
+const PAUSE: Duration = Duration::from_millis(2);
+/// Loans hide starvation, so we learn whether a thread still needs them only by stopping.
+const LENGTH_OF_HELP: Duration = Duration::from_secs(10);
 
-/// Blocks for up to half a second, and says whether anybody was helped. That needs `CAP_SYS_NICE`.
-pub fn relieve() -> bool {
-    let state = |thread| status_of(thread, ["State:"]).and_then(|[it]| it.chars().next());
+/// How long a thread has run and waited, as `/proc` gives it.
+type Progress = Option<Vec<u8>>;
+
+fn progress_of(thread: u32) -> Progress {
+    read_about_thread(thread, "schedstat")
+}
+
+fn state_of(thread: u32) -> Option<char> {
+    status_of(thread, ["State:"]).and_then(|[state]| state.chars().next())
+}
+
+#[derive(Default)]
+pub struct Relief {
+    /// Callers that may not have run since our reply, with their progress if they could run last time.
+    watched: FxHashMap<u32, Progress>,
+    /// Callers that were starved, and when. They will be again after their next request.
+    starved: FxHashMap<u32, Instant>,
+}
+
+impl Relief {
+    /// For callers that have fallen silent after a reply.
+    pub fn watch(&mut self, threads: impl Iterator<Item = u32>) {
+        self.watched.extend(threads.filter(|&thread| thread != 0).map(|thread| (thread, None)));
+    }
+
+    pub fn has_work(&self) -> bool {
+        !(self.watched.is_empty() && self.starved.is_empty())
+    }
+
+    /// Blocks for a little over a [`ROUND`] if anybody needs help. Giving it needs `CAP_SYS_NICE`.
+    pub fn round(mut self, is_held_up: bool) -> Self {
+        self.starved.retain(|_, since| since.elapsed() < LENGTH_OF_HELP);
+        let has_found_more = self.find_starved_callers();
+        let mut needy = if is_held_up || has_found_more { search_machine() } else { Vec::new() };
+        needy.retain(|thread| !self.starved.contains_key(thread));
+        needy.extend(self.starved.keys());
+        if !needy.is_empty() {
+            lend(&needy);
+        }
+        self
+    }
+
+    fn find_starved_callers(&mut self) -> bool {
+        let known = self.starved.len();
+        self.watched.retain(|&thread, before| match state_of(thread) {
+            Some('R') if before.is_none() => {
+                *before = progress_of(thread);
+                before.is_some()
+            }
+            Some('R') if *before == progress_of(thread) => {
+                self.starved.insert(thread, Instant::now());
+                false
+            }
+            // It is queued for a lock, and may be starved once it has that.
+            Some('D') => {
+                *before = None;
+                true
+            }
+            _ => false,
+        });
+        self.starved.len() > known
+    }
+}
+
+/// We cannot tell who holds a lock, and it need not be one of our callers. So this finds every
+/// starved thread, and all that are queued for locks, who may be as starved when their turn comes.
+fn search_machine() -> Vec<u32> {
     let (mut runnable, mut blocked) = (Vec::new(), Vec::new());
     for thread in all_threads() {
-        match state(thread) {
-            Some('R') => runnable.push((thread, read_about_thread(thread, "schedstat"))),
+        match state_of(thread) {
+            Some('R') => runnable.push((thread, progress_of(thread))),
             Some('D') => blocked.push(thread),
             _ => {}
         }
     }
     sleep(STARVED_AFTER);
-    runnable.retain(|(thread, before)| read_about_thread(*thread, "schedstat") == *before);
+    runnable.retain(|(thread, before)| progress_of(*thread) == *before);
     if runnable.is_empty() {
-        return false;
+        return Vec::new();
     }
-    // Those that are queued for the same lock will be just as starved when their turn comes.
-    let suspects: Vec<_> = runnable.into_iter().map(|(thread, _)| thread).chain(blocked).collect();
+    runnable.into_iter().map(|(thread, _)| thread).chain(blocked).collect()
+}
+
+fn lend(needy: &[u32]) {
     // This thread must be able to end a loan on its own processor.
-    let (Some(_lender), began) = (Precedence::give(0, 2), Instant::now()) else { return false };
+    let (Some(_lender), began) = (Precedence::give(0, 2), Instant::now()) else { return };
     while began.elapsed() < ROUND {
-        for &thread in suspects.iter().filter(|&&thread| state(thread) == Some('R')) {
+        for &thread in needy.iter().filter(|&&thread| state_of(thread) == Some('R')) {
             if let Some(_loan) = Precedence::give(thread, 1) {
                 sleep(LOAN);
             }
         }
-        sleep(10 * LOAN);
+        sleep(PAUSE);
     }
-    true
 }
 
 /// A real-time priority, for as long as this lives. The thread's children do not inherit it.

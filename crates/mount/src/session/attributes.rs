@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use glockworks_fs::access::Credentials;
+use glockworks_fs::access::{Credentials, Protection};
 use glockworks_fs::interface::{
     AttributeChanges, Attributes, Cacheable, Error, InodeId, NewTime, Operations, PAGE_BYTES,
     Result, Timestamp,
@@ -58,8 +58,26 @@ impl<F: Operations> Session<F> {
         }
     }
 
+    /// For a reply that has had to wait since it was first [shown](Self::show), and that the kernel
+    /// cannot drop. It must not undo a newer mode or owner.
+    pub(super) fn take_newest_protection(&self, attributes: &mut Attributes) {
+        if let Some((newest, _)) = self.cache.protections.borrow().get(attributes.inode) {
+            attributes.mode = newest.mode;
+            (attributes.user, attributes.group) = (newest.user, newest.group);
+        }
+    }
+
+    /// Whether the kernel would throw a hot file's pages away for the sake of these attributes. It
+    /// does so for each new modification time, though our recalls keep the pages right. A few threads
+    /// that keep asking could then take every page away before the fault that it was for has ended.
+    pub(super) fn would_drop_pages(&self, attributes: &Cacheable<Attributes>) -> bool {
+        let inode = attributes.value.inode;
+        attributes.keep_for.is_zero() && (self.fills_writable(inode) || self.cache.has_pages(inode))
+    }
+
     pub(super) async fn get_attributes(&self, call: &mut Call) -> Outcome {
         let GetAttributesIn { handle, .. } = call.request.peek()?;
+        self.cache.protections.borrow_mut().note_arrival(call.inode);
         self.cache.readers.borrow_mut().note_use(handle, call.thread());
         if self.may_be_starting_over(call) {
             Box::pin(self.prepare_second_pass(call)).await?;
@@ -70,7 +88,7 @@ impl<F: Operations> Session<F> {
         if let Some(lapsed) = self.cache.lapsed_in(call.inode) {
             Box::pin(self.see_past(call.inode, lapsed)).await?;
         }
-        let attributes = self.attributes_to_judge_by(call).await;
+        let attributes = self.attributes_to_judge_by(call, handle != 0).await;
         // A cached read comes here first. Its file may have been freed while this node was fenced.
         if let Err(Error::Stale) = attributes {
             self.handles.borrow().check(handle)?;
@@ -79,19 +97,33 @@ impl<F: Operations> Session<F> {
         let attributes = attributes?;
         let may_keep = self.admit_shown(&attributes.value).await?;
         let keep_for = if may_keep { attributes.keep_for } else { Duration::ZERO };
-        let timeout = self.cache.give_attributes(call.inode, keep_for, call.caller());
+        let protection = (&attributes.value).into();
+        if self.would_drop_pages(&attributes)
+            && self.cache.protections.borrow().is_in_place(protection)
+            && !self.cache.own_calls.is_refreshing(call.inode)
+        {
+            // The caller sees the reply, but the kernel keeps nothing of it.
+            let _is_cached = call.machine.invalidate_attributes(call.request.header.node);
+        }
+        let timeout = self.cache.give_attributes(protection, keep_for, call.caller());
         call.reply(&attributes_out(self.show(&attributes.value), timeout))
     }
 
     /// The attributes, once the kernel would judge rightly even if it dropped them.
-    async fn attributes_to_judge_by(&self, call: &Call) -> Result<Cacheable<Attributes>> {
+    async fn attributes_to_judge_by(
+        &self,
+        call: &Call,
+        has_handle: bool,
+    ) -> Result<Cacheable<Attributes>> {
         let (inode, attributes) = (call.inode, self.read_attributes(call).await?);
-        if !self.cache.protections.borrow_mut().must_install((&attributes.value).into()) {
+        self.show(&attributes.value);
+        if !self.cache.protections.borrow().is_in_doubt(inode) {
             return Ok(attributes);
         }
-        // Every use of a regular file is checked again, so its `stat` need not fail.
-        if in_time(self.cache.install_protection(inode)).await != Ok(true)
-            && !has_type(&attributes.value, libc::S_IFREG)
+        // A `stat` and a `read` are not judged by the mode, so they need not fail.
+        if in_time(Box::pin(self.cache.install_protection(inode))).await != Ok(true)
+            && !(has_type(&attributes.value, libc::S_IFREG)
+                && (has_handle || call.system_call().await == SystemCall::Stat))
         {
             return Err(Error::Unavailable(
                 "the kernel does not take in a new mode or owner".into(),
@@ -175,10 +207,23 @@ impl<F: Operations> Session<F> {
         }
         let change = async |caller: &_| self.change_attributes(caller, call.inode, changes).await;
         let mut attributes = self.on_behalf_of(call, &[call.inode], change).await?;
+        self.note_changed_here(call, (&attributes).into());
         self.admit_imposed(&mut attributes, call.thread()).await?;
-        self.cache.protections.borrow_mut().show((&attributes).into(), History::ChangedHere);
+        self.cache.await_description(call.inode, call.caller(), true);
         // The kernel would install these even after a recall, so it may not keep them.
         call.reply(&attributes_out(self.show(&attributes), Duration::ZERO))
+    }
+
+    /// Other nodes can see the change before its caller has run and put it into the kernel, so verdicts
+    /// wait for that. They cannot wait for a caller that we can follow only through the inode's lock,
+    /// since they may be holding that lock. Until such a call returns, it can seem not to have acted.
+    fn note_changed_here(&self, call: &Call, new: Protection) {
+        let mut protections = self.cache.protections.borrow_mut();
+        let is_news = protections.get(new.inode).is_some_and(|(old, _)| old != new);
+        protections.show(new, History::ChangedHere);
+        if is_news && call.caller().can_be_watched() {
+            protections.doubt(new.inode);
+        }
     }
 
     pub(super) async fn change_attributes(

@@ -199,6 +199,7 @@ impl<F: Operations> Session<F> {
                     let _room = room;
                     let outcome = session.$handler(&mut call $(, $argument)?).await;
                     session.end_step(&mut call);
+                    session.cache.answered.borrow_mut().insert(call.thread());
                     if let Err(failure) = outcome {
                         return session.fail(&mut call, failure);
                     }
@@ -231,7 +232,7 @@ impl<F: Operations> Session<F> {
             opcode::FLUSH => start!(flush),
             opcode::RELEASE => start!(release),
             opcode::OPENDIR => start!(open_directory),
-            opcode::RELEASEDIR => drop(call.deliver(&[], &[])),
+            opcode::RELEASEDIR => self.release_directory(call),
 
             opcode::READ if call.request.pages_to_fill().is_some() => {
                 start!(fill_while_there_is_room)

@@ -323,7 +323,7 @@ impl<F: Operations> Session<F> {
             return Err(Errno::ENOENT.into());
         }
         if is_a_lookup {
-            return call.reply(&self.entry(&attributes, Duration::ZERO));
+            return call.reply(&self.entry(call, &attributes, Duration::ZERO));
         }
         let parent = self.cache.inode_of(call.request.take()?);
         let (_passing, name) = (call.request.take_name()?, call.request.take_name()?);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use glockworks_fs::interface::{Attributes, Cacheable, Entry, Error, NewInode, Operations, Result};
+use glockworks_fs::interface::{Attributes, Entry, Error, NewInode, Operations, Result};
 use nix::errno::Errno;
 use zerocopy::IntoBytes;
 
@@ -35,7 +35,14 @@ fn keeping_attributes(entry: EntryOut, timeout: Duration) -> EntryOut {
 
 impl<F: Operations> Session<F> {
     /// An entry whose attributes the kernel may not keep.
-    pub(super) fn entry(&self, attributes: &Attributes, name_timeout: Duration) -> EntryOut {
+    pub(super) fn entry(
+        &self,
+        call: &Call,
+        attributes: &Attributes,
+        name_timeout: Duration,
+    ) -> EntryOut {
+        let is_locked = call.request.header.opcode != opcode::LOOKUP;
+        self.cache.await_description(attributes.inode, call.caller(), is_locked);
         let (node, stat) = (self.cache.node_of(attributes.inode), self.show(attributes));
         self.cache.protections.borrow_mut().count_lookup(attributes.inode);
         EntryOut { node, stat, ..missing_entry(name_timeout) }
@@ -47,16 +54,12 @@ impl<F: Operations> Session<F> {
         let child = Some(entry.value.value.inode);
         let timeout =
             self.cache.give_name((call.inode, name), child, entry.keep_for, call.caller());
-        self.entry(&entry.value.value, timeout)
+        self.entry(call, &entry.value.value, timeout)
     }
 
-    /// A new inode's attributes may be kept too: until it has them the kernel does not know the
-    /// inode, which tells a recall to wait.
     pub(super) fn new_entry(&self, call: &Call, name: &Bytes, entry: &Entry) -> EntryOut {
-        let Cacheable { value, keep_for } = entry.value;
-        self.admit_new(&value, call.thread());
-        let timeout = self.cache.give_attributes(value.inode, keep_for, call.caller());
-        keeping_attributes(self.new_link(call, name, entry), timeout)
+        self.admit_new(&entry.value.value, call.thread());
+        self.new_link(call, name, entry)
     }
 
     /// Every change to names passes through here, in the same poll as its reply.
@@ -155,15 +158,18 @@ impl<F: Operations> Session<F> {
                 }
                 let mut attributes = self.filesystem.attributes(inode).await?;
                 self.admit_unseen(&mut attributes.value);
-                return call.reply(&self.entry(&attributes.value, Duration::ZERO));
+                return call.reply(&self.entry(call, &attributes.value, Duration::ZERO));
             }
             let caller = Caller { may_block: self.cache.has_pages(inode), ..call.caller() };
             let name_timeout =
                 self.cache.give_name((call.inode, &name), Some(inode), found.keep_for, caller);
             let may_keep = self.admit_unseen(&mut attributes.value);
+            if self.would_drop_pages(&attributes) {
+                attributes.value.modified = self.cache.unchanging_time(&attributes.value);
+            }
             let keep_for = if may_keep { attributes.keep_for } else { Duration::ZERO };
-            let timeout = self.cache.give_attributes(inode, keep_for, caller);
-            let entry = self.entry(&attributes.value, name_timeout);
+            let timeout = self.cache.give_attributes((&attributes.value).into(), keep_for, caller);
+            let entry = self.entry(call, &attributes.value, name_timeout);
             return call.reply(&keeping_attributes(entry, timeout));
         }
     }

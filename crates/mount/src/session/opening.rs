@@ -1,12 +1,15 @@
 //! Opening and closing files, and deciding which handles use the page cache.
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
 use glockworks_cluster::records::Family;
 use glockworks_fs::access::{Credentials, Rights};
-use glockworks_fs::interface::{AttributeChanges, Error, InodeId, NewTime, Opened, Operations};
+use glockworks_fs::interface::{
+    AttributeChanges, Error, InodeId, NewTime, Opened, Operations, UpperCache,
+};
 use zerocopy::IntoBytes;
 
 use super::Session;
@@ -125,7 +128,7 @@ impl<F: Operations> Session<F> {
             opened => opened?,
         };
         match self.admit_rival(file.inode, call.thread()).await {
-            Ok(Some(file)) => Ok(Some((self.entry(&file, Duration::ZERO), opened))),
+            Ok(Some(file)) => Ok(Some((self.entry(call, &file, Duration::ZERO), opened))),
             refused => {
                 self.filesystem.close(file.inode);
                 refused?;
@@ -194,7 +197,16 @@ impl<F: Operations> Session<F> {
             self.on_behalf_of(call, &[call.inode], may_list).await?;
         }
         let handle = self.handles.borrow_mut().next_number();
+        self.cache.protections.borrow_mut().count_directory_opens(call.inode, 1);
         call.reply(&OpenOut { handle, ..OpenOut::default() })
+    }
+
+    pub(super) fn release_directory(&self, mut call: Call) {
+        // Those that our own threads open have no handle, and were not counted.
+        if call.request.peek::<u64>().is_ok_and(|handle| handle != 0) {
+            self.cache.protections.borrow_mut().count_directory_opens(call.inode, -1);
+        }
+        call.deliver(&[], &[]);
     }
 
     pub(super) async fn flush(&self, call: &mut Call) -> Outcome {
@@ -225,7 +237,7 @@ impl<F: Operations> Session<F> {
     }
 
     /// Carries the handles of a fenced incarnation over to this one.
-    pub async fn reopen_files(&self) {
+    pub async fn reopen_files(self: &Rc<Self>) {
         let survivors = self.handles.borrow_mut().survivors();
         for some in survivors.chunks(REOPENED_AT_ONCE) {
             let reopen = async |&(handle, inode): &(u64, InodeId)| {
@@ -234,6 +246,24 @@ impl<F: Operations> Session<F> {
                 }
             };
             join_all(some.iter().map(reopen)).await;
+        }
+        let mut open = Vec::from_iter(survivors.into_iter().map(|(_, inode)| inode));
+        open.extend(self.cache.protections.borrow().open_without_a_handle());
+        let session = Rc::clone(self);
+        self.parked.spawn(async move { session.catch_up_on_owners(&open).await });
+    }
+
+    /// A node hears of no new owners while it is out. A path is looked up afresh after that, but
+    /// `fchmod` and its kin go by what the kernel has.
+    async fn catch_up_on_owners(&self, open: &[InodeId]) {
+        let catch_up = async |&inode| {
+            let shown = self.cache.protections.borrow().get(inode).map(|(shown, _)| shown);
+            if self.filesystem.protection(inode).await.is_ok_and(|now| Some(now) != shown) {
+                self.cache.renew_protection(inode).await;
+            }
+        };
+        for some in open.chunks(REOPENED_AT_ONCE) {
+            join_all(some.iter().map(catch_up)).await;
         }
     }
 }

@@ -86,6 +86,7 @@ impl<F: Operations> Session<F> {
             self.admit_new(&attributes, thread);
             return Ok(Some(attributes));
         }
+        self.show(&attributes);
         self.admit_shown(&attributes).await?;
         in_time(self.cache.recall_read_only_pages(inode)).await?;
         in_time(self.cache.see_landed(inode, |_| true)).await?;
@@ -97,6 +98,7 @@ impl<F: Operations> Session<F> {
             return Ok(None);
         }
         attributes.size = floor;
+        self.take_newest_protection(&mut attributes);
         self.cache.send_size(inode, thread, floor, Effect::Create);
         Ok(Some(attributes))
     }
@@ -135,9 +137,10 @@ impl<F: Operations> Session<F> {
     /// the size to give. The reply must follow in the same poll.
     pub(super) async fn admit_imposed(&self, attributes: &mut Attributes, thread: u32) -> Outcome {
         if is_regular(attributes) {
+            self.show(attributes);
             self.impose_size(attributes, thread).await?;
+            self.take_newest_protection(attributes);
         }
-        self.cache.protections.borrow_mut().impose(attributes.inode);
         Ok(())
     }
 

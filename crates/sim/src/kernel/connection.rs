@@ -57,7 +57,8 @@ impl Connection {
         }
         self.last_unique.update(|unique| unique + 2);
         let ((opcode, node), unique) = (to, self.last_unique.get());
-        let (thread, user, group) = from.map_or((0, 0, 0), |it| (it.id, it.user(), it.group()));
+        let (thread, user, group) =
+            from.map_or((0, 0, 0), |it| (it.seen_as, it.user(), it.group()));
         let body = Bytes::from(parts.concat());
         let length = (size_of::<InHeader>() + body.len()) as u32;
         let header = InHeader { length, opcode, unique, node, user, group, thread, padding: 0 };

@@ -78,6 +78,8 @@ pub struct Thread {
     kernel: Rc<Kernel>,
     activity: Rc<Activity>,
     id: u32,
+    /// Its number in the daemon's process namespace, which is zero if it is outside that.
+    seen_as: u32,
 }
 
 impl Kernel {
@@ -112,7 +114,7 @@ impl Kernel {
         let mut threads = self.threads.borrow_mut();
         threads.retain(|_, thread| thread.strong_count() > 0);
         threads.insert(id, Rc::downgrade(&activity));
-        Thread { kernel: Rc::clone(self), activity, id }
+        Thread { kernel: Rc::clone(self), activity, id, seen_as: id }
     }
 
     /// What the kernel does in the background: it writes dirty pages back, and frees memory.
@@ -166,6 +168,11 @@ impl Kernel {
 }
 
 impl Thread {
+    /// Puts the thread outside the daemon's process namespace.
+    pub fn unseen(self) -> Self {
+        Self { seen_as: 0, ..self }
+    }
+
     fn user(&self) -> u32 {
         self.activity.identity.user
     }

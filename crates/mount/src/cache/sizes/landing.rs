@@ -45,6 +45,9 @@ impl KernelCache {
             }
             self.land(file, |it| it.thread == thread);
         }
+        if code == opcode::SETATTR {
+            self.note_earlier_holders_gone(inode);
+        }
         let locks_out = |effect: Effect| match code {
             opcode::SETATTR | opcode::FALLOCATE | opcode::FSYNC | opcode::LSEEK => true,
             opcode::SETXATTR | opcode::REMOVEXATTR => true,

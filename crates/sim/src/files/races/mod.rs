@@ -6,6 +6,7 @@
 mod judge;
 mod reference;
 mod scenes;
+mod verdicts;
 pub mod waits;
 
 use std::cell::RefCell;
@@ -19,7 +20,7 @@ use self::judge::Event;
 pub use self::scenes::Theme;
 use super::{Shape, Simulation, Upper, Volume};
 use crate::farm::in_time;
-use crate::kernel::{self, Answer, Call, Program, Temper};
+use crate::kernel::{self, Answer, Call, Program, Temper, Thread};
 use crate::world::{note, world};
 
 const SCENES: u64 = 6;
@@ -68,9 +69,22 @@ impl Stage {
     }
 
     pub fn cast(&self, node: usize, user: u32, temper: Temper) -> Actor {
+        self.add_actor(node, user, self.new_thread(node, user, temper))
+    }
+
+    /// An actor that is outside the daemon's process namespace.
+    fn cast_unseen(&self, node: usize, user: u32, temper: Temper) -> Actor {
+        self.add_actor(node, user, self.new_thread(node, user, temper).unseen())
+    }
+
+    fn new_thread(&self, node: usize, user: u32, temper: Temper) -> Thread {
         let mounts = self.simulation.mounts.borrow();
         let mount = mounts.values().nth(node).expect("there is no such node");
-        let program = Program::new(mount.kernel().new_thread(user, temper));
+        mount.kernel().new_thread(user, temper)
+    }
+
+    fn add_actor(&self, node: usize, user: u32, thread: Thread) -> Actor {
+        let program = Program::new(thread);
         let actor = Actor { number: self.actors.borrow().len(), node, user, program };
         self.actors.borrow_mut().push(actor.clone());
         actor

@@ -22,6 +22,8 @@ pub enum Theme {
     Moves,
     /// Users do all that to each other's files, while modes and owners change.
     Permissions,
+    /// Starved users meet the checks that the kernel makes alone, while modes and owners change.
+    Verdicts,
 }
 
 impl Theme {
@@ -30,6 +32,7 @@ impl Theme {
         _ = stage.call(&host, Call::MakeDirectory(stage.top.clone(), 0o777)).await;
         match self {
             Self::Sizes => Sizes::play(stage, &host).await,
+            Self::Verdicts => super::verdicts::play(stage).await,
             _ => play_with_names(self, stage, &host).await,
         }
     }
