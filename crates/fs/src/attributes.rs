@@ -212,7 +212,7 @@ impl Node {
         if sets_a_date(&changes) && !resizes {
             self.recall_pages(&access.state, ALL_PAGES, true).await;
         }
-        let changed = self.transact(|change| {
+        let changed = self.transact_resizing(&access.state, |change| {
             apply(change, inode, &changes)?;
             Ok(attributes_of(&change.inode(inode)?))
         });

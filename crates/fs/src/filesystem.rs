@@ -121,7 +121,7 @@ impl Filesystem {
         let Running { node, slot_holder, housekeeping } = &*self.0;
         for state in node.inodes.all() {
             state.opens.set(0);
-            drop(state.open_holder.take());
+            drop((state.open_holder.take(), state.watch_holder.take()));
         }
         let last_reaping = async {
             node.fasten_all().await;

@@ -179,6 +179,9 @@ pub enum ExtendedAttributeMode {
 pub struct Opened {
     /// Many nodes are changing the file, so reads should bypass the page cache.
     pub contended: bool,
+    /// If [`UpperCache::is_watching`], a size that the file has had since it began to. It is told of
+    /// any later growth.
+    pub size: u64,
 }
 
 /// See [`Operations::hold_size`].
@@ -291,6 +294,18 @@ pub trait UpperCache {
 
     /// Another node has renamed a directory. This comes late, in any order, or not at all.
     fn directory_moved(&self, _moved: MovedDirectory) {}
+
+    /// Whether it ends some reads of `inode` at a size of its own, without asking. That may become true
+    /// only just before an [`Operations::open`], or as an [`Operations::create`] returns.
+    fn is_watching(&self, _inode: InodeId) -> bool {
+        false
+    }
+
+    /// A watched file has grown, or is about to, and its old last page has been recalled. Ends when
+    /// no read can stop short of `size` without asking. That takes seconds at most, and needs no lock.
+    fn follow_growth(&self, _inode: InodeId, _size: u64) -> LocalBoxFuture<'static, ()> {
+        Box::pin(async {})
+    }
 
     /// Whether any page of `inode` was filled writable, and has not been recalled to the end.
     fn may_have_dirty_pages(&self, inode: InodeId) -> bool;

@@ -10,6 +10,8 @@ pub enum Kind {
     Inode,
     /// Held shared by every node that has the inode open.
     Open,
+    /// Held shared by every node that must be told when the file grows, unless it has the inode's lock.
+    Watch,
     /// Held by the one node that changes a hot inode for all others.
     Host,
     Page,
@@ -53,7 +55,7 @@ impl LockId {
     /// The inode that this lock belongs to, if any.
     pub const fn inode(self) -> Option<u64> {
         match self.kind {
-            Kind::Inode | Kind::Open | Kind::Host | Kind::Page => Some(self.object),
+            Kind::Inode | Kind::Open | Kind::Watch | Kind::Host | Kind::Page => Some(self.object),
             Kind::Group | Kind::GroupMap | Kind::Rename | Kind::Slot => None,
         }
     }

@@ -111,6 +111,13 @@ pub enum ToClient {
         lock: LockId,
         value: Option<Value>,
     },
+    /// Comes just before a grant that lets the client grow a file, if there are any. See
+    /// [`crate::Client::watchers`].
+    Watchers {
+        session: Session,
+        lock: LockId,
+        members: Box<[Incarnation]>,
+    },
 }
 
 /// Keeps a report's batch under 400 KiB on the wire.

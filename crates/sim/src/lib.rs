@@ -35,6 +35,8 @@ pub enum Subject {
     Decay,
     /// Races on one file's size and pages, through real mounts.
     Sizes,
+    /// As `sizes`, with `sendfile` near the file's end
+    Growth,
     /// Races on a few names of files.
     Names,
     /// Races in which directories move.
@@ -56,6 +58,7 @@ impl Subject {
             Self::Repair => "repair",
             Self::Decay => "decay",
             Self::Sizes => "sizes",
+            Self::Growth => "growth",
             Self::Names => "names",
             Self::Moves => "moves",
             Self::Permissions => "permissions",
@@ -77,6 +80,7 @@ impl Subject {
             Self::Mounts => world::run(seed, replay, detail, files::simulate(Upper::RealMount)),
             Self::Repair => world::run(seed, replay, detail, files::repair::simulate()),
             Self::Decay => world::run(seed, replay, detail, files::decay::simulate()),
+            Self::Growth => world::run(seed, replay, detail, races::simulate(Theme::Growth)),
             Self::Sizes => world::run(seed, replay, detail, races::simulate(Theme::Sizes)),
             Self::Names => world::run(seed, replay, detail, races::simulate(Theme::Names)),
             Self::Moves => world::run(seed, replay, detail, races::simulate(Theme::Moves)),

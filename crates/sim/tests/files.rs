@@ -35,7 +35,9 @@ fn files_match_the_model_under_faults_through_real_mounts() {
 
 #[test]
 fn racing_system_calls_give_the_answers_of_one_machine() {
-    for subject in [Subject::Sizes, Subject::Names, Subject::Moves, Subject::Permissions] {
+    for subject in
+        [Subject::Sizes, Subject::Growth, Subject::Names, Subject::Moves, Subject::Permissions]
+    {
         let tally = common::run_seeds(subject, 0..20);
         for what in ["replies that the kernel dropped", "scenes judged", "threads starved"] {
             assert!(tally.get(what) > 0, "the seeds of {subject:?} had no {what}");

@@ -1,10 +1,10 @@
-//! The wrong answers that we already know of: three of the README's known bugs, and one difference
+//! The wrong answers that we already know of: some of the README's known bugs, and one difference
 //! that `docs/semantics.md` lists because FUSE leaves no way round it.
 //!
 //! Each is a call that changed nothing. It is counted and set aside, so that it cannot hide a new
 //! bug, and the rest of the history must then be legal. A run that meets a known bug is not clean.
 
-use super::call::{Call, Entry, On, Reply, Slot, Start, Via};
+use super::call::{Call, Entry, Reply, Slot, Start};
 use crate::time::{Nanos, SECOND};
 
 /// How long `getcwd` may take to learn of another node's rename.
@@ -12,7 +12,6 @@ const A_MOMENT: Nanos = SECOND;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Difference {
-    OldEnd,
     OldWorkingDirectory,
     RemovedWorkingDirectory,
     FreedInode,
@@ -25,7 +24,6 @@ impl Difference {
 
     pub fn describe(self) -> &'static str {
         match self {
-            Self::OldEnd => "a file that another node had grown ended too soon, until a stat",
             Self::OldWorkingDirectory => "getcwd was wrong just after another node's rename",
             Self::RemovedWorkingDirectory => "getcwd was wrong just after another node's rmdir",
             Self::FreedInode => "an inode that another node had removed gave ESTALE",
@@ -44,13 +42,6 @@ pub fn of(entry: &Entry, history: &[Entry]) -> Option<Difference> {
         elsewhere.clone().any(|it| it.span.to > since && is_cause(&it.call))
     };
     match (&entry.call, &entry.reply) {
-        (
-            Call::Read(_, _, Via::Mapping) | Call::Write(_, _, Via::Mapping, _),
-            Reply::Error(libc::EFAULT),
-        )
-        | (Call::Read(_, _, Via::Sendfile | Via::CopyFileRange), Reply::EndOfFile) => {
-            happened_since(last_stat(entry, history), may_grow).then_some(Difference::OldEnd)
-        }
         (Call::Getcwd, Reply::Text(_) | Reply::Error(libc::ENOENT)) => {
             let since = entry.span.from.saturating_sub(A_MOMENT);
             if happened_since(since, |call| matches!(call, Call::Rmdir(_))) {
@@ -68,24 +59,6 @@ pub fn of(entry: &Entry, history: &[Entry]) -> Option<Difference> {
         }
         _ => None,
     }
-}
-
-/// When the latest `fstat` of the file began that this call's node had finished by then.
-fn last_stat(entry: &Entry, history: &[Entry]) -> Nanos {
-    let is_of_the_file = |call: &Call| {
-        matches!(
-            call,
-            Call::Stat(On::Descriptor(Slot::ReadWrite | Slot::ReadOnly | Slot::PathOnly))
-        )
-    };
-    let earlier = history.iter().filter(|it| it.node == entry.node && it.span.to < entry.span.from);
-    earlier.filter(|it| is_of_the_file(&it.call)).map(|it| it.span.from).max().unwrap_or(0)
-}
-
-fn may_grow(call: &Call) -> bool {
-    use Call::*;
-    matches!(call, Write(_, _, Via::Plain | Via::CopyFileRange, _) | Append(..))
-        || matches!(call, Truncate(..) | Fallocate(..))
 }
 
 fn removes_a_name(call: &Call) -> bool {

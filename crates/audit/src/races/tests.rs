@@ -179,15 +179,12 @@ fn a_page_faults_only_beyond_the_end() {
 }
 
 #[test]
-fn an_old_end_is_set_aside_only_until_its_node_calls_stat() {
-    let fault = |before: History| {
-        let history = before.then(0, read(PAGE, Via::Mapping), Reply::Error(EFAULT));
-        History(set_aside(&history.0, Protections::default()).0)
-    };
-    let grown_by = |racer| History::new().then(racer, Truncate(FILE, 2 * PAGE), OK);
-    fault(grown_by(1)).is_legal();
-    fault(grown_by(0)).is_illegal();
-    fault(grown_by(1).then(0, Stat(FILE), file_with(|it| it.size = 2 * PAGE))).is_illegal();
+fn an_old_end_is_never_set_aside() {
+    let grown = History::new().then(1, Truncate(FILE, 2 * PAGE), OK);
+    for (via, reply) in [(Via::Mapping, Reply::Error(EFAULT)), (Via::Sendfile, Reply::EndOfFile)] {
+        let history = grown.then(0, read(PAGE, via), reply);
+        History(set_aside(&history.0, Protections::default()).0).is_illegal();
+    }
 }
 
 #[test]
@@ -199,10 +196,9 @@ fn a_run_that_meets_a_known_bug_is_not_clean() {
         tally.count(&plan, &history.0, &[], &differences);
         tally.outcome()
     };
-    let grown = History::new().then(1, Truncate(FILE, 2 * PAGE), OK);
-    let load = read(PAGE, Via::Mapping);
-    assert_eq!(outcome(grown.then(0, load.clone(), Reply::Byte(0))), Outcome::Clean);
-    assert_eq!(outcome(grown.then(0, load, Reply::Error(EFAULT))), Outcome::KnownBugs);
+    let removed = History::new().then(0, Chdir(path("/a/d")), OK).then(1, Rmdir(path("/a/d")), OK);
+    assert_eq!(outcome(removed.then(0, Getcwd, Reply::Error(ENOENT))), Outcome::Clean);
+    assert_eq!(outcome(removed.then(0, Getcwd, Reply::Text("/a/d".into()))), Outcome::KnownBugs);
 }
 
 #[test]

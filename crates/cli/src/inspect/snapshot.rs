@@ -200,6 +200,7 @@ impl Snapshot {
     pub fn describe(&self, LockId { kind, object, index }: LockId) -> String {
         match kind {
             Kind::Inode => self.path_or_number(object),
+            Kind::Watch => format!("the watch lock of {}", self.path_or_number(object)),
             Kind::Open => format!("the open lock of {}", self.path_or_number(object)),
             Kind::Host => format!("the host lock of {}", self.path_or_number(object)),
             Kind::Page => format!("page {index} of {}", self.path_or_number(object)),

@@ -196,6 +196,11 @@ impl Member {
         self.core.locks.client.borrow().first_host(lock)
     }
 
+    /// See [`glockworks_lock::Client::watchers`].
+    pub fn watchers(&self, lock: LockId) -> Vec<Incarnation> {
+        self.core.locks.client.borrow().watchers(lock).to_vec()
+    }
+
     /// See [`glockworks_lock::Client::take_value`].
     pub fn take_value(&self, lock: LockId) -> Option<Told> {
         self.core.locks.client.borrow_mut().take_value(lock)

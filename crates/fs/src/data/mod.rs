@@ -15,6 +15,7 @@ mod seek;
 mod shape;
 mod straddles;
 mod unwritten;
+mod watchers;
 mod write;
 
 use std::ops::Range;
@@ -27,6 +28,7 @@ pub(crate) use self::read::HOSTED_READ_BYTES_MAX;
 pub(crate) use self::read::Layout;
 pub(crate) use self::shape::{cut_out, resize};
 pub(crate) use self::straddles::Straddles;
+pub(crate) use self::watchers::{Growth, Watchers, Watching};
 use crate::interface::{Error, InodeId, PAGE_BYTES};
 use crate::storage::{Step, Transaction};
 

@@ -122,11 +122,15 @@ impl Node {
         while let SpaceChange::Allocate { keep_size } | SpaceChange::Zero { keep_size } = kind
             && !pages.is_empty()
         {
-            let _held = match kept {
-                Some(_) => None,
-                None => Some(self.lock_exactly(inode, Mode::Exclusive).await?),
+            let taken;
+            let held = match &kept {
+                Some(held) => held,
+                None => {
+                    taken = self.lock_exactly(inode, Mode::Exclusive).await?;
+                    &taken
+                }
             };
-            let step = self.transact(|change| {
+            let step = self.transact_resizing(held, |change| {
                 let next = allocate_ahead(change, inode, pages.clone())?;
                 let stored = change.inode_mut(inode)?;
                 stored.changed = now();

@@ -71,7 +71,11 @@ impl Node {
                 Some(deferred) => {
                     self.post(state, &deferred, segment.clone()).await.or(Err(Error::Fenced))?
                 }
-                None => self.transact(|change| write_segment(change, state.id, &segment)).await,
+                None => {
+                    let write =
+                        |change: &mut Transaction| write_segment(change, state.id, &segment);
+                    self.transact_resizing(state, write).await
+                }
             };
             match written {
                 Err(Setback::EndsIn(page)) => segment.last_page = Some(page),

@@ -1,11 +1,14 @@
 //! Doing a piece of work on the node that has the inode, whether as its host or its only user.
 
+use std::cell::Cell;
 use std::rc::Rc;
 
 use glockworks_cluster::{Incarnation, Tenure};
+use glockworks_format::FileType;
 use glockworks_format::receipts::{self, Receipt};
 
 use super::{Answer, Deferred, Serial, Work};
+use crate::data::Watchers;
 use crate::interface::{Error, InodeId};
 use crate::locking::InodeState;
 use crate::names::Child;
@@ -21,11 +24,14 @@ pub(crate) struct Site<'a> {
     pub(crate) state: &'a InodeState,
     hosting: Option<(&'a Deferred, Tenure)>,
     caller: Incarnation,
+    /// The size at which hosted work last saw a file, and those who must know of it first.
+    pub(super) size_shown: Cell<Option<(Rc<Watchers>, u64)>>,
 }
 
 impl<'a> Site<'a> {
     pub(super) fn local(node: &'a Rc<Node>, state: &'a InodeState) -> Self {
-        Self { node, state, hosting: None, caller: node.member.incarnation() }
+        let caller = node.member.incarnation();
+        Self { node, state, hosting: None, caller, size_shown: Cell::default() }
     }
 
     pub(super) fn hosted(
@@ -35,7 +41,7 @@ impl<'a> Site<'a> {
         tenure: Tenure,
         caller: Incarnation,
     ) -> Self {
-        Self { node, state, hosting: Some((deferred, tenure)), caller }
+        Self { node, state, hosting: Some((deferred, tenure)), caller, size_shown: Cell::default() }
     }
 
     pub(crate) fn deferred(&self) -> Option<&Deferred> {
@@ -82,6 +88,11 @@ impl<'a> Site<'a> {
         let inode = self.state.id;
         Ok(match work {
             Work::Describe => Answer::Description(attributes::describe(at, inode)?),
+            Work::Watch => {
+                let attributes = attributes::describe(at, inode)?;
+                self.node.watchers(self.state).add(self.caller, attributes.size);
+                Answer::Description(attributes)
+            }
             Work::SetAttributes { changes, last_page, serial } => {
                 self.once(at, *serial, |at| {
                     attributes::change_hosted(at, inode, changes, *last_page).map(|()| 0)
@@ -130,25 +141,44 @@ impl<'a> Site<'a> {
     pub(crate) async fn inspect<T>(
         &self,
         view: View,
-        body: impl FnMut(&mut Transaction) -> Step<T>,
+        mut body: impl FnMut(&mut Transaction) -> Step<T>,
     ) -> Attempt<T> {
         let _pass = self.enter()?;
-        self.node.inspect(view, body).await
+        let done = self.node.inspect(view, |at| Ok((body(at)?, self.hosted_size(at)?))).await?;
+        Ok(self.note_size(done))
     }
 
     pub(crate) async fn transact<T>(
         &self,
         mut body: impl FnMut(&mut Transaction) -> Step<T>,
     ) -> Attempt<T> {
+        if self.hosting.is_none() {
+            return self.node.transact_resizing(self.state, body).await;
+        }
         let _pass = self.enter()?;
         let checked = |change: &mut Transaction| {
             // The locks that a dead caller relied on may be another node's by now.
-            if self.hosting.is_some() && !self.node.member.is_member(self.caller) {
+            if !self.node.member.is_member(self.caller) {
                 return Err(Error::Fenced.into());
             }
-            body(change)
+            Ok((body(change)?, self.hosted_size(change)?))
         };
-        self.node.transact(checked).await
+        Ok(self.note_size(self.node.transact(checked).await?))
+    }
+
+    /// `None` unless the inode is a regular file, and hosted.
+    fn hosted_size(&self, at: &mut Transaction) -> Step<Option<u64>> {
+        let stored = self.hosting.map(|_| at.inode(self.inode())).transpose()?;
+        Ok(stored.filter(|it| it.file_type() == Some(FileType::Regular)).map(|it| it.size.get()))
+    }
+
+    fn note_size<T>(&self, (output, size): (T, Option<u64>)) -> T {
+        if let Some(size) = size {
+            let watchers = self.node.watchers(self.state);
+            watchers.note_size(size);
+            self.size_shown.set(Some((watchers, size)));
+        }
+        output
     }
 
     /// Runs `body` unless its receipt is there already.

@@ -40,6 +40,10 @@ impl LastSeen {
         Attributes { size: self.size.get(), ..attributes }
     }
 
+    pub(crate) fn size(&self) -> u64 {
+        self.size.get()
+    }
+
     pub(crate) fn note_data_up_to(&self, end: u64) {
         self.size.update(|size| size.max(end));
     }

@@ -59,6 +59,8 @@ pub(crate) struct Deferred {
     pub(crate) pages: PageLocks,
     pub(crate) guesses: Guesses,
     pub(crate) last_seen: LastSeen,
+    /// The host knows that this node is a watcher. See [`crate::data::Watchers`].
+    pub(crate) is_watched: Cell<bool>,
     /// When the host last described the inode to this node.
     pub(crate) described_at: Cell<Instant>,
     pub(crate) stock: Stock,
@@ -84,6 +86,7 @@ impl Deferred {
             pages: PageLocks::default(),
             guesses: Guesses::default(),
             last_seen: LastSeen::default(),
+            is_watched: Cell::default(),
             described_at: Cell::new(now()),
             stock: Stock::default(),
             since: now(),

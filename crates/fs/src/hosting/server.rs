@@ -5,6 +5,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use futures::FutureExt;
 use glockworks_cluster::{Deferral, Incarnation, Mode, Request, Tenure, Wait};
+use serde::Serialize;
 
 use super::work::{Call, Message, Reply};
 use super::{Answer, Site, Work};
@@ -13,6 +14,10 @@ use crate::locking::InodeState;
 use crate::node::Node;
 use crate::setback::{Attempt, Setback};
 use crate::storage::Owner;
+
+fn encode(answer: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(answer).expect("an answer can always be encoded").into()
+}
 
 impl Node {
     pub(crate) fn start_serving(self: &Rc<Self>) {
@@ -30,6 +35,9 @@ impl Node {
                         node.upper.renew_protection(inode).await;
                         return Bytes::new();
                     }
+                    (Some(node), Ok(Message::Grown(growth))) => {
+                        return encode(&node.follow_growth(caller, growth).await);
+                    }
                     (None, _) => Err(Setback::NotHost),
                     (_, Err(_)) => Err(Error::Invalid.into()),
                 };
@@ -38,7 +46,7 @@ impl Node {
                 if let Err(Setback::Failed(Error::Fenced | Error::Unavailable(_))) = reply {
                     return Bytes::new();
                 }
-                postcard::to_stdvec(&reply).expect("an answer can always be encoded").into()
+                encode(&reply)
             }
             .boxed_local()
         }));
@@ -71,9 +79,18 @@ impl Node {
         if deferred.activity.has_cooled(caller, work.changes_inode()) {
             self.end_deferral(state.id);
         }
-        let outcome = Site::hosted(self, state, &deferred, tenure, caller).execute(work).await;
-        if work.is_answered_after_a_commit() {
+        let site = Site::hosted(self, state, &deferred, tenure, caller);
+        let outcome = site.execute(work).await;
+        let shown = site.size_shown.take();
+        let untold = || shown.as_ref().filter(|(watchers, size)| watchers.are_behind(*size));
+        // A layout is of the present size, but is otherwise committed only as far as its pages go.
+        if work.is_answered_after_a_commit()
+            || matches!(work, Work::Locate(_)) && untold().is_some()
+        {
             self.storage.commit(Owner::Inode(state.id)).await?;
+        }
+        if let Some((watchers, size)) = untold() {
+            self.tell_watchers(state.id, watchers, *size).await;
         }
         // A host that was fenced unawares would answer from a cache that others have moved past.
         self.confirm_lease().await;

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use glockworks_cluster::Tenure;
 use serde::{Deserialize, Serialize};
 
-use crate::data::Layout;
+use crate::data::{Growth, Layout};
 use crate::interface::{AttributeChanges, Attributes, Error, InodeId, Listed, MovedDirectory};
 use crate::names::Child;
 use crate::setback::Attempt;
@@ -20,6 +20,8 @@ pub(crate) enum Message<W> {
     ProtectionChanged(InodeId),
     /// So is this.
     Moved(MovedDirectory),
+    /// For a watcher, which answers whether it still is one.
+    Grown(Growth),
 }
 
 impl<W: Serialize> Message<W> {
@@ -69,6 +71,8 @@ pub(crate) struct Move {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Work {
     Describe,
+    /// As `Describe`, and the sender is to be told of any growth from now on.
+    Watch,
     /// Anything but making a file shorter, dating its data, or changing owners or permissions.
     SetAttributes {
         changes: AttributeChanges,

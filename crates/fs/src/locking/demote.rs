@@ -1,11 +1,12 @@
 //! What must happen before each kind of lock can go to another node.
 
+use std::cell::RefCell;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, join};
-use glockworks_cluster::{DemoteFailed, Demoter, Kind, LockError, LockId, Mode};
+use glockworks_cluster::{DemoteFailed, Demoter, Holder, Kind, LockError, LockId, Mode};
 use glockworks_runtime::sleep;
 
 use super::{ALL_PAGES, InodeState, lock_of, patient};
@@ -69,7 +70,9 @@ impl Node {
                 let deferred = state.deferred()?;
                 async move {
                     deferred.resign().await;
-                    self.hand_over(Owner::Inode(state.id)).await
+                    self.hand_over(Owner::Inode(state.id)).await?;
+                    self.finish_telling(&state).await;
+                    Ok(())
                 }
                 .boxed_local()
             }
@@ -86,7 +89,7 @@ impl Node {
                 }
                 .boxed_local()
             }
-            Kind::Open | Kind::GroupMap | Kind::Rename => return None,
+            Kind::Open | Kind::Watch | Kind::GroupMap | Kind::Rename => return None,
         })
     }
 
@@ -103,6 +106,8 @@ impl Node {
             self.recall_pages(&state, ALL_PAGES, true).await;
             self.drop_refused_pages(&state, ALL_PAGES).await;
             state.end_recall().await;
+            self.tell_own_kernel(&state).await;
+            self.finish_telling(&state).await;
             self.fasten_for_others(inode).await?;
             self.upper.refresh_attributes(inode);
             state.lower_mode(Mode::Shared);
@@ -121,6 +126,8 @@ impl Node {
             self.release_pages(inode, &deferred);
             self.member.release(lock_of(Kind::Host, inode)).await;
         }
+        self.tell_own_kernel(&state).await;
+        self.finish_telling(&state).await;
         self.fasten_for_others(inode).await?;
         self.forget_name(&state);
         let (settled, protected) = join(self.hand_over(owner), self.protect_if_open(&state)).await;
@@ -130,14 +137,30 @@ impl Node {
         settled.and(protected)
     }
 
-    /// Only a holder of the inode's lock ever keeps its open lock from us, so this cannot wait on
-    /// the node that is waiting for this demote.
+    /// Takes the locks that stand for this node's handles while it is without the inode's lock.
     async fn protect_if_open(&self, state: &InodeState) -> Result<()> {
-        while state.opens.get() > 0 && state.open_holder.borrow().is_none() {
-            match self.member.acquire(lock_of(Kind::Open, state.id), patient(Mode::Shared)).await {
-                Ok(holder) => {
-                    _ = state.open_holder.replace((state.opens.get() > 0).then_some(holder))
-                }
+        let is_open = || state.opens.get() > 0;
+        let is_watched = || is_open() && self.upper.is_watching(state.id);
+        let (open, watch) = join(
+            self.hold_while(lock_of(Kind::Open, state.id), &state.open_holder, is_open),
+            self.hold_while(lock_of(Kind::Watch, state.id), &state.watch_holder, is_watched),
+        )
+        .await;
+        open.and(watch)
+    }
+
+    /// Only a holder of the inode's lock ever keeps such a lock from us, so this cannot wait on
+    /// the node that is waiting for this demote.
+    async fn hold_while(
+        &self,
+        lock: LockId,
+        place: &RefCell<Option<Holder>>,
+        is_needed: impl Fn() -> bool,
+    ) -> Result<()> {
+        while is_needed() && place.borrow().is_none() {
+            match self.member.acquire(lock, patient(Mode::Shared)).await {
+                Ok(holder) if is_needed() => _ = place.replace(Some(holder)),
+                Ok(_) => drop(self.member.release(lock)),
                 Err(LockError::Fenced) => return Err(LockError::Fenced.into()),
                 Err(_) => sleep(RETRY_PAUSE).await,
             }

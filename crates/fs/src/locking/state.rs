@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 
 use super::refused::RefusedPages;
 use super::size_hold::SizeHolds;
-use crate::data::Straddles;
+use crate::data::{Straddles, Watching};
 use crate::hosting::Deferred;
 use crate::interface::InodeId;
 use crate::names::{KnownName, Scout};
@@ -66,6 +66,9 @@ pub(crate) struct InodeState {
     /// Tells a node that deletes the inode that it is open here. Until the inode's own lock
     /// leaves, nobody can delete it, so this is taken only then.
     pub(crate) open_holder: RefCell<Option<Holder>>,
+    /// The same for a node that grows the file, if it is open here for reading.
+    pub(crate) watch_holder: RefCell<Option<Holder>>,
+    pub(crate) watching: Watching,
     pub(crate) name: KnownName,
     pub(crate) scout: Scout,
     pub(super) refused: RefusedPages,
@@ -91,6 +94,8 @@ impl InodeState {
             modified_seconds: Cell::new(i64::MAX),
             opens: Cell::default(),
             open_holder: RefCell::default(),
+            watch_holder: RefCell::default(),
+            watching: Watching::default(),
             name: KnownName::default(),
             scout: Scout::default(),
             refused: RefusedPages::default(),

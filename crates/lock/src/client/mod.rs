@@ -249,6 +249,11 @@ impl Client {
                     self.context.values.insert(lock, value.map_or(Told::Wanted, Told::Value));
                 }
             }
+            ToClient::Watchers { session, lock, members } => {
+                if self.context.links.is_current(lock.shard(), session) {
+                    self.update(lock, now, |glock, _| glock.watchers = members);
+                }
+            }
             ToClient::Shed { count } => {
                 // The master asks again and again while our demotes run. Those count already.
                 let count = usize::try_from(count).unwrap_or(usize::MAX);
@@ -298,6 +303,12 @@ impl Client {
     /// The inode's host when its lock was granted deferred, if it had one. It may have changed since.
     pub fn first_host(&self, lock: LockId) -> Option<(Incarnation, Tenure)> {
         self.glocks.get(&lock)?.first_host()
+    }
+
+    /// For an inode's exclusive lock, or its host lock: the other nodes that may have been watching
+    /// the file's size when that was granted.
+    pub fn watchers(&self, lock: LockId) -> &[Incarnation] {
+        self.glocks.get(&lock).map_or(&[], |glock| &glock.watchers)
     }
 
     /// Whether another node is waiting for this one to give up the lock, or some of it.

@@ -43,7 +43,7 @@ use self::pages::Pages;
 pub use self::protections::History;
 use self::protections::Protections;
 use self::receipts::Receipts;
-pub use self::sizes::{Bounds, Effect, Pending};
+pub use self::sizes::{Bounds, Effect, Pending, SizeWatch};
 use self::sizes::{Readers, Sizes};
 pub use self::streams::Found;
 use self::streams::Streams;
@@ -230,6 +230,14 @@ impl UpperCache for KernelCache {
         if self.tree.borrow().has(moved.directory) {
             drop(self.follow(moved));
         }
+    }
+
+    fn is_watching(&self, inode: InodeId) -> bool {
+        self.is_size_watched(inode)
+    }
+
+    fn follow_growth(&self, inode: InodeId, size: u64) -> LocalBoxFuture<'static, ()> {
+        self.follow_size(inode, size)
     }
 
     fn may_have_dirty_pages(&self, inode: InodeId) -> bool {

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use glockworks_fs::interface::{
     Error, InodeId, Operations, PAGE_BYTES, Seek, SpaceChange, WriteAt,
 };
@@ -181,6 +182,9 @@ impl<F: Operations> Session<F> {
         self.handles.borrow().check(handle)?;
         let _room = self.shares.admit_read(call.request.header.user, length).await?;
         let data = self.filesystem.read(call.inode, offset, length).await?;
+        if !data.is_empty() {
+            self.admit_read(call.inode, offset + data.len() as u64).await?;
+        }
         call.reply(&*data)
     }
 
@@ -212,8 +216,14 @@ impl<F: Operations> Session<F> {
             placed => placed?,
         };
         let (end, syncs) = (offset + u64::from(length), flags & libc::O_DSYNC as u32 != 0);
-        let must_wait = syncs || placed < offset || self.cache.is_growth_unsafe(call.inode, end);
+        // The kernel counts an append on from the size that it had when the call began.
+        let falls_short = placed > offset && self.cache.is_size_watched(call.inode);
+        let raise =
+            falls_short.then(|| self.cache.follow_size(call.inode, placed + u64::from(length)));
+        let must_wait =
+            syncs || placed < offset || falls_short || self.cache.is_growth_unsafe(call.inode, end);
         let _announced = must_wait.then(|| self.announce_extension(call.inode, end));
+        OptionFuture::from(raise).await;
         if placed < offset {
             self.correct_append(call.inode, placed + u64::from(length)).await?;
         }

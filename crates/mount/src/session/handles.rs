@@ -7,6 +7,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::lockers::{Locker, Lockers};
 use super::losses::Losses;
 use super::rollbacks::Rollbacks;
+use crate::cache::SizeWatch;
 
 /// For each user but root. An open file keeps about 2 KiB of the daemon's memory in use.
 const MOST_HANDLES: usize = 1 << 17;
@@ -45,6 +46,7 @@ struct Handle {
     inode: InodeId,
     access: Access,
     user: u32,
+    _watch: Option<SizeWatch>,
     /// Not open in this incarnation, and never will be.
     broken: bool,
 }
@@ -63,13 +65,19 @@ impl Handles {
         user == 0 || self.count_by_user.get(&user).is_none_or(|&count| count < MOST_HANDLES)
     }
 
-    pub fn add(&mut self, inode: InodeId, access: Access, user: u32) -> u64 {
+    pub fn add(
+        &mut self,
+        inode: InodeId,
+        access: Access,
+        user: u32,
+        watch: Option<SizeWatch>,
+    ) -> u64 {
         *self.count_by_user.entry(user).or_default() += 1;
         let file = self.files.entry(inode).or_default();
         file.handles += 1;
         file.mappable += usize::from(access == Access::Both);
         let number = self.next_number();
-        self.handles.insert(number, Handle { inode, access, user, broken: false });
+        self.handles.insert(number, Handle { inode, access, user, _watch: watch, broken: false });
         number
     }
 

@@ -20,6 +20,7 @@ use super::handles::Access;
 use super::lockers::Locker;
 use super::names::new_inode;
 use super::retries::Race;
+use crate::cache::SizeWatch;
 use crate::kernel::abi::{self, CreateIn, EntryOut, FlushIn, OpenIn, OpenOut, opened};
 
 const REOPENED_AT_ONCE: usize = 256;
@@ -42,13 +43,15 @@ impl<F: Operations> Session<F> {
     pub(super) async fn open(&self, call: &mut Call) -> Outcome {
         let OpenIn { flags, .. } = call.request.take()?;
         let rights = rights_to_open(flags);
+        let watch = self.watch_if_readable(call.inode, flags);
         let open = async |caller: &_| self.filesystem.open(caller, call.inode, rights).await;
         let opened = self.on_behalf_of(call, &[call.inode], open).await?;
-        if let Err(errno) = self.admit_open(call.inode, Access::of(flags)).await {
+        if let Err(errno) = self.admit_open(call.inode, Access::of(flags), opened.size).await {
+            drop(watch);
             self.filesystem.close(call.inode);
             return Err(errno.into());
         }
-        let handle = self.make_handle(call, call.inode, flags, opened).await?;
+        let handle = self.make_handle(call, call.inode, flags, opened, watch).await?;
         if !call.deliver(handle.as_bytes(), &[]) {
             self.drop_handle(handle.handle);
         }
@@ -58,14 +61,16 @@ impl<F: Operations> Session<F> {
     pub(super) async fn create(&self, call: &mut Call) -> Outcome {
         let CreateIn { flags, mode, .. } = call.request.take()?;
         let name = call.request.take_name()?;
-        let (entry, opened) = loop {
+        let (entry, opened, watch) = loop {
             let make = async |caller: &_| {
                 self.filesystem.create(caller, call.inode, &name, new_inode(call, mode), true).await
             };
             let made = self.on_behalf_of(call, &[call.inode], make).await;
             match self.note_change(call, &[(call.inode, &name)], made) {
                 Ok(entry) => {
-                    break (self.new_entry(call, &name, &entry), Opened { contended: false });
+                    let watch = self.watch_if_readable(entry.value.value.inode, flags);
+                    let opened = Opened { contended: false, size: 0 };
+                    break (self.new_entry(call, &name, &entry), opened, watch);
                 }
                 Err(Error::Exists) if !has_flag(flags, libc::O_EXCL) => {}
                 Err(error) => return Err(error.into()),
@@ -74,7 +79,8 @@ impl<F: Operations> Session<F> {
                 break found;
             }
         };
-        let handle = self.make_handle(call, InodeId(entry.stat.inode), flags, opened).await?;
+        let handle =
+            self.make_handle(call, InodeId(entry.stat.inode), flags, opened, watch).await?;
         if !call.deliver(entry.as_bytes(), handle.as_bytes()) {
             self.drop_handle(handle.handle);
         }
@@ -87,7 +93,7 @@ impl<F: Operations> Session<F> {
         call: &Call,
         name: &Bytes,
         flags: u32,
-    ) -> Outcome<Option<(EntryOut, Opened)>> {
+    ) -> Outcome<Option<(EntryOut, Opened, Option<SizeWatch>)>> {
         let look = async |caller: &_| self.filesystem.lookup(caller, call.inode, name).await;
         let Some(found) = self.on_behalf_of(call, &[call.inode], look).await?.value else {
             return Ok(None);
@@ -106,6 +112,7 @@ impl<F: Operations> Session<F> {
                 .start_over(call.thread(), Race::Creation((call.inode, name.clone())))
                 .into());
         }
+        let watch = self.watch_if_readable(file.inode, flags);
         // Nor does it check any permission on such a file.
         let open = async |caller: &Credentials| {
             if file.user != caller.user {
@@ -128,8 +135,9 @@ impl<F: Operations> Session<F> {
             opened => opened?,
         };
         match self.admit_rival(file.inode, call.thread()).await {
-            Ok(Some(file)) => Ok(Some((self.entry(call, &file, Duration::ZERO), opened))),
+            Ok(Some(file)) => Ok(Some((self.entry(call, &file, Duration::ZERO), opened, watch))),
             refused => {
+                drop(watch);
                 self.filesystem.close(file.inode);
                 refused?;
                 Err(self
@@ -152,6 +160,10 @@ impl<F: Operations> Session<F> {
         Ok(())
     }
 
+    fn watch_if_readable(&self, inode: InodeId, flags: u32) -> Option<SizeWatch> {
+        (Access::of(flags) != Access::Write).then(|| self.cache.watch_size(inode))
+    }
+
     /// Writes bypass the page cache: there, a write holds its page locked while it waits, and an
     /// append goes where the kernel believes the end to be.
     async fn make_handle(
@@ -160,10 +172,11 @@ impl<F: Operations> Session<F> {
         inode: InodeId,
         flags: u32,
         file: Opened,
+        watch: Option<SizeWatch>,
     ) -> Outcome<OpenOut> {
         let access = Access::of(flags);
         let is_first = !self.handles.borrow().is_open(inode);
-        let handle = self.handles.borrow_mut().add(inode, access, call.request.header.user);
+        let handle = self.handles.borrow_mut().add(inode, access, call.request.header.user, watch);
         if is_first {
             self.note_kernels_size(inode, 0);
         }
@@ -241,8 +254,10 @@ impl<F: Operations> Session<F> {
         let survivors = self.handles.borrow_mut().survivors();
         for some in survivors.chunks(REOPENED_AT_ONCE) {
             let reopen = async |&(handle, inode): &(u64, InodeId)| {
-                if self.filesystem.open(Credentials::ROOT, inode, Rights::NONE).await.is_err() {
-                    self.handles.borrow_mut().break_handle(handle);
+                match self.filesystem.open(Credentials::ROOT, inode, Rights::NONE).await {
+                    // No request is being served yet, so this must not be waited for.
+                    Ok(file) => drop(self.cache.follow_size(inode, file.size)),
+                    Err(_) => self.handles.borrow_mut().break_handle(handle),
                 }
             };
             join_all(some.iter().map(reopen)).await;

@@ -10,7 +10,8 @@
 //! 3. **A page is handed out only when the kernel's size agrees with it.** The size is at least the
 //!    end of the page's data, and no greater if the file ends there.
 //!
-//! The file system does the rest: it recalls a page in which a file ends before that file grows.
+//! The file system does the rest. It recalls a page in which a file ends before that file grows, and
+//! has us raise the size of a file that is open for reading before anybody can see it grow.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -66,7 +67,16 @@ impl<F: Operations> Session<F> {
 
     /// Ends when the file may be given another handle. A write through it must not overtake the
     /// file's creation, and a hold that was taken for read-only fills could not serve writable ones.
-    pub(super) async fn admit_open(&self, inode: InodeId, access: Access) -> Result<(), Errno> {
+    /// A handle that can read must find the kernel's size no less than the file's, which is `size`.
+    pub(super) async fn admit_open(
+        &self,
+        inode: InodeId,
+        access: Access,
+        size: u64,
+    ) -> Result<(), Errno> {
+        if access != Access::Write {
+            self.raise_size(inode, size).await?;
+        }
         let is_in_the_way = |it: &Pending| {
             it.effect == Effect::Create
                 || it.effect.cuts() && access == Access::Both && !self.fills_writable(inode)
@@ -302,6 +312,16 @@ impl<F: Operations> Session<F> {
             raised = in_time(raise) => Ok(raised.map(drop)?),
             () = deadlock => Err(Errno::EIO.into()),
         }
+    }
+
+    /// For a direct read that has shown the file to reach `end`. A write on this node may have put
+    /// those bytes there, and the kernel takes in its size only when the writer next runs.
+    pub(super) async fn admit_read(&self, inode: InodeId, end: u64) -> Outcome {
+        if end > self.cache.size_bounds(inode).floor {
+            let size = Box::pin(self.filesystem.attributes(inode)).await?.value.size;
+            self.raise_size(inode, size).await?;
+        }
+        Ok(())
     }
 
     /// Ends when no `stat` of ours is cutting the file's pages. That takes no lock in the kernel.

@@ -46,6 +46,8 @@ pub enum Call {
     StatFile,
     SeekEnd,
     Read(u64),
+    /// Reads by `sendfile`, which goes through the page cache and asks for no attributes.
+    Send(u64),
     /// The offset means nothing if the file was opened to append.
     Write(u64, u64),
     Load(u64),
@@ -75,6 +77,7 @@ impl Call {
             Self::Map => libc::SYS_mmap,
             Self::SeekEnd => libc::SYS_lseek,
             Self::Read(_) => libc::SYS_pread64,
+            Self::Send(_) => libc::SYS_sendfile,
             Self::Write(..) => libc::SYS_pwrite64,
             Self::Load(_) | Self::Store(..) => -1,
             Self::Truncate(_) => libc::SYS_ftruncate,
@@ -209,6 +212,9 @@ impl State {
             }
             Call::Read(offset) => {
                 return Ok(word(&thread.read(&*file()?, offset..offset + 8).await?));
+            }
+            Call::Send(offset) => {
+                return Ok(word(&thread.read_cached(&*file()?, offset..offset + 8).await?));
             }
             Call::Write(offset, value) => {
                 _ = thread.write(&*file()?, offset, &value.to_le_bytes()).await?

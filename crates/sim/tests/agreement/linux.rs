@@ -150,6 +150,13 @@ impl Program {
                     Answer::End
                 });
             }
+            Call::Send(mut offset) => {
+                let sink = fs::memfd_create("sent", fs::MemfdFlags::CLOEXEC)?;
+                fs::sendfile(&sink, self.file(), Some(&mut offset), word.len())?;
+                let is_whole = rustix::io::pread(&sink, &mut word, 0)? == word.len();
+                let number = Answer::Number(u64::from_le_bytes(word));
+                return Ok(if is_whole { number } else { Answer::End });
+            }
             Call::Write(offset, value) => {
                 _ = rustix::io::pwrite(self.file(), &value.to_le_bytes(), offset)?
             }

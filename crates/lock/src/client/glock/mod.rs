@@ -29,6 +29,8 @@ pub(super) struct Glock {
     tenure: Tenure,
     /// Who had the host lock when this one was granted deferred. Boxed, since few locks ever are.
     first_host: Option<Box<(Incarnation, Tenure)>>,
+    /// See [`super::Client::watchers`].
+    pub watchers: Box<[Incarnation]>,
     granted_at: Instant,
     /// When the grant's first holder left. It had to fill the caches, so the hold starts only then.
     warm_at: Option<Instant>,
@@ -124,6 +126,7 @@ impl Glock {
             mode: Mode::Unlocked,
             tenure: Tenure::default(),
             first_host: None,
+            watchers: Box::default(),
             granted_at: Instant::ORIGIN,
             warm_at: None,
             used_at: Instant::ORIGIN,
@@ -206,7 +209,7 @@ impl Glock {
         let Demote { to, started } = self.demote.take().expect("no demote was asked for");
         context.departing -= usize::from(to == Mode::Unlocked);
         self.set_mode(to, context);
-        self.first_host = None;
+        (self.first_host, self.watchers) = Default::default();
         context.tell_master(self.lock, FromGlock::Demoted { to });
         let wrote = (to == Mode::Unlocked).then(|| std::mem::take(&mut self.wrote));
         // The recall may have deepened while the demote ran. If so, it stands.

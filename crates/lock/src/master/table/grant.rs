@@ -4,7 +4,7 @@ use super::Table;
 use crate::master::peers::Scope;
 use crate::master::queue::{Queue, Waiter};
 use crate::message::{Held, IfBusy, Outcome, ToGlock};
-use crate::{Deferral, Kind, LockId, Mode, ToClient};
+use crate::{Deferral, Incarnation, Kind, LockId, Mode, ToClient};
 
 impl Table {
     /// Answers a new request at once if it can, and otherwise queues it.
@@ -126,11 +126,29 @@ impl Table {
         {
             scope.tell(member, lock, ToGlock::HostedBy(host, tenure));
         }
+        if mode == Mode::Exclusive {
+            self.name_watchers(lock, member, scope);
+        }
         scope.tell(member, lock, ToGlock::Outcome { id, outcome: Outcome::Granted(mode) });
         // A lone reader, such as a backup, is not asked for values that nobody else may ever want.
         if mode == Mode::Shared && lock.kind.has_value() && !self.held[&lock].is_only(member) {
             let value = self.values.get(lock);
             scope.send(member, |session| ToClient::Value { session, lock, value });
+        }
+    }
+
+    /// A node that holds an inode's lock deferred may be watching the file without a watch lock.
+    fn name_watchers(&self, lock: LockId, member: Incarnation, scope: &mut Scope) {
+        let kinds: &[Kind] = match lock.kind {
+            Kind::Inode => &[Kind::Watch],
+            Kind::Host => &[Kind::Watch, Kind::Inode],
+            _ => return,
+        };
+        let held = kinds.iter().filter_map(|&kind| self.held.get(&LockId { kind, ..lock }));
+        let holders = held.flat_map(|holders| holders.iter().map(|(holder, _)| holder));
+        let members: Box<[_]> = holders.filter(|&holder| holder != member).collect();
+        if !members.is_empty() {
+            scope.send(member, |session| ToClient::Watchers { session, lock, members });
         }
     }
 

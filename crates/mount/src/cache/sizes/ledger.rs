@@ -158,6 +158,8 @@ impl Ledger {
             let extending = pending.iter_mut().filter(|it| it.effect == Effect::Extend);
             extending.for_each(|it| it.effect = Effect::MayHaveExtended);
         }
+        let may_be_cut = effect == Effect::Extend && pending.iter().any(|it| it.effect.cuts());
+        let effect = if may_be_cut { Effect::MayHaveExtended } else { effect };
         // Writers that we cannot tell apart would pile up, so they share an entry.
         let is_alike = |it: &&mut Pending| it.thread == 0 && it.effect.extends() && !it.is_chased;
         match pending.iter_mut().find(is_alike).filter(|_| thread == 0 && effect.extends()) {
@@ -266,6 +268,16 @@ mod tests {
         ledger.land_all(FILE, |it| it.thread == 1);
         ledger.land_all(FILE, |it| it.number == cut);
         ledger.saw(FILE, look, Some(5));
+        assert_eq!(ledger.bounds(FILE), Bounds { floor: 5, ceiling: 30 });
+    }
+
+    #[test]
+    fn a_write_that_is_answered_during_a_cut_may_be_cut_too() {
+        let mut ledger = ledger_of(10);
+        let cut = ledger.send(FILE, 0, 5, Effect::OwnCut);
+        ledger.send(FILE, 1, 30, Effect::Extend);
+        ledger.land_all(FILE, |it| it.number == cut);
+        ledger.land_all(FILE, |it| it.thread == 1);
         assert_eq!(ledger.bounds(FILE), Bounds { floor: 5, ceiling: 30 });
     }
 

@@ -7,6 +7,7 @@
 //! - [`ledger`] records where the size can be, and all that may still change it.
 //! - [`landing`] finds out when a reply has had its effect.
 //! - [`readers`] keeps the size from rising under a `read` that has an old last page.
+//! - [`watches`] raises it as other nodes grow a file that can be read here.
 //! - This module raises the size, which cuts nothing, lowers it, and reads it.
 //!
 //! The rules for using them are in `session::sizes`.
@@ -14,6 +15,7 @@
 mod landing;
 mod ledger;
 mod readers;
+mod watches;
 
 use std::cell::RefCell;
 use std::io;
@@ -23,11 +25,13 @@ use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use glockworks_fs::interface::{Attributes, InodeId};
 use glockworks_runtime::{sleep, spawn};
+use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, oneshot};
 
 use self::ledger::Ledger;
 pub use self::ledger::{Bounds, Effect, Pending};
 pub use self::readers::Readers;
+pub use self::watches::SizeWatch;
 use super::callers::waits_for_a_page;
 use super::{KernelCache, Purpose};
 use crate::machine::OwnFile;
@@ -43,6 +47,8 @@ pub struct Sizes {
     ledger: RefCell<Ledger>,
     /// Something has landed, or has been sent.
     changed: Notify,
+    /// How many [`SizeWatch`]es each file has.
+    watches: RefCell<FxHashMap<InodeId, usize>>,
 }
 
 impl KernelCache {

@@ -45,9 +45,6 @@ struct Program {
     working_directory: usize,
     file: usize,
     appends: bool,
-    /// The least size that its file has had since it last asked. `SIGBUS` on pages beyond that is
-    /// a known bug, which the README lists. It is let pass here so that it does not hide others.
-    known_size: u64,
 }
 
 /// How far a call has got.
@@ -171,7 +168,6 @@ impl System {
         let is_last = progress.steps + 1 == steps.len();
         match &event.answer {
             Err(error) if refusals.contains(&(true, *error)) => return Some(Turn::Ends),
-            Err(EFAULT) if self.may_fault(program, &event.call) => return Some(Turn::Ends),
             Err(_) if is_last => return None,
             _ if !refusals.is_empty() => return None,
             _ => {}
@@ -185,11 +181,6 @@ impl System {
             _ if is_last && progress.unexplained.is_empty() => Turn::Ends,
             _ => Turn::GoesOn,
         })
-    }
-
-    fn may_fault(&self, program: Program, call: &Call) -> bool {
-        let (Call::Load(offset) | Call::Store(offset, _)) = *call else { return false };
-        offset >= program.known_size.next_multiple_of(PAGE_BYTES)
     }
 
     fn refusals(
@@ -345,8 +336,6 @@ impl System {
                 let inode = self.inode(id);
                 inode.words.retain(|&offset, word| offset < size || word.is_none());
                 (inode.size, inode.truncates) = (size, inode.truncates + 1);
-                let users = self.programs.iter_mut().filter(|program| program.file == id);
-                users.for_each(|program| program.known_size = program.known_size.min(size));
             }
             Step::EndTruncate => self.inode(id).truncates -= 1,
             Step::BeginListing | Step::GoOnListing => {
@@ -370,18 +359,15 @@ impl System {
         match event.call {
             Call::ChangeDirectory(_) => program.working_directory = id,
             Call::Open(_, flags, _) => {
-                (program.file, program.appends, program.known_size) =
-                    (id, flags & libc::O_APPEND != 0, size);
+                (program.file, program.appends) = (id, flags & libc::O_APPEND != 0);
             }
-            Call::Stat(_) => return self.shows(id, answer),
-            Call::StatFile => {
-                program.known_size = size;
-                return self.shows(id, answer);
-            }
+            Call::Stat(_) | Call::StatFile => return self.shows(id, answer),
             Call::SeekEnd => return *answer == Answer::Number(size),
-            Call::Read(offset) if offset >= size => return *answer == Answer::End,
+            Call::Read(offset) | Call::Send(offset) if offset >= size => {
+                return *answer == Answer::End;
+            }
             Call::Load(offset) if offset >= size => {}
-            Call::Read(offset) | Call::Load(offset) => {
+            Call::Read(offset) | Call::Send(offset) | Call::Load(offset) => {
                 return self.inodes[id].may_hold(offset, answer);
             }
             Call::Store(offset, value) => {

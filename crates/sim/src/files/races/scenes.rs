@@ -16,6 +16,8 @@ use crate::world::world;
 pub enum Theme {
     /// One file grows and shrinks, while it is mapped, read, written and looked at.
     Sizes,
+    /// As `Sizes`, but it is read by `sendfile`, and more often near its end. No `stat` follows a fault.
+    Growth,
     /// A few names of files are made, linked, renamed and removed.
     Names,
     /// Directories are moved and removed, with programs inside them.
@@ -31,7 +33,7 @@ impl Theme {
         let host = stage.cast(any_node(stage), 0, Temper::PROMPT);
         _ = stage.call(&host, Call::MakeDirectory(stage.top.clone(), 0o777)).await;
         match self {
-            Self::Sizes => Sizes::play(stage, &host).await,
+            Self::Sizes | Self::Growth => Sizes::play(self, stage, &host).await,
             Self::Verdicts => super::verdicts::play(stage).await,
             _ => play_with_names(self, stage, &host).await,
         }
@@ -89,6 +91,7 @@ async fn play_rounds(
 }
 
 struct Sizes<'a> {
+    theme: Theme,
     stage: &'a Stage,
     path: String,
     menu: Vec<u64>,
@@ -107,7 +110,7 @@ enum Role {
 }
 
 impl Sizes<'_> {
-    async fn play(stage: &Stage, host: &Actor) {
+    async fn play(theme: Theme, stage: &Stage, host: &Actor) {
         let world = world();
         let (path, size) = (format!("{}/f", stage.top), world.dice.pick(&[64, 4064, 4096, 12_400]));
         _ = stage.call(host, Call::OpenAndClose(path.clone(), O_CREAT | O_WRONLY, 0o666)).await;
@@ -124,6 +127,7 @@ impl Sizes<'_> {
         }
         let (last_value, recent_offsets) = Default::default();
         let scene = Sizes {
+            theme,
             stage,
             path,
             menu: draw_menu(16),
@@ -175,6 +179,12 @@ impl Sizes<'_> {
             (_, Role::Appender) => Call::Write(0, value),
             (_, Role::Reader) => dice.pick(&[Call::Read(offset), Call::Load(offset)]),
         };
+        let call = match call {
+            Call::Read(_) | Call::Store(..) if self.theme == Theme::Growth && dice.one_in(2) => {
+                Call::Send(dice.pick(&[offset, end.saturating_sub(8), end, end + 8]))
+            }
+            call => call,
+        };
         let answer = self.stage.call(actor, call.clone()).await;
         match (call, answer) {
             (_, Ok(Answer::Status(status))) => self.end.set(status.size),
@@ -190,7 +200,7 @@ impl Sizes<'_> {
                 _,
             ) => self.end.set(size),
             (Call::OpenAndClose(_, flags, _), _) if flags & O_TRUNC != 0 => self.end.set(0),
-            (Call::Store(..) | Call::Load(_), Err(_)) => {
+            (Call::Store(..) | Call::Load(_), Err(_)) if self.theme == Theme::Sizes => {
                 drop(self.stage.call(actor, Call::StatFile).await)
             }
             _ => {}
