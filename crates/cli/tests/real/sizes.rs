@@ -28,6 +28,11 @@ impl Mapping {
         Self(MmapOptions::new().len(1 << 28).map_raw(file).unwrap(), memory)
     }
 
+    fn to_read(file: &File) -> Self {
+        let memory = File::open("/proc/self/mem").unwrap();
+        Self(MmapOptions::new().len(1 << 28).map_raw_read_only(file).unwrap(), memory)
+    }
+
     fn store(&self, offset: u64, bytes: &[u8]) {
         self.1.write_all_at(bytes, self.0.as_ptr().addr() as u64 + offset).unwrap();
     }
@@ -186,6 +191,32 @@ fn a_write_that_follows_a_zeroing_is_kept(paths: Paths) {
     }
 }
 
+/// The readers make no call that would bring their kernel a size.
+fn what_another_node_has_added_shows_at_once(paths: &Paths, there: &File) {
+    let (reader, mut log) = (File::open(&paths[0]).unwrap(), open_log(&paths[1]));
+    let (mapping, sink) = (Mapping::to_read(&reader), open(&paths[0].with_extension("copy")));
+    let ways: [&mut dyn FnMut(u64); 4] = [
+        &mut |_| log.write_all(&[0; 5000]).unwrap(),
+        &mut |end| there.write_all_at(&[0], end - 1).unwrap(),
+        &mut |end| there.set_len(end).unwrap(),
+        &mut |end| fallocate(there, FallocateFlags::empty(), 0, end as i64).unwrap(),
+    ];
+    let mut end = reader.metadata().unwrap().len();
+    for grow in ways {
+        for look in 0..3 {
+            end += 5000;
+            grow(end);
+            let from = &mut (end - 4);
+            let length = match look {
+                0 => mapping.load::<4>(end - 4).len(),
+                1 => rustix::fs::sendfile(&sink, &reader, Some(from), 100).unwrap(),
+                _ => rustix::fs::copy_file_range(&reader, Some(from), &sink, None, 100).unwrap(),
+            };
+            assert_eq!(length, 4, "look {look} missed the end at {end}");
+        }
+    }
+}
+
 #[test]
 fn no_size_that_comes_late_costs_a_byte() {
     let farm = Farm::start("--nodes 2 --size 4G");
@@ -227,6 +258,8 @@ fn no_size_that_comes_late_costs_a_byte() {
         ("date-here", |it| a_date_is_not_undone_by_an_earlier_store(it, 0)),
         ("date-there", |it| a_date_is_not_undone_by_an_earlier_store(it, 1)),
         ("inside", all_that_stat_shows_of_a_growing_file_can_be_touched),
+        ("added-cold", |it| what_another_node_has_added_shows_at_once(&it, &open(&it[1]))),
+        ("added-hot", |it| what_another_node_has_added_shows_at_once(&it, &open_hot(&it, 100)[1])),
         ("zero", a_write_that_follows_a_zeroing_is_kept),
         ("cut-here", |it| a_mapped_log_can_be_cut_while_it_grows(it, 0, 1)),
         ("cut-there", |it| a_mapped_log_can_be_cut_while_it_grows(it, 1, 0)),

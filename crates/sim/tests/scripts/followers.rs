@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use futures::future::join;
+use glockworks_fs::interface::PAGE_BYTES;
 use glockworks_lock::HotPolicy;
+use glockworks_sim::devices::Host;
+use glockworks_sim::farm::Fault;
 use glockworks_sim::files::races::{Actor, Stage};
 use glockworks_sim::files::{Shape, Simulation, Upper};
 use glockworks_sim::kernel::{Answer, Call, Temper};
@@ -122,6 +125,89 @@ fn an_append_after_a_truncate_shows_no_size_from_before_it() {
             join(stage.call(&writer, Call::Write(0, 1)), watch).await.0.unwrap();
         }
         for actor in [writer, cutter, reader] {
+            stage.call(&actor, Call::Close).await.unwrap();
+        }
+    });
+}
+
+/// Each of these adds a page to the file, which is `size` long.
+fn ways_to_grow(size: u64) -> [Call; 3] {
+    let end = size + PAGE_BYTES;
+    [Call::Write(end - WORD, 0), Call::Truncate(end), Call::Allocate(0, 0, end)]
+}
+
+async fn open_mapped(stage: &Stage, node: usize, flags: i32, temper: Temper) -> Actor {
+    let actor = open(stage, node, flags, temper).await;
+    stage.call(&actor, Call::Map).await.unwrap();
+    actor
+}
+
+/// Two writers take turns, which makes the file hot. The readers make no call that brings a size.
+#[test]
+fn what_another_node_has_added_can_be_mapped_and_sent_at_once() {
+    play(4, async |stage, seed| {
+        let writers = [
+            open(stage, 1, O_CREAT | O_WRONLY, Temper::PROMPT).await,
+            open(stage, 2, O_WRONLY, Temper::PROMPT).await,
+        ];
+        let appender = open(stage, 2, O_WRONLY | O_APPEND, Temper::PROMPT).await;
+        let (mut readers, mut size) = (Vec::new(), 0);
+        for round in 0..24 {
+            if round % 8 == 0 {
+                let flags = [O_RDONLY, O_RDWR][seed as usize % 2];
+                readers.push(open_mapped(stage, round / 8, flags, Temper::PROMPT).await);
+            }
+            let grow = ways_to_grow(size)[round % 3].clone();
+            stage.call(&writers[round % 2], grow).await.unwrap();
+            size += PAGE_BYTES;
+            for reader in &readers {
+                let look = world().dice.pick(&[Call::Load(size - WORD), Call::Send(size - WORD)]);
+                assert_eq!(stage.call(reader, look).await, Ok(Answer::Number(0)), "at {size}");
+            }
+            stage.call(&appender, Call::Write(0, size)).await.unwrap();
+            for reader in &readers {
+                assert_eq!(stage.call(reader, Call::Send(size)).await, Ok(Answer::Number(size)));
+            }
+            size += WORD;
+        }
+        for actor in readers.into_iter().chain(writers).chain([appender]) {
+            stage.call(&actor, Call::Close).await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_reader_whose_node_fails_holds_appends_up_for_under_ten_seconds() {
+    play(12, async |stage, seed| {
+        let fault =
+            [Fault::PowerOff, Fault::Pause, Fault::Isolate][seed as usize % 3](Host::Node(0));
+        let writers = [
+            open(stage, 1, O_CREAT | O_WRONLY | O_APPEND, Temper::PROMPT).await,
+            open(stage, 2, O_WRONLY | O_APPEND, Temper::PROMPT).await,
+        ];
+        let reader = open(stage, 0, O_RDONLY, Temper::PROMPT).await;
+        let append = async |word: u64| {
+            let began = world().now();
+            stage.call(&writers[word as usize % 2], Call::Write(0, word)).await.unwrap();
+            world().now() - began
+        };
+        for word in 0..10 {
+            append(word).await;
+        }
+        let meanwhile = async {
+            world().sleep(Duration::from_millis(201)).await;
+            let waited = append(10).await + append(11).await;
+            assert!(waited > Duration::from_secs(1), "the append did not wait for the reader");
+            assert!(waited < Duration::from_secs(9), "it took {waited:?}");
+        };
+        join(stage.simulation.farm.suffer(fault, Duration::from_secs(20)), meanwhile).await;
+        if !matches!(fault, Fault::PowerOff(_)) {
+            assert_eq!(stage.call(&reader, Call::Send(11 * WORD)).await, Ok(Answer::Number(11)));
+            append(12).await;
+            assert_eq!(stage.call(&reader, Call::Send(12 * WORD)).await, Ok(Answer::Number(12)));
+            stage.call(&reader, Call::Close).await.unwrap();
+        }
+        for actor in writers {
             stage.call(&actor, Call::Close).await.unwrap();
         }
     });

@@ -47,7 +47,7 @@ pub async fn simulate(theme: Theme) {
 
 /// One scene's programs, and the record of their calls.
 pub struct Stage {
-    simulation: Rc<Simulation>,
+    pub simulation: Rc<Simulation>,
     /// The directory that the scene is played in, which its first call makes.
     pub top: String,
     actors: RefCell<Vec<Actor>>,
