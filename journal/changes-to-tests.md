@@ -251,7 +251,7 @@ differences and not from the lists above. No fault test was run for this. No lim
 
 ### What the simulator still lets pass
 
-These are not changes, but they are known bugs which no seed will report. Its races accept `SIGBUS` beyond the size that a program last saw.
+These are not changes, but they are known bugs which no seed will report.
 Its workloads accept `EBUSY` from a truncate, and `ESTALE` for an inode that has been removed. Under the real mount, nothing checks that the `EBUSY` had a dirty page to explain it.
 
 ### The reviewer's own changes
@@ -306,3 +306,12 @@ A second reader found that these, and those of the next section, only add.
 | `a_superblock_that_is_not_ours_is_refused_with_the_reason` calls format 4 newer, and not 3. | The same check of the next format. |
 | `an_orphan_that_cannot_be_locked_does_not_keep_other_files_space` asks a third node for the usage, and first waits 3 s for that node to see the two files. | The deleting node now counts the space before it is freed, so its answer could no longer fail. The limit of 1.2 s is the same, and the counters must now also have reached the disk. |
 | The hostile and fuzz tests of trees also cut a range. | This only adds. |
+
+## Growth that other nodes see at once
+
+| Change | As strict? |
+|---|---|
+| The simulator's judge and the audit's races no longer excuse `SIGBUS`, or an early end of file, in what another node has added. | Stricter. |
+| `an_old_end_is_set_aside_only_until_its_node_calls_stat` became `an_old_end_is_never_set_aside`. | It tested the excuse, and now tests that there is none. |
+| `a_run_that_meets_a_known_bug_is_not_clean` takes another known bug for its example. | The same check. Its old example is now a plain failure. |
+| `racing_system_calls_give_the_answers_of_one_machine` also runs `growth`, and `no_size_that_comes_late_costs_a_byte` has two more cases. | This only adds. `sizes` draws the same calls as before. |
