@@ -188,40 +188,39 @@ impl Node {
         asked: AttributeChanges,
     ) -> Attempt<(Cacheable<Attributes>, bool)> {
         let resizes = asked.size.is_some();
-        let _hindrance = resizes.then(|| self.recalls.hinder((inode, self.next_number())));
-        let mut access = self.lock_to_change(inode, resizes, true).await?;
-        let mut before = self.protection(&access.state).await?;
+        let mut held = self.lock(inode, Mode::Exclusive).await?;
+        let mut before = self.protection(&held.state).await?;
         let mut changes = caller.may_change(&before, asked)?;
-        if access.state.is_deferred() {
-            match self.change_at_host(&access.state, changes).await {
+        if held.state.is_deferred() {
+            match self.change_at_host(&held.state, changes).await {
                 // A host needs room for a receipt, which the holder of the exclusive lock does not.
                 Err(Setback::Changed | Setback::Failed(Error::NoSpace)) => {}
                 outcome => {
                     let mut attributes = outcome?;
-                    if let Some(deferred) = access.state.deferred() {
+                    if let Some(deferred) = held.state.deferred() {
                         attributes = deferred.last_seen.note(attributes);
                     }
-                    return Ok((self.cacheable(&access.state, attributes), false));
+                    return Ok((self.cacheable(&held.state, attributes), false));
                 }
             }
-            drop(access);
-            access = self.lock_to_change(inode, resizes, false).await?;
-            before = self.protection(&access.state).await?;
+            drop(held);
+            held = self.lock_exactly(inode, Mode::Exclusive).await?;
+            before = self.protection(&held.state).await?;
             changes = caller.may_change(&before, asked)?;
         }
         if sets_a_date(&changes) && !resizes {
-            self.recall_pages(&access.state, ALL_PAGES, true).await;
+            self.recall_pages(&held.state, ALL_PAGES, true).await;
         }
-        let changed = self.transact_resizing(&access.state, |change| {
+        let changed = self.transact_resizing(&held.state, |change| {
             apply(change, inode, &changes)?;
             Ok(attributes_of(&change.inode(inode)?))
         });
         let attributes = changed.await?;
         // A truncate can only clear set-id bits, and must not wait for other nodes.
         let is_news = !resizes
-            && !access.state.only_here.get()
+            && !held.state.only_here.get()
             && before.must_announce(&(&attributes).into());
-        Ok((self.cacheable(&access.state, attributes), is_news))
+        Ok((self.cacheable(&held.state, attributes), is_news))
     }
 
     async fn change_at_host(
@@ -232,8 +231,7 @@ impl Node {
         let mut last_page: Option<u64> = None;
         loop {
             let pages = last_page.map_or(0..0, |page| page..page + 1);
-            let locked = self.lock_pages(state, pages, Mode::Exclusive);
-            let _pages = self.unless_stuck(state.id, locked).await??;
+            let _pages = self.lock_pages(state, pages, Mode::Exclusive).await?;
             let work = |serial| Work::SetAttributes { changes, last_page, serial };
             match self.perform_once(state, work).await {
                 Err(Setback::EndsIn(page)) => last_page = Some(page),

@@ -235,8 +235,6 @@ pub enum Error {
     Stale,
     #[error("a name no longer stands for the inode that was expected")]
     Unexpected,
-    #[error("the file is mapped and changing on several nodes; msync it and try again")]
-    Busy,
     #[error("these pages cannot be had together at once; ask for one")]
     OnePageAtATime,
     #[error("damaged metadata: {0}; unmount and run `glockworks fsck`")]
@@ -267,7 +265,6 @@ impl Error {
             Self::PastTheEnd => libc::ENXIO,
             Self::NoSpace => libc::ENOSPC,
             Self::Stale | Self::Unexpected | Self::EndInDoubt => libc::ESTALE,
-            Self::Busy => libc::EBUSY,
             Self::OnePageAtATime | Self::Damaged(_) | Self::Unavailable(_) | Self::Fenced => {
                 libc::EIO
             }
@@ -306,9 +303,6 @@ pub trait UpperCache {
     fn follow_growth(&self, _inode: InodeId, _size: u64) -> LocalBoxFuture<'static, ()> {
         Box::pin(async {})
     }
-
-    /// Whether any page of `inode` was filled writable, and has not been recalled to the end.
-    fn may_have_dirty_pages(&self, inode: InodeId) -> bool;
 
     /// Ends when none of these pages is cached and [`Operations::write_back`] has returned for
     /// all that were dirty. With `writable_only`, pages that were filled read-only may stay.
@@ -357,7 +351,7 @@ pub trait Operations: 'static {
     async fn protection(&self, inode: InodeId) -> Result<Protection>;
 
     /// A change of size recalls no pages from this node's own upper cache, which must drop those
-    /// past the new end by itself.
+    /// past the new end by itself. It can wait for any recall, so those must not wait for it.
     async fn set_attributes(
         &self,
         caller: &Credentials,

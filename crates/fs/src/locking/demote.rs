@@ -105,7 +105,6 @@ impl Node {
         if (state.mode(), to) == (Mode::Exclusive, Mode::Shared) {
             self.recall_pages(&state, ALL_PAGES, true).await;
             self.drop_refused_pages(&state, ALL_PAGES).await;
-            state.end_recall().await;
             self.tell_own_kernel(&state).await;
             self.finish_telling(&state).await;
             self.fasten_for_others(inode).await?;
@@ -119,7 +118,6 @@ impl Node {
         let pages = self.recall_pages(&state, ALL_PAGES, false);
         let metadata = self.upper.recall_metadata(inode);
         join(pages, self.recalls.watch((inode, self.next_number()), metadata)).await;
-        state.end_recall().await;
         if let Some(deferred) = state.deferred() {
             // In this order, because sending the last pages may make this node the host.
             deferred.outbox.drain().await;

@@ -6,7 +6,6 @@ mod name_timeouts;
 mod pages;
 mod recalls;
 mod refused;
-mod resize;
 mod size_hold;
 mod state;
 mod values;

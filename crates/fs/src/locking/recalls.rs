@@ -1,8 +1,8 @@
 //! Telling a recall that has hung in the upper cache from one that is waiting for this node.
 //!
-//! Only two things here can hold up a recall: taking the file's dirty pages, and changing its
-//! size. One that stands still without either has hung. The node's other waits may then be waits
-//! for its own victims, so they must not excuse it to the masters.
+//! Only one thing here can hold up a recall, which is taking the file's dirty pages. One that stands
+//! still otherwise has hung. The node's other waits may then be waits for its own victims, so they
+//! must not excuse it to the masters.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};

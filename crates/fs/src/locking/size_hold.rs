@@ -70,11 +70,10 @@ impl Node {
     ) -> Attempt<SizeHold> {
         let mode = if writable { Mode::Exclusive } else { Mode::Shared };
         let acquire = self.acquire_inode(inode, patient(mode));
-        let held =
-            match self.unless_size_is_held(inode, mode, self.unless_stuck(inode, acquire)).await {
-                Ok(held) => Rc::new(held??),
-                Err(lent) => lent,
-            };
+        let held = match self.unless_size_is_held(inode, mode, acquire).await {
+            Ok(held) => Rc::new(held?),
+            Err(lent) => lent,
+        };
         self.lend(held, mode).await
     }
 

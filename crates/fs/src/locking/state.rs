@@ -15,7 +15,6 @@ use crate::hosting::Deferred;
 use crate::interface::InodeId;
 use crate::names::{KnownName, Scout};
 use crate::node::Node;
-use crate::signal::{Pass, Signal, Turnstile};
 
 #[derive(Default)]
 pub(crate) struct InodeTable(RefCell<FxHashMap<InodeId, Rc<InodeState>>>);
@@ -51,13 +50,8 @@ pub(crate) struct InodeState {
     pub(super) searched: Cell<bool>,
     /// Counts the demotes that have started, so that a caller can tell that none did meanwhile.
     demotes: Cell<u32>,
-    /// From the start of a demote until the mode is lowered, which is later than the recall's end.
+    /// From the start of a demote until the mode is lowered.
     demoting: Cell<bool>,
-    recalling: Cell<bool>,
-    recall_started: Signal,
-    ahead_of_demote: Turnstile,
-    /// The recalls of pages that have not ended, by number, oldest first.
-    page_recalls: RefCell<Vec<u64>>,
     /// Made here, and the lock has never been anywhere else.
     pub(crate) only_here: Cell<bool>,
     /// When the inode last changed by the wall clock, if it has been read. Only ever a hint.
@@ -86,10 +80,6 @@ impl InodeState {
             searched: Cell::default(),
             demotes: Cell::default(),
             demoting: Cell::default(),
-            recalling: Cell::default(),
-            recall_started: Signal::default(),
-            ahead_of_demote: Turnstile::default(),
-            page_recalls: RefCell::default(),
             only_here: Cell::default(),
             modified_seconds: Cell::new(i64::MAX),
             opens: Cell::default(),
@@ -139,13 +129,6 @@ impl InodeState {
         self.only_here.set(false);
         self.undisturbed_since.set(now());
         self.demoting.set(true);
-        self.recalling.set(true);
-        self.recall_started.raise();
-    }
-
-    pub(super) async fn end_recall(&self) {
-        self.recalling.set(false);
-        self.ahead_of_demote.emptied().await;
     }
 
     pub(super) fn lower_mode(&self, mode: Mode) {
@@ -153,39 +136,17 @@ impl InodeState {
         self.demoting.set(false);
         self.deferred.take();
     }
-
-    pub(super) fn oldest_page_recall(&self) -> Option<u64> {
-        self.page_recalls.borrow().first().copied()
-    }
-
-    /// Ends when a demote from one of `modes` is waiting for the upper cache, and then keeps that
-    /// demote from going further.
-    pub(crate) async fn overtake_recall(&self, modes: &[Mode]) -> Pass {
-        self.recall_started.until(|| self.recalling.get() && modes.contains(&self.mode())).await;
-        self.ahead_of_demote.enter()
-    }
-}
-
-/// Stands for one recall of pages, until it ends or is dropped.
-struct PageRecall<'a>(&'a InodeState, u64);
-
-impl Drop for PageRecall<'_> {
-    fn drop(&mut self) {
-        self.0.page_recalls.borrow_mut().retain(|&number| number != self.1);
-    }
 }
 
 impl Node {
-    /// Every recall of pages goes through here, so that a change of size can tell if one is stuck.
+    /// Every recall of pages goes through here, so that one that hangs is noticed.
     pub(crate) async fn recall_pages(
         &self,
         state: &InodeState,
         pages: Range<u64>,
         writable_only: bool,
     ) {
-        let recall = PageRecall(state, self.next_number());
-        state.page_recalls.borrow_mut().push(recall.1);
         let recalled = self.upper.recall_pages(state.id, pages, writable_only);
-        self.recalls.watch((state.id, recall.1), recalled).await;
+        self.recalls.watch((state.id, self.next_number()), recalled).await;
     }
 }

@@ -200,6 +200,13 @@ async fn turns_of(worker: &dyn Worker, thread: u32) -> Option<u64> {
     std::str::from_utf8(&figures).ok()?.split_ascii_whitespace().nth(2)?.parse().ok()
 }
 
+/// Whether the thread has ended, or sleeps in a way that a signal could end.
+pub async fn is_at_rest(worker: &dyn Worker, thread: u32) -> bool {
+    let Some(status) = worker.read_about_thread(thread, "stat").await else { return true };
+    let after_name = status.rsplit(|&byte| byte == b')').next().unwrap_or_default();
+    !matches!(after_name.trim_ascii_start().first(), Some(b'R' | b'D'))
+}
+
 pub async fn waits_for_a_page(worker: &dyn Worker, thread: u32) -> bool {
     worker.read_about_thread(thread, "wchan").await.is_some_and(|place| {
         let place = String::from_utf8_lossy(&place);

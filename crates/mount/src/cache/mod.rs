@@ -16,6 +16,7 @@ mod receipts;
 mod sizes;
 mod streams;
 mod tree;
+mod truncates;
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
@@ -48,6 +49,8 @@ use self::sizes::{Readers, Sizes};
 pub use self::streams::Found;
 use self::streams::Streams;
 use self::tree::Tree;
+pub use self::truncates::Notice;
+use self::truncates::Truncates;
 use crate::kernel::handshake::Kernel;
 use crate::kernel::{BackgroundLimit, abi};
 use crate::machine::Machine;
@@ -69,6 +72,7 @@ pub struct KernelCache {
     pub root: Cell<InodeId>,
     pub own_calls: OwnCalls,
     sizes: Sizes,
+    truncates: Truncates,
     pub readers: RefCell<Readers>,
     pub protections: RefCell<Protections>,
     pub streams: RefCell<Streams>,
@@ -112,6 +116,7 @@ impl KernelCache {
             root: Cell::new(InodeId(abi::ROOT_NODE)),
             own_calls: OwnCalls::default(),
             sizes: Sizes::default(),
+            truncates: Truncates::default(),
             readers: RefCell::default(),
             protections: RefCell::default(),
             receipts: Receipts::default(),
@@ -169,6 +174,7 @@ impl KernelCache {
     /// Drops the records that have run out.
     pub fn sweep(&self) {
         self.streams.borrow_mut().drop_idle();
+        self.truncates.sweep();
         let now = now();
         let (mut inodes, mut reviews) = (self.inodes.borrow_mut(), self.reviews.borrow_mut());
         while let Some((_, inode)) = reviews.pop_front_if(|(due, _)| *due <= now) {
@@ -238,10 +244,6 @@ impl UpperCache for KernelCache {
 
     fn follow_growth(&self, inode: InodeId, size: u64) -> LocalBoxFuture<'static, ()> {
         self.follow_size(inode, size)
-    }
-
-    fn may_have_dirty_pages(&self, inode: InodeId) -> bool {
-        self.has_writable_pages(inode)
     }
 
     fn recall_pages(

@@ -65,6 +65,12 @@ impl Request {
             .is_some_and(|write| write.transfer_flags & abi::WRITE_FROM_CACHE != 0)
     }
 
+    /// Whether this changes a file's size. The kernel writes none of its pages back meanwhile.
+    pub fn is_truncate(&self) -> bool {
+        self.header.opcode == opcode::SETATTR
+            && self.peek().is_ok_and(|set: abi::SetAttributesIn| set.valid & abi::change::SIZE != 0)
+    }
+
     /// Whether this may count against the kernel's [`super::BackgroundLimit`].
     pub fn may_be_in_background(&self) -> bool {
         self.is_release() || self.is_write_back() || self.pages_to_fill().is_some()

@@ -7,15 +7,15 @@ use futures::future::join_all;
 use glockworks_fs::access::{Credentials, Protection};
 use glockworks_fs::interface::{
     AttributeChanges, Attributes, Cacheable, Error, InodeId, NewTime, Operations, PAGE_BYTES,
-    Result, Timestamp,
+    Result, Timestamp, UpperCache,
 };
 use glockworks_runtime::timeout;
+use nix::errno::Errno;
 
 use super::Session;
 use super::call::{Call, Outcome};
 use super::deadlines::in_time;
-use super::truncates::Notice;
-use crate::cache::{History, Lapsed, Purpose, SystemCall};
+use crate::cache::{History, Lapsed, Notice, Purpose, SystemCall};
 use crate::kernel::abi::{AttributesOut, GetAttributesIn, SetAttributesIn, Stat, UsageOut, change};
 
 /// Each write through a direct handle is a request, so programs should make them large.
@@ -181,9 +181,18 @@ impl<F: Operations> Session<F> {
         Ok(())
     }
 
-    pub(super) async fn set_attributes(&self, call: &mut Call, _notice: Option<Notice>) -> Outcome {
+    pub(super) async fn set_attributes(&self, call: &mut Call, notice: Option<Notice>) -> Outcome {
         let wanted: SetAttributesIn = call.request.take()?;
         let has = |bit| wanted.valid & bit != 0;
+        // A truncate with no notice is the kernel's own. When an asynchronous write past its idea of
+        // the end fails, it goes back to that size, which would destroy what other nodes have added.
+        // It ignores our refusal. One with no handle comes from a file server within the kernel.
+        if has(change::SIZE)
+            && notice.is_none()
+            && (has(change::HANDLE) || self.fills_writable(call.inode))
+        {
+            return Err(Errno::EIO.into());
+        }
         let time = |set, now, seconds, nanoseconds| {
             let at = NewTime::At(Timestamp { seconds, nanoseconds });
             has(set).then_some(if has(now) { NewTime::Now } else { at })
@@ -210,6 +219,10 @@ impl<F: Operations> Session<F> {
         self.note_changed_here(call, (&attributes).into());
         self.admit_imposed(&mut attributes, call.thread()).await?;
         self.cache.await_description(call.inode, call.caller(), true);
+        // When it has removed a file's capabilities, an allocation goes on with a change of nothing.
+        if wanted.valid == 0 {
+            self.deadlines.will_go_on(call.thread());
+        }
         // The kernel would install these even after a recall, so it may not keep them.
         call.reply(&attributes_out(self.show(&attributes), Duration::ZERO))
     }
@@ -220,7 +233,6 @@ impl<F: Operations> Session<F> {
     fn note_changed_here(&self, call: &Call, new: Protection) {
         let mut protections = self.cache.protections.borrow_mut();
         let is_news = protections.get(new.inode).is_some_and(|(old, _)| old != new);
-        protections.show(new, History::ChangedHere);
         if is_news && call.caller().can_be_watched() {
             protections.doubt(new.inode);
         }
@@ -237,7 +249,10 @@ impl<F: Operations> Session<F> {
             // The kernel drops its own pages past the new end, and no recall comes for ours.
             self.cache.streams.borrow_mut().drop_file(inode);
             if let Err(Error::Unavailable(_) | Error::NoSpace | Error::Damaged(_)) = changed {
-                self.doubt_contents(inode).await;
+                // A file of many fragments is shortened in steps, so a truncate may fail after some
+                // of them. The kernel takes a failure to mean that nothing has changed.
+                self.cache.attributes_changed(inode);
+                self.cache.recall_pages(inode, 0..u64::MAX, false).await;
             }
         }
         Ok(changed?.value)

@@ -95,7 +95,7 @@ impl<F: Operations> Session<F> {
                 Found::Data(_) | Found::Nothing => {}
             }
             let _turn =
-                if writable { Some(in_time(self.turn_to_fill(inode)).await?) } else { None };
+                if writable { Some(in_time(self.cache.turn_to_fill(inode)).await?) } else { None };
             // Failing a read of several pages makes the kernel ask for just the one that it needs.
             let data = self.filesystem.fill(inode, pages.clone(), writable).await?;
             if writable || !self.fills_writable(inode) {

@@ -92,6 +92,10 @@ impl Deadlines {
         self.follow(|ages| ages.will_start_over(thread));
     }
 
+    pub fn will_go_on(&self, thread: u32) {
+        self.follow(|ages| ages.will_go_on(thread));
+    }
+
     /// Call in the last poll of a request that fails.
     pub fn note_failure(&self) {
         self.has_just_failed.set(true);

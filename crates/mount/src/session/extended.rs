@@ -1,21 +1,18 @@
 //! Extended attributes.
 
-use std::rc::Rc;
-
 use bytes::Bytes;
 use glockworks_fs::interface::{ExtendedAttributeMode, Operations};
 use nix::errno::Errno;
 
 use super::Session;
 use super::call::{Call, Outcome};
-use super::truncates::Notice;
-use crate::kernel::Request;
-use crate::kernel::abi::{GetExtendedAttributeIn, LengthOut, SetExtendedAttributeIn, opcode};
+use super::deadlines::in_time;
+use crate::kernel::abi::{GetExtendedAttributeIn, LengthOut, SetExtendedAttributeIn};
 
 const CAPABILITIES: &[u8] = b"security.capability";
 
-/// Access control lists and file capabilities would be stored but not enforced. The kernel asks for
-/// the latter before it changes a file, and this way that costs no lock.
+/// Access control lists and file capabilities would be stored but not enforced.
+/// `otherwise` is the error for the latter.
 fn take_supported_name(call: &mut Call, otherwise: Errno) -> Result<Bytes, Errno> {
     let name = call.request.take_name()?;
     let namespaces: [&[u8]; 3] = [b"user.", b"trusted.", b"security."];
@@ -25,12 +22,9 @@ fn take_supported_name(call: &mut Call, otherwise: Errno) -> Result<Bytes, Errno
     if name == CAPABILITIES { Err(otherwise) } else { Ok(name) }
 }
 
-/// Whether this is the question that the kernel asks before it changes a file.
-pub(super) fn asks_for_capabilities(request: &Request) -> bool {
-    let name = || request.body[size_of::<GetExtendedAttributeIn>()..].strip_suffix(&[0]);
-    request.header.opcode == opcode::GETXATTR
-        && request.peek().is_ok_and(|get: GetExtendedAttributeIn| get.room == 0)
-        && name() == Some(CAPABILITIES)
+/// For a request of which only the name is left.
+fn is_about_capabilities(call: &Call) -> bool {
+    call.request.body.strip_suffix(&[0]) == Some(CAPABILITIES)
 }
 
 fn reply_within(call: &mut Call, room: u32, value: &[u8]) -> Outcome {
@@ -42,15 +36,13 @@ fn reply_within(call: &mut Call, room: u32, value: &[u8]) -> Outcome {
 }
 
 impl<F: Operations> Session<F> {
-    pub(super) async fn get_extended(
-        self: &Rc<Self>,
-        call: &mut Call,
-        notice: Option<Notice>,
-    ) -> Outcome {
-        if asks_for_capabilities(&call.request) && self.heed_notice(call, notice).await {
+    pub(super) async fn get_extended(&self, call: &mut Call) -> Outcome {
+        let GetExtendedAttributeIn { room, .. } = call.request.take()?;
+        // This makes the kernel give notice of a truncate. No program sees the answer: for one that
+        // asks, the kernel goes on to fetch the value, and is then told that there is none.
+        if room == 0 && is_about_capabilities(call) {
             return call.reply(&LengthOut { length: 1, padding: 0 });
         }
-        let GetExtendedAttributeIn { room, .. } = call.request.take()?;
         let name = take_supported_name(call, Errno::ENODATA)?;
         let get =
             async |caller: &_| self.filesystem.extended_attribute(caller, call.inode, &name).await;
@@ -89,7 +81,11 @@ impl<F: Operations> Session<F> {
     }
 
     pub(super) async fn remove_extended(&self, call: &mut Call) -> Outcome {
-        // A truncate that was told twice of capabilities removes them, and forgives only this error.
+        if is_about_capabilities(call) {
+            in_time(self.cache.give_notice(call.inode, call.thread())).await?;
+            self.deadlines.will_go_on(call.thread());
+        }
+        // The kernel goes on with a truncate after this error, and after no other.
         let name = take_supported_name(call, Errno::EOPNOTSUPP)?;
         let remove = async |caller: &_| {
             self.filesystem.remove_extended_attribute(caller, call.inode, &name).await

@@ -6,7 +6,6 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::lockers::{Locker, Lockers};
 use super::losses::Losses;
-use super::rollbacks::Rollbacks;
 use crate::cache::SizeWatch;
 
 /// For each user but root. An open file keeps about 2 KiB of the daemon's memory in use.
@@ -39,7 +38,6 @@ pub struct Handles {
     /// Inodes whose changes the last incarnation took with it.
     fenced_with_changes: FxHashSet<InodeId>,
     pub losses: Losses,
-    pub rollbacks: Rollbacks,
 }
 
 struct Handle {

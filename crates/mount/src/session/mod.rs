@@ -21,13 +21,11 @@ mod own_calls;
 mod pairs;
 mod removals;
 mod retries;
-mod rollbacks;
 mod shares;
 mod sizes;
 mod stand_ins;
 mod strangers;
 mod syncing;
-mod truncates;
 
 use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
@@ -56,7 +54,6 @@ use self::retries::Retries;
 use self::shares::Shares;
 use self::stand_ins::StandIns;
 use self::strangers::Sightings;
-use self::truncates::Truncates;
 use crate::cache::KernelCache;
 use crate::kernel::Request;
 use crate::kernel::abi::{BatchForgetIn, Forgotten, opcode};
@@ -76,7 +73,6 @@ pub struct Session<F> {
     departures: Departures,
     recounts: Recounts,
     stand_ins: StandIns,
-    truncates: RefCell<Truncates>,
     /// By request. Sending tells the wait of a signal, and dropping the sender just ends it.
     lock_waiters: RefCell<FxHashMap<u64, oneshot::Sender<()>>>,
     /// The calls that could not be answered at once.
@@ -113,7 +109,6 @@ impl<F: Operations> Session<F> {
             departures: Departures::default(),
             recounts: Recounts::default(),
             stand_ins: StandIns::default(),
-            truncates: RefCell::default(),
             lock_waiters: RefCell::default(),
             parked: Tasks::default(),
             parked_count: Cell::new(0),
@@ -145,7 +140,7 @@ impl<F: Operations> Session<F> {
         if is_next_step {
             self.cache.heard_from(call.thread());
         }
-        let notice = self.truncates.borrow_mut().take_notice(call.thread());
+        let notice = self.cache.take_notice(&call.request, inode);
         self.cache.note_landings(&call.request, inode);
         let purpose = self.cache.own_calls.purpose(call.thread(), inode);
         let is_ours = purpose.is_some();
@@ -168,12 +163,6 @@ impl<F: Operations> Session<F> {
         let opens = matches!(code, opcode::OPEN | opcode::CREATE);
         if opens && !self.handles.borrow().has_room_for(call.request.header.user) {
             return call.fail(Errno::ENFILE);
-        }
-
-        let Some(mut call) = self.unless_in_doubt(call) else { return };
-
-        if self.handles.borrow_mut().rollbacks.recognize(&call.request, inode) {
-            return call.fail(Errno::EIO);
         }
 
         let changed = call.request.nodes_to_change();
@@ -222,7 +211,7 @@ impl<F: Operations> Session<F> {
             opcode::GETATTR => start!(get_attributes),
             opcode::SETATTR => start!(set_attributes, notice),
             opcode::STATFS => start!(usage),
-            opcode::GETXATTR => start!(get_extended, notice),
+            opcode::GETXATTR => start!(get_extended),
             opcode::LISTXATTR => start!(list_extended),
             opcode::SETXATTR => start!(set_extended),
             opcode::REMOVEXATTR => start!(remove_extended),
@@ -258,8 +247,6 @@ impl<F: Operations> Session<F> {
         self.cache.sweep();
         self.collect_losses();
         self.handles.borrow_mut().losses.sweep(|inode| !self.filesystem.is_durable(inode));
-        self.handles.borrow_mut().rollbacks.sweep();
-        self.truncates.borrow_mut().sweep();
         self.shares.sweep();
         self.fit_background_limit();
         self.trails.borrow_mut().sweep();
@@ -332,8 +319,6 @@ impl<F: Operations> Session<F> {
                 // The call may have taken effect, which the kernel never expects of a failure.
                 if let Error::Unavailable(_) = error {
                     self.cache.attributes_changed(call.inode);
-                }
-                if let Error::Unavailable(_) | Error::Busy = error {
                     let opcode = call.request.header.opcode;
                     tracing::warn!(inode = call.inode.0, opcode, %error, "a call has failed");
                 }

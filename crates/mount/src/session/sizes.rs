@@ -16,9 +16,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use glockworks_fs::interface::{
-    Attributes, Error, InodeId, Operations, PAGE_BYTES, SizeHold, UpperCache,
-};
+use glockworks_fs::interface::{Attributes, InodeId, Operations, PAGE_BYTES, SizeHold, UpperCache};
 use glockworks_runtime::{sleep, timeout};
 use nix::errno::Errno;
 
@@ -156,10 +154,9 @@ impl<F: Operations> Session<F> {
 
     async fn impose_size(&self, attributes: &mut Attributes, thread: u32) -> Outcome {
         let inode = attributes.inode;
-        let mut hold = None;
         if self.cache.size_bounds(inode).ceiling > attributes.size {
-            hold = self.hold_size(inode).await?;
-            attributes.size = hold.as_ref().map_or(attributes.size, |hold| hold.attributes.size);
+            let hold = self.hold_size(inode).await?;
+            attributes.size = hold.attributes.size;
             in_time(self.cache.see_landed(inode, comes_unlocked)).await?;
             if self.cache.size_bounds(inode).ceiling > attributes.size {
                 let cut = self.cache.send_size(inode, thread, attributes.size, Effect::Cut);
@@ -167,7 +164,6 @@ impl<F: Operations> Session<F> {
                 return Ok(());
             }
         }
-        drop(hold);
         attributes.size = self.keep_size(inode, attributes.size, thread).await?;
         if let Some(marked) = self.cache.find_pending(inode, Pending::is_marked) {
             attributes.accessed.nanoseconds = marked.mark();
@@ -206,7 +202,7 @@ impl<F: Operations> Session<F> {
     pub(super) fn admit_wipe(&self, hold: SizeHold, thread: u32) {
         let inode = hold.attributes.inode;
         let wipe = self.cache.send_size(inode, thread, 0, Effect::Wipe);
-        self.keep_through_cut(inode, Some(hold), wipe);
+        self.keep_through_cut(inode, hold, wipe);
     }
 
     /// For the reply to a write, after which the kernel's size is at least `end`.
@@ -324,11 +320,6 @@ impl<F: Operations> Session<F> {
         Ok(())
     }
 
-    /// Ends when no `stat` of ours is cutting the file's pages. That takes no lock in the kernel.
-    pub(super) async fn see_own_cuts_in(&self, inode: InodeId) {
-        self.cache.see_landed(inode, |it| it.effect == Effect::OwnCut).await;
-    }
-
     async fn raise_size(&self, inode: InodeId, size: u64) -> Result<(), Errno> {
         if self.cache.size_bounds(inode).floor < size {
             in_time(self.cache.raise_size(inode, size)).await?;
@@ -365,33 +356,31 @@ impl<F: Operations> Session<F> {
             }
             self.cache.see_landed(inode, is_in_the_way).await;
             // The cut must not wait for fills that the notice of a truncate is holding back.
-            let _turn = self.turn_to_fill(inode).await;
-            let Some(hold) = self.hold_size(inode).await? else { continue };
+            let _turn = self.cache.turn_to_fill(inode).await;
+            let hold = self.hold_size(inode).await?;
             size = size.max(hold.attributes.size);
             if self.cache.size_bounds(inode).ceiling <= size {
                 return Ok(());
             }
             if !self.cache.is_pending(inode, |it| is_in_the_way(it) || is_enough(it)) {
                 let cut = self.cache.start_lowering(hold.attributes);
-                self.keep_through_cut(inode, Some(hold), cut);
+                self.keep_through_cut(inode, hold, cut);
                 (awaited, looks) = (Some(cut), 0);
             }
         }
     }
 
-    /// `None` if the lock cannot come before this node's dirty pages have gone, and they are stuck.
-    async fn hold_size(&self, inode: InodeId) -> Outcome<Option<SizeHold>> {
+    async fn hold_size(&self, inode: InodeId) -> Outcome<SizeHold> {
         loop {
             let writable = self.fills_writable(inode);
-            match self.filesystem.hold_size(inode, writable).await {
-                Ok(_) if !writable && self.fills_writable(inode) => {}
-                Err(Error::Busy) => return Ok(None),
-                hold => return Ok(Some(hold?)),
+            let hold = self.filesystem.hold_size(inode, writable).await?;
+            if writable || !self.fills_writable(inode) {
+                return Ok(hold);
             }
         }
     }
 
-    fn keep_through_cut(&self, inode: InodeId, hold: Option<SizeHold>, cut: u64) {
+    fn keep_through_cut(&self, inode: InodeId, hold: SizeHold, cut: u64) {
         let cache = Rc::clone(&self.cache);
         self.parked.spawn(async move {
             let _in_time =

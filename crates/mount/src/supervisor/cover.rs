@@ -11,7 +11,7 @@ use super::board::Board;
 use super::channel::{Passed, Report};
 use super::purge::Purge;
 use crate::kernel::Request;
-use crate::kernel::abi::{self, SetAttributesIn, TransferIn, opcode};
+use crate::kernel::abi::{self, TransferIn, opcode};
 use crate::machine::Machine;
 
 /// How long a truncate may hold up the writeback, and so the purge, of its file.
@@ -93,11 +93,7 @@ impl Cover {
 
     pub fn fail_truncates_in_the_way(&mut self) {
         let in_the_way = |request: &mut Request| {
-            request.header.opcode == opcode::SETATTR
-                && request
-                    .peek()
-                    .is_ok_and(|set: SetAttributesIn| set.valid & abi::change::SIZE != 0)
-                && self.purge.is_stuck_on(request.header.node, TRUNCATE_PATIENCE)
+            request.is_truncate() && self.purge.is_stuck_on(request.header.node, TRUNCATE_PATIENCE)
         };
         for request in self.held.extract_if(.., in_the_way) {
             self.machine.fail(request.header.unique, Errno::EIO);

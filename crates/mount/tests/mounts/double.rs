@@ -18,7 +18,7 @@ use glockworks_cluster::{Member, RecordLocks};
 use glockworks_fs::access::{Credentials, Protection, Rights};
 use glockworks_fs::interface::*;
 use glockworks_mount::{Membership, MountError};
-use glockworks_runtime::{Instant, now, sleep};
+use glockworks_runtime::{Instant, now, sleep, timeout};
 use tokio::sync::{Mutex, Notify, OwnedMutexGuard};
 
 const ROOT: InodeId = InodeId(2);
@@ -30,7 +30,8 @@ pub const SLOW_SIZE: u64 = 17;
 
 /// A file of this size takes a moment to link, or to change the attributes of.
 pub const SLOW_TO_CHANGE: u64 = 18;
-/// A truncate to this size is refused if the file may have dirty pages, as that of a hot file is.
+/// A truncate to this size needs the node's own pages back, as that of a hot file does. It fails if
+/// they are dirty, since the kernel then keeps them.
 pub const SIZE_OF_A_CLEAN_FILE: u64 = 16;
 /// An allocation at this offset lasts until the root has the name [`GO_ON`].
 pub const SLOW_OFFSET: u64 = 19;
@@ -298,8 +299,9 @@ impl Operations for Node {
         changes: AttributeChanges,
     ) -> Result<Cacheable<Attributes>> {
         self.dawdle_over(inode).await;
-        if changes.size == Some(SIZE_OF_A_CLEAN_FILE) && self.0.upper.may_have_dirty_pages(inode) {
-            return Err(Error::Busy);
+        if changes.size == Some(SIZE_OF_A_CLEAN_FILE) {
+            let recall = self.0.upper.recall_pages(inode, 0..u64::MAX, true);
+            timeout(Duration::from_secs(5), recall).await.or(Err(no_answer()))?;
         }
         let _held = self.lock(inode, true).await?;
         caller.may_change(&Protection::from(&self.stat(inode).value), changes)?;

@@ -12,7 +12,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use nix::fcntl::{FallocateFlags, fallocate};
-use rustix::fs::{AtFlags, StatxFlags, statx};
+use rustix::fs::{AtFlags, StatxFlags, fgetxattr, fremovexattr, statx};
 
 use crate::double::{
     GO_ON, SIZE_IN_DOUBT, SIZE_OF_A_CLEAN_FILE, SLOW_OFFSET, SLOW_SIZE, SLOW_TO_CHANGE, SLOW_WORD,
@@ -197,8 +197,35 @@ pub fn a_truncate_that_queues_in_the_kernel_still_finds_no_dirty_page() {
     assert_eq!(word_at(&file, 0), 7);
 }
 
-/// A file that is not mapped yet gets its notice before the truncate queues, and that runs out.
-pub fn a_truncate_that_outlives_its_notice_and_fails_leaves_no_dirty_page_behind() {
+pub fn a_truncate_that_began_before_the_file_was_mapped_finds_no_dirty_page() {
+    let farm = Farm::start(1);
+    fs::write(farm.path(0, "file"), [1; 2 * PAGE]).unwrap();
+    let file = File::options().write(true).open(farm.path(0, "file")).unwrap();
+    let mapping = OnceLock::new();
+    let store = || {
+        let mapping = mapping.get_or_init(|| Mapping::of(&open_both(farm.path(0, "file"))));
+        mapping.word(0).store(7, SeqCst);
+    };
+    truncate_behind_an_allocation(&farm, &file, SIZE_OF_A_CLEAN_FILE, store).unwrap();
+    assert_eq!(word_at(&open_both(farm.path(0, "file")), 0), 7);
+}
+
+/// The kernel is told that every file has some, so that it gives notice of a truncate.
+pub fn a_program_sees_no_capabilities_and_holds_up_no_fault_by_removing_them() {
+    let farm = Farm::start(1);
+    fs::write(farm.path(0, "file"), [1; PAGE]).unwrap();
+    let (file, name) = (open_both(farm.path(0, "file")), "security.capability");
+    for room in [0, 64] {
+        assert_eq!(fgetxattr(&file, name, &mut [0_u8; 64][..room]), Err(rustix::io::Errno::NODATA));
+    }
+    let mapping = Mapping::of(&file);
+    fremovexattr(&file, name).unwrap_err();
+    let began = Instant::now();
+    mapping.word(0).store(7, SeqCst);
+    assert!(began.elapsed() < Duration::from_secs(5));
+}
+
+pub fn a_truncate_that_queues_and_fails_leaves_no_dirty_page_behind() {
     const PAGES: usize = 512;
     let farm = Farm::start(1);
     fs::write(farm.path(0, "file"), vec![1; PAGES * PAGE]).unwrap();
@@ -210,13 +237,7 @@ pub fn a_truncate_that_outlives_its_notice_and_fails_leaves_no_dirty_page_behind
     };
     truncate_behind_an_allocation(&farm, &file, SIZE_IN_DOUBT, store).unwrap_err();
     let mapping = mapping.get().unwrap();
-    // It is refused for as long as the dirty pages are on their way out.
-    let failed = Instant::now();
-    while let Err(error) = file.set_len((PAGES * PAGE) as u64) {
-        assert_eq!(error.raw_os_error(), Some(libc::EIO));
-        assert!(failed.elapsed() < Duration::from_secs(5), "still refused");
-        file.metadata().unwrap();
-    }
+    file.set_len((PAGES * PAGE) as u64).unwrap();
     assert!((1..PAGES).rev().all(|page| mapping.word(page * PAGE).load(SeqCst) == 0));
 }
 

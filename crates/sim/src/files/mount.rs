@@ -282,10 +282,6 @@ impl Mount {
                 world().count("calls refused for lack of space", 1);
                 Failure::Refused(error)
             }
-            Error::Busy => {
-                world().count("truncations refused as busy", 1);
-                Failure::Refused(error)
-            }
             _ => Failure::Refused(error),
         }
     }

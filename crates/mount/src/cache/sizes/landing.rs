@@ -13,7 +13,7 @@ use glockworks_fs::interface::InodeId;
 use glockworks_runtime::{now, sleep, spawn, timeout};
 
 use super::ledger::{Effect, Pending};
-use crate::cache::callers::waits_for_a_page;
+use crate::cache::callers::{is_at_rest, waits_for_a_page};
 use crate::cache::{Caller, KernelCache, Purpose, Watch};
 use crate::kernel::Request;
 use crate::kernel::abi::opcode;
@@ -22,13 +22,6 @@ use crate::machine::{OwnFile, Worker};
 /// Most callers are heard from again within this time.
 const USUAL_SILENCE: Duration = Duration::from_millis(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
-
-/// Whether the thread has ended, or sleeps in a way that a signal could end.
-async fn is_at_rest(worker: &dyn Worker, thread: u32) -> bool {
-    let Some(status) = worker.read_about_thread(thread, "stat").await else { return true };
-    let after_name = status.rsplit(|&byte| byte == b')').next().unwrap_or_default();
-    !matches!(after_name.trim_ascii_start().first(), Some(b'R' | b'D'))
-}
 
 impl KernelCache {
     /// Call for every request that expects a reply.
@@ -100,11 +93,16 @@ impl KernelCache {
         }
     }
 
-    /// Our request is the proof, and is refused. So this ends only if no such call can be under way.
     async fn pass_the_lock(&self, inode: InodeId, entry: Pending) {
         if !entry.effect.holds_lock() {
             return pending().await;
         }
+        self.queue_for_the_lock(inode).await;
+    }
+
+    /// Makes requests that need the kernel's lock on the file. They are the proof that it has changed
+    /// hands, and are refused. So this ends only if no call that takes the lock can be under way.
+    pub(in crate::cache) async fn queue_for_the_lock(&self, inode: InodeId) {
         loop {
             let touch = async |file: &dyn OwnFile| file.touch().await;
             let touched = self.through_own_mount(inode, Purpose::Probe, touch).await;

@@ -204,6 +204,11 @@ impl Ages {
         }
     }
 
+    /// For a request that would end most calls, but is only a step of this one.
+    pub fn will_go_on(&mut self, thread: u32) {
+        self.threads.entry(thread).and_modify(|thread| thread.goes_on = true);
+    }
+
     pub fn answered(&mut self, step: Step, now: Instant, ran_out: bool) {
         let Some(thread) = self.threads.get_mut(&step.thread) else { return };
         let came = std::mem::replace(&mut thread.last_heard, now);

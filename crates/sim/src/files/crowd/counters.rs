@@ -138,10 +138,6 @@ impl Frame {
             0 => Call::Write(self.inode, WriteAt::End, Data(Bytes::from_static(b"tail"))),
             _ => Call::Truncate(self.inode, LEAST_SIZE + world.dice.magnitude(0..3 * PAGE_BYTES)),
         };
-        match mount.call(call).await {
-            Err(Failure::Refused(Error::Busy)) => {}
-            outcome => drop(outcome?),
-        }
-        Ok(())
+        mount.call(call).await.map(drop)
     }
 }

@@ -298,11 +298,6 @@ impl UpperCache for Recalls {
         Box::pin(async {})
     }
 
-    fn may_have_dirty_pages(&self, id: InodeId) -> bool {
-        let kernel = self.0.upgrade();
-        kernel.is_some_and(|kernel| !kernel.inode(id).pages.cached(0..u64::MAX, true).is_empty())
-    }
-
     fn recall_pages(
         &self,
         id: InodeId,

@@ -10,7 +10,7 @@ use glockworks_fs::access::Credentials;
 use glockworks_fs::interface::{
     AttributeChanges, Error, InodeId, Operations, PAGE_BYTES, Result, WriteAt,
 };
-use tokio::sync::Notify;
+use tokio::sync::{Notify, RwLock};
 
 use super::Kernel;
 use crate::farm::{LONGEST_CALL, in_time};
@@ -26,6 +26,8 @@ pub(super) struct Pages {
     writing_back: RefCell<BTreeSet<u64>>,
     /// Linux writes back nothing of a file while it waits for a change of its size.
     is_truncating: Cell<bool>,
+    /// Writable fills share it, and a truncate has it alone.
+    turn: RwLock<()>,
     changed: Notify,
 }
 
@@ -174,6 +176,7 @@ impl Kernel {
         is_writable: bool,
     ) -> Result<()> {
         pages.filling.borrow_mut().extend(range.clone());
+        let _turn = if is_writable { Some(pages.turn.read().await) } else { None };
         let what = ("fill", id, range.clone(), is_writable);
         let filled = self.ask(&what, self.filesystem().fill(id, range.clone(), is_writable)).await;
         detail(format_args!("kernel: {what:x?}: {:?}", filled.as_ref().map(Bytes::len)));
@@ -202,6 +205,9 @@ impl Kernel {
     pub(super) async fn truncate(&self, id: InodeId, size: u64) -> Result<()> {
         let inode = self.inode(id);
         let (_locked, pages) = (inode.lock.write().await, &inode.pages);
+        // The mount has notice of a truncate, and then keeps the file free of writable pages.
+        let notice = pages.turn.write().await;
+        self.drop_pages(id, pages.cached(0..u64::MAX, true)).await;
         pages.is_truncating.set(true);
         pages.until(|pages| pages.writing_back.borrow().is_empty()).await;
         let changes = AttributeChanges { size: Some(size), ..AttributeChanges::default() };
@@ -210,10 +216,8 @@ impl Kernel {
             self.ask(call, self.filesystem().set_attributes(Credentials::ROOT, id, changes)).await;
         self.forget_attributes(id);
         pages.is_truncating.set(false);
+        drop(notice);
         pages.changed.notify_waiters();
-        let has_dirty_pages = pages.cached.borrow().values().any(|page| page.is_dirty);
-        let is_needless = matches!(result, Err(Error::Busy)) && !has_dirty_pages;
-        assert!(!is_needless, "{id:x?} is too busy to truncate, with nothing to write back");
         if let Err(Error::Unavailable(_)) = result {
             // It may have happened in part, so the mount recalls every page.
             pages.until(|pages| pages.filling.borrow().is_empty()).await;

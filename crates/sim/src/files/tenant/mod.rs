@@ -115,8 +115,6 @@ impl Tenant {
                 }
                 return false;
             }
-            // The stand-in kernel has checked that it is the one case in which this is allowed.
-            Err(Failure::Refused(Error::Busy)) => return false,
             Err(Failure::Refused(error)) => Some(Err(error)),
             Ok(answer) => Some(Ok(answer)),
         };

@@ -60,7 +60,6 @@ pub fn error_of(errno: Errno) -> Error {
         PastTheEnd,
         NoSpace,
         Stale,
-        Busy,
     ];
     refusals.into_iter().find(|error| error.errno() == errno as i32).unwrap_or_else(
         || match errno {
