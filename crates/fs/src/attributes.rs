@@ -217,9 +217,8 @@ impl Node {
         });
         let attributes = changed.await?;
         // A truncate can only clear set-id bits, and must not wait for other nodes.
-        let is_news = !resizes
-            && !held.state.only_here.get()
-            && before.must_announce(&(&attributes).into());
+        let is_news =
+            !resizes && !held.state.only_here.get() && before.must_announce(&(&attributes).into());
         Ok((self.cacheable(&held.state, attributes), is_news))
     }
 

@@ -19,6 +19,26 @@ impl Thread {
         self.get_extended(inode, b"security.capability", 0).await.is_ok()
     }
 
+    /// Call with the inode locked. With `asks_first`, only if it has any.
+    async fn remove_capabilities(&self, inode: &Inode, asks_first: bool) -> Result {
+        if asks_first && !self.ask_for_capabilities(inode).await {
+            return Ok(());
+        }
+        match self.ask(opcode::REMOVEXATTR, inode.node, &[b"security.capability\0"]).await {
+            Ok(_) | Err(Errno::EOPNOTSUPP) => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// What comes before an allocation, with the inode locked. It ends in a change of nothing.
+    pub(super) async fn drop_privileges(&self, inode: &Rc<Inode>) -> Result {
+        if self.ask_for_capabilities(inode).await {
+            self.remove_capabilities(inode, true).await?;
+            self.send_changes(inode, &SetAttributesIn::default()).await?;
+        }
+        Ok(())
+    }
+
     pub(crate) async fn truncate(
         &self,
         inode: &Rc<Inode>,
@@ -27,11 +47,8 @@ impl Thread {
     ) -> Result {
         let has_capabilities = self.ask_for_capabilities(inode).await;
         let _locked = self.lock(inode).await;
-        if has_capabilities && self.ask_for_capabilities(inode).await {
-            match self.ask(opcode::REMOVEXATTR, inode.node, &[b"security.capability\0"]).await {
-                Ok(_) | Err(Errno::EOPNOTSUPP) => {}
-                Err(error) => return Err(error),
-            }
+        if has_capabilities {
+            self.remove_capabilities(inode, true).await?;
         }
         let valid = change::SIZE | handle.map_or(0, |_| change::HANDLE);
         let handle = handle.unwrap_or(0);
@@ -51,15 +68,18 @@ impl Thread {
     ) -> Result {
         let (inode, has) = (dentry.inode()?, |bits| wanted.valid & bits != 0);
         let _locked = self.lock(&inode).await;
-        if has(change::USER | change::GROUP) && !inode.is_directory() {
-            self.ask_for_capabilities(&inode).await;
-        }
+        let has_capabilities = has(change::USER | change::GROUP)
+            && !inode.is_directory()
+            && self.ask_for_capabilities(&inode).await;
         self.check_owner(&inode)?;
         let stat = inode.stat.get();
         let gives_away = has(change::USER) && wanted.user != stat.user
             || has(change::GROUP) && ![stat.group, self.group()].contains(&wanted.group);
         if gives_away && !self.is_privileged() {
             return Err(Errno::EPERM);
+        }
+        if has_capabilities {
+            self.remove_capabilities(&inode, false).await?;
         }
         self.send_changes(&inode, wanted).await?;
         if inode.is_directory() && has(change::MODE) {

@@ -307,7 +307,7 @@ impl Thread {
             self.suspend_writeback(inode).await;
             inode.resume_writeback();
         }
-        self.ask_for_capabilities(inode).await;
+        self.drop_privileges(inode).await?;
         inode.is_size_unstable.set(extends);
         let (handle, offset, length) = (file.handle, bytes.start, bytes.end - bytes.start);
         let request = AllocateIn { handle, offset, length, mode: mode as u32, padding: 0 };

@@ -143,7 +143,10 @@ impl Puppet {
                     .collect()
             }
             opcode::WRITE => LengthOut { length: 8, padding: 0 }.as_bytes().into(),
-            opcode::GETXATTR => return Err(Errno::ENODATA),
+            opcode::GETXATTR if self.seed.is_multiple_of(2) => return Err(Errno::ENODATA),
+            // As the mount does, this says that every file has capabilities.
+            opcode::GETXATTR => LengthOut { length: 1, padding: 0 }.as_bytes().into(),
+            opcode::REMOVEXATTR => return Err(Errno::EOPNOTSUPP),
             _ => Vec::new(),
         })
     }
