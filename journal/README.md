@@ -45,7 +45,7 @@ One entry for each decision that mattered: the problem, what was tried, and what
 - Recalling [pages](recalling-pages.md) and [names](recalling-names.md)
 - [Names that change during a call](names-that-change-during-a-call.md), [directories that move](directories-that-move.md), and [exact times in a hot one](exact-times-in-a-hot-directory.md)
 - [Sizes that come late](sizes-that-come-late.md), and [one gate for them](one-gate-for-sizes.md)
-- [The kernel's own truncate](the-kernels-own-truncate.md)
+- [Notice of a truncate](notice-of-a-truncate.md), and [the kernel's own truncate](the-kernels-own-truncate.md)
 - [Readers of a growing file](readers-of-a-growing-file.md)
 - [Checking permissions again](checking-permissions-again.md)
 - [What FUSE leaves no way to do](what-fuse-leaves-no-way-to-do.md), and what only seemed so

@@ -60,4 +60,4 @@ writable pages, and gives out none until the truncate is over. Two nodes can the
 way could not take its dirty pages back before it answered, and they showed again if the file was regrown at once.
 The kernel skips the question between an `fallocate` and the next `stat`, so `EBUSY` stays for that case, and there
 the calls after a failed truncate wait for its recall. That case was [closed later](outside-suites.md).
-The notice is now [given under the kernel's lock](one-gate-for-sizes.md).
+The notice is now [a request of its own, under the kernel's lock](notice-of-a-truncate.md), and `EBUSY` is gone.

@@ -315,3 +315,12 @@ A second reader found that these, and those of the next section, only add.
 | `an_old_end_is_set_aside_only_until_its_node_calls_stat` became `an_old_end_is_never_set_aside`. | It tested the excuse, and now tests that there is none. |
 | `a_run_that_meets_a_known_bug_is_not_clean` takes another known bug for its example. | The same check. Its old example is now a plain failure. |
 | `racing_system_calls_give_the_answers_of_one_machine` also runs `growth`, and `no_size_that_comes_late_costs_a_byte` has two more cases. | This only adds. `sizes` draws the same calls as before. |
+
+## Notice of a truncate
+
+| Change | As strict? |
+|---|---|
+| The simulator no longer accepts `EBUSY` from a truncate, in three places. Its stand-in kernel recalls the writable pages first, as the mount does. | Stricter in what it accepts. The stand-in no longer truncates over dirty pages, which `fs` need not bear any more. The runs through real mounts check that the mount never does. |
+| The mount tests' volume recalls the node's pages in a truncate to `SIZE_OF_A_CLEAN_FILE`, and fails if they do not come. It used to ask whether any was writable. | The same for the tests that use it, which all store first. The question no longer exists. |
+| `a_truncate_that_outlives_its_notice_and_fails_leaves_no_dirty_page_behind` is now `a_truncate_that_queues_and_fails_…`. | Stricter: the next truncate may no longer give `EIO` for 5 s. |
+| In half of the agreement test's seeds, the puppet says that files have capabilities. | It checks the model's requests in both cases, where it checked only one. |

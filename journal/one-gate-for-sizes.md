@@ -45,6 +45,7 @@ a fill may simply wait until such a caller has run. Only a shrink needs more, an
 - **A truncate's notice is now given under the kernel's lock.** The kernel asks for `security.capability` before it takes that lock, and
   again after, if the first answer was yes. With a mapper, an appender and a truncater on one node, a truncate used to wait a quarter of a second
   for its notice to lapse (10 truncates in 2 s; now 594 in 6 s), and with the appender on another node the very first gave `EBUSY`.
+  It has [since become a fact](notice-of-a-truncate.md).
 
 ## What it costs
 
@@ -89,5 +90,4 @@ A stress of mappers, readers, appenders and truncaters on three nodes found each
 - **A cached `read` can show zeros in place of an append that it races.** The size now waits for the readers that we know of, so this
   needs [one that we do not](readers-of-a-growing-file.md#what-is-left). Nothing that is stored is affected.
 - **A caller that gets no processor for 2.5 s in the middle of a shrink** loses its hold. If the file then grows within its last page, a
-  fault on that page waits for the caller, or fails if the caller waits for it. `EBUSY` needs a notice that lapses, which now takes 10 s
-  without a processor, or a caller that `/proc` does not show to be truncating.
+  fault on that page waits for the caller, or fails if the caller waits for it.

@@ -1,6 +1,6 @@
 # The kernel's own truncate
 
-**A truncate through a handle is refused unless the kernel has first asked whether the file has capabilities.** Without that rule,
+**A truncate through a handle is refused unless the kernel has first given notice of it.** Without that rule,
 one failed `io_uring` or AIO write destroyed all that other nodes had appended since this node last looked.
 
 ## The problem
@@ -25,7 +25,8 @@ The request is the same as that of `ftruncate`. Only the last option was built.
 
 The kernel ignores the error, and the write's caller gets the write's own.
 
-## What is left
+## Since then
 
-Threads outside the daemon's process namespace all have the number 0, so their questions are counted for each file. A question that
-no change follows, as from `copy_file_range`, can vouch for such a thread's rollback for a minute.
+Threads outside the daemon's process namespace all have the number 0, so a question that no change followed, as from `copy_file_range`,
+could vouch for such a thread's rollback for a minute. The rule now asks for [the notice](notice-of-a-truncate.md) instead. That comes
+under the kernel's lock, and the next request that needs the lock ends it.
