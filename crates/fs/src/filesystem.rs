@@ -87,6 +87,7 @@ impl Filesystem {
             space: Space::new(&geometry, slot),
             inodes: Default::default(),
             abandoned: Default::default(),
+            latest_turn: Default::default(),
             lost_directories: Default::default(),
             recalls: Default::default(),
             refusals: Default::default(),
@@ -207,8 +208,8 @@ impl Operations for Filesystem {
         call!(self.resolve(directory, name))
     }
 
-    async fn keep_names(&self, names: &[(InodeId, &[u8])]) -> Result<Kept> {
-        call!(self.keep_names(names))
+    async fn keep_names(&self, kept: &Kept, directory: InodeId) -> Result<()> {
+        call!(self.keep_names(kept, directory))
     }
 
     async fn keep_tree(&self) -> Result<Kept> {

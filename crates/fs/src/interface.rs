@@ -5,15 +5,16 @@
 
 use std::any::Any;
 use std::ops::Range;
+use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::channel::oneshot;
 use futures::future::LocalBoxFuture;
 pub use glockworks_cluster::Deadline;
 use serde::{Deserialize, Serialize};
 
 use crate::access::{Credentials, Protection, Rights};
+use crate::names::Turn;
 
 pub const PAGE_BYTES: u64 = 4096;
 
@@ -125,13 +126,13 @@ pub struct MovedDirectory {
     pub name: Bytes,
 }
 
-/// Other nodes are held off until this is dropped, but for no longer than a second.
-#[derive(Default)]
-pub struct Kept(pub(crate) Option<oneshot::Sender<()>>);
+/// Other nodes are held off until this is dropped, but for no longer than three seconds.
+#[derive(Clone, Default)]
+pub struct Kept(pub(crate) Option<Rc<Turn>>);
 
 impl Kept {
     pub fn has_ended(&self) -> bool {
-        self.0.as_ref().is_none_or(oneshot::Sender::is_canceled)
+        self.0.as_ref().is_none_or(|turn| turn.has_ended())
     }
 }
 
@@ -334,8 +335,9 @@ pub trait Operations: 'static {
     /// What a name stands for just now. Unlike a lookup, it leaves that inode's lock alone.
     async fn resolve(&self, directory: InodeId, name: &[u8]) -> Result<Option<InodeId>>;
 
-    /// Keeps other nodes from changing these names, which are those of one call.
-    async fn keep_names(&self, names: &[(InodeId, &[u8])]) -> Result<Kept>;
+    /// Keeps other nodes from changing any name in `directory`, for as long as `kept` lasts. That
+    /// may have ended by the time that this does.
+    async fn keep_names(&self, kept: &Kept, directory: InodeId) -> Result<()>;
 
     /// Keeps other nodes from moving any directory to another parent.
     async fn keep_tree(&self) -> Result<Kept>;

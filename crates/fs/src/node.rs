@@ -13,6 +13,7 @@ use crate::Settings;
 use crate::durability::Refusals;
 use crate::interface::{Deadline, Error, Result, UpperCache};
 use crate::locking::{InodeTable, LostDirectories, Recalls};
+use crate::names::LatestTurn;
 use crate::names::loose::Abandoned;
 use crate::setback::{Attempt, Setback};
 use crate::signal::Signal;
@@ -31,6 +32,7 @@ pub(crate) struct Node {
     pub(crate) space: Space,
     pub(crate) inodes: InodeTable,
     pub(crate) abandoned: Abandoned,
+    pub(crate) latest_turn: LatestTurn,
     pub(crate) lost_directories: LostDirectories,
     pub(crate) recalls: Recalls,
     pub(crate) refusals: Refusals,

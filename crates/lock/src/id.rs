@@ -19,6 +19,8 @@ pub enum Kind {
     GroupMap,
     Rename,
     Slot,
+    /// Held shared by every change to the names of some directories.
+    Gate,
 }
 
 impl Kind {
@@ -30,7 +32,7 @@ impl Kind {
     /// No demote waits for these, since they come first in the order of locks. A node whose demotes
     /// have hung must not be excused by its callers' waits for them, which may be waits for itself.
     pub fn may_hold_up_a_demote(self) -> bool {
-        !matches!(self, Self::Inode | Self::Rename)
+        !matches!(self, Self::Inode | Self::Rename | Self::Gate)
     }
 
     /// Hosts and allocators work without holders on their locks, which therefore look idle however
@@ -56,7 +58,7 @@ impl LockId {
     pub const fn inode(self) -> Option<u64> {
         match self.kind {
             Kind::Inode | Kind::Open | Kind::Watch | Kind::Host | Kind::Page => Some(self.object),
-            Kind::Group | Kind::GroupMap | Kind::Rename | Kind::Slot => None,
+            Kind::Group | Kind::GroupMap | Kind::Rename | Kind::Slot | Kind::Gate => None,
         }
     }
 

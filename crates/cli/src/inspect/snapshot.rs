@@ -207,6 +207,7 @@ impl Snapshot {
             Kind::Group => format!("allocation group {object}"),
             Kind::GroupMap => "the map of allocation groups".to_owned(),
             Kind::Rename => "the lock for moving directories".to_owned(),
+            Kind::Gate => format!("gate {object} for changes of names"),
             Kind::Slot => format!("journal slot {object}"),
         }
     }

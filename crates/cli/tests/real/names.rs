@@ -1,9 +1,10 @@
 //! Names that another node changes in the middle of a call, or behind the kernel's back.
 
-use std::fs::{self, File};
+use std::collections::HashSet;
+use std::fs::{self, File, Permissions};
 use std::io::{self, ErrorKind, Write};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Barrier;
 use std::sync::atomic::AtomicBool;
@@ -16,6 +17,8 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
 use crate::farm::{Farm, Job, eventually, seconds, shell};
+use crate::permissions::as_user;
+use crate::sizes::Mapping;
 
 /// Runs two calls at once. Each round shifts one against the other by a different amount.
 fn race<T: Send, U>(
@@ -76,6 +79,14 @@ fn a_call_acts_on_what_its_names_stand_for_when_it_takes_effect() {
 }
 
 #[test]
+fn a_rename_that_keeps_meeting_others_gets_the_right_answer() {
+    side_by_side(&[
+        a_forbidden_exchange_never_succeeds,
+        opposite_exchanges_of_directories_all_succeed,
+    ]);
+}
+
+#[test]
 fn the_kernel_follows_what_other_nodes_do_to_directories() {
     side_by_side(&[
         a_directory_in_use_has_its_new_parent,
@@ -124,6 +135,49 @@ fn one_of_two_renames_wins(on: &[PathBuf]) {
         let lost = Err(nix::errno::Errno::ENOENT);
         assert!([(Ok(()), lost), (lost, Ok(()))].contains(&(one, other)), "{one:?} and {other:?}");
     }
+}
+
+fn exchange(on: &Path, one: &str, other: &str) -> nix::Result<()> {
+    renameat2(AT_FDCWD, &on.join(one), AT_FDCWD, &on.join(other), RenameFlags::RENAME_EXCHANGE)
+}
+
+/// The kernel grants it by itself if it finds one inode under both names. The file has a dirty page,
+/// which the caller's own thread may write back between its two lookups.
+fn a_forbidden_exchange_never_succeeds(on: &[PathBuf]) {
+    fs::set_permissions(&on[0], Permissions::from_mode(0o1777)).unwrap();
+    fs::create_dir(on[0].join("other")).unwrap();
+    fs::write(on[0].join("frame"), [0; 100]).unwrap();
+    let frame = File::options().read(true).write(true).open(on[0].join("frame")).unwrap();
+    let (mapping, home) = (Mapping::of(&frame), File::open(&on[0]).unwrap());
+    scope(|scope| {
+        scope.spawn(|| {
+            for round in rounds(seconds(5)) {
+                mapping.store(0, &round.to_ne_bytes());
+                sleep(Duration::from_micros(100));
+            }
+        });
+        scope
+            .spawn(|| rounds(seconds(5)).for_each(|_| exchange(&on[1], "frame", "other").unwrap()));
+        let flags = RenameFlags::RENAME_EXCHANGE;
+        let attempt = |_| renameat2(&home, "frame", &home, "other", flags);
+        let answers: HashSet<_> = as_user(|| {
+            rounds(seconds(5)).map(attempt).map(|answer| format!("{answer:?}")).collect()
+        });
+        assert_eq!(Vec::from_iter(answers), ["Err(EPERM)"]);
+    });
+}
+
+/// Nearly every one of these must start over, and the kernel allows that only once.
+fn opposite_exchanges_of_directories_all_succeed(on: &[PathBuf]) {
+    let names = ["left/shot", "right/shot", "left/take"];
+    names.iter().for_each(|name| fs::create_dir_all(on[0].join(name)).unwrap());
+    scope(|scope| {
+        for racer in 0..6 {
+            let (one, other) = (names[racer % 3], names[(racer + 1 + racer / 3) % 3]);
+            let race = move |_| exchange(&on[racer / 2], one, other).unwrap();
+            scope.spawn(move || rounds(seconds(5)).for_each(race));
+        }
+    });
 }
 
 fn a_directory_that_escapes_removal_stays_alive(on: &[PathBuf]) {

@@ -44,7 +44,7 @@ fn side_by_side<T: Send>(cases: impl IntoIterator<Item = T>, run: impl Fn(T) + S
     scope(|scope| cases.into_iter().for_each(|case| drop(scope.spawn(|| run(case)))));
 }
 
-fn as_user<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+pub fn as_user<T: Send>(work: impl FnOnce() -> T + Send) -> T {
     let work = || {
         let (user, group) = (Uid::from_raw(USER), Gid::from_raw(USER));
         set_thread_groups(&[Gid::from_raw(CREW)]).unwrap();

@@ -20,10 +20,10 @@ type Case = (&'static str, fn(Paths));
 type Step<'a> = &'a mut (dyn FnMut() + Send);
 
 /// A shared mapping that is used through `/proc`, where a failed fault is an error and no signal.
-struct Mapping(MmapRaw, File);
+pub struct Mapping(MmapRaw, File);
 
 impl Mapping {
-    fn of(file: &File) -> Self {
+    pub fn of(file: &File) -> Self {
         let memory = File::options().read(true).write(true).open("/proc/self/mem").unwrap();
         Self(MmapOptions::new().len(1 << 28).map_raw(file).unwrap(), memory)
     }
@@ -33,7 +33,7 @@ impl Mapping {
         Self(MmapOptions::new().len(1 << 28).map_raw_read_only(file).unwrap(), memory)
     }
 
-    fn store(&self, offset: u64, bytes: &[u8]) {
+    pub fn store(&self, offset: u64, bytes: &[u8]) {
         self.1.write_all_at(bytes, self.0.as_ptr().addr() as u64 + offset).unwrap();
     }
 

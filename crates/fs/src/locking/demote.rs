@@ -89,7 +89,7 @@ impl Node {
                 }
                 .boxed_local()
             }
-            Kind::Open | Kind::Watch | Kind::GroupMap | Kind::Rename => return None,
+            Kind::Open | Kind::Watch | Kind::GroupMap | Kind::Rename | Kind::Gate => return None,
         })
     }
 

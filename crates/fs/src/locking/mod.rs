@@ -43,7 +43,7 @@ pub(crate) fn patient(mode: Mode) -> Request {
 pub(crate) struct Held {
     pub(crate) state: Rc<InodeState>,
     deferral: Deferral,
-    holder: Holder,
+    _holder: Holder,
 }
 
 impl std::ops::Deref for Held {
@@ -63,10 +63,6 @@ impl LockSet {
         &self.0.iter().find(|held| held.id == inode).expect("the inode was locked").state
     }
 
-    pub(crate) fn holders(&self) -> impl Iterator<Item = &Holder> {
-        self.0.iter().map(|held| &held.holder)
-    }
-
     /// In the order of their ids.
     pub(crate) fn states(&self) -> impl Iterator<Item = &Rc<InodeState>> {
         self.0.iter().map(|held| &held.state)
@@ -83,7 +79,7 @@ impl Node {
         let holder = self.member.acquire(lock, request).await?;
         let state = self.inodes.get_or_insert(inode);
         state.note_grant(self.member.cached_mode(lock), || self.next_number());
-        Ok(Held { state, deferral: request.deferral, holder })
+        Ok(Held { state, deferral: request.deferral, _holder: holder })
     }
 
     /// For a call that a host can carry out: the lock may turn out to be deferred instead.

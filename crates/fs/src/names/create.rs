@@ -112,6 +112,7 @@ impl Node {
         if new.link_target.len() >= inline::BYTES_MAX {
             return Err(Error::NameTooLong.into());
         }
+        let _gate = self.pass_gate(parent).await?;
         let spare = self.take_spare(parent, new);
         let inode = match spare {
             Some(spare) => spare,
@@ -208,6 +209,7 @@ impl Node {
         name: &[u8],
     ) -> Attempt<Entry> {
         check_name(name)?;
+        let _gate = self.pass_gate(parent).await?;
         let mut locks = LockSet::default();
         self.lock_more(&mut locks, [(parent, Deferral::Accept), (inode, Deferral::Refuse)]).await?;
         let directory = locks.get(parent);

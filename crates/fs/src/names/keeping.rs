@@ -1,81 +1,130 @@
-//! Keeping some names as they are for a moment, so that a call that lost a race cannot lose again.
+//! Keeping other nodes from changing names for a moment, so that a call that lost a race cannot
+//! lose again.
 //!
-//! The locks that cover the names are taken in the usual order, and are then *kept* rather than
-//! held: no other node gets them, but this node's calls use them as ever. Whoever wants one waits,
-//! and may hold something that this node's call turns out to need. So the keeping is always timed.
+//! Such a call shows us its names one at a time, in no order, so it cannot take the locks of their
+//! inodes: whoever held one of those might be waiting for another that the call had. Instead each
+//! directory has a *gate*. Every change of names holds its directories' gates shared, which costs
+//! nothing once they are cached, and it holds no lock of an inode while it waits for one. To freeze
+//! a directory, a node takes its gate exclusively. Only the node that has the lock on the tree may
+//! do that, so no two nodes ever wait for each other's gates.
+//!
+//! These locks are then *kept* rather than held: no other node gets them, but this node's calls use
+//! them as ever. The call may never come back, so the keeping is always timed.
 
-use std::rc::Rc;
+use std::cell::RefCell;
+use std::hash::BuildHasher;
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use futures::channel::oneshot;
-use glockworks_cluster::{Deferral, Holder};
-use glockworks_runtime::timeout;
+use glockworks_cluster::{Holder, Keeper, Kind, LockError, LockId, Mode, Request, Wait};
+use glockworks_runtime::{Instant, now, sleep, timeout_at};
+use rustc_hash::FxBuildHasher;
+use smallvec::{SmallVec, smallvec};
 
-use super::Child;
-use super::rename::Ancestry;
 use crate::interface::{InodeId, Kept};
-use crate::locking::LockSet;
+use crate::locking::patient;
 use crate::node::Node;
-use crate::setback::{Attempt, Setback};
+use crate::setback::Attempt;
 
 /// Well short of the time after which the masters blame a node for keeping a lock.
-const LONGEST_KEEPING: Duration = Duration::from_secs(1);
-/// Bounds what one call in a very deep tree can take from other nodes.
-const MOST_ANCESTORS: usize = 64;
+const LONGEST_TURN: Duration = Duration::from_secs(3);
+/// A call that comes later than this waits for the next turn, so that it has time to finish.
+const LATEST_JOINING: Duration = Duration::from_secs(1);
+const PAUSE: Duration = Duration::from_millis(2);
+/// Directories share gates, so that a node soon has all that it needs cached.
+const GATES: u64 = 256;
+
+/// One stretch of time in which this node may freeze directories. All of its calls share it, since
+/// one may be queued in the kernel behind another. It ends when the last of them lets go.
+pub(crate) struct Turn {
+    began: Instant,
+    /// The tree's comes first. There are none once the time is up.
+    keepers: RefCell<Vec<Keeper>>,
+}
+
+impl Turn {
+    pub(crate) fn has_ended(&self) -> bool {
+        self.keepers.borrow().is_empty()
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct LatestTurn(RefCell<Weak<Turn>>);
+
+impl LatestTurn {
+    fn running(&self) -> Option<Rc<Turn>> {
+        self.0.borrow().upgrade().filter(|turn| !turn.has_ended())
+    }
+}
+
+fn gate_of(directory: InodeId) -> LockId {
+    LockId::new(Kind::Gate, FxBuildHasher.hash_one(directory) % GATES, 0)
+}
 
 impl Node {
-    pub(crate) async fn keep_names(self: &Rc<Self>, names: &[(InodeId, &[u8])]) -> Attempt<Kept> {
-        let mut ancestry: Option<Ancestry> = None;
+    /// Every change of a name holds this throughout. The caller holds no inode's lock.
+    pub(super) async fn pass_gate(&self, directory: InodeId) -> Attempt<Holder> {
+        Ok(self.member.acquire(gate_of(directory), patient(Mode::Shared)).await?)
+    }
+
+    /// As [`Self::pass_gate`], for a rename. It never waits for one gate while it holds the other,
+    /// since the node that has frozen the one may want the other next.
+    pub(super) async fn pass_gates(
+        &self,
+        [mut first, mut second]: [InodeId; 2],
+    ) -> Attempt<SmallVec<[Holder; 2]>> {
         loop {
-            // Moving a directory also reads those that lie above the two parents.
-            let above = ancestry.iter().flat_map(|it| it.from.iter().chain(&it.to));
-            let above = above.take(MOST_ANCESTORS).map(|&directory| (directory, Deferral::Accept));
-            // A hot directory's lock would not keep a name missing.
-            let parents = names.iter().map(|&(parent, _)| (parent, Deferral::Refuse));
-            let mut locks = LockSet::default();
-            self.lock_more(&mut locks, parents.chain(above)).await?;
-            let children = self.find_all(&locks, names).await?;
-            if let [(from, _), (to, _)] = *names
-                && from != to
-                && ancestry.is_none()
-                && children.iter().flatten().any(|child| child.is_directory())
-            {
-                drop(locks);
-                ancestry = Some(self.ancestry(from, to).await?);
-                continue;
+            let held = self.pass_gate(first).await?;
+            if gate_of(first) == gate_of(second) {
+                return Ok(smallvec![held]);
             }
-            let inodes = children.iter().flatten().map(|child| (child.inode, Deferral::Refuse));
-            self.lock_more(&mut locks, inodes).await?;
-            if self.find_all(&locks, names).await? != children {
-                return Err(Setback::Changed);
+            let attempt = Request::new(Mode::Shared, Wait::Try);
+            match self.member.acquire(gate_of(second), attempt).await {
+                Ok(other) => return Ok(smallvec![held, other]),
+                Err(LockError::WouldBlock { .. }) => (first, second) = (second, first),
+                Err(error) => return Err(error.into()),
             }
-            return Ok(self.keep(locks.holders().chain(ancestry.as_ref().map(|it| &it.holder))));
         }
     }
 
     pub(crate) async fn keep_tree(self: &Rc<Self>) -> Attempt<Kept> {
-        Ok(self.keep([&self.lock_tree().await?]))
-    }
-
-    async fn find_all(
-        self: &Rc<Self>,
-        locks: &LockSet,
-        names: &[(InodeId, &[u8])],
-    ) -> Attempt<Vec<Option<Child>>> {
-        let mut children = Vec::new();
-        for &(parent, name) in names {
-            children.push(self.find(locks.get(parent), name).await?);
+        loop {
+            match self.latest_turn.running() {
+                Some(turn) if turn.began.elapsed() < LATEST_JOINING => return Ok(Kept(Some(turn))),
+                Some(too_old) => drop(too_old),
+                None => {
+                    let tree = self.lock_tree().await?;
+                    if self.latest_turn.running().is_none() {
+                        return Ok(Kept(Some(self.begin_turn(&tree))));
+                    }
+                    continue;
+                }
+            }
+            sleep(PAUSE).await;
         }
-        Ok(children)
     }
 
-    fn keep<'a>(&self, holders: impl IntoIterator<Item = &'a Holder>) -> Kept {
-        let keepers: Vec<_> = holders.into_iter().map(Holder::keep).collect();
-        let (end, ended) = oneshot::channel();
+    pub(crate) async fn keep_names(&self, kept: &Kept, directory: InodeId) -> Attempt<()> {
+        let Some(turn) = &kept.0 else { return Ok(()) };
+        let gate = self.member.acquire(gate_of(directory), patient(Mode::Exclusive));
+        if let Ok(gate) = timeout_at(turn.began + LONGEST_TURN, gate).await
+            && !turn.has_ended()
+        {
+            turn.keepers.borrow_mut().push(gate?.keep());
+            return Ok(());
+        }
+        turn.keepers.take();
+        Ok(())
+    }
+
+    fn begin_turn(&self, tree: &Holder) -> Rc<Turn> {
+        let turn = Rc::new(Turn { began: now(), keepers: vec![tree.keep()].into() });
+        self.latest_turn.0.replace(Rc::downgrade(&turn));
+        let timed = Rc::downgrade(&turn);
         self.tasks.spawn(async move {
-            let _dropped_or_too_long = timeout(LONGEST_KEEPING, ended).await;
-            drop(keepers);
+            sleep(LONGEST_TURN).await;
+            timed.upgrade().inspect(|turn| drop(turn.keepers.take()));
         });
-        Kept(Some(end))
+        turn
     }
 }

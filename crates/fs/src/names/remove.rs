@@ -74,6 +74,7 @@ impl Node {
         directory_expected: bool,
         expected: Option<InodeId>,
     ) -> Attempt<Unlinked> {
+        let _gate = self.pass_gate(parent).await?;
         let mut locks = LockSet::default();
         self.lock_more(&mut locks, [(parent, Deferral::Accept)]).await?;
         self.check(caller, locks.get(parent), Credentials::may_search).await?;

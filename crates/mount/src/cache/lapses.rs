@@ -38,14 +38,15 @@ pub struct Lapsed {
 /// Names whose lock has gone, and that a call which has its directory locked may still be using.
 #[derive(Clone)]
 pub struct Overtaken {
-    /// From [`KernelCache::number`].
-    pub number: u64,
+    number: u64,
+    end: Guard,
     pub directory: InodeId,
     /// Each with its inode, and whether its timeout was still running.
     pub names: Vec<(Bytes, InodeId, bool)>,
 }
 
-/// While this lives, every walk through a directory asks us for its attributes.
+/// While this lives, every walk through a directory asks us for its attributes, and no more of
+/// its names are cached.
 pub struct Withheld(Rc<KernelCache>, InodeId);
 
 impl Drop for Withheld {
@@ -63,6 +64,14 @@ impl KernelCache {
 
     pub fn overtaken(&self) -> Vec<Rc<Overtaken>> {
         self.overtaken.borrow().clone()
+    }
+
+    /// Ends when no call is using any overtaken name in `directories`.
+    pub async fn outwait_overtaken(&self, directories: &[InodeId]) {
+        let any = || self.overtaken().into_iter().find(|it| directories.contains(&it.directory));
+        while let Some(overtaken) = any() {
+            overtaken.end.clone().await;
+        }
     }
 
     /// For a name that a call here has changed. It had the directory locked, so no other is using it.
@@ -90,8 +99,7 @@ impl KernelCache {
             return;
         }
         let (cache, number, node) = (self.shared(), self.number(), self.node_of(directory));
-        self.overtaken.borrow_mut().push(Rc::new(Overtaken { number, directory, names }));
-        spawn(async move {
+        let end = async move {
             expiry.await;
             // The kernel caches no such name, so this only takes the lock.
             let barrier = cache
@@ -99,7 +107,10 @@ impl KernelCache {
                 .start(async move |worker| worker.invalidate_name(node, b".", 0).await);
             let _not_cached = barrier.await;
             cache.overtaken.borrow_mut().retain(|other| other.number != number);
-        });
+        };
+        let end = end.boxed_local().shared();
+        spawn(end.clone());
+        self.overtaken.borrow_mut().push(Rc::new(Overtaken { number, end, directory, names }));
     }
 
     pub fn lapsed_in(&self, directory: InodeId) -> Option<Lapsed> {

@@ -137,7 +137,10 @@ impl KernelCache {
         keep_for: Duration,
         caller: Caller,
     ) -> Duration {
-        if keep_for.is_zero() || !caller.can_be_watched() {
+        if keep_for.is_zero()
+            || !caller.can_be_watched()
+            || self.existing(directory, |cached| cached.metadata.withheld > 0) == Some(true)
+        {
             return Duration::ZERO;
         }
         let is_lasting = child.is_none()
@@ -186,13 +189,12 @@ impl KernelCache {
         });
     }
 
-    /// Every inode that a call may have found under this name in the kernel's cache, if it began
-    /// after the given [`Self::number`].
-    pub fn cached_children(&self, (directory, name): Place, began: u64) -> Vec<InodeId> {
+    /// Every inode that a call may have found under this name in the kernel's cache.
+    pub fn cached_children(&self, (directory, name): Place) -> Vec<InodeId> {
         let covered = self.existing(directory, |it| it.metadata.names.get(name)?.child).flatten();
         let mut children = Vec::from_iter(covered);
         for overtaken in self.overtaken() {
-            if overtaken.directory == directory && overtaken.number >= began {
+            if overtaken.directory == directory {
                 children.extend(overtaken.names.iter().filter(|it| it.0 == name).map(|it| it.1));
             }
         }

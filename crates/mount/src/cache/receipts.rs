@@ -167,6 +167,7 @@ impl KernelCache {
     /// Ends when each of `answers` has been taken in, or is guarded against.
     pub(super) async fn see_in(&self, answers: Vec<Answer>) {
         if !answers.is_empty() {
+            let watches: Vec<_> = answers.iter().map(|answer| answer.watch).collect();
             let stragglers = self.machine.start(async move |worker| {
                 // All are looked at first, so that their counts of ticks run side by side.
                 let (mut pending, mut stragglers) = (Vec::new(), Vec::new());
@@ -182,7 +183,19 @@ impl KernelCache {
                 }
                 stragglers
             });
-            stragglers.await.into_iter().for_each(|answer| self.guard(answer));
+            let stragglers = stragglers.await;
+            // Otherwise each later recall would take their names for cached again.
+            for Watch { caller, answered, .. } in watches {
+                let awaited = self.receipts.awaited.borrow();
+                let has_run =
+                    awaited.get(&caller.thread).is_some_and(|it| it.watch.answered == answered)
+                        && !stragglers.iter().any(|late| late.watch.caller.thread == caller.thread);
+                drop(awaited);
+                if has_run {
+                    self.heard_from(caller.thread);
+                }
+            }
+            stragglers.into_iter().for_each(|answer| self.guard(answer));
         }
     }
 

@@ -50,6 +50,19 @@ impl Tree {
         self.directories.get(&directory).is_some_and(|known| known.may_be_elsewhere)
     }
 
+    /// Whether the kernel has `inner` at or beneath `outer`, as far as we know.
+    pub fn encloses(&self, outer: InodeId, inner: InodeId) -> bool {
+        let upwards =
+            std::iter::successors(Some(inner), |at| Some(self.directories.get(at)?.parent));
+        // Records that are out of date can form a loop.
+        upwards.take(self.directories.len() + 1).any(|at| at == outer)
+    }
+
+    /// Whether the kernel has the directory under this name, and no other node seems to have moved it.
+    pub fn is_at(&self, directory: InodeId, place: Place) -> bool {
+        self.bearers_of(place) == [directory] && self.doubt_about(directory).is_none()
+    }
+
     pub fn bearers_of(&self, (parent, name): Place) -> &[InodeId] {
         self.bearers.get(&(parent, name.clone())).map_or(&[], Vec::as_slice)
     }

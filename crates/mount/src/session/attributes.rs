@@ -82,6 +82,10 @@ impl<F: Operations> Session<F> {
         if self.may_be_starting_over(call) {
             Box::pin(self.prepare_second_pass(call)).await?;
         }
+        self.check_for_due_refusal(call).await?;
+        if let Some(pass) = &call.second_pass {
+            Box::pin(self.outwait_cached_names(pass)).await;
+        }
         if let Some(guard) = self.cache.guard_of(call.inode, call.thread()) {
             in_time(guard).await?;
         }

@@ -17,6 +17,8 @@ use crate::kernel::abi::{
 
 /// A listed entry with a short name.
 const SMALLEST_LISTED_BYTES: usize = size_of::<DirectoryEntryOut>() + 8;
+/// A freeze can run out while it is still waiting for a node that has failed.
+const MOST_FREEZES: u32 = 8;
 
 pub fn new_inode(call: &Call, mode: u32) -> NewInode {
     let header = &call.request.header;
@@ -86,19 +88,20 @@ impl<F: Operations> Session<F> {
         if let Some(repair) = self.departures.take_repair(call, place) {
             Box::pin(repair).await;
         }
-        let (mut may_keep, mut may_recount, mut checked) = (true, true, None);
+        let (mut may_recount, mut checked) = (true, None);
         let (mut system_call, mut outwaited) = (None, None);
-        let mut may_be_the_same_name = true;
+        let mut freezes_left = MOST_FREEZES;
         // An answer must be given in the poll in which it was read, so each wait is followed by
         // another look.
         loop {
             let look = async |caller: &_| self.filesystem.lookup(caller, call.inode, &name).await;
             let found = self.on_behalf_of(call, &[call.inode], look).await?;
             let child = found.value.as_ref().map(|child| &child.value);
-            if call.second_pass.is_some()
-                && std::mem::take(&mut may_keep)
-                && Box::pin(self.keep_names(call, place, child.is_some())).await?
+            let inode = child.map(|child| child.inode);
+            if let Some(pass) = call.second_pass.as_ref().filter(|_| freezes_left > 0)
+                && Box::pin(self.keep_answer(pass, place, inode)).await?
             {
+                freezes_left -= 1;
                 continue;
             }
             if let Some(child) = child.filter(|child| outwaited != Some(child.inode))
@@ -109,17 +112,11 @@ impl<F: Operations> Session<F> {
                 outwaited = Some(child.inode);
                 continue;
             }
-            if self.has_changed_since_last_lookup(call, place, child)
-                && std::mem::take(&mut may_be_the_same_name)
-            {
-                Box::pin(self.check_same_name(call, place)).await?;
-                continue;
-            }
-            if let Some(child) = child.filter(|child| checked != Some(child.inode)) {
-                let names = self.names_in_question(call, place, child);
+            if checked != Some(inode) {
+                let names = self.names_in_question(call, place, inode);
                 if !names.is_empty() {
-                    Box::pin(self.check_pair(call, place, child, names)).await?;
-                    checked = Some(child.inode);
+                    Box::pin(self.check_pair(call, place, inode, names)).await?;
+                    checked = Some(inode);
                     continue;
                 }
             }
@@ -161,9 +158,12 @@ impl<F: Operations> Session<F> {
                 return call.reply(&self.entry(call, &attributes.value, Duration::ZERO));
             }
             let caller = Caller { may_block: self.cache.has_pages(inode), ..call.caller() };
-            let name_timeout =
-                self.cache.give_name((call.inode, &name), Some(inode), found.keep_for, caller);
-            let may_keep = self.admit_unseen(&mut attributes.value);
+            let may_keep = !found.keep_for.is_zero() && self.may_cache_name(place, inode);
+            let keep_for = if may_keep { found.keep_for } else { Duration::ZERO };
+            let name_timeout = self.cache.give_name(place, Some(inode), keep_for, caller);
+            // A second pass that walks on through this name must show that by asking again.
+            let may_keep = self.admit_unseen(&mut attributes.value)
+                && !call.second_pass.as_ref().is_some_and(|pass| pass.relies_on_names());
             if self.would_drop_pages(&attributes) {
                 attributes.value.modified = self.cache.unchanging_time(&attributes.value);
             }
@@ -187,6 +187,7 @@ impl<F: Operations> Session<F> {
         if let Some(inode) = inode.filter(|_| !call.caller().can_be_watched()) {
             self.sightings.note(place, inode, self.cache.number());
         }
+        call.second_pass.as_ref().inspect(|pass| pass.note_answer(place, inode));
         self.note_place(call, place, child);
         self.repair_after_lookup(call, place, inode);
     }

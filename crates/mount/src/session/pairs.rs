@@ -1,20 +1,23 @@
-//! The two lookups of a rename, which must both have been true at one moment.
+//! The two names of a rename, which must both have been true at one moment.
 //!
 //! The kernel compares what it finds under the two names before it asks us to rename anything. If
 //! they are the same inode it returns success, and it gives several errors by itself too. Another
-//! node's rename between the two lookups could thus let both nodes win.
+//! node's rename between the two could thus let both nodes win. Two rules prevent that.
 //!
-//! So before a lookup finds something, we ask whether its thread may be in a rename whose first name
-//! no longer stands. Nearly always one of these rules that out, and they are tried in this order:
-//! no name is in question, the thread is in another system call, or the names still stand.
-//! Otherwise the rename starts over.
+//! Before a lookup is answered, we ask whether its thread may be in a rename whose other name no
+//! longer stands. Nearly always one of these rules that out, and they are tried in this order: no
+//! name is in question, the thread is in another system call, or the names still stand. Otherwise
+//! the rename starts over.
+//!
+//! And the kernel may not cache a name for an inode while any rename may be relying on another name
+//! for it. So a rename that finds one inode twice has sent a lookup for the later of the two names.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
-use glockworks_fs::interface::{Attributes, InodeId, Operations};
+use glockworks_fs::interface::{InodeId, Operations};
 use glockworks_runtime::{Instant, now};
-use nix::errno::Errno;
 use rustc_hash::FxHashMap;
 
 use super::Session;
@@ -25,21 +28,34 @@ use crate::kernel::abi::opcode;
 
 /// Longer than any call lasts.
 const TRAIL_LIFE: Duration = Duration::from_secs(60);
+/// A thread that has sent nothing for this long is not going to come for its [`Refusal`].
+const REFUSAL_LIFE: Duration = Duration::from_secs(5);
 
 /// What each thread's latest walk has found.
 #[derive(Default)]
-pub struct Trails(FxHashMap<u32, Trail>);
+pub struct Trails {
+    by_thread: FxHashMap<u32, Trail>,
+    /// The inode that each thread's latest lookup found, with that thread.
+    latest: BTreeSet<(InodeId, u32)>,
+}
 
 #[derive(Default)]
 pub struct Trail {
     /// The last two names, latest first. One name can take two lookups, if the kernel had it cached.
     answers: [Option<Answer>; 2],
-    /// The kernel takes an error from the first of two such lookups only as a sign that the name has
-    /// changed. So this one is refused until another request shows that the call has started over.
-    refused: Option<(Name, Withheld)>,
-    /// The thread's present call has used no name that was overtaken before this number.
-    pub began: u64,
+    /// It comes with the directory's attributes withheld, so that the kernel must ask for them.
+    refusal: Option<(Refusal, Withheld)>,
     last_seen: Instant,
+}
+
+enum Refusal {
+    /// The kernel takes an error from the first of two lookups of a name only as a sign that the
+    /// name has changed. So this one is refused until another request shows that the call has
+    /// started over.
+    Given(Name),
+    /// The lookup of the last of these names was answered. The call is to start over when the kernel
+    /// checks the directory's permissions, which it does before it judges types and owners.
+    Due(Vec<Name>),
 }
 
 struct Answer {
@@ -62,6 +78,10 @@ impl Trail {
         Some(earlier).filter(|it| it.is_fresh && it.child.is_some_and(|child| child != place.0))
     }
 
+    fn last_found(&self) -> Option<InodeId> {
+        self.answers[0].as_ref()?.child
+    }
+
     pub fn child_at(&self, place: Place) -> Option<Option<InodeId>> {
         self.answers.iter().flatten().find(|it| is_at(&it.name, place)).map(|it| it.child)
     }
@@ -71,19 +91,18 @@ impl Trails {
     /// Call for every request. Returns the trail if this request is the one that it led to.
     pub fn advance(&mut self, call: &Call) -> Option<Trail> {
         if !call.is_part_of_a_walk() {
-            return self.0.remove(&call.thread());
+            return self.take(call.thread());
         }
         if call.request.header.opcode == opcode::GETATTR {
-            let trail = self.0.get_mut(&call.thread())?;
+            let trail = self.by_thread.get_mut(&call.thread())?;
             trail.answers.iter_mut().flatten().for_each(|answer| answer.is_fresh = false);
-            trail.refused = None;
+            trail.refusal.take_if(|(refusal, _)| matches!(refusal, Refusal::Given(_)));
         }
         None
     }
 
-    pub fn start_afresh(&mut self, thread: u32, began: u64) -> &mut Trail {
-        let trail = Trail { began, last_seen: now(), ..Trail::default() };
-        self.0.entry(thread).insert_entry(trail).into_mut()
+    pub fn start_afresh(&mut self, thread: u32) {
+        self.take(thread);
     }
 
     pub fn note(
@@ -93,7 +112,10 @@ impl Trails {
         child: Option<InodeId>,
         recalls: Option<u64>,
     ) {
-        let Trail { answers, last_seen, .. } = self.0.entry(thread).or_default();
+        let trail = self.by_thread.entry(thread).or_default();
+        trail.last_found().map(|old| self.latest.remove(&(old, thread)));
+        self.latest.extend(child.map(|child| (child, thread)));
+        let Trail { answers, last_seen, .. } = trail;
         if !answers[0].as_ref().is_some_and(|latest| is_at(&latest.name, place)) {
             answers.swap(0, 1);
         }
@@ -104,66 +126,94 @@ impl Trails {
 
     /// The name before `place`, if the two may be those of a rename.
     pub fn first_of_pair(&self, thread: u32, place: Place) -> Option<Name> {
-        Some(self.0.get(&thread)?.before(place)?.name.clone())
+        Some(self.by_thread.get(&thread)?.before(place)?.name.clone())
     }
 
     /// Whether one of the thread's last two lookups was in this directory, or found it.
     pub fn has_searched_or_found(&self, thread: u32, inode: InodeId) -> bool {
-        let answers = self.0.get(&thread).into_iter().flat_map(|trail| &trail.answers);
+        let answers = self.by_thread.get(&thread).into_iter().flat_map(|trail| &trail.answers);
         answers.flatten().any(|answer| answer.name.0 == inode || answer.child == Some(inode))
     }
 
-    pub fn child_before(&self, thread: u32, place: Place) -> Option<InodeId> {
-        self.0.get(&thread)?.before(place)?.child
-    }
-
-    pub fn last_found(&self, thread: u32) -> Option<InodeId> {
-        self.0.get(&thread)?.answers[0].as_ref()?.child
-    }
-
+    /// Call for every lookup.
     pub fn is_refused(&mut self, thread: u32, place: Place) -> bool {
-        self.0.get_mut(&thread).is_some_and(|trail| {
-            trail.refused.take_if(|(name, _)| !is_at(name, place));
-            trail.refused.is_some()
-        })
+        let Some(Trail { refusal, .. }) = self.by_thread.get_mut(&thread) else { return false };
+        refusal.take_if(|(refusal, _)| match refusal {
+            Refusal::Given(name) => !is_at(name, place),
+            Refusal::Due(names) => !names.last().is_some_and(|name| is_at(name, place)),
+        });
+        matches!(refusal, Some((Refusal::Given(_), _)))
     }
 
     pub fn sweep(&mut self) {
-        self.0.retain(|_, trail| trail.last_seen.elapsed() < TRAIL_LIFE);
+        self.by_thread.retain(|_, trail| {
+            trail.refusal.take_if(|(refusal, _)| {
+                matches!(refusal, Refusal::Due(_)) && trail.last_seen.elapsed() > REFUSAL_LIFE
+            });
+            trail.last_seen.elapsed() < TRAIL_LIFE
+        });
+        self.latest.retain(|(_, thread)| self.by_thread.contains_key(thread));
+    }
+
+    fn take(&mut self, thread: u32) -> Option<Trail> {
+        let trail = self.by_thread.remove(&thread)?;
+        trail.last_found().map(|child| self.latest.remove(&(child, thread)));
+        Some(trail)
+    }
+
+    /// The names other than `place` under which threads have just found `inode`. Each is given once.
+    fn take_other_names(&mut self, place: Place, inode: InodeId) -> Vec<Name> {
+        let other_name = |thread: &u32| {
+            let answer = self.by_thread.get(thread)?.answers[0].as_ref()?;
+            (answer.is_fresh && !is_at(&answer.name, place)).then(|| (*thread, answer.name.clone()))
+        };
+        let finders = self.latest.range((inode, 0)..=(inode, u32::MAX));
+        let others: Vec<_> = finders.filter_map(|(_, thread)| other_name(thread)).collect();
+        others.iter().for_each(|&(thread, _)| _ = self.latest.remove(&(inode, thread)));
+        others.into_iter().map(|(_, name)| name).collect()
     }
 }
 
 impl<F: Operations> Session<F> {
-    /// The names that may be the first of the caller's rename, if this is its second, and that may
-    /// have changed. Each comes with what the kernel takes it to stand for.
+    /// Whether the kernel may keep `place` as a name for `inode`.
+    pub(super) fn may_cache_name(&self, place: Place, inode: InodeId) -> bool {
+        // Those threads may have gone long ago. A sighting ends as soon as that is certain.
+        for (parent, name) in self.trails.borrow_mut().take_other_names(place, inode) {
+            self.sightings.note((parent, &name), inode, self.cache.number());
+        }
+        self.other_names_in_use(place, inode).is_empty()
+    }
+
+    /// The names that may be the other one of the caller's rename, and that may have changed. Each
+    /// comes with what the kernel takes it to stand for. A name can be renamed to itself, so `place`
+    /// is among them if it has changed.
     pub(super) fn names_in_question(
         &self,
         call: &Call,
         place: Place,
-        found: &Attributes,
+        found: Option<InodeId>,
     ) -> Vec<(Name, InodeId)> {
         let trails = self.trails.borrow();
-        let trail = trails.0.get(&call.thread());
-        let mut names: Vec<_> = trail
-            .and_then(|trail| trail.before(place))
+        let trail = trails.by_thread.get(&call.thread());
+        let latest = trail.and_then(|trail| trail.answers[0].as_ref());
+        let again = latest.filter(|it| it.is_fresh && is_at(&it.name, place));
+        let looked_up = (trail.and_then(|trail| trail.before(place)).into_iter().chain(again))
             .filter(|answer| answer.recalls != Some(self.cache.recalls.get()))
-            .and_then(|answer| Some((answer.name.clone(), answer.child?)))
-            .into_iter()
-            .collect();
-        let is_kept = call.second_pass.as_ref().is_some_and(|pass| pass.keeps(place));
-        // The first name took no lookup if the kernel had it cached.
-        for overtaken in self.cache.overtaken() {
-            if overtaken.number >= trail.map_or(0, |trail| trail.began) && !is_kept {
-                let likely = overtaken.names.iter().filter(|it| it.2 || it.1 == found.inode);
-                names.extend(likely.map(|it| ((overtaken.directory, it.0.clone()), it.1)));
-            }
-        }
-        // A refusal would detach the mounts beneath a directory that the kernel already has here.
-        let is_familiar = self.cache.tree.borrow().bearers_of(place) == [found.inode];
-        names.retain(|(name, child)| {
-            *child != place.0 && !is_at(name, place) && (*child == found.inode || !is_familiar)
+            .filter_map(|answer| Some((answer.name.clone(), answer.child?)));
+        // The other name took no lookup if the kernel had it cached.
+        let overtaken = self.cache.overtaken();
+        let cached = overtaken.iter().flat_map(|overtaken| {
+            let likely = overtaken.names.iter().filter(|it| it.2 || Some(it.1) == found);
+            likely.map(|it| ((overtaken.directory, it.0.clone()), it.1))
         });
-        names
+        // A second pass has its names frozen, and cannot start over. It is failed only where it
+        // would otherwise be told of a success that it has not had.
+        let is_second_pass = call.second_pass.as_ref().is_some_and(|it| it.relies_on_names());
+        let matters = |(name, child): &(Name, InodeId)| match is_at(name, place) {
+            true => found != Some(*child) && !is_second_pass,
+            false => found == Some(*child) || found.is_some() && !is_second_pass,
+        };
+        looked_up.chain(cached).filter(|it| it.1 != place.0 && matters(it)).collect()
     }
 
     /// Fails if the caller must start over, rather than be told that `place` stands for `found`.
@@ -171,68 +221,58 @@ impl<F: Operations> Session<F> {
         &self,
         call: &Call,
         place: Place<'_>,
-        found: &Attributes,
+        found: Option<InodeId>,
         names: Vec<(Name, InodeId)>,
     ) -> Outcome {
-        if !call.system_call().await.may_be(SystemCall::Rename) {
+        let system_call = call.system_call().await;
+        if !system_call.may_be(SystemCall::Rename) {
             return Ok(());
         }
-        // A name can leave and come back, but an inode with one name never had both.
-        let has_one_name = found.parent.is_some() || found.links == 1;
-        let stands = async |((parent, name), child): &(Name, InodeId)| {
-            !(*child == found.inode && has_one_name)
-                && self.filesystem.resolve(*parent, name).await == Ok(Some(*child))
+        // A name can leave and come back, so only a freeze proves that one inode has both at once.
+        let is_frozen = || call.second_pass.as_ref().is_some_and(|pass| pass.has_frozen(place.0));
+        let stands = async |(name, child): &(Name, InodeId)| {
+            !is_at(name, place)
+                && self.filesystem.resolve(name.0, &name.1).await == Ok(Some(*child))
+                && (found != Some(*child) || is_frozen())
         };
         let standing = join_all(names.iter().map(stands)).await;
         let changed = names.into_iter().zip(standing).filter(|(_, stands)| !stands);
-        let Some(((first, _), _)) = changed.min_by_key(|((_, child), _)| *child != found.inode)
-        else {
+        let (changed, children): (Vec<_>, Vec<_>) = changed.map(|(it, _)| it).unzip();
+        if changed.is_empty() {
+            return Ok(());
+        }
+        let is_one_inode = found.is_some_and(|found| children.contains(&found));
+        let is_one_name = changed.iter().all(|name| is_at(name, place));
+        // To fail the lookup would detach the mounts beneath a directory that the kernel has here.
+        let is_familiar = found.is_some_and(|found| self.cache.tree.borrow().is_at(found, place));
+        let here = (place.0, place.1.clone());
+        let names = changed.into_iter().chain([here.clone()]).collect();
+        let (refusal, outcome) = if is_one_inode || !(is_one_name || is_familiar) {
+            let errno = self.start_over(call.thread(), Race::Change(names));
+            (Refusal::Given(here), Err(errno.into()))
+        } else if system_call == SystemCall::Rename {
+            (Refusal::Due(names), Ok(()))
+        } else {
             return Ok(());
         };
-        let second = (place.0, place.1.clone());
-        let was_looked_up =
-            self.trails.borrow().first_of_pair(call.thread(), place).as_ref() == Some(&first);
-        self.start_over(call.thread(), Race::Change(vec![first, second.clone()]));
-        if !was_looked_up {
-            self.retries.borrow().pass_of(call.thread()).inspect(|pass| pass.note_guess());
+        let mut trails = self.trails.borrow_mut();
+        let trail = trails.by_thread.entry(call.thread()).or_default();
+        trail.refusal = Some((refusal, self.cache.withhold_attributes(place.0)));
+        trail.last_seen = now();
+        outcome
+    }
+
+    /// Call for every request for attributes. Fails if that is where a rename must start over.
+    pub(super) async fn check_for_due_refusal(&self, call: &Call) -> Outcome {
+        let refusal = (self.trails.borrow_mut().by_thread.get_mut(&call.thread()))
+            .and_then(|trail| trail.refusal.take());
+        match refusal {
+            Some((Refusal::Due(names), _withheld))
+                if Box::pin(call.system_call()).await == SystemCall::Rename =>
+            {
+                Err(self.start_over(call.thread(), Race::Change(names)).into())
+            }
+            _ => Ok(()),
         }
-        self.refuse(call, second)
-    }
-
-    /// Whether the thread's last request found something else under this very name.
-    pub(super) fn has_changed_since_last_lookup(
-        &self,
-        call: &Call,
-        place: Place,
-        found: Option<&Attributes>,
-    ) -> bool {
-        let trails = self.trails.borrow();
-        let last = trails.0.get(&call.thread()).and_then(|trail| trail.answers[0].as_ref());
-        let before =
-            last.filter(|it| it.is_fresh && is_at(&it.name, place)).and_then(|it| it.child);
-        before.is_some_and(|before| Some(before) != found.map(|found| found.inode))
-    }
-
-    /// A rename of a name to itself must find one inode twice, or the kernel judges it as a real
-    /// rename, which the sticky bit may forbid. Any rename can look one name up twice, and starting
-    /// over uses up its only retry, so this is done only where that bit applies.
-    pub(super) async fn check_same_name(&self, call: &Call, place: Place<'_>) -> Outcome {
-        if call.request.header.user == 0
-            || self.filesystem.protection(place.0).await?.mode & libc::S_ISVTX == 0
-            || call.system_call().await != SystemCall::Rename
-        {
-            return Ok(());
-        }
-        let name = (place.0, place.1.clone());
-        self.start_over(call.thread(), Race::Change(vec![name.clone()]));
-        self.retries.borrow().pass_of(call.thread()).inspect(|pass| pass.note_guess());
-        self.refuse(call, name)
-    }
-
-    fn refuse(&self, call: &Call, name: Name) -> Outcome {
-        let withheld = self.cache.withhold_attributes(name.0);
-        let refused = Some((name, withheld));
-        self.trails.borrow_mut().start_afresh(call.thread(), self.cache.number()).refused = refused;
-        Err(Errno::ESTALE.into())
     }
 }

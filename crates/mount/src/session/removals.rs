@@ -107,12 +107,7 @@ impl<F: Operations> Session<F> {
     /// Every inode that the kernel may take the name to stand for in this call.
     fn beliefs(&self, call: &Call, trail: Option<&Trail>, place: Place) -> Vec<InodeId> {
         let looked_up = trail.and_then(|trail| trail.child_at(place));
-        // Names are kept from a second pass's lookup on, and it takes nothing from the cache.
-        let is_kept = call.second_pass.as_ref().is_some_and(|pass| pass.keeps(place));
-        let mut beliefs = match looked_up {
-            Some(_) if is_kept => Vec::new(),
-            _ => self.cache.cached_children(place, trail.map_or(0, |trail| trail.began)),
-        };
+        let mut beliefs = self.cache.cached_children(place);
         beliefs.extend(looked_up.flatten());
         // Threads that we cannot see into all look alike, so the trail may be another's.
         if looked_up.is_none() || !call.caller().can_be_watched() {

@@ -1,20 +1,22 @@
 //! Making a call on a path start over, and seeing to it that its second pass succeeds.
 //!
 //! Such a call is several requests, and what its lookups found may have changed by the next.
-//! `ESTALE` makes the kernel start over, but only once. So for the second pass we hold open the
-//! files that the thread looks up, as a local file system's reference count would, and other nodes
-//! are kept from the names that it lost a race for.
+//! `ESTALE` makes the kernel start over, but only once. So whatever the second pass finds must stay
+//! as it is. We hold open the files that it looks up, as a local file system's reference count
+//! would, and if it is going to change a name, other nodes are kept from changing any name in the
+//! directories that it looks into.
 //!
-//! A pass can end without a word to us, so nothing that is right or wrong depends on knowing which
-//! pass a request belongs to. A mistake only keeps something for a moment in vain.
+//! A pass can end without a word to us, so no call's effect depends on knowing which pass a request
+//! belongs to. A mistake only keeps something for a moment in vain.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::channel::oneshot;
 use glockworks_fs::access::{Credentials, Rights};
-use glockworks_fs::interface::{Error, InodeId, Kept, Operations};
-use glockworks_runtime::{Instant, next_turn, now, sleep, spawn};
+use glockworks_fs::interface::{Error, InodeId, Kept, Operations, UpperCache};
+use glockworks_runtime::{Instant, next_turn, now, sleep, spawn, timeout};
 use nix::errno::Errno;
 use rustc_hash::FxHashMap;
 
@@ -26,7 +28,7 @@ use crate::kernel::abi::opcode;
 const RETRY_WINDOW: Duration = Duration::from_secs(3);
 /// Enough for the paths of one call. A thread that has moved on soon stops paying.
 const MOST_PINS: u32 = 8;
-const MOST_STEPS: u32 = 64;
+const MOST_STEPS: u32 = 128;
 /// A thread that has run, and has sent nothing for this long, has left its call.
 const NEXT_STEP: Duration = Duration::from_millis(3);
 
@@ -48,25 +50,48 @@ pub enum Race {
     /// For an inode, which has been freed.
     Inode(InodeId),
     /// To remove or rename what these names stand for, or to move that in the kernel's tree.
+    /// The last of them is the one at which it was stopped.
     Change(Vec<Name>),
     /// To make this name.
     Creation(Name),
 }
 
+/// Which of a pass's answers must stay true.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Reliance {
+    #[default]
+    None,
+    OnNames,
+    OnAbsence,
+}
+
+/// How far a pass seems to have got.
+#[derive(Clone, Copy, Default)]
+enum Stage {
+    #[default]
+    Walking,
+    /// It has come to the name that stopped it before, or to one that is missing.
+    Found(Option<InodeId>),
+    /// The kernel has checked permissions since, which it does after a rename's lookups.
+    Checked,
+}
+
 #[derive(Default)]
 pub struct SecondPass {
-    names: RefCell<Vec<Name>>,
-    is_creating: bool,
-    /// Its first name is missing, so it is about to end.
-    has_found_nothing: Cell<bool>,
-    /// It is a rename, and we know only one of its names for certain.
-    lacks_a_name: Cell<bool>,
-    /// Until the walk reaches one of these directories, when it holds no lock of the kernel's yet.
-    first_stop: RefCell<Vec<Withheld>>,
-    kept_tree: RefCell<Kept>,
-    kept_names: RefCell<Option<Kept>>,
+    names: Vec<Name>,
+    reliance: Cell<Reliance>,
+    stage: Cell<Stage>,
+    /// So that the walk must stop at these directories, and so that no more of their names are cached.
+    _withheld: Vec<Withheld>,
+    has_stopped: Cell<bool>,
+    has_outwaited_old_names: Cell<bool>,
+    kept: RefCell<Kept>,
+    /// The directories that `kept` covers.
+    frozen: RefCell<Vec<InodeId>>,
     steps_taken: Cell<u32>,
     steps_ended: Cell<u32>,
+    /// Dropped at the next step, which ends the watch for the thread's leaving.
+    silence: Cell<Option<oneshot::Sender<()>>>,
 }
 
 fn has(names: &[Name], place: Place) -> bool {
@@ -74,42 +99,56 @@ fn has(names: &[Name], place: Place) -> bool {
 }
 
 impl SecondPass {
-    fn keeps_anything(&self) -> bool {
-        !self.kept_tree.borrow().has_ended() || self.keeps_names()
+    /// Whether it is that of a call which removes or renames, and so has its names frozen.
+    pub fn relies_on_names(&self) -> bool {
+        self.reliance.get() == Reliance::OnNames
     }
 
-    fn keeps_names(&self) -> bool {
-        self.kept_names.borrow().as_ref().is_some_and(|kept| !kept.has_ended())
+    pub fn has_frozen(&self, directory: InodeId) -> bool {
+        self.frozen.borrow().contains(&directory) && !self.kept.borrow().has_ended()
     }
 
-    fn let_go(&self) {
-        self.kept_tree.take();
-        self.kept_names.take();
-    }
-
-    /// Only ever a guide to what is worth doing. It proves nothing about earlier answers.
-    pub fn keeps(&self, place: Place) -> bool {
-        self.keeps_names() && has(&self.names.borrow(), place)
-    }
-
-    /// True just once.
+    /// True just once, for a request that comes before the thread has taken any lock of the kernel's.
     pub fn is_at_first_stop(&self) -> bool {
-        !self.first_stop.take().is_empty()
-    }
-
-    pub fn note_guess(&self) {
-        self.lacks_a_name.set(true);
+        !self.names.is_empty() && !self.has_stopped.replace(true)
     }
 
     pub fn note_system_call(&self, call: SystemCall) {
-        self.lacks_a_name.set(call == SystemCall::Rename && self.names.borrow().len() == 1);
-        if call == SystemCall::Stat {
-            self.names.take();
+        match call {
+            SystemCall::Stat | SystemCall::Make => self.reliance.set(Reliance::None),
+            SystemCall::Open => self.reliance.set(Reliance::OnAbsence),
+            SystemCall::Rename | SystemCall::Other | SystemCall::Unknown => {}
+        }
+    }
+
+    /// Call for each answer to a lookup.
+    pub fn note_answer(&self, place: Place, child: Option<InodeId>) {
+        if self.relies_on_names() && (child.is_none() || self.was_stopped_at(place)) {
+            self.stage.set(Stage::Found(child));
         }
     }
 
     pub fn keep_tree(&self, kept: Kept) {
-        self.kept_tree.replace(kept);
+        if self.kept.borrow().has_ended() {
+            self.frozen.take();
+            self.kept.replace(kept);
+        }
+    }
+
+    fn was_stopped_at(&self, place: Place) -> bool {
+        has(&self.names[self.names.len().saturating_sub(1)..], place)
+    }
+
+    /// Returns false if the request must belong to a later call.
+    fn advance(&self, call: &Call) -> bool {
+        match (self.stage.get(), call.request.header.opcode) {
+            // It is walking on through that name.
+            (Stage::Found(child), _) if child == Some(call.inode) => self.stage.set(Stage::Walking),
+            (Stage::Found(_), opcode::GETATTR) => self.stage.set(Stage::Checked),
+            (Stage::Checked, opcode::LOOKUP) => return false,
+            _ => {}
+        }
+        self.steps_taken.get() < MOST_STEPS
     }
 }
 
@@ -118,7 +157,7 @@ impl Retries {
         self.0.get(&thread).is_some_and(|retry| retry.pins_left > 0)
     }
 
-    pub fn pass_of(&self, thread: u32) -> Option<Rc<SecondPass>> {
+    fn pass_of(&self, thread: u32) -> Option<Rc<SecondPass>> {
         self.0.get(&thread)?.pass.clone()
     }
 
@@ -138,32 +177,37 @@ impl Retries {
 
 impl<F: Operations> Session<F> {
     pub(super) fn explain_stale(&self, call: &Call) -> Errno {
+        let code = call.request.header.opcode;
         // A directory is empty when it goes, so this was true at that moment.
-        if matches!(call.request.header.opcode, opcode::LOOKUP | opcode::READDIR) {
+        if matches!(code, opcode::LOOKUP | opcode::READDIR) {
             return Errno::ENOENT;
         }
         let earlier = self.retries.borrow().0.get(&call.thread()).and_then(|retry| retry.stale);
         // No path leads to the same dead inode twice, so the caller is inside it. A link is the
         // exception: there, the request's inode is the directory, which may be alive.
-        if earlier == Some(call.inode) && call.request.header.opcode != opcode::LINK {
+        if earlier == Some(call.inode) && code != opcode::LINK {
             return Errno::ENOENT;
         }
-        self.start_over(call.thread(), Race::Inode(call.inode))
+        let errno = self.start_over(call.thread(), Race::Inode(call.inode));
+        let reliance = match code {
+            opcode::RENAME | opcode::RENAME2 | opcode::RMDIR => Reliance::OnNames,
+            _ => Reliance::None,
+        };
+        self.retries.borrow().pass_of(call.thread()).inspect(|pass| pass.reliance.set(reliance));
+        errno
     }
 
     pub(super) fn start_over(&self, thread: u32, race: Race) -> Errno {
         self.deadlines.will_start_over(thread);
         self.end_attempts(thread);
-        self.trails.borrow_mut().start_afresh(thread, self.cache.number());
-        let (stale, names, is_creating) = match race {
-            Race::Inode(inode) => (Some(inode), Vec::new(), false),
-            Race::Change(names) => (None, names, false),
-            Race::Creation(name) => (None, vec![name], true),
+        self.trails.borrow_mut().start_afresh(thread);
+        let (stale, names, reliance) = match race {
+            Race::Inode(inode) => (Some(inode), Vec::new(), Reliance::None),
+            Race::Change(names) => (None, names, Reliance::OnNames),
+            Race::Creation(name) => (None, vec![name], Reliance::OnAbsence),
         };
-        let parents = names.iter().map(|(parent, _)| self.cache.withhold_attributes(*parent));
-        let first_stop = RefCell::new(parents.collect());
-        let pass =
-            SecondPass { names: names.into(), is_creating, first_stop, ..Default::default() };
+        let _withheld = names.iter().map(|it| self.cache.withhold_attributes(it.0)).collect();
+        let pass = SecondPass { names, reliance: reliance.into(), _withheld, ..Default::default() };
         let pass = Some(Rc::new(pass));
         let retry =
             Retry { stale, last_seen: now(), pins_left: MOST_PINS, pinned: Vec::new(), pass };
@@ -178,72 +222,52 @@ impl<F: Operations> Session<F> {
     pub(super) fn begin_step(&self, call: &mut Call) {
         let mut retries = self.retries.borrow_mut();
         let Some(retry) = retries.0.get_mut(&call.thread()) else { return };
-        let Some(pass) = retry.pass.clone() else { return };
+        let Some(pass) = retry.pass.take().filter(|pass| pass.advance(call)) else { return };
         pass.steps_taken.update(|steps| steps + 1);
+        pass.silence.take();
         retry.last_seen = now();
-        let is_a_lookup = call.request.header.opcode == opcode::LOOKUP;
-        // Once its names are kept, a call asks only about them. Another call might wait for
-        // those who are waiting for these.
-        let is_about_its_names = match call.request.clone().take_name() {
-            Ok(name) if is_a_lookup => pass.lacks_a_name.get() || pass.keeps((call.inode, &name)),
-            _ => self.trails.borrow().has_searched_or_found(call.thread(), call.inode),
-        };
-        if !is_about_its_names {
-            pass.kept_names.take();
-        }
-        let has_ended = pass.has_found_nothing.get() && !is_a_lookup;
-        if has_ended || !call.is_part_of_a_walk() || pass.steps_taken.get() >= MOST_STEPS {
-            retry.pass = None;
-        }
+        retry.pass = call.is_part_of_a_walk().then(|| Rc::clone(&pass));
         call.second_pass = Some(pass);
     }
 
-    /// Call after a lookup, and look again if this returns true. The names are kept only from now
-    /// on, since the thread has the kernel's locks by now, and so will wait for no other call.
-    pub(super) async fn keep_names(
-        &self,
-        call: &Call,
-        place: Place<'_>,
-        exists: bool,
-    ) -> Outcome<bool> {
-        let Some(pass) = call.second_pass.as_ref() else { return Ok(false) };
-        let first = self.trails.borrow().first_of_pair(call.thread(), place);
-        let mut names = pass.names.borrow().clone();
-        // A directory that was found just before may only be the end of the walk to the other name.
-        let found_before = self.trails.borrow().child_before(call.thread(), place);
-        let follows_a_file = found_before.is_some_and(|it| !self.cache.tree.borrow().has(it));
-        let is_known = |first: &Name| names.contains(first) || follows_a_file && has(&names, place);
-        if let Some(first) = first.filter(|first| pass.lacks_a_name.get() && is_known(first)) {
-            pass.lacks_a_name.set(false);
-            if pass.keeps(place) && names.contains(&first) {
-                return Ok(false);
-            }
-            names = vec![first, (place.0, place.1.clone())];
-            pass.names.replace(names.clone());
-        } else {
-            // The other way round, the call is about to fail, or to open a file that is held for it.
-            let may_lose_again = exists != pass.is_creating;
-            if has(&names[..names.len().min(1)], place) {
-                pass.has_found_nothing.set(!exists && !pass.is_creating);
-            }
-            if !may_lose_again || !has(&names, place) || pass.keeps(place) {
-                return Ok(false);
-            }
-            // To wait for the other directory later would take locks out of order. The walk to
-            // it has probably just ended.
-            if pass.lacks_a_name.get() {
-                let other = self.trails.borrow().last_found(call.thread());
-                let other = other.filter(|&it| self.cache.tree.borrow().has(it));
-                names.extend(other.map(|parent| (parent, place.1.clone())));
-            }
+    /// Call before a directory's attributes are read. We never know for certain that a request is
+    /// from a second pass, which takes no name from the kernel's cache. So that cache is emptied of
+    /// the names in question, and then none of them can cast doubt on the pass's lookups.
+    pub(super) async fn outwait_cached_names(&self, pass: &SecondPass) {
+        if pass.relies_on_names() && !pass.has_outwaited_old_names.replace(true) {
+            let directories: Vec<_> = pass.names.iter().map(|(parent, _)| *parent).collect();
+            directories.iter().for_each(|&it| drop(self.cache.recall_metadata(it)));
+            let _out_of_use_or_too_long =
+                timeout(RETRY_WINDOW, self.cache.outwait_overtaken(&directories)).await;
         }
-        let places: Vec<_> = names.iter().map(|(parent, name)| (*parent, &**name)).collect();
-        let kept = match self.filesystem.keep_names(&places).await {
-            // One of the directories has been removed, which the call will find by itself.
-            Err(Error::Stale | Error::NotFound) => return Ok(false),
-            kept => kept?,
+    }
+
+    /// Call after a lookup has found `child`, and look again if this returns true.
+    pub(super) async fn keep_answer(
+        &self,
+        pass: &SecondPass,
+        place: Place<'_>,
+        child: Option<InodeId>,
+    ) -> Outcome<bool> {
+        let is_on_the_way = |child| {
+            let tree = self.cache.tree.borrow();
+            pass.names.iter().any(|(parent, _)| tree.encloses(child, *parent))
+                && !has(&pass.names, place)
         };
-        pass.kept_names.replace(Some(kept));
+        let matters = match pass.reliance.get() {
+            Reliance::None => false,
+            Reliance::OnNames => child.is_some_and(|child| !is_on_the_way(child)),
+            Reliance::OnAbsence => child.is_none() && pass.was_stopped_at(place),
+        };
+        if !matters || pass.has_frozen(place.0) {
+            return Ok(false);
+        }
+        if pass.kept.borrow().has_ended() {
+            pass.keep_tree(self.filesystem.keep_tree().await?);
+        }
+        let kept = pass.kept.borrow().clone();
+        self.filesystem.keep_names(&kept, place.0).await?;
+        pass.frozen.borrow_mut().push(place.0);
         Ok(true)
     }
 
@@ -251,28 +275,30 @@ impl<F: Operations> Session<F> {
     pub(super) fn end_step(&self, call: &mut Call) {
         let Some(pass) = call.second_pass.take() else { return };
         pass.steps_ended.update(|steps| steps + 1);
-        let current = self.retries.borrow().pass_of(call.thread());
-        if !(pass.keeps_anything() && current.is_some_and(|current| Rc::ptr_eq(&current, &pass))) {
-            return pass.let_go();
+        let mut retries = self.retries.borrow_mut();
+        let is_current = |it: &&mut Retry| it.pass.as_ref().is_some_and(|it| Rc::ptr_eq(it, &pass));
+        let Some(retry) = retries.0.get_mut(&call.thread()).filter(is_current) else { return };
+        retry.last_seen = now();
+        if pass.kept.borrow().has_ended() {
+            return;
         }
-        // Until the names are kept, it may be queueing for the kernel's locks.
-        let may_block = !pass.keeps_names();
-        let mut watch = Watch::new(Caller { may_block, ..call.caller() }, now());
-        let (steps, pass) = (pass.steps_taken.get(), Rc::downgrade(&pass));
-        // The kernel checks permissions last, so a rename that has got so far will not end unheard.
-        let is_checked = !may_block && call.request.header.opcode == opcode::GETATTR;
-        let thread = call.thread();
+        let (silence, mut broken) = oneshot::channel();
+        pass.silence.set(Some(silence));
+        // It may be queueing for the kernel's locks.
+        let (caller, thread) = (Caller { may_block: true, ..call.caller() }, call.thread());
+        let mut watch = Watch::new(caller, now());
         let has_left = call.machine.start(async move |worker| {
-            watch.wait(worker, Watch::is_straggler).await;
-            !(is_checked && SystemCall::of(worker, thread).await == SystemCall::Rename)
+            watch.wait(worker, |_| broken.try_recv().is_err()).await
+                && SystemCall::of(worker, thread).await != SystemCall::Rename
         });
+        let (steps, pass) = (pass.steps_taken.get(), Rc::downgrade(&pass));
         spawn(async move {
             if has_left.await {
                 sleep(NEXT_STEP).await;
                 // Its next request may be waiting to be read.
                 next_turn().await;
                 if let Some(pass) = pass.upgrade().filter(|pass| pass.steps_taken.get() == steps) {
-                    pass.let_go();
+                    pass.kept.take();
                 }
             }
         });

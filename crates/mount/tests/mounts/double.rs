@@ -481,8 +481,8 @@ impl Operations for Node {
     ) -> Result<Unlinked> {
         Err(Error::NotPermitted)
     }
-    async fn keep_names(&self, _: &[(InodeId, &[u8])]) -> Result<Kept> {
-        Ok(Kept::default())
+    async fn keep_names(&self, _: &Kept, _: InodeId) -> Result<()> {
+        Ok(())
     }
     async fn keep_tree(&self) -> Result<Kept> {
         Ok(Kept::default())

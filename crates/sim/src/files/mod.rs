@@ -94,12 +94,7 @@ pub struct Simulation {
 }
 
 pub async fn simulate(upper: Upper) {
-    let mut shape = Shape::draw();
-    if upper == Upper::RealMount {
-        // The mount needs room for all the locks of one rename, which every real node has.
-        let least = Settings { memory_bytes: 0, ..Settings::default() }.cached_locks();
-        shape.cached_locks = shape.cached_locks.max(least);
-    }
+    let shape = Shape::draw();
     let simulation = Simulation::start_under(upper, shape).await;
     let empty = simulation.usage().await;
     let mut tenants = work_under_faults(&simulation).await;

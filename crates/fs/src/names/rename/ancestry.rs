@@ -27,7 +27,7 @@ pub(in crate::names) struct Ancestry {
 }
 
 impl Node {
-    /// The caller holds no inode's lock.
+    /// The caller holds no gate, and no inode's lock.
     pub(in crate::names) async fn lock_tree(&self) -> Attempt<Holder> {
         Ok(self.member.acquire(RENAME_LOCK, patient(Mode::Exclusive)).await?)
     }

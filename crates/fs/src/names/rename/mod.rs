@@ -11,7 +11,7 @@ use std::rc::Rc;
 
 use glockworks_cluster::{Deferral, Mode};
 
-pub(super) use self::ancestry::Ancestry;
+use self::ancestry::Ancestry;
 use self::hosted::{SentRename, whose_host, worth_attracting};
 use super::remove::{check_expected, check_type};
 use super::{Child, check_name, entries, links, loose, require_sure};
@@ -138,6 +138,7 @@ impl Node {
         // A host is first asked on the guess that the new name is free, and tells if it is not.
         let mut other = None;
         loop {
+            let gates = self.pass_gates([from.0, to.0]).await?;
             let mut locks = LockSet::default();
             self.lock_more(&mut locks, [from.0, to.0].map(|parent| (parent, Deferral::Accept)))
                 .await?;
@@ -162,7 +163,7 @@ impl Node {
             }
             let rename = Rename { from, to, mode, child, other };
             if rename.moves_a_directory() && ancestry.is_none() {
-                drop(locks);
+                drop((locks, gates));
                 ancestry = Some(Box::pin(self.ancestry(from.0, to.0)).await?);
                 hosts_can_do_it = false;
                 continue;
