@@ -18,8 +18,9 @@ A create that finds another node's file empties it, and only then learns whether
 starts over and empties it again, along with whatever was written in between. A random race of 4,927 rounds never showed this, though it met a rival in
 only 37. A volume with fixed delays did (`a_create_that_meets_a_rival_empties_it_only_once`).
 
-Only a file that the kernel already has can be refused, so for such a file the call now starts over *before* it empties anything.
-We did not make every such create start over. That is exact, but a second pass keeps other nodes from the name, and a whole farm may race to make one file.
+The first fix started over *before* emptying anything, but only for a file that the kernel already had, since a second pass costs more and a whole farm
+may race to make one file. The kernel can also learn of the file during the call, by another name, and the test showed that too once it tried.
+So every such create now starts over first. If a second pass meets a rival again and cannot go on after emptying it, it fails with `EIO`.
 
 ## `RWF_APPEND` overwrote other nodes' appends
 
@@ -32,12 +33,4 @@ failed honest writes at the same offset. The test is `a_write_that_asks_to_appen
 With six writers on four nodes, 4,456 of 9,000 records survived before, and all do now. The first try took every offset between the ledger's floor and
 ceiling for a possible end. The floor does not follow a run of writes, so overwriting them took 165 µs in place of 16. The mount now keeps the least size itself.
 
-## What is left
-
-All of this is by reading.
-
-- `/proc` does not show the flags of `io_uring` or `io_submit`, nor any thread outside the daemon's process namespace, and we do not know a 32-bit
-  program's call by its number. Their `RWF_APPEND` is as unsafe as it was. So is one whose node lowers the kernel's size and raises it again just then.
-- The look does not check the descriptor. An asynchronous write to a part of a file that has just been added could be taken for an append, if its thread
-  has gone on to a `pwritev2` with `RWF_APPEND` by then.
-- A create can still empty a file twice if its node first looks the file up by another name, and opens it, during the call.
+That look knew only `pwritev2`, and has [since been replaced](what-a-request-leaves-out.md).

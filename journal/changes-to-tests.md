@@ -324,3 +324,10 @@ A second reader found that these, and those of the next section, only add.
 | The mount tests' volume recalls the node's pages in a truncate to `SIZE_OF_A_CLEAN_FILE`, and fails if they do not come. It used to ask whether any was writable. | The same for the tests that use it, which all store first. The question no longer exists. |
 | `a_truncate_that_outlives_its_notice_and_fails_leaves_no_dirty_page_behind` is now `a_truncate_that_queues_and_fails_…`. | Stricter: the next truncate may no longer give `EIO` for 5 s. |
 | In half of the agreement test's seeds, the puppet says that files have capabilities. | It checks the model's requests in both cases, where it checked only one. |
+
+## What a request leaves out
+
+| Change | As strict? |
+|---|---|
+| `a_create_that_meets_a_rival_empties_it_only_once` has a second case, in which the creating node does not know the rival beforehand. | Stricter. The first case is unchanged, and the second failed before the fix. |
+| The mount tests' volume knows `WriteAt::Unused` and `WriteAt::Within`. The simulator's writers show `pwrite64` in `/proc`, and no longer `ioctl`. | No check has changed. |

@@ -83,7 +83,7 @@ A stress of mappers, readers, appenders and truncaters on three nodes found each
 - **A store that this node makes into a range while it is punching that range** can be wiped, even after a load has shown the zeros. Local
   file systems block faults meanwhile. We can only leave a fault's read unanswered, and the wipe waits for that read.
 - **A direct read into a mapping** pins the page. A recall drops it all the same, and reports success. If the read is from another file
-  system, we never hear of it. A read from our own could be recognised through `/proc` and refused; that was not built.
+  system, we never hear of it. A read from our own has [since been made exact](what-a-request-leaves-out.md#reads-into-mappings).
 - **A write that is answered just before another node shortens the file** extends the kernel's size afterwards, when its caller runs. Until
   we have lowered it again, `sendfile`, or a cached `read` that already holds the last page, can show zeros past the end. The simulator found
   that once in 600 seeds. The fill cannot wait for that caller, which may be waiting to drop the same page. Nothing that is stored is affected.

@@ -152,8 +152,13 @@ pub enum WriteAt {
     /// The true end of the file, wherever the caller believes that to be.
     End,
     /// This offset, but only if it is cheap to be sure that the file ends there. Otherwise nothing
-    /// is written, and the error is [`Error::EndInDoubt`].
+    /// is written, and the error is [`Error::Misplaced`].
     ExpectedEnd(u64),
+    /// This offset, but only if the write covers nothing but holes and what lies past the end.
+    /// Otherwise the error is [`Error::Misplaced`].
+    Unused(u64),
+    /// This offset, as for a store to a mapping: bytes that lie past the end are dropped.
+    Within(u64),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -244,8 +249,8 @@ pub enum Error {
     Unavailable(String),
     #[error("this node has been fenced, and will rejoin by itself")]
     Fenced,
-    #[error("the file may not end where it was expected to")]
-    EndInDoubt,
+    #[error("another node has changed the end of the file; try again")]
+    Misplaced,
 }
 
 impl Error {
@@ -265,7 +270,8 @@ impl Error {
             Self::NoSuchAttribute => libc::ENODATA,
             Self::PastTheEnd => libc::ENXIO,
             Self::NoSpace => libc::ENOSPC,
-            Self::Stale | Self::Unexpected | Self::EndInDoubt => libc::ESTALE,
+            Self::Stale | Self::Unexpected => libc::ESTALE,
+            Self::Misplaced => libc::EAGAIN,
             Self::OnePageAtATime | Self::Damaged(_) | Self::Unavailable(_) | Self::Fenced => {
                 libc::EIO
             }

@@ -106,6 +106,7 @@ impl Service {
             );
         }
         self.cache.kernel.set(kernel);
+        self.cache.device.set(connection);
         self.cache.link.watch(mount_point, connection).await;
         Ok(())
     }
@@ -213,6 +214,7 @@ async fn serve_requests<F: Operations>(
             () = when_woken(link.covering()) => {}
             outcome = dispatch_requests(reader, session, link) => if outcome.is_err() { return },
         }
+        session.note_cover();
         while membership.lease_left() < 2 * LEASE_MARGIN {
             session.drop_refused_calls();
             sleep(ANXIOUS_INTERVAL).await;

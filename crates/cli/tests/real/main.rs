@@ -22,6 +22,8 @@ mod self_checks;
 mod sizes;
 mod starved;
 mod strangers;
+mod transfers;
 mod unprivileged;
 mod upkeep;
+mod ways;
 mod workloads;

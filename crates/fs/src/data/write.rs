@@ -29,27 +29,39 @@ impl Node {
         data: Bytes,
         drop_privileges: bool,
     ) -> Attempt<u64> {
-        let held = self.lock(inode, Mode::Exclusive).await?;
-        if let WriteAt::ExpectedEnd(end) = at {
-            let size = |reading: &mut Transaction| Ok(regular_file(reading, inode)?.size.get());
-            if held.is_deferred() || self.inspect(View::Current, size).await? != end {
-                return Err(Error::EndInDoubt.into());
-            }
-        }
+        let held = match at {
+            WriteAt::Unused(_) => self.lock_exactly(inode, Mode::Exclusive).await?,
+            _ => self.lock(inode, Mode::Exclusive).await?,
+        };
         let length = data.len() as u64;
+        let is_in_place = match at {
+            WriteAt::ExpectedEnd(_) if held.is_deferred() => false,
+            WriteAt::ExpectedEnd(end) => {
+                let size = |reading: &mut Transaction| Ok(regular_file(reading, inode)?.size.get());
+                self.inspect(View::Current, size).await? == end
+            }
+            WriteAt::Unused(offset) => self.is_unused(&held, offset..offset + length).await?,
+            WriteAt::Offset(_) | WriteAt::End | WriteAt::Within(_) => true,
+        };
+        if !is_in_place {
+            return Err(Error::Misplaced.into());
+        }
+        let may_grow = !matches!(at, WriteAt::Within(_));
         let offset = match at {
             WriteAt::End => {
                 let append = |serial| Work::Append { data, drop_privileges, serial };
                 answer!(Offset, self.perform_once(&held, append).await?)
             }
-            WriteAt::Offset(offset) | WriteAt::ExpectedEnd(offset) => {
-                let segment =
-                    Segment { offset, data, may_grow: true, last_page: None, drop_privileges };
+            WriteAt::Offset(offset)
+            | WriteAt::ExpectedEnd(offset)
+            | WriteAt::Unused(offset)
+            | WriteAt::Within(offset) => {
+                let segment = Segment { offset, data, may_grow, last_page: None, drop_privileges };
                 self.overwrite(&held.state, segment).await?;
                 offset
             }
         };
-        if let Some(deferred) = held.deferred().filter(|_| length > 0) {
+        if let Some(deferred) = held.deferred().filter(|_| length > 0 && may_grow) {
             deferred.last_seen.note_data_up_to(offset + length);
         }
         Ok(offset)

@@ -31,7 +31,7 @@ use glockworks_runtime::{Instant, now};
 use nix::errno::Errno;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-pub use self::callers::{Caller, SystemCall, Watch, system_call_of};
+pub use self::callers::{Caller, SystemCall, Watch};
 pub use self::changes::{Name, Place};
 use self::errands::{End, Errands};
 use self::familiarity::Familiarity;
@@ -70,6 +70,8 @@ pub struct KernelCache {
     pub kernel: Cell<Kernel>,
     pub background: BackgroundLimit,
     pub root: Cell<InodeId>,
+    /// The number of the mount's device, which is also that of its connection.
+    pub device: Cell<u64>,
     pub own_calls: OwnCalls,
     sizes: Sizes,
     truncates: Truncates,
@@ -114,6 +116,7 @@ impl KernelCache {
             kernel: Cell::default(),
             background: BackgroundLimit::default(),
             root: Cell::new(InodeId(abi::ROOT_NODE)),
+            device: Cell::new(0),
             own_calls: OwnCalls::default(),
             sizes: Sizes::default(),
             truncates: Truncates::default(),

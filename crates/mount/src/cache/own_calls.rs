@@ -37,6 +37,10 @@ impl OwnCalls {
         self.list().iter().any(|it| matches!(it, (_, target, Purpose::Refresh) if *target == inode))
     }
 
+    pub fn is_probing(&self, inode: InodeId) -> bool {
+        self.list().iter().any(|it| matches!(it, (_, target, Purpose::Probe) if *target == inode))
+    }
+
     /// The directory that `thread` is renaming, if it is ours.
     pub fn moved_by(&self, thread: u32) -> Option<InodeId> {
         let is_it = |it: &&(u32, InodeId, Purpose)| it.0 == thread && matches!(it.2, Purpose::Move);

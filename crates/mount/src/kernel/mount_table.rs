@@ -145,11 +145,15 @@ pub fn remount(path: &Path, restrictions: Restrictions) -> io::Result<()> {
     Ok(nix::mount::mount(None::<&str>, path, None::<&str>, flags, None::<&str>)?)
 }
 
+pub fn device_number(major: u64, minor: u64) -> u64 {
+    major << MINOR_BITS | minor
+}
+
 /// The number of the FUSE connection at `path`, if the topmost mount there is one of ours.
 pub fn connection_at(path: &Path) -> io::Result<Option<u64>> {
     let number = |device: String| {
         let (major, minor) = device.split_once(':')?;
-        Some(major.parse::<u64>().ok()? << MINOR_BITS | minor.parse::<u64>().ok()?)
+        Some(device_number(major.parse().ok()?, minor.parse().ok()?))
     };
     Ok(field_at(path, 2)?.and_then(number))
 }

@@ -97,7 +97,8 @@ impl Request {
 
     /// Whether this was sent again, and might do harm if it has been carried out already.
     pub fn must_not_be_repeated(&self) -> bool {
-        let is_needed = self.header.opcode == opcode::RELEASE || self.is_write_back();
+        let is_needed = matches!(self.header.opcode, opcode::RELEASE | opcode::RELEASEDIR)
+            || self.is_write_back();
         self.header.unique & abi::RESENT != 0 && !is_needed && !self.drops_locks()
     }
 

@@ -4,6 +4,7 @@ use std::fs::{File, read_link};
 use std::io;
 use std::ops::Range;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -111,6 +112,18 @@ impl Worker for Linux {
 
     fn read_about_thread(&self, thread: u32, file: &'static str) -> Blocking<'_, Option<Vec<u8>>> {
         Box::pin(async move { read_about_thread(thread, file) })
+    }
+
+    fn read_about_descriptor(&self, thread: u32, descriptor: u32) -> Blocking<'_, Option<Vec<u8>>> {
+        Box::pin(async move { read_about_thread(thread, &format!("fdinfo/{descriptor}")) })
+    }
+
+    fn read_memory(&self, thread: u32, addresses: Range<u64>) -> Blocking<'_, Option<Vec<u8>>> {
+        Box::pin(async move {
+            let memory = File::open(format!("/proc/{thread}/task/{thread}/mem")).ok()?;
+            let mut bytes = vec![0; (addresses.end - addresses.start) as usize];
+            memory.read_exact_at(&mut bytes, addresses.start).ok().map(|()| bytes)
+        })
     }
 
     fn blocked_threads(&self) -> Blocking<'_, Vec<(u32, u64)>> {

@@ -102,6 +102,12 @@ pub trait Worker {
     /// One of the thread's files in `/proc`, such as `stat`. `None` if it has ended.
     fn read_about_thread(&self, thread: u32, file: &'static str) -> Blocking<'_, Option<Vec<u8>>>;
 
+    /// What `fdinfo` says of one of the thread's descriptors.
+    fn read_about_descriptor(&self, thread: u32, descriptor: u32) -> Blocking<'_, Option<Vec<u8>>>;
+
+    /// This can cause a page fault, and so can block for as long as the thread's process likes.
+    fn read_memory(&self, thread: u32, addresses: Range<u64>) -> Blocking<'_, Option<Vec<u8>>>;
+
     /// Each thread of the machine that is in an uninterruptible sleep, as it is in a queue for a
     /// kernel lock, with how often it has ever gone to sleep.
     fn blocked_threads(&self) -> Blocking<'_, Vec<(u32, u64)>>;

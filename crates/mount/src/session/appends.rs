@@ -1,68 +1,94 @@
-//! Finding the writes that ask to append with `RWF_APPEND`.
+//! Deciding whether a write appends.
 //!
-//! The kernel does not pass that flag on. It sends an ordinary write at its own idea of the file's
-//! end, which would overwrite whatever other nodes have added. Only `/proc` shows the flag, and that
-//! is too slow for every write. But the flag matters only if the write is where the kernel may have
-//! believed the file to end, and the file does not end there.
+//! A request shows the handle's `O_APPEND`, but not the call's own `RWF_APPEND` or `RWF_NOAPPEND`.
+//! The kernel just puts an append at its own idea of the end, where another node may have added
+//! bytes since. The offset settles most writes, and the caller's intent is looked up for the rest.
+//!
+//! | The offset is | The handle appends | It does not |
+//! |---|---|---|
+//! | The true end | Either way is right | Either way is right |
+//! | No size that the kernel had | By the intent | It is no append |
+//! | A size that is out of date | By the intent | By the intent |
+//!
+//! If the intent cannot be found, the write is done only if that destroys nothing.
 
-use std::ops::RangeInclusive;
-
-use glockworks_fs::interface::{Deadline, InodeId, Operations, WriteAt};
-use glockworks_runtime::now;
+use bytes::Bytes;
+use glockworks_fs::interface::{Error, InodeId, Operations, WriteAt};
 use nix::errno::Errno;
 
 use super::Session;
-use super::call::Call;
-use super::deadlines::in_time;
-use crate::cache::{Watch, system_call_of};
-use crate::machine::Worker;
+use super::call::{Call, Outcome};
+use super::intents::{Direction, Piece};
 
-/// The text has the call's number and then its arguments, of which the flags are the sixth.
-fn asks_to_append(text: &[u8]) -> Option<bool> {
-    let mut fields = std::str::from_utf8(text).ok()?.split_ascii_whitespace();
-    let number: libc::c_long = fields.next()?.parse().ok()?;
-    let flags = u64::from_str_radix(fields.nth(5)?.strip_prefix("0x")?, 16).ok()?;
-    Some(number == libc::SYS_pwritev2 && flags & libc::RWF_APPEND as u64 != 0)
+pub struct Write {
+    pub offset: u64,
+    pub data: Bytes,
+    pub handle_appends: bool,
+    pub drop_privileges: bool,
+}
+
+pub struct Placed {
+    pub offset: u64,
+    /// The next piece of a long append starts where the kernel takes this one to end.
+    pub may_be_an_append: bool,
 }
 
 impl<F: Operations> Session<F> {
-    /// Where to try a write at `offset` through a handle that does not append.
-    pub(super) fn first_guess(&self, call: &Call, offset: u64) -> WriteAt {
-        // A `stat` may have raised the kernel's size since the writer read it.
-        if call.caller().can_be_watched()
-            && self.sizes_since_last_write(call.inode).contains(&offset)
-        {
-            WriteAt::ExpectedEnd(offset)
-        } else {
-            WriteAt::Offset(offset)
+    pub(super) async fn place_write(&self, call: &Call, write: &Write) -> Outcome<Placed> {
+        let (inode, offset) = (call.inode, write.offset);
+        let may_be_the_end = self.cache.ends().contains(inode, offset);
+        let at = match (may_be_the_end, write.handle_appends) {
+            (true, _) => WriteAt::ExpectedEnd(offset),
+            (false, false) => WriteAt::Offset(offset),
+            (false, true) => return Box::pin(self.place_by_intent(call, write, false)).await,
+        };
+        match self.write_at(inode, at, write).await {
+            Err(Error::Misplaced) => Box::pin(self.place_by_intent(call, write, true)).await,
+            placed => Ok(placed?),
         }
     }
 
-    /// Where such a write belongs, when the file may not end at `offset`.
-    pub(super) async fn ask_caller(&self, call: &Call, offset: u64) -> Result<WriteAt, Errno> {
-        let mut watch = Watch::new(call.caller(), now());
-        let look = async move |worker: &dyn Worker| {
-            // A writer that has lost its processor on the way to sleep shows nothing yet.
-            watch.wait(worker, |watch| watch.answered.elapsed() >= Deadline::LIMIT).await;
-            system_call_of(worker, watch.caller.thread).await
+    async fn place_by_intent(
+        &self,
+        call: &Call,
+        write: &Write,
+        may_be_the_end: bool,
+    ) -> Outcome<Placed> {
+        let &Write { offset, handle_appends, .. } = write;
+        let direction = Direction::Write { handle_appends };
+        let piece = Piece { direction, bytes: offset..offset + write.data.len() as u64 };
+        let intents = self.intents_behind(call, piece).await?;
+        let verdict = intents.first().map(|first| first.appends(direction));
+        let is_shared = |&appends: &bool| intents.iter().all(|it| it.appends(direction) == appends);
+        let at = match verdict.filter(is_shared) {
+            Some(true) => WriteAt::End,
+            Some(false) => WriteAt::Offset(offset),
+            // This can only be `RWF_NOAPPEND`. But a mistake would put an append over other bytes.
+            None if !may_be_the_end => return Err(Errno::EOPNOTSUPP.into()),
+            None if handle_appends => WriteAt::End,
+            None => return self.place_harmlessly(call.inode, write).await,
         };
-        let text = in_time(self.cache.machine.start(look)).await?;
-        let appends = text.and_then(|text| asks_to_append(&text)).unwrap_or(false);
-        Ok(if appends { WriteAt::End } else { WriteAt::Offset(offset) })
+        Ok(self.write_at(call.inode, at, write).await?)
     }
 
-    /// Call before a write that reaches `end`, or a first open, is answered. An append has the
-    /// kernel's lock on the file to itself, so the next one reads the size after that has landed.
-    pub(super) fn note_kernels_size(&self, inode: InodeId, end: u64) {
-        let known = *self.sizes_since_last_write(inode).start();
-        let size = known.max(end).max(self.cache.size_bounds(inode).floor);
-        self.handles.borrow_mut().note_write(inode, size);
+    /// The kernel is given the true size too, so that the caller's next try is no longer in doubt.
+    async fn place_harmlessly(&self, inode: InodeId, write: &Write) -> Outcome<Placed> {
+        self.admit_shown(&self.filesystem.attributes(inode).await?.value).await?;
+        match self.write_at(inode, WriteAt::Unused(write.offset), write).await {
+            Err(Error::Misplaced) => {
+                self.cache.forget_old_ends(inode);
+                Err(Errno::EAGAIN.into())
+            }
+            placed => Ok(placed?),
+        }
     }
 
-    /// The ledger's floor will not do for the least. It does not follow a run of writes, and so would
-    /// make every overwrite of them a suspect.
-    fn sizes_since_last_write(&self, inode: InodeId) -> RangeInclusive<u64> {
-        let ceiling = self.cache.size_bounds(inode).ceiling;
-        self.handles.borrow().size_at_last_write(inode).min(ceiling)..=ceiling
+    async fn write_at(&self, inode: InodeId, at: WriteAt, write: &Write) -> Result<Placed, Error> {
+        let offset =
+            self.filesystem.write(inode, at, write.data.clone(), write.drop_privileges).await?;
+        Ok(Placed {
+            offset,
+            may_be_an_append: matches!(at, WriteAt::End | WriteAt::ExpectedEnd(_)),
+        })
     }
 }

@@ -1,4 +1,4 @@
-//! Reads and writes, direct and through the page cache.
+//! Writes, and reads into the page cache.
 
 use std::ops::Range;
 use std::rc::Rc;
@@ -6,15 +6,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::OptionFuture;
-use glockworks_fs::interface::{
-    Error, InodeId, Operations, PAGE_BYTES, Seek, SpaceChange, WriteAt,
-};
+use glockworks_fs::interface::{Error, InodeId, Operations, PAGE_BYTES, Seek, SpaceChange};
 use glockworks_runtime::{sleep, timeout};
 use nix::errno::Errno;
 use rustc_hash::FxHashSet;
 use scopeguard::ScopeGuard;
+use zerocopy::IntoBytes;
 
 use super::Session;
+use super::appends::{Placed, Write};
 use super::call::{Call, Outcome};
 use super::deadlines::in_time;
 use crate::cache::Found;
@@ -151,6 +151,7 @@ impl<F: Operations> Session<F> {
     async fn store_pages(&self, mut request: Request) -> Result<(), Errno> {
         let inode = self.cache.inode_of(request.header.node);
         let TransferIn { offset, .. } = request.take()?;
+        self.handles.borrow_mut().note_write_back(inode);
         // The supervisor may have told the kernel that these are written. So they count as lost
         // however this ends short of success, even if a fencing drops it.
         let mut loss = scopeguard::guard(Errno::EIO, |errno| {
@@ -177,17 +178,6 @@ impl<F: Operations> Session<F> {
         Ok(())
     }
 
-    pub(super) async fn read(&self, call: &mut Call) -> Outcome {
-        let TransferIn { handle, offset, length, .. } = call.request.take()?;
-        self.handles.borrow().check(handle)?;
-        let _room = self.shares.admit_read(call.request.header.user, length).await?;
-        let data = self.filesystem.read(call.inode, offset, length).await?;
-        if !data.is_empty() {
-            self.admit_read(call.inode, offset + data.len() as u64).await?;
-        }
-        call.reply(&*data)
-    }
-
     pub(super) async fn write(&self, call: &mut Call) -> Outcome {
         let TransferIn { handle, offset, transfer_flags, flags, .. } = call.request.take()?;
         self.handles.borrow().check(handle)?;
@@ -205,16 +195,8 @@ impl<F: Operations> Session<F> {
         if drop_privileges && shown.is_some_and(|(file, _)| has_idle_bit(file.mode)) {
             Box::pin(self.drop_privileges(call)).await?;
         }
-        let write =
-            async |at| self.filesystem.write(call.inode, at, data.clone(), drop_privileges).await;
-        let at = if appends { WriteAt::End } else { self.first_guess(call, offset) };
-        let placed = match write(at).await {
-            Err(Error::EndInDoubt) => {
-                Box::pin(async { Outcome::Ok(write(self.ask_caller(call, offset).await?).await?) })
-                    .await?
-            }
-            placed => placed?,
-        };
+        let write = Write { offset, data, handle_appends: appends, drop_privileges };
+        let Placed { offset: placed, may_be_an_append } = self.place_write(call, &write).await?;
         let (end, syncs) = (offset + u64::from(length), flags & libc::O_DSYNC as u32 != 0);
         // The kernel counts an append on from the size that it had when the call began.
         let falls_short = placed > offset && self.cache.is_size_watched(call.inode);
@@ -237,9 +219,14 @@ impl<F: Operations> Session<F> {
         if must_wait {
             Box::pin(self.cache.outwait_readers(call.inode, end)).await;
         }
-        self.note_kernels_size(call.inode, end);
         self.admit_extension(call.inode, end, call.thread());
-        call.reply(&LengthOut { length, padding: 0 })
+        if may_be_an_append {
+            self.cache.ends().add(call.inode, end..=end);
+        }
+        if !call.deliver(LengthOut { length, padding: 0 }.as_bytes(), &[]) {
+            self.cache.ends().add(call.inode, 0..=end);
+        }
+        Ok(())
     }
 
     pub(super) async fn change_space(&self, call: &mut Call) -> Outcome {

@@ -3,6 +3,7 @@
 use glockworks_fs::interface::InodeId;
 use nix::errno::Errno;
 use rustc_hash::{FxHashMap, FxHashSet};
+use smallvec::SmallVec;
 
 use super::lockers::{Locker, Lockers};
 use super::losses::Losses;
@@ -10,6 +11,8 @@ use crate::cache::SizeWatch;
 
 /// For each user but root. An open file keeps about 2 KiB of the daemon's memory in use.
 const MOST_HANDLES: usize = 1 << 17;
+/// For each handle. To forget a thread only makes its next read slower.
+const MOST_READERS: usize = 32;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Access {
@@ -33,6 +36,8 @@ impl Access {
 pub struct Handles {
     handles: FxHashMap<u64, Handle>,
     last_handle: u64,
+    /// How many requests have brought pages of mappings. Direct reads use it as their clock.
+    write_backs: u64,
     count_by_user: FxHashMap<u32, usize>,
     files: FxHashMap<InodeId, OpenFile>,
     /// Inodes whose changes the last incarnation took with it.
@@ -47,6 +52,9 @@ struct Handle {
     _watch: Option<SizeWatch>,
     /// Not open in this incarnation, and never will be.
     broken: bool,
+    /// The count of write-backs when it was opened, and when each thread last read through it.
+    opened_at: u64,
+    last_reads: SmallVec<[(u32, u64); 1]>,
 }
 
 #[derive(Default)]
@@ -54,8 +62,7 @@ struct OpenFile {
     handles: usize,
     mappable: usize,
     lockers: Lockers,
-    /// The least size that the kernel can have had then. Until the first, that at the first open.
-    size_at_last_write: u64,
+    last_write_back: u64,
 }
 
 impl Handles {
@@ -75,7 +82,10 @@ impl Handles {
         file.handles += 1;
         file.mappable += usize::from(access == Access::Both);
         let number = self.next_number();
-        self.handles.insert(number, Handle { inode, access, user, _watch: watch, broken: false });
+        let (opened_at, last_reads) = (self.write_backs, SmallVec::new());
+        let handle =
+            Handle { inode, access, user, _watch: watch, broken: false, opened_at, last_reads };
+        self.handles.insert(number, handle);
         number
     }
 
@@ -88,6 +98,7 @@ impl Handles {
     /// Returns the inode to close.
     pub fn remove(&mut self, handle: u64) -> Option<InodeId> {
         let Handle { inode, access, user, broken, .. } = self.handles.remove(&handle)?;
+        self.losses.note_close(handle);
         let count = self.count_by_user.get_mut(&user).expect("every handle is counted");
         *count -= 1;
         if *count == 0 {
@@ -125,12 +136,41 @@ impl Handles {
         self.files.get_mut(&inode).map_or_else(Vec::new, |file| file.lockers.close(handle))
     }
 
-    pub fn note_write(&mut self, inode: InodeId, size: u64) {
-        self.files.entry(inode).and_modify(|file| file.size_at_last_write = size);
+    /// The supervisor has taken over, and we hear of its write-backs only later.
+    pub fn note_unseen_write_backs(&mut self) {
+        self.write_backs += 1;
+        self.files.values_mut().for_each(|file| file.last_write_back = self.write_backs);
     }
 
-    pub fn size_at_last_write(&self, inode: InodeId) -> u64 {
-        self.files.get(&inode).map_or(0, |file| file.size_at_last_write)
+    pub fn note_write_back(&mut self, inode: InodeId) {
+        self.write_backs += 1;
+        self.files.entry(inode).and_modify(|file| file.last_write_back = self.write_backs);
+    }
+
+    /// Call as a direct read is answered.
+    pub fn note_read(&mut self, handle: u64, thread: u32) {
+        if let Some(Handle { last_reads, .. }) = self.handles.get_mut(&handle) {
+            last_reads.retain(|(reader, _)| *reader != thread);
+            if last_reads.len() == MOST_READERS {
+                last_reads.remove(0);
+            }
+            last_reads.push((thread, self.write_backs));
+        }
+    }
+
+    /// A count of write-backs that was reached before the thread began its present read.
+    pub fn earliest_start(&self, handle: u64, thread: u32) -> u64 {
+        let Some(handle) = self.handles.get(&handle) else { return 0 };
+        let last_read = handle.last_reads.iter().find(|(reader, _)| *reader == thread);
+        last_read.map_or(handle.opened_at, |&(_, count)| count)
+    }
+
+    pub fn has_written_back_since(&self, count: u64) -> bool {
+        self.write_backs > count
+    }
+
+    pub fn was_written_back_since(&self, inode: InodeId, count: u64) -> bool {
+        self.files.get(&inode).is_some_and(|file| file.last_write_back > count)
     }
 
     pub fn is_open(&self, inode: InodeId) -> bool {

@@ -10,6 +10,7 @@ use glockworks_fs::access::{Credentials, Rights};
 use glockworks_fs::interface::{
     AttributeChanges, Error, InodeId, NewTime, Opened, Operations, UpperCache,
 };
+use nix::errno::Errno;
 use zerocopy::IntoBytes;
 
 use super::Session;
@@ -102,11 +103,8 @@ impl<F: Operations> Session<F> {
         // The kernel takes a file that it believes to be new for a regular one, and its size on
         // trust, dropping dirty pages beyond it. So it must take any harder case from the top.
         let is_hard = !has_type(&file, libc::S_IFREG) || self.handles.borrow().is_open(file.inode);
-        // A file that the kernel has may turn out to be such a case after we have emptied it, and
-        // a second pass would then empty it again.
-        let may_empty_twice = has_flag(flags, libc::O_TRUNC)
-            && call.second_pass.is_none()
-            && self.cache.knows_size(file.inode);
+        // It may also become such a case while we empty it, and a second pass would empty it again.
+        let may_empty_twice = has_flag(flags, libc::O_TRUNC) && call.second_pass.is_none();
         if is_hard || may_empty_twice {
             return Err(self
                 .start_over(call.thread(), Race::Creation((call.inode, name.clone())))
@@ -140,6 +138,10 @@ impl<F: Operations> Session<F> {
                 drop(watch);
                 self.filesystem.close(file.inode);
                 refused?;
+                // What looked like a second pass may have been a first, which would start over.
+                if has_flag(flags, libc::O_TRUNC) {
+                    return Err(Errno::EIO.into());
+                }
                 Err(self
                     .start_over(call.thread(), Race::Creation((call.inode, name.clone())))
                     .into())
@@ -175,10 +177,13 @@ impl<F: Operations> Session<F> {
         watch: Option<SizeWatch>,
     ) -> Outcome<OpenOut> {
         let access = Access::of(flags);
-        let is_first = !self.handles.borrow().is_open(inode);
         let handle = self.handles.borrow_mut().add(inode, access, call.request.header.user, watch);
-        if is_first {
-            self.note_kernels_size(inode, 0);
+        let is_hidden = !call.caller().can_be_watched();
+        if is_hidden {
+            self.handles.borrow_mut().losses.note_hidden_open(handle);
+        }
+        if access != Access::Read {
+            self.cache.ends().watch(inode, self.cache.size_bounds(inode), is_hidden);
         }
         let can_map_direct = self.cache.kernel.get().maps_direct_handles;
         if access == Access::Both && can_map_direct {
@@ -211,12 +216,18 @@ impl<F: Operations> Session<F> {
         }
         let handle = self.handles.borrow_mut().next_number();
         self.cache.protections.borrow_mut().count_directory_opens(call.inode, 1);
-        call.reply(&OpenOut { handle, ..OpenOut::default() })
+        if call.deliver(OpenOut { handle, ..OpenOut::default() }.as_bytes(), &[])
+            && !call.caller().can_be_watched()
+        {
+            self.handles.borrow_mut().losses.note_hidden_open(handle);
+        }
+        Ok(())
     }
 
     pub(super) fn release_directory(&self, mut call: Call) {
         // Those that our own threads open have no handle, and were not counted.
-        if call.request.peek::<u64>().is_ok_and(|handle| handle != 0) {
+        if let Ok(handle @ 1..) = call.request.peek::<u64>() {
+            self.handles.borrow_mut().losses.note_close(handle);
             self.cache.protections.borrow_mut().count_directory_opens(call.inode, -1);
         }
         call.deliver(&[], &[]);
@@ -237,6 +248,9 @@ impl<F: Operations> Session<F> {
         let lockers = self.handles.borrow_mut().take_lockers(call.inode, handle);
         let unlocked = self.drop_locks(call.inode, lockers);
         self.drop_handle(handle);
+        if !self.handles.borrow().is_open(call.inode) {
+            self.cache.ends().forget(call.inode);
+        }
         unlocked.await;
         call.reply(&())
     }

@@ -37,7 +37,11 @@ impl<F: Operations> Session<F> {
                 call.deliver(OpenOut { flags, ..OpenOut::default() }.as_bytes(), &[]);
             }
             (opcode::OPENDIR, _) => _ = call.deliver(OpenOut::default().as_bytes(), &[]),
-            (opcode::READ | opcode::SETATTR, Purpose::Probe) => call.fail(Errno::EIO),
+            (opcode::READ, Purpose::Probe) => call.fail(Errno::EIO),
+            (opcode::SETATTR, Purpose::Probe) => {
+                self.cache.forget_old_ends(call.inode);
+                call.fail(Errno::EIO);
+            }
             _ => return false,
         }
         true

@@ -24,10 +24,13 @@ const TRANSFER_BYTES: usize = 256 << 20;
 /// there could be no writeback, so no recall would end, and the node would be fenced.
 const MOST_READS_AHEAD: usize = 1024;
 const MOST_AWAITED_FILLS: usize = 8192;
+/// A look into a program's memory takes a thread of ours, which that program can keep waiting.
+const MOST_LOOKS: usize = 8;
 
 #[derive(Default)]
 pub struct Shares {
     transfers: RefCell<FxHashMap<u32, Arc<Semaphore>>>,
+    looks: RefCell<FxHashMap<u32, Arc<Semaphore>>>,
     fills: RefCell<Fills>,
 }
 
@@ -110,7 +113,14 @@ impl Shares {
         }
     }
 
+    pub async fn admit_look(&self, user: u32) -> Result<OwnedSemaphorePermit, Errno> {
+        let new = || Arc::new(Semaphore::new(MOST_LOOKS));
+        let turns = Arc::clone(self.looks.borrow_mut().entry(user).or_insert_with(new));
+        in_time(turns.acquire_owned()).await?.or(Err(Errno::EIO))
+    }
+
     pub fn sweep(&self) {
+        self.looks.borrow_mut().retain(|_, turns| Arc::strong_count(turns) > 1);
         self.transfers.borrow_mut().retain(|_, room| Arc::strong_count(room) > 1);
     }
 

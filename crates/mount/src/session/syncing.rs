@@ -38,6 +38,9 @@ impl<F: Operations> Session<F> {
             let (process, running) = in_time(self.cache.machine.start(look)).await?;
             owed_to_process = self.handles.borrow_mut().losses.tell_process(process, running);
         }
+        if !call.caller().can_be_watched() {
+            owed_to_process = self.handles.borrow().losses.tell_hidden();
+        }
         self.handles.borrow_mut().report_any_loss(thread).and(owed_to_process)?;
         synced?;
         call.reply(&())

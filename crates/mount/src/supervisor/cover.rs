@@ -70,7 +70,7 @@ impl Cover {
             (opcode::FORGET | opcode::BATCH_FORGET, _) | (opcode::INTERRUPT, Some(_)) => {}
             // An unmount waits for this, and has nothing to gain from that.
             (opcode::DESTROY, _) => self.machine.fail(unique, Errno::ENOSYS),
-            (opcode::RELEASE, _) | (_, None) => {
+            (opcode::RELEASE | opcode::RELEASEDIR, _) | (_, None) => {
                 if let Some(pages) = request.pages_to_fill() {
                     let fills = self.fills_by_user.entry(request.header.user).or_default();
                     if *fills == MOST_FILLS {

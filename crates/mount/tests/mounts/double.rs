@@ -405,14 +405,21 @@ impl Operations for Node {
             Deadline::current().limit(sleep(CONTESTED_WRITE)).await?;
         }
         let _held = self.lock(inode, true).await?;
-        let start =
-            if let WriteAt::Offset(offset) = at { offset } else { self.stat(inode).value.size };
-        if matches!(at, WriteAt::ExpectedEnd(end) if end != start) {
-            return Err(Error::EndInDoubt);
-        }
+        let size = self.stat(inode).value.size;
+        let start = match at {
+            WriteAt::End => size,
+            WriteAt::ExpectedEnd(end) if end != size => return Err(Error::Misplaced),
+            WriteAt::Unused(offset) if offset < size => return Err(Error::Misplaced),
+            WriteAt::Offset(at)
+            | WriteAt::ExpectedEnd(at)
+            | WriteAt::Unused(at)
+            | WriteAt::Within(at) => at,
+        };
         let end = start + data.len() as u64;
         self.0.upper.recall_pages(inode, start / PAGE_BYTES..end.div_ceil(PAGE_BYTES), false).await;
-        self.0.volume.with(inode, |it| it.data.resize(it.data.len().max(end as usize), 0));
+        if at != WriteAt::Within(start) {
+            self.0.volume.with(inode, |it| it.data.resize(it.data.len().max(end as usize), 0));
+        }
         self.write_back(inode, start, data).await.map(|()| start)
     }
 

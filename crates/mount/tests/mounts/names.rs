@@ -217,11 +217,18 @@ pub fn a_lookup_that_is_starved_past_a_recall_leaves_no_old_name() {
 }
 
 pub fn a_create_that_meets_a_rival_empties_it_only_once() {
+    together(2, |case| a_rival_is_emptied_once(case == 0));
+}
+
+/// The creating node may know the rival by another name beforehand, or learn of it during the call.
+fn a_rival_is_emptied_once(is_known: bool) {
     let farm = Farm::start(2);
     fs::create_dir(farm.path(0, "folder")).unwrap();
     fs::write(farm.path(1, "rival"), [1; SLOW_TO_CHANGE as usize]).unwrap();
     let rival = File::options().write(true).open(farm.path(1, "rival")).unwrap();
-    fs::metadata(farm.path(0, "rival")).unwrap();
+    if is_known {
+        fs::metadata(farm.path(0, "rival")).unwrap();
+    }
     let name = format!("folder/{SLOW_TO_CREATE}");
     let mut emptyings = 0;
     scope(|scope| {

@@ -165,6 +165,15 @@ impl Worker for Thread {
         })
     }
 
+    /// The model's programs have no descriptors and no memory that `/proc` could show.
+    fn read_about_descriptor(&self, _: u32, _: u32) -> Blocking<'_, Option<Vec<u8>>> {
+        Box::pin(async { None })
+    }
+
+    fn read_memory(&self, _: u32, _: Range<u64>) -> Blocking<'_, Option<Vec<u8>>> {
+        Box::pin(async { None })
+    }
+
     fn is_in_our_user_namespace(&self, thread: u32) -> Blocking<'_, bool> {
         Box::pin(async move { self.kernel.activity_of(thread).is_some() })
     }

@@ -137,6 +137,7 @@ impl Activity {
             "syscall" => {
                 format!("{} 0x0 0x0 0x0 0x0 0x0 0x0 0x7000 0x4000\n", self.system_call.get())
             }
+            "maps" => String::new(),
             "wchan" => place.into(),
             _ => panic!("the model of /proc has no file {file}; add it"),
         }

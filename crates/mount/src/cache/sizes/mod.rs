@@ -6,28 +6,31 @@
 //!
 //! - [`ledger`] records where the size can be, and all that may still change it.
 //! - [`landing`] finds out when a reply has had its effect.
+//! - [`ends`] lists the sizes that an append may have started from.
 //! - [`readers`] keeps the size from rising under a `read` that has an old last page.
 //! - [`watches`] raises it as other nodes grow a file that can be read here.
 //! - This module raises the size, which cuts nothing, lowers it, and reads it.
 //!
 //! The rules for using them are in `session::sizes`.
 
+mod ends;
 mod landing;
 mod ledger;
 mod readers;
 mod watches;
 
-use std::cell::RefCell;
+use std::cell::{RefCell, RefMut};
 use std::io;
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use glockworks_fs::interface::{Attributes, InodeId};
-use glockworks_runtime::{sleep, spawn};
+use glockworks_runtime::{sleep, spawn, timeout};
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, oneshot};
 
+use self::ends::Ends;
 use self::ledger::Ledger;
 pub use self::ledger::{Bounds, Effect, Pending};
 pub use self::readers::Readers;
@@ -41,10 +44,12 @@ const LOOK_INTERVAL: Duration = Duration::from_micros(50);
 const LOOKS_AT_A_TIME: usize = 200;
 /// The hold on the file's size keeps out nearly all that gets a reply dropped.
 const TRIES_TO_LOWER: usize = 3;
+const USUAL_TOUCH: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 pub struct Sizes {
     ledger: RefCell<Ledger>,
+    ends: RefCell<Ends>,
     /// Something has landed, or has been sent.
     changed: Notify,
     /// How many [`SizeWatch`]es each file has.
@@ -62,11 +67,21 @@ impl KernelCache {
 
     pub(super) fn forget_size(&self, inode: InodeId) {
         self.sizes.ledger.borrow_mut().forget(inode);
+        self.ends().forget(inode);
         self.sizes.changed.notify_waiters();
     }
 
     pub fn size_bounds(&self, inode: InodeId) -> Bounds {
         self.sizes.ledger.borrow().bounds(inode)
+    }
+
+    pub fn ends(&self) -> RefMut<'_, Ends> {
+        self.sizes.ends.borrow_mut()
+    }
+
+    /// Call while a holder of the kernel's lock on the file is waiting for our answer.
+    pub fn forget_old_ends(&self, inode: InodeId) {
+        self.ends().narrow(&self.sizes.ledger.borrow(), inode, 0);
     }
 
     pub fn ceiling_without(&self, inode: InodeId, numbers: &[u64]) -> u64 {
@@ -88,6 +103,7 @@ impl KernelCache {
     /// Call in the same poll as a reply to `thread` that has this effect. Returns its number.
     pub fn send_size(&self, inode: InodeId, thread: u32, size: u64, effect: Effect) -> u64 {
         let number = self.sizes.ledger.borrow_mut().send(inode, thread, size, effect);
+        self.ends().note(&self.sizes.ledger.borrow(), inode, size, effect);
         self.sizes.changed.notify_waiters();
         if effect.cuts() {
             self.readers.borrow_mut().note_last_page(inode, size);
@@ -108,6 +124,12 @@ impl KernelCache {
             cache.see_landed(inode, |it| it.effect.sets_size() && it.size < size).await;
             cache.notify_size(inode, size).await;
             cache.land(inode, |it| it.number == number);
+            // Such a writer would be refused at the old end, until somebody has had the kernel's lock.
+            if cache.ends().has_hidden_writer(inode) && !cache.own_calls.is_probing(inode) {
+                let touch = async |file: &dyn OwnFile| file.touch().await;
+                let touched = cache.through_own_mount(inode, Purpose::Probe, touch);
+                let _our_caller_may_have_the_lock = timeout(USUAL_TOUCH, touched).await;
+            }
         };
         let raised = raised.boxed_local().shared();
         spawn(raised.clone());

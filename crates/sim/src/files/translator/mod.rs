@@ -312,6 +312,7 @@ fn system_call(call: &Call) -> i64 {
         Call::Lookup(_) | Call::Stat(_) => libc::SYS_statx,
         Call::Rename(..) => libc::SYS_renameat2,
         Call::Truncate(..) => libc::SYS_truncate,
+        Call::Write(..) => libc::SYS_pwrite64,
         Call::Open(_) | Call::List(_) | Call::Create { open: true, .. } => libc::SYS_openat,
         Call::Store(..) | Call::Increment(..) => -1,
         _ => libc::SYS_ioctl,
