@@ -89,6 +89,8 @@ impl Filesystem {
             abandoned: Default::default(),
             latest_turn: Default::default(),
             lost_directories: Default::default(),
+            lingering: Default::default(),
+            slow_listeners: Default::default(),
             recalls: Default::default(),
             refusals: Default::default(),
             tasks: Tasks::default(),
@@ -110,6 +112,7 @@ impl Filesystem {
         housekeeping.spawn(Rc::clone(&node).keep_spare_group());
         housekeeping.spawn(Rc::clone(&node).keep_spares());
         housekeeping.spawn(Rc::clone(&node).settle_what_the_reaper_finds());
+        housekeeping.spawn(Rc::clone(&node).let_go_of_the_unused());
         housekeeping.spawn(Rc::clone(&node).reap_own_slot());
         housekeeping.spawn(Rc::clone(&node).reap_vacant_slots());
         housekeeping.spawn(Rc::clone(&node).sweep_when_room_is_low());
@@ -120,10 +123,7 @@ impl Filesystem {
     /// running or follow.
     pub async fn stop(&self) -> Result<()> {
         let Running { node, slot_holder, housekeeping } = &*self.0;
-        for state in node.inodes.all() {
-            state.opens.set(0);
-            drop((state.open_holder.take(), state.watch_holder.take()));
-        }
+        node.end_all_uses();
         let last_reaping = async {
             node.fasten_all().await;
             node.reap_everything().await;

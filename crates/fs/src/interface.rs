@@ -296,8 +296,26 @@ pub trait UpperCache {
     /// no older ones can be used, even unchecked. It may make calls to learn the new ones.
     fn renew_protection(&self, inode: InodeId) -> LocalBoxFuture<'static, ()>;
 
-    /// Another node has renamed a directory. This comes late, in any order, or not at all.
-    fn directory_moved(&self, _moved: MovedDirectory) {}
+    /// Another node holds a directory's lock, and means to rename it. This comes late or not at all
+    /// only when nodes or links fail. Returns a receipt if it wants to know that it was not late.
+    fn directory_will_move(&self, _from: (InodeId, Bytes), _to: MovedDirectory) -> Option<u64> {
+        None
+    }
+
+    /// The directory still had its old name when that receipt was given.
+    fn move_was_heard_in_time(&self, _directory: InodeId, _receipt: u64) {}
+
+    /// Another node has removed a directory, and still holds its lock. Ends when no path is shown
+    /// for it.
+    fn directory_removed(&self, _directory: InodeId) -> LocalBoxFuture<'static, ()> {
+        Box::pin(async {})
+    }
+
+    /// Whether a program may be holding `inode` without having opened it. To find out, this may drop
+    /// all that is cached of it. A directory counts only once it has been removed.
+    fn is_in_use(&self, _inode: InodeId) -> bool {
+        false
+    }
 
     /// Whether it ends some reads of `inode` at a size of its own, without asking. That may become true
     /// only just before an [`Operations::open`], or as an [`Operations::create`] returns.

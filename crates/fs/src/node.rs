@@ -12,9 +12,9 @@ use glockworks_runtime::{Tasks, sleep, yield_now};
 use crate::Settings;
 use crate::durability::Refusals;
 use crate::interface::{Deadline, Error, Result, UpperCache};
-use crate::locking::{InodeTable, LostDirectories, Recalls};
-use crate::names::LatestTurn;
+use crate::locking::{InodeTable, Lingering, LostDirectories, Recalls};
 use crate::names::loose::Abandoned;
+use crate::names::{LatestTurn, SlowListeners};
 use crate::setback::{Attempt, Setback};
 use crate::signal::Signal;
 use crate::space::Space;
@@ -34,6 +34,8 @@ pub(crate) struct Node {
     pub(crate) abandoned: Abandoned,
     pub(crate) latest_turn: LatestTurn,
     pub(crate) lost_directories: LostDirectories,
+    pub(crate) lingering: Lingering,
+    pub(crate) slow_listeners: SlowListeners,
     pub(crate) recalls: Recalls,
     pub(crate) refusals: Refusals,
     pub(crate) tasks: Tasks,

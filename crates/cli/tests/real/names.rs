@@ -12,8 +12,9 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::thread::{scope, sleep};
 use std::time::{Duration, Instant};
 
-use nix::fcntl::{AT_FDCWD, RenameFlags, renameat2};
+use nix::fcntl::{AT_FDCWD, FallocateFlags, RenameFlags, fallocate, renameat2};
 use nix::sys::signal::{Signal, kill};
+use nix::sys::statvfs::statvfs;
 use nix::unistd::Pid;
 
 use crate::farm::{Farm, Job, eventually, seconds, shell};
@@ -94,6 +95,11 @@ fn the_kernel_follows_what_other_nodes_do_to_directories() {
         what_has_been_freed_can_still_be_examined,
         a_hot_directory_has_a_new_time_after_every_change,
         a_directory_keeps_its_path_when_a_walk_races_with_its_rename,
+        a_directory_always_has_a_path_while_walks_race_with_its_renames,
+        exchanged_directories_always_have_a_path,
+        a_directory_has_no_path_once_its_removal_has_returned,
+        a_removed_directory_has_the_parent_that_it_had_last,
+        what_is_held_without_being_open_outlives_its_removal,
     ]);
 }
 
@@ -238,6 +244,10 @@ fn a_file_that_is_being_written_can_be_linked_after_losing_another_name(on: &[Pa
 }
 
 fn while_examining<T>(file: &File, work: impl FnOnce() -> T) {
+    while_repeating(|| _ = file.metadata().unwrap(), work);
+}
+
+fn while_repeating<T>(step: impl Fn() + Sync, work: impl FnOnce() -> T) {
     /// Ends the other thread even if the work panics.
     struct Done<'a>(&'a AtomicBool);
     impl Drop for Done<'_> {
@@ -249,7 +259,7 @@ fn while_examining<T>(file: &File, work: impl FnOnce() -> T) {
     scope(|scope| {
         scope.spawn(|| {
             while !is_done.load(SeqCst) {
-                file.metadata().unwrap();
+                step();
                 sleep(Duration::from_micros(20));
             }
         });
@@ -299,6 +309,108 @@ fn a_directory_keeps_its_path_when_a_walk_races_with_its_rename(on: &[PathBuf]) 
         let is_shown = || fs::read_link(through(&in_use)).unwrap() == new;
         eventually("the kernel has the new path", seconds(20), is_shown);
     }
+}
+
+/// Like `getcwd`, this asks the file system nothing.
+fn path_of(file: &File) -> PathBuf {
+    fs::read_link(through(file)).unwrap()
+}
+
+fn hold(path: impl AsRef<Path>) -> File {
+    File::options().read(true).custom_flags(libc::O_PATH).open(path).unwrap()
+}
+
+fn a_directory_always_has_a_path_while_walks_race_with_its_renames(on: &[PathBuf]) {
+    let names = ["a/one", "a/two", "b/three"];
+    ["a/one", "b"].into_iter().for_each(|name| fs::create_dir_all(on[1].join(name)).unwrap());
+    let (in_use, paths) = (hold(on[0].join(names[0])), names.map(|name| on[0].join(name)));
+    let watch = || {
+        let path = path_of(&in_use);
+        assert!(paths.contains(&path), "{path:?}");
+    };
+    let walk = || paths.iter().for_each(|path| _ = path.exists());
+    let rename = || {
+        for round in rounds(seconds(3)).map(|round| round as usize) {
+            let [from, to] = [round, round + 1].map(|it| on[round % 2].join(names[it % 3]));
+            fs::rename(from, to).unwrap();
+            let has_followed = || path_of(&in_use) == paths[(round + 1) % 3];
+            eventually("the kernel has the new path", seconds(20), has_followed);
+        }
+    };
+    while_repeating(watch, || while_repeating(walk, rename));
+}
+
+fn exchanged_directories_always_have_a_path(on: &[PathBuf]) {
+    let names = ["a/one", "b/two"];
+    names.into_iter().for_each(|name| fs::create_dir_all(on[1].join(name)).unwrap());
+    let paths = names.map(|name| on[0].join(name));
+    let in_use = paths.each_ref().map(hold);
+    let watch = || {
+        in_use.iter().map(path_of).for_each(|path| assert!(paths.contains(&path), "{path:?}"));
+    };
+    while_repeating(watch, || {
+        for round in rounds(seconds(3)) {
+            let [one, two] = names.map(|name| on[1].join(name));
+            renameat2(AT_FDCWD, &one, AT_FDCWD, &two, RenameFlags::RENAME_EXCHANGE).unwrap();
+            let has_followed = || path_of(&in_use[0]) == paths[1 - round as usize % 2];
+            eventually("the kernel has the new path", seconds(20), has_followed);
+        }
+    });
+}
+
+fn a_directory_has_no_path_once_its_removal_has_returned(on: &[PathBuf]) {
+    let at = |node: usize, name: &str| on[node].join(name);
+    for round in rounds(seconds(3)) {
+        fs::create_dir_all(at(round as usize % 3, "old")).unwrap();
+        let in_use = hold(at(0, "old"));
+        if round % 2 == 0 {
+            fs::remove_dir(at(1, "old")).unwrap();
+        } else {
+            fs::create_dir(at(1, "new")).unwrap();
+            fs::rename(at(1, "new"), at(1, "old")).unwrap();
+        }
+        assert_eq!(path_of(&in_use), at(0, "old (deleted)"));
+    }
+}
+
+fn a_removed_directory_has_the_parent_that_it_had_last(on: &[PathBuf]) {
+    ["from", "to"].into_iter().for_each(|name| fs::create_dir(on[1].join(name)).unwrap());
+    let parent = fs::metadata(on[1].join("to")).unwrap().ino();
+    for _ in rounds(seconds(3)) {
+        fs::create_dir(on[1].join("from/shot")).unwrap();
+        let in_use = hold(on[0].join("from/shot"));
+        fs::rename(on[1].join("from/shot"), on[1].join("to/shot")).unwrap();
+        fs::remove_dir(on[1].join("to/shot")).unwrap();
+        assert_eq!(fs::metadata(through(&in_use).join("..")).unwrap().ino(), parent);
+    }
+}
+
+fn what_is_held_without_being_open_outlives_its_removal(on: &[PathBuf]) {
+    const BYTES: u64 = 256 << 20;
+    fs::write(on[1].join("file"), "frame").unwrap();
+    let large = File::options().write(true).open(on[1].join("file")).unwrap();
+    fallocate(large, FallocateFlags::FALLOC_FL_KEEP_SIZE, 0, BYTES as i64).unwrap();
+    fs::write(on[0].join("own"), "frame").unwrap();
+    fs::create_dir(on[1].join("directory")).unwrap();
+    let all = ["file", "own", "directory"].map(|name| hold(on[0].join(name)));
+    // This kernel has it only in its cache, which must not keep it from being freed.
+    fs::metadata(on[2].join("file")).unwrap();
+    for name in ["file", "own", "directory"] {
+        let path = on[usize::from(name != "own")].join(name);
+        fs::set_permissions(&path, Permissions::from_mode(0o700)).unwrap();
+        fs::remove_file(&path).or_else(|_| fs::remove_dir(&path)).unwrap();
+    }
+    // Long enough for them to be freed, if nothing kept them.
+    sleep(seconds(3));
+    for held in &all {
+        let seen = held.metadata().unwrap();
+        assert_eq!((seen.mode() & 0o777, seen.nlink()), (0o700, 0));
+        assert!(seen.is_dir() || fs::read(through(held)).unwrap() == b"frame");
+    }
+    let free = || statvfs(&on[2]).map(|it| it.blocks_free() * it.fragment_size()).unwrap();
+    let before = free();
+    drop(all);
+    eventually("the space has come back", seconds(30), || free() > before + BYTES / 2);
 }
 
 fn paths_lead_through_directories_that_have_just_moved(on: &[PathBuf]) {

@@ -50,7 +50,7 @@ impl Node {
             drop(self.member.release(lock_of(Kind::Watch, inode)));
         }
         if state.opens.get() == 0 {
-            drop(state.open_holder.take());
+            self.linger_if_closed(&state);
             self.inodes.remove_if_unused(&state);
             self.give_back_pages(state);
         }

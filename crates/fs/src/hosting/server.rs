@@ -27,8 +27,17 @@ impl Node {
             async move {
                 let reply: Reply = match (node, postcard::from_bytes(&request)) {
                     (Some(node), Ok(Message::Call(call))) => node.serve(caller, &call).await,
-                    (Some(node), Ok(Message::Moved(moved))) => {
-                        node.upper.directory_moved(moved);
+                    (Some(node), Ok(Message::Moving { from, to })) => {
+                        let receipt = node.upper.directory_will_move(from, to);
+                        return postcard::to_stdvec(&receipt).unwrap_or_default().into();
+                    }
+                    (Some(node), Ok(Message::HeardInTime { directory, receipt })) => {
+                        node.upper.move_was_heard_in_time(directory, receipt);
+                        return Bytes::new();
+                    }
+                    (Some(node), Ok(Message::Removed(directory))) => {
+                        node.upper.directory_removed(directory).await;
+                        node.keep_if_in_use(directory).await;
                         return Bytes::new();
                     }
                     (Some(node), Ok(Message::ProtectionChanged(inode))) => {

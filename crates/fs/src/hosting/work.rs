@@ -18,10 +18,18 @@ pub(crate) enum Message<W> {
     Call(Call<W>),
     /// For every node. Its answer is empty.
     ProtectionChanged(InodeId),
-    /// So is this.
-    Moved(MovedDirectory),
     /// For a watcher, which answers whether it still is one.
     Grown(Growth),
+    /// The last three are from `names::announce`. This one's answer may hold a receipt.
+    Moving {
+        from: (InodeId, Bytes),
+        to: MovedDirectory,
+    },
+    HeardInTime {
+        directory: InodeId,
+        receipt: u64,
+    },
+    Removed(InodeId),
 }
 
 impl<W: Serialize> Message<W> {

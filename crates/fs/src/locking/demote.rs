@@ -1,20 +1,16 @@
 //! What must happen before each kind of lock can go to another node.
 
-use std::cell::RefCell;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, join};
-use glockworks_cluster::{DemoteFailed, Demoter, Holder, Kind, LockError, LockId, Mode};
-use glockworks_runtime::sleep;
+use glockworks_cluster::{DemoteFailed, Demoter, Kind, LockId, Mode};
 
-use super::{ALL_PAGES, InodeState, lock_of, patient};
+use super::{ALL_PAGES, InodeState, lock_of};
 use crate::interface::{InodeId, Result};
 use crate::node::Node;
 use crate::storage::{Owner, Settling};
-
-const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 type Demotion = LocalBoxFuture<'static, Result<()>>;
 
@@ -128,41 +124,11 @@ impl Node {
         self.finish_telling(&state).await;
         self.fasten_for_others(inode).await?;
         self.forget_name(&state);
-        let (settled, protected) = join(self.hand_over(owner), self.protect_if_open(&state)).await;
+        let (settled, protected) =
+            join(self.hand_over(owner), self.protect_if_in_use(&state)).await;
         self.note_if_directory_is_lost(&state);
         state.lower_mode(Mode::Unlocked);
         self.inodes.remove_if_unused(&state);
         settled.and(protected)
-    }
-
-    /// Takes the locks that stand for this node's handles while it is without the inode's lock.
-    async fn protect_if_open(&self, state: &InodeState) -> Result<()> {
-        let is_open = || state.opens.get() > 0;
-        let is_watched = || is_open() && self.upper.is_watching(state.id);
-        let (open, watch) = join(
-            self.hold_while(lock_of(Kind::Open, state.id), &state.open_holder, is_open),
-            self.hold_while(lock_of(Kind::Watch, state.id), &state.watch_holder, is_watched),
-        )
-        .await;
-        open.and(watch)
-    }
-
-    /// Only a holder of the inode's lock ever keeps such a lock from us, so this cannot wait on
-    /// the node that is waiting for this demote.
-    async fn hold_while(
-        &self,
-        lock: LockId,
-        place: &RefCell<Option<Holder>>,
-        is_needed: impl Fn() -> bool,
-    ) -> Result<()> {
-        while is_needed() && place.borrow().is_none() {
-            match self.member.acquire(lock, patient(Mode::Shared)).await {
-                Ok(holder) if is_needed() => _ = place.replace(Some(holder)),
-                Ok(_) => drop(self.member.release(lock)),
-                Err(LockError::Fenced) => return Err(LockError::Fenced.into()),
-                Err(_) => sleep(RETRY_PAUSE).await,
-            }
-        }
-        Ok(())
     }
 }

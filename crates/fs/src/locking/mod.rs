@@ -2,6 +2,7 @@
 
 mod cacheable;
 mod demote;
+mod in_use;
 mod name_timeouts;
 mod pages;
 mod recalls;
@@ -17,6 +18,7 @@ use glockworks_cluster::{Deferral, Holder, Kind, LockError, LockId, Mode, Reques
 use smallvec::SmallVec;
 
 pub(crate) use self::demote::Demotions;
+pub(crate) use self::in_use::Lingering;
 pub(crate) use self::name_timeouts::LostDirectories;
 pub(crate) use self::pages::PageLocks;
 pub(crate) use self::recalls::Recalls;

@@ -30,7 +30,8 @@ impl InodeTable {
     }
 
     pub(crate) fn remove_if_unused(&self, state: &InodeState) {
-        if state.mode() == Mode::Unlocked && state.opens.get() == 0 {
+        let is_held = state.opens.get() > 0 || state.open_holder.borrow().is_some();
+        if state.mode() == Mode::Unlocked && !is_held {
             self.0.borrow_mut().remove(&state.id);
         }
     }
@@ -57,8 +58,7 @@ pub(crate) struct InodeState {
     /// When the inode last changed by the wall clock, if it has been read. Only ever a hint.
     pub(crate) modified_seconds: Cell<i64>,
     pub(crate) opens: Cell<u32>,
-    /// Tells a node that deletes the inode that it is open here. Until the inode's own lock
-    /// leaves, nobody can delete it, so this is taken only then.
+    /// Tells a node that deletes the inode that it is in use here. See [`super::in_use`].
     pub(crate) open_holder: RefCell<Option<Holder>>,
     /// The same for a node that grows the file, if it is open here for reading.
     pub(crate) watch_holder: RefCell<Option<Holder>>,

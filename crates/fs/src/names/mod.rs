@@ -5,6 +5,7 @@
 //! If the directory is hot, its host does the one half and this node the other, and [`links`]
 //! keeps them consistent through a crash of either. [`loose`] is a shortcut for young files.
 
+mod announce;
 mod create;
 pub(crate) mod entries;
 mod keeping;
@@ -21,6 +22,7 @@ use std::rc::Rc;
 use glockworks_format::{FileType, NAME_BYTES_MAX};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::announce::SlowListeners;
 pub(crate) use self::keeping::{LatestTurn, Turn};
 pub(crate) use self::known::KnownName;
 pub(crate) use self::links::require_sure;

@@ -93,8 +93,9 @@ impl Node {
             match doubt.await {
                 Ok(()) => {
                     let work = Work::Remove { name: Bytes::copy_from_slice(name), child };
-                    let removed = self.change_name_at_host(directory, child.inode, work, false);
-                    return removed.await.map(|_| unlinked);
+                    self.change_name_at_host(directory, child.inode, work, false).await?;
+                    self.announce_removal(&locks, parent, child).await;
+                    return Ok(unlinked);
                 }
                 // As the host, this node has no doubt to find room for.
                 Err(Setback::Failed(Error::NoSpace)) => {}
@@ -103,8 +104,10 @@ impl Node {
         }
         self.transact_on(&locks, |change| {
             links::drop_link(change, child.inode)?;
-            entries::set(change, parent, name, None).map(|()| unlinked)
+            entries::set(change, parent, name, None)
         })
-        .await
+        .await?;
+        self.announce_removal(&locks, parent, child).await;
+        Ok(unlinked)
     }
 }

@@ -12,7 +12,7 @@ use glockworks_runtime::now;
 
 use super::KernelCache;
 use super::callers::{Caller, Watch};
-use super::metadata::Names;
+use super::metadata::{Given, Names};
 
 /// A directory, and a name in it.
 pub type Place<'a> = (InodeId, &'a Bytes);
@@ -115,7 +115,10 @@ impl KernelCache {
 
     fn cached_names(&self, places: &[Place]) -> Vec<(InodeId, Names)> {
         let in_directory = |same: &[Place]| {
-            let given = |&place: &Place| Some((place.1.clone(), self.given_name(place)?));
+            let given = |&place: &Place| {
+                let entry = self.tree.borrow().occupant(place).map(Given::for_entry_of);
+                Some((place.1.clone(), entry.or_else(|| self.given_name(place))?))
+            };
             let names: Names = same.iter().filter_map(given).collect();
             (!names.is_empty()).then_some((same[0].0, names))
         };

@@ -55,6 +55,11 @@ impl Given {
         Self { at: now(), timeout, child, is_stray: false, is_lasting: false }
     }
 
+    /// Stands for a directory's entry, which matters until it has gone, whatever its timeout.
+    pub fn for_entry_of(directory: InodeId) -> Self {
+        Self::new(Deadline::LIMIT, Some(directory))
+    }
+
     pub fn again(self, at: Instant) -> Self {
         Self { at, ..self }
     }
@@ -120,6 +125,7 @@ impl KernelCache {
             || self.guard_of(inode, caller.thread).is_some()
             || self.existing(inode, |cached| cached.metadata.withholds_attributes()) == Some(true)
             || self.tree.borrow().may_be_elsewhere(inode)
+            || self.moves.borrow().is_closed(inode)
         {
             return Duration::ZERO;
         }

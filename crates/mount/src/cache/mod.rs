@@ -13,7 +13,9 @@ mod own_calls;
 mod pages;
 mod protections;
 mod receipts;
+mod removed;
 mod sizes;
+mod stacks;
 mod streams;
 mod tree;
 mod truncates;
@@ -25,7 +27,7 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::LocalBoxFuture;
+use futures::future::{LocalBoxFuture, join_all};
 use glockworks_fs::interface::{Attributes, InodeId, MovedDirectory, Timestamp, UpperCache};
 use glockworks_runtime::{Instant, now};
 use nix::errno::Errno;
@@ -33,7 +35,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 pub use self::callers::{Caller, SystemCall, Watch};
 pub use self::changes::{Name, Place};
-use self::errands::{End, Errands};
+use self::errands::Errands;
 use self::familiarity::Familiarity;
 use self::installs::Install;
 pub use self::lapses::{Lapsed, Overtaken, Withheld};
@@ -46,9 +48,11 @@ use self::protections::Protections;
 use self::receipts::Receipts;
 pub use self::sizes::{Bounds, Effect, Pending, SizeWatch};
 use self::sizes::{Readers, Sizes};
+pub use self::stacks::Stack;
 pub use self::streams::Found;
 use self::streams::Streams;
 use self::tree::Tree;
+pub use self::tree::Version;
 pub use self::truncates::Notice;
 use self::truncates::Truncates;
 use crate::kernel::handshake::Kernel;
@@ -159,12 +163,6 @@ impl KernelCache {
         }
     }
 
-    /// Has the session bring the directory's place in the kernel's tree up to date.
-    pub fn follow(&self, moved: MovedDirectory) -> End {
-        self.tree.borrow_mut().doubt(moved.directory, moved.parent);
-        self.moves.borrow_mut().add(moved)
-    }
-
     pub fn has_pages(&self, inode: InodeId) -> bool {
         self.existing(inode, |cached| cached.pages.is_some()) == Some(true)
     }
@@ -235,10 +233,22 @@ impl UpperCache for KernelCache {
         async move { _ = cache.install_protection(inode).await }.boxed_local()
     }
 
-    fn directory_moved(&self, moved: MovedDirectory) {
-        if self.tree.borrow().has(moved.directory) {
-            drop(self.follow(moved));
-        }
+    fn directory_will_move(&self, from: Name, to: MovedDirectory) -> Option<u64> {
+        self.expect_move(&from, to)
+    }
+
+    fn move_was_heard_in_time(&self, directory: InodeId, receipt: u64) {
+        self.moves.borrow_mut().note_heard_in_time(directory, receipt);
+    }
+
+    fn directory_removed(&self, directory: InodeId) -> LocalBoxFuture<'static, ()> {
+        self.tree.borrow_mut().note_end(directory);
+        let is_known = self.tree.borrow().has(directory);
+        join_all(is_known.then(|| self.discard(directory))).map(drop).boxed_local()
+    }
+
+    fn is_in_use(&self, inode: InodeId) -> bool {
+        self.is_held(inode)
     }
 
     fn is_watching(&self, inode: InodeId) -> bool {

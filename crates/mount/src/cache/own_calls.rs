@@ -19,8 +19,10 @@ pub enum Purpose {
     Lower(Attributes),
     /// To have the kernel take the file's present attributes.
     Refresh,
-    /// To rename the directory in the kernel's tree, and not on the volume.
-    Move,
+    /// To rename the directory in the kernel's tree, and not on the volume, by the plan with this number.
+    Move(u64),
+    /// To have the kernel discard the directory's entry.
+    Discard,
 }
 
 #[derive(Clone, Default)]
@@ -41,10 +43,9 @@ impl OwnCalls {
         self.list().iter().any(|it| matches!(it, (_, target, Purpose::Probe) if *target == inode))
     }
 
-    /// The directory that `thread` is renaming, if it is ours.
-    pub fn moved_by(&self, thread: u32) -> Option<InodeId> {
-        let is_it = |it: &&(u32, InodeId, Purpose)| it.0 == thread && matches!(it.2, Purpose::Move);
-        self.list().iter().find(is_it).map(|&(_, directory, _)| directory)
+    /// The inode that `thread` is working on, and why, if it is ours.
+    pub fn aim_of(&self, thread: u32) -> Option<(InodeId, Purpose)> {
+        self.list().iter().find(|it| it.0 == thread).map(|&(_, inode, purpose)| (inode, purpose))
     }
 
     /// Marks the worker's requests as ours, until the result is dropped.

@@ -78,6 +78,7 @@ pub mod notification {
     pub const INVALIDATE_ENTRY: i32 = 3;
     pub const STORE: i32 = 4;
     pub const RESEND: i32 = 7;
+    pub const PRUNE: i32 = 9;
 }
 
 pub mod capability {

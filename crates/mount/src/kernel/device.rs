@@ -81,6 +81,12 @@ impl Device {
         poll(&mut device, Some(&Timespec::default())) != Ok(1)
     }
 
+    pub fn prune(&self, node: u64) -> Result<(), Errno> {
+        // A count of nodes and twelve spare bytes, and then the nodes.
+        let header: [u32; 4] = [1, 0, 0, 0];
+        self.send(0, notification::PRUNE, [header.as_bytes(), node.as_bytes(), &[]])
+    }
+
     pub fn resend(&self) -> Result<(), Errno> {
         self.send(0, notification::RESEND, [&[]; 3])
     }

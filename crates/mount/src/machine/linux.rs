@@ -4,6 +4,7 @@ use std::fs::{File, read_link};
 use std::io;
 use std::ops::Range;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
@@ -17,8 +18,8 @@ use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 use nix::sys::sendfile::sendfile;
 use nix::time::ClockId;
 use rustix::fs::{
-    AtFlags, StatxFlags, Timespec, Timestamps, UTIME_NOW, UTIME_OMIT, makedev, renameat, statx,
-    utimensat,
+    AtFlags, RenameFlags, StatxFlags, Timespec, Timestamps, UTIME_NOW, UTIME_OMIT, makedev,
+    renameat_with, statx, utimensat,
 };
 
 use super::{Blocking, Job, Machine, OwnFile, Requests, Worker, blocking};
@@ -58,6 +59,10 @@ impl Machine for Linux {
 
     fn invalidate_attributes(&self, node: u64) -> Result<(), Errno> {
         self.device.invalidate_attributes(node)
+    }
+
+    fn prune(&self, node: u64) -> Result<(), Errno> {
+        self.device.prune(node)
     }
 
     fn resend(&self) -> Result<(), Errno> {
@@ -155,6 +160,15 @@ impl Worker for Linux {
         self.look_up((directory, b".."))
     }
 
+    fn is_detached(&self, directory: u64) -> Blocking<'_, io::Result<bool>> {
+        Box::pin(async move {
+            let directory = self.reach(directory)?;
+            // This fails for a very long path.
+            let path = read_link(format!("/proc/self/fd/{}", directory.as_raw_fd())).ok();
+            Ok(path.is_none_or(|path| path.as_os_str().as_bytes().ends_with(b" (deleted)")))
+        })
+    }
+
     fn look_up<'a>(&'a self, (directory, name): (u64, &'a [u8])) -> Blocking<'a, io::Result<u64>> {
         Box::pin(async move {
             let how = AtFlags::SYMLINK_NOFOLLOW | AtFlags::NO_AUTOMOUNT | AtFlags::STATX_DONT_SYNC;
@@ -166,8 +180,12 @@ impl Worker for Linux {
         &'a self,
         from: (u64, &'a [u8]),
         to: (u64, &'a [u8]),
+        flags: u32,
     ) -> Blocking<'a, io::Result<()>> {
-        Box::pin(async move { Ok(renameat(self.reach(from.0)?, from.1, self.reach(to.0)?, to.1)?) })
+        Box::pin(async move {
+            let flags = RenameFlags::from_bits_retain(flags);
+            Ok(renameat_with(self.reach(from.0)?, from.1, self.reach(to.0)?, to.1, flags)?)
+        })
     }
 
     fn cached_attributes(&self, node: u64) -> Blocking<'_, io::Result<Stat>> {

@@ -44,6 +44,10 @@ pub trait Machine {
     /// replies to lookups and `stat`s of this inode that it has already sent.
     fn invalidate_attributes(&self, node: u64) -> Result<(), Errno>;
 
+    /// Drops the inode's names that nobody is using, and with the last of them the inode. Needs
+    /// Linux 6.18. It blocks only on pages that are being read or written, so there must be none.
+    fn prune(&self, node: u64) -> Result<(), Errno>;
+
     /// Has every request that was read but not answered sent again. Needs Linux 6.9.
     fn resend(&self) -> Result<(), Errno>;
 
@@ -124,15 +128,19 @@ pub trait Worker {
     /// lock, but the check of the directory's permissions may cause a GETATTR.
     fn parent_of(&self, directory: u64) -> Blocking<'_, io::Result<u64>>;
 
+    /// Whether `getcwd` would take a cached directory for deleted. A mistaken yes is possible.
+    fn is_detached(&self, directory: u64) -> Blocking<'_, io::Result<bool>>;
+
     /// Has the kernel look a name up in a cached directory, as `open` with `O_PATH` and `O_NOFOLLOW`
     /// does. Returns the number of the inode.
     fn look_up<'a>(&'a self, name: (u64, &'a [u8])) -> Blocking<'a, io::Result<u64>>;
 
-    /// A plain `renameat` between two cached directories, with all of that call's locks and requests.
+    /// A `renameat2` between two cached directories, with all of that call's locks and requests.
     fn rename<'a>(
         &'a self,
         from: (u64, &'a [u8]),
         to: (u64, &'a [u8]),
+        flags: u32,
     ) -> Blocking<'a, io::Result<()>>;
 
     /// The attributes that the kernel has of a cached inode, which cost no request about it.

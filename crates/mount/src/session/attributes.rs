@@ -146,19 +146,24 @@ impl<F: Operations> Session<F> {
             None => self.filesystem.attributes(call.inode).await,
         };
         let attributes = read().await?;
-        if !self.is_misplaced(&attributes.value) {
+        if attributes.value.links == 0 {
+            self.cache.note_end(call.inode);
+        }
+        if !self.is_misplaced(&attributes.value) && !self.cache.moves.borrow().is_closed(call.inode)
+        {
             return Ok(attributes);
         }
-        Box::pin(self.await_move(call, &attributes.value)).await;
+        Box::pin(self.await_moves(call, &attributes.value)).await;
         let attributes = read().await?;
         let keep_for =
             if self.is_misplaced(&attributes.value) { Duration::ZERO } else { attributes.keep_for };
         Ok(Cacheable { keep_for, ..attributes })
     }
 
-    /// A working directory or an `O_PATH` descriptor holds an inode without our knowing, so it can
-    /// be freed. All that is left of it then is what the kernel has.
+    /// An inode that is in use can still be freed while this node is fenced, or if the kernel is
+    /// too old to say that it is. All that is left of it then is what the kernel has.
     async fn show_freed(&self, call: &mut Call) -> Outcome {
+        self.cache.note_end(call.inode);
         let (own, node) = (self.cache.own_calls.clone(), call.request.header.node);
         let inode = call.inode;
         let cached = call.machine.start(async move |worker| {

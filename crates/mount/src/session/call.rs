@@ -9,7 +9,7 @@ use nix::errno::Errno;
 use zerocopy::{Immutable, IntoBytes};
 
 use super::retries::SecondPass;
-use crate::cache::{Caller, SystemCall};
+use crate::cache::{Caller, Stack, SystemCall};
 use crate::kernel::Request;
 use crate::kernel::abi::{InHeader, opcode};
 use crate::machine::Machine;
@@ -68,6 +68,11 @@ impl Call {
             return SystemCall::Unknown;
         }
         self.machine.start(async move |worker| SystemCall::of(worker, thread).await).await
+    }
+
+    pub async fn stack(&self) -> Option<Stack> {
+        let thread = Some(self.thread()).filter(|_| self.caller().can_be_watched())?;
+        self.machine.start(async move |worker| Stack::of(worker, thread).await).await
     }
 
     /// Call before anything has been taken from the request.

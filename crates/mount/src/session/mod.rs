@@ -8,7 +8,7 @@ mod counts;
 mod credentials;
 mod data;
 mod deadlines;
-mod departures;
+mod entries;
 mod extended;
 mod handles;
 mod intents;
@@ -20,6 +20,7 @@ mod names;
 mod opening;
 mod own_calls;
 mod pairs;
+mod placing;
 mod reads;
 mod removals;
 mod retries;
@@ -48,10 +49,11 @@ use self::call::{Call, Failure};
 use self::counts::Recounts;
 pub use self::deadlines::Deadlines;
 use self::deadlines::Timing;
-use self::departures::Departures;
+use self::entries::Departures;
 pub use self::handles::Handles;
 use self::moves::Attempts;
 use self::pairs::Trails;
+use self::placing::Plans;
 use self::retries::Retries;
 use self::shares::Shares;
 use self::stand_ins::StandIns;
@@ -72,6 +74,9 @@ pub struct Session<F> {
     trails: RefCell<Trails>,
     sightings: Rc<Sightings>,
     attempts: Attempts,
+    plans: Plans,
+    /// This kernel's stacks are known to show a walk as we expect.
+    has_seen_a_walk: Cell<bool>,
     departures: Departures,
     recounts: Recounts,
     stand_ins: StandIns,
@@ -108,6 +113,8 @@ impl<F: Operations> Session<F> {
             trails: RefCell::default(),
             sightings: Rc::default(),
             attempts: Attempts::default(),
+            plans: Plans::default(),
+            has_seen_a_walk: Cell::new(false),
             departures: Departures::default(),
             recounts: Recounts::default(),
             stand_ins: StandIns::default(),
@@ -146,7 +153,6 @@ impl<F: Operations> Session<F> {
         self.cache.note_landings(&call.request, inode);
         let purpose = self.cache.own_calls.purpose(call.thread(), inode);
         let is_ours = purpose.is_some();
-        let moving = purpose.and_then(|_| self.cache.own_calls.moved_by(call.thread()));
         if purpose.is_some_and(|purpose| self.answer_at_once(&mut call, purpose)) {
             return;
         }
@@ -199,9 +205,8 @@ impl<F: Operations> Session<F> {
             }};
         }
         match code {
-            opcode::LOOKUP | opcode::RENAME if moving.is_some() => start!(let_move, moving),
             opcode::GETATTR | opcode::SETATTR if is_ours => start!(refresh),
-            opcode::LOOKUP => start!(look_up),
+            opcode::LOOKUP => start!(look_up_with_care),
             opcode::MKNOD | opcode::MKDIR | opcode::SYMLINK => start!(make_node),
             opcode::LINK => start!(link),
             opcode::UNLINK => start!(unlink, trail),

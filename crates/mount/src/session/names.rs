@@ -85,10 +85,7 @@ impl<F: Operations> Session<F> {
         if self.trails.borrow_mut().is_refused(thread, place) {
             return Err(Errno::ESTALE.into());
         }
-        if let Some(repair) = self.departures.take_repair(call, place) {
-            Box::pin(repair).await;
-        }
-        let (mut may_recount, mut checked) = (true, None);
+        let (mut may_spare, mut may_recount, mut checked) = (true, true, None);
         let (mut system_call, mut outwaited) = (None, None);
         let mut freezes_left = MOST_FREEZES;
         // An answer must be given in the poll in which it was read, so each wait is followed by
@@ -98,6 +95,14 @@ impl<F: Operations> Session<F> {
             let found = self.on_behalf_of(call, &[call.inode], look).await?;
             let child = found.value.as_ref().map(|child| &child.value);
             let inode = child.map(|child| child.inode);
+            if self.threatens_entry(call, place, inode)
+                && (std::mem::take(&mut may_spare) || self.is_own(call) && self.is_taken(place))
+            {
+                if Box::pin(self.spare_entry(call, place)).await? {
+                    return Ok(());
+                }
+                continue;
+            }
             if let Some(pass) = call.second_pass.as_ref().filter(|_| freezes_left > 0)
                 && Box::pin(self.keep_answer(pass, place, inode)).await?
             {
@@ -120,7 +125,7 @@ impl<F: Operations> Session<F> {
                     continue;
                 }
             }
-            if let Some(child) = child.filter(|child| self.may_need_stand_in(call, child)) {
+            if let Some(child) = child.filter(|child| self.may_need_stand_in(call, &name, child)) {
                 match system_call {
                     Some(SystemCall::Make) => return self.give_stand_in(call, place, child.inode),
                     Some(_) => {}
@@ -189,7 +194,6 @@ impl<F: Operations> Session<F> {
         }
         call.second_pass.as_ref().inspect(|pass| pass.note_answer(place, inode));
         self.note_place(call, place, child);
-        self.repair_after_lookup(call, place, inode);
     }
 
     pub(super) async fn make_node(&self, call: &mut Call) -> Outcome {

@@ -9,6 +9,7 @@ use zerocopy::IntoBytes;
 use super::Session;
 use super::attributes::attributes_out;
 use super::call::{Call, Outcome};
+use super::entries::LEAVES_THE_ENTRY;
 use crate::cache::{Bounds, Purpose};
 use crate::kernel::abi::{self, InHeader, OpenOut, Stat, opcode, opened};
 
@@ -16,14 +17,25 @@ impl<F: Operations> Session<F> {
     /// For the requests that must wait for no lock. Returns whether it has answered.
     pub(super) fn answer_at_once(&self, call: &mut Call, purpose: Purpose) -> bool {
         let InHeader { opcode, node, .. } = call.request.header;
+        let aim = self.cache.own_calls.aim_of(call.thread());
         match (opcode, purpose) {
+            (opcode::LOOKUP | opcode::RENAME | opcode::RENAME2, _)
+                if let Some((_, Purpose::Move(plan))) = aim =>
+            {
+                self.let_move(call, plan).unwrap_or_else(|_| call.fail(LEAVES_THE_ENTRY));
+            }
+            (opcode::LOOKUP, _) if let Some((directory, Purpose::Discard)) = aim => {
+                let errno = self.let_discard(call, directory);
+                call.fail(errno);
+            }
+            (opcode::GETATTR, Purpose::Discard) => call.fail(Errno::ESTALE),
             (opcode::GETATTR, Purpose::Lower(attributes)) => {
                 call.deliver(
                     attributes_out(self.show(&attributes), Duration::ZERO).as_bytes(),
                     &[],
                 );
             }
-            (opcode::GETATTR, Purpose::Probe | Purpose::Move) => {
+            (opcode::GETATTR, Purpose::Probe | Purpose::Move(_)) => {
                 // This makes the kernel disregard the reply, except for the file's type.
                 let _not_cached = self.cache.machine.invalidate_attributes(node);
                 let is_directory =

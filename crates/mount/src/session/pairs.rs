@@ -129,12 +129,6 @@ impl Trails {
         Some(self.by_thread.get(&thread)?.before(place)?.name.clone())
     }
 
-    /// Whether one of the thread's last two lookups was in this directory, or found it.
-    pub fn has_searched_or_found(&self, thread: u32, inode: InodeId) -> bool {
-        let answers = self.by_thread.get(&thread).into_iter().flat_map(|trail| &trail.answers);
-        answers.flatten().any(|answer| answer.name.0 == inode || answer.child == Some(inode))
-    }
-
     /// Call for every lookup.
     pub fn is_refused(&mut self, thread: u32, place: Place) -> bool {
         let Some(Trail { refusal, .. }) = self.by_thread.get_mut(&thread) else { return false };

@@ -7,12 +7,14 @@
 //! a name that it may take for a directory must stand for that one, or the call starts over.
 
 use glockworks_fs::interface::{
-    Error, Expected, InodeId, Operations, RenameMode, Result, Unlinked,
+    Error, Expected, InodeId, MovedDirectory, Operations, RenameMode, Result, Unlinked,
 };
+use glockworks_runtime::sleep;
 use nix::errno::Errno;
 
 use super::Session;
 use super::call::{Call, Outcome};
+use super::entries::LAST_CHECKS;
 use super::pairs::Trail;
 use super::retries::Race;
 use crate::cache::Place;
@@ -71,7 +73,12 @@ impl<F: Operations> Session<F> {
         let expected = self
             .directory_among(&sources)
             .and_then(|from| Ok(Expected { from, to: self.directory_among(&targets)? }));
-        let _under_way = (from.0 != to.0).then(|| self.cache.names_may_change(&[from, to]));
+        let moves_an_entry = self.is_taken(from) || self.is_taken(to);
+        let _under_way =
+            (from.0 != to.0 || moves_an_entry).then(|| self.cache.names_may_change(&[from, to]));
+        if moves_an_entry && mode == RenameMode::Exchange {
+            sleep(LAST_CHECKS).await;
+        }
         let rename = async |caller: &_| {
             let (from, to) = ((from.0, &**from.1), (to.0, &**to.1));
             self.filesystem.rename(caller, from, to, mode, expected.clone()?).await
@@ -97,8 +104,18 @@ impl<F: Operations> Session<F> {
         let moves = [(from, to, expected.from), (to, from, expected.to.and(renamed.exchanged))];
         for (from, to, directory) in moves {
             if let Some(directory) = directory {
-                tree.note_arrival(to, directory);
-                self.departures.note(call, from, to, directory);
+                tree.note_rename(to, directory);
+                self.departures.note(call, from, directory, true);
+            }
+        }
+        drop(tree);
+        // The kernel may have taken a directory's name for a file's, and so be moving the wrong entry.
+        for ((parent, name), directory) in [(to, Some(renamed.moved)), (from, renamed.exchanged)] {
+            let tree = || self.cache.tree.borrow();
+            let is_astray =
+                |&it: &InodeId| tree().has(it) && tree().occupant((parent, name)) != Some(it);
+            if let Some(directory) = directory.filter(is_astray) {
+                drop(self.cache.follow(MovedDirectory { directory, parent, name: name.clone() }));
             }
         }
         call.reply(&())
@@ -132,7 +149,18 @@ impl<F: Operations> Session<F> {
         places: &[Place],
         outcome: Result<T>,
     ) -> Outcome<Result<T>> {
-        let Err(Error::Unexpected) = outcome else { return Ok(outcome) };
+        // At `ENOENT` the kernel would discard the entries of both names.
+        let may_start_over = call.second_pass.is_none() && call.caller().can_be_watched();
+        match outcome {
+            Err(Error::Unexpected) => {}
+            Err(Error::NotFound)
+                if may_start_over && places.iter().any(|&it| self.is_taken(it)) => {}
+            Err(Error::NotFound) => {
+                places.iter().for_each(|&place| self.note_discards(call, place, None));
+                return Ok(outcome);
+            }
+            _ => return Ok(outcome),
+        }
         let names = places.iter().map(|&(parent, name)| (parent, name.clone())).collect();
         Err(self.start_over(call.thread(), Race::Change(names)).into())
     }
@@ -148,6 +176,7 @@ impl<F: Operations> Session<F> {
         self.cache.tree.borrow_mut().note_removal(place);
         unlinked.inspect(|unlinked| self.cache.attributes_changed(unlinked.inode));
         unlinked.inspect(|unlinked| self.sightings.forget(place, unlinked.inode));
+        unlinked.filter(|it| !it.has_other_names).inspect(|it| self.cache.note_end(it.inode));
         let has_gone = |inode| unlinked.is_some_and(|it| it.inode == inode && !it.has_other_names);
         let mut lowered = believed.to_vec();
         lowered.extend(unlinked.map(|it| it.inode).filter(|inode| !believed.contains(inode)));

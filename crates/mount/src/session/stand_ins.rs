@@ -7,6 +7,7 @@
 
 use std::cell::RefCell;
 
+use bytes::Bytes;
 use glockworks_fs::interface::{Attributes, InodeId, MovedDirectory, Operations};
 use rustc_hash::FxHashMap;
 
@@ -30,9 +31,10 @@ impl StandIns {
 }
 
 impl<F: Operations> Session<F> {
-    pub(super) fn may_need_stand_in(&self, call: &Call, found: &Attributes) -> bool {
-        self.is_misplaced(found)
-            && self.cache.own_calls.purpose(call.thread(), call.inode).is_none()
+    pub(super) fn may_need_stand_in(&self, call: &Call, name: &Bytes, found: &Attributes) -> bool {
+        let is_there =
+            |name| self.cache.tree.borrow().occupant((call.inode, name)) == Some(found.inode);
+        self.is_misplaced(found) && !self.is_own(call) && !is_there(name)
     }
 
     pub(super) fn give_stand_in(
@@ -41,6 +43,7 @@ impl<F: Operations> Session<F> {
         place: Place,
         directory: InodeId,
     ) -> Outcome {
+        self.note_discards(call, place, None);
         let (parent, name) = (place.0, place.1.clone());
         drop(self.cache.follow(MovedDirectory { directory, parent, name: name.clone() }));
         let node = (self.cache.number() << 1 | 1) << ADDRESS_BITS;

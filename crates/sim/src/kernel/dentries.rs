@@ -125,6 +125,19 @@ impl Dentries {
         all.into_iter().filter(|_| is_chosen()).for_each(|it| self.remove_if_unused(&it));
     }
 
+    /// Drops the unused dentries of one inode.
+    pub fn prune(&self, node: u64) {
+        let is_its = |it: &&Rc<Dentry>| it.inode().is_ok_and(|inode| inode.node == node);
+        let all: Vec<_> = self.cached.borrow().values().filter(is_its).cloned().collect();
+        all.into_iter().for_each(|it| self.remove_if_unused(&it));
+    }
+
+    /// Whether it has been taken out of the cache.
+    pub fn is_detached(&self, dentry: &Rc<Dentry>) -> bool {
+        let cached = self.cached.borrow();
+        dentry.key().is_some_and(|key| !cached.get(&key).is_some_and(|it| Rc::ptr_eq(it, dentry)))
+    }
+
     /// The caller's reference and the cache's do not count.
     fn remove_if_unused(&self, dentry: &Rc<Dentry>) {
         if Rc::strong_count(dentry) <= 2 {

@@ -84,6 +84,12 @@ impl Machine for Access {
         self.kernel.invalidate_attributes(node).map(drop)
     }
 
+    fn prune(&self, node: u64) -> Result {
+        self.kernel.connection.check()?;
+        self.kernel.dentries.prune(node);
+        Ok(())
+    }
+
     fn resend(&self) -> Result {
         self.kernel.connection.resend();
         Ok(())
@@ -200,6 +206,13 @@ impl Worker for Thread {
         self.look_up((directory, b".."))
     }
 
+    fn is_detached(&self, directory: u64) -> Blocking<'_, io::Result<bool>> {
+        Box::pin(self.enter(async move |thread| {
+            let dentry = thread.path_from(directory, Bytes::new()).await?.start;
+            Ok(thread.kernel.dentries.is_detached(&dentry))
+        }))
+    }
+
     fn look_up(&self, (directory, name): (u64, &[u8])) -> Blocking<'_, io::Result<u64>> {
         let name = Bytes::copy_from_slice(name);
         Box::pin(self.enter(async move |thread| {
@@ -210,14 +223,19 @@ impl Worker for Thread {
         }))
     }
 
-    fn rename(&self, from: (u64, &[u8]), to: (u64, &[u8])) -> Blocking<'_, io::Result<()>> {
+    fn rename(
+        &self,
+        from: (u64, &[u8]),
+        to: (u64, &[u8]),
+        flags: u32,
+    ) -> Blocking<'_, io::Result<()>> {
         let [from, to] =
             [from, to].map(|(directory, name)| (directory, Bytes::copy_from_slice(name)));
         Box::pin(self.enter(async move |thread| {
             let from = thread.path_from(from.0, from.1).await?;
             let to = thread.path_from(to.0, to.1).await?;
             thread.begin_call(libc::SYS_renameat2);
-            Ok(Thread::rename(thread, &from, &to, 0).await?)
+            Ok(Thread::rename(thread, &from, &to, flags).await?)
         }))
     }
 

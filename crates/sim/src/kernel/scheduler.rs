@@ -67,6 +67,8 @@ pub struct Activity {
     born: Instant,
     /// The number of the system call that it is in. A page fault has none, which is -1.
     pub system_call: Cell<i64>,
+    /// Those of the kernel's functions that it is in, as far as the mount cares.
+    frames: RefCell<Vec<&'static str>>,
     state: Cell<State>,
     waker: Cell<Option<Waker>>,
     computed: Cell<Duration>,
@@ -76,10 +78,20 @@ pub struct Activity {
 
 impl Activity {
     pub fn new(identity: Identity, temper: Temper, born: Instant) -> Rc<Self> {
-        let (waker, computed, sleeps, system_call) = Default::default();
+        let (waker, computed, sleeps, system_call, frames) = Default::default();
         let (state, turns) = (Cell::new(State::Runnable), Cell::new(1));
-        let activity =
-            Self { identity, temper, born, system_call, state, waker, computed, turns, sleeps };
+        let activity = Self {
+            identity,
+            temper,
+            born,
+            system_call,
+            frames,
+            state,
+            waker,
+            computed,
+            turns,
+            sleeps,
+        };
         activity.leave_kernel();
         Rc::new(activity)
     }
@@ -138,6 +150,12 @@ impl Activity {
                 format!("{} 0x0 0x0 0x0 0x0 0x0 0x0 0x7000 0x4000\n", self.system_call.get())
             }
             "maps" => String::new(),
+            "stack" if letter == 'R' => String::new(),
+            "stack" => {
+                let frames = self.frames.borrow();
+                let all = [place, "fuse_simple_request"].into_iter().chain(frames.iter().copied());
+                all.map(|function| format!("[<0>] {function}+0x1/0x2\n")).collect()
+            }
             "wchan" => place.into(),
             _ => panic!("the model of /proc has no file {file}; add it"),
         }
@@ -177,6 +195,18 @@ impl Thread {
             queue.0.borrow_mut().push(Rc::clone(&self.activity));
             self.sleep(sleep).await;
         }
+    }
+
+    /// Shows in `/proc` that `work` is done by the kernel's `function`.
+    pub(super) async fn within<T>(
+        &self,
+        function: &'static str,
+        work: impl Future<Output = T>,
+    ) -> T {
+        self.activity.frames.borrow_mut().push(function);
+        let output = work.await;
+        self.activity.frames.borrow_mut().pop();
+        output
     }
 
     /// Ends when the thread has been woken, and has a processor again.

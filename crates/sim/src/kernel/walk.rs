@@ -69,7 +69,7 @@ impl Thread {
             if !directory.is_directory() {
                 return Err(Errno::ENOTDIR);
             }
-            self.check_access(&directory, SEARCH).await?;
+            self.within("link_path_walk", self.check_access(&directory, SEARCH)).await?;
             self.may_be_preempted().await;
             let Some(name) = names.next() else { return Ok(place) };
             place = Place { parent: self.step(&place, trust).await?, name };
@@ -92,7 +92,7 @@ impl Thread {
         let found = match &*place.name {
             b"." => Rc::clone(parent),
             b".." => parent.parent().unwrap_or_else(|| Rc::clone(parent)),
-            _ => match self.cached(place, trust).await? {
+            _ => match self.within("lookup_fast", self.cached(place, trust)).await? {
                 Some(cached) => cached,
                 None => {
                     let _locked = parent.inode()?.lock.take(self, Mode::Shared).await;
@@ -115,15 +115,15 @@ impl Thread {
         }
         if let Ok(inode) = dentry.inode() {
             let asked = kernel.asking();
-            match self.ask_for_name(place).await {
+            match self.within("fuse_dentry_revalidate", self.ask_for_name(place)).await {
                 Ok(entry) if entry.node == inode.node => {
                     self.take_in_entry(&entry, Some(asked)).await;
                     self.start_timeout(&dentry, &entry);
                     return Ok(Some(dentry));
                 }
                 Ok(entry) if entry.node != 0 => kernel.forget(entry.node, 1),
-                Ok(_) | Err(Errno::ENOENT | Errno::ESTALE) => {}
-                Err(error) => return Err(error),
+                Err(error @ (Errno::ENOMEM | Errno::EINTR)) => return Err(error),
+                Ok(_) | Err(_) => {}
             }
         }
         kernel.dentries.invalidate(&dentry);

@@ -23,7 +23,7 @@ const LONG_WALK: usize = 64;
 pub(in crate::names) struct Ancestry {
     pub from: BTreeSet<InodeId>,
     pub to: BTreeSet<InodeId>,
-    pub holder: Holder,
+    _holder: Holder,
 }
 
 impl Node {
@@ -59,7 +59,7 @@ impl Node {
             }
         }
         let [from, to] = seen;
-        Ok(Ancestry { from, to, holder })
+        Ok(Ancestry { from, to, _holder: holder })
     }
 
     async fn parent_of(self: &Rc<Self>, directory: InodeId) -> Attempt<InodeId> {

@@ -4,7 +4,6 @@
 //! both for the moment, as their host if they are hot, so that one transaction covers everything.
 
 mod ancestry;
-mod announce;
 mod hosted;
 
 use std::rc::Rc;
@@ -190,9 +189,10 @@ impl Node {
 
             let asked = whose_host(&locks, [from.0, to.0]).filter(|_| hosts_can_do_it);
             let Some(directory) = asked else {
+                self.announce_moves(&locks, &rename).await;
                 let _changing = self.changing_names(&locks, rename.inodes());
                 self.transact_on(&locks, |change| rename.apply(change)).await?;
-                self.announce_moves(&locks, &rename, ancestry.as_ref());
+                self.announce_replacement(&locks, &rename).await;
                 return Ok(renamed);
             };
             self.confirm_names(&locks, &rename).await?;
@@ -203,6 +203,7 @@ impl Node {
                 other = Some(child);
                 continue;
             }
+            self.announce_moves(&locks, &rename).await;
             let _changing = self.changing_names(&locks, rename.inodes());
             let mut sent = SentRename { node: self, rename, directory, locks, in_doubt: true };
             let outcome = self.rename_through_host(sent.locks.get(directory), &rename).await;
@@ -215,12 +216,27 @@ impl Node {
                 Ok(Answer::Occupied(found)) => other = found,
                 outcome => {
                     outcome?;
-                    self.announce_moves(&sent.locks, &rename, None);
                     self.remember_name(sent.locks.get(to.0), to.1, child);
                     self.transact(|change| note_moved(change, child, to.0)).await?;
+                    self.announce_replacement(&sent.locks, &rename).await;
                     return Ok(renamed);
                 }
             }
+        }
+    }
+
+    async fn announce_moves(self: &Rc<Self>, locks: &LockSet, rename: &Rename<'_>) {
+        let Rename { from, to, mode, child, other } = *rename;
+        self.announce_move(locks, child, from, to).await;
+        if let Some(other) = other.filter(|_| mode == RenameMode::Exchange) {
+            self.announce_move(locks, other, to, from).await;
+        }
+    }
+
+    async fn announce_replacement(self: &Rc<Self>, locks: &LockSet, rename: &Rename<'_>) {
+        let Rename { to, mode, child, other, .. } = *rename;
+        if let Some(replaced) = other.filter(|&it| it != child && mode == RenameMode::Replace) {
+            self.announce_removal(locks, to.0, replaced).await;
         }
     }
 

@@ -83,10 +83,10 @@ impl Node {
 
     async fn reap_orphan(self: &Rc<Self>, slot: Tree, inode: InodeId) -> Attempt<bool> {
         let open_elsewhere = &self.space.reaper.open_elsewhere;
-        let is_open_here = || self.inodes.get(inode).is_some_and(|state| state.opens.get() > 0);
+        let is_open_here = self.inodes.get(inode).is_some_and(|state| state.opens.get() > 0);
         // Taking the inode's lock at each try would keep disturbing whoever has it open.
         let was_open = open_elsewhere.borrow().contains(&inode);
-        if is_open_here() || (was_open && self.shut_out_openers(inode).await?.is_none()) {
+        if is_open_here || (was_open && self.shut_out_openers(inode).await?.is_none()) {
             return Ok(false);
         }
         open_elsewhere.borrow_mut().remove(&inode);
@@ -103,9 +103,10 @@ impl Node {
             }
             Err(setback) => return Err(setback),
         }
-        if is_open_here() {
+        if self.is_in_use(&held) {
             return Ok(false);
         }
+        drop(held.open_holder.take());
         if !held.only_here.get() && self.shut_out_openers(inode).await?.is_none() {
             open_elsewhere.borrow_mut().insert(inode);
             return Ok(false);

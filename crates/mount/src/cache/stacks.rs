@@ -1,0 +1,37 @@
+//! Telling apart requests that look the same, by the kernel's functions that their thread is in.
+//!
+//! `/proc` shows a sleeping thread's stack. That is slow to read, so it is done only while a
+//! directory is moving. Not knowing is always safe: it makes `getcwd` late, or a call wait a little.
+
+use std::time::Duration;
+
+use crate::machine::Worker;
+
+/// The kernel says nothing of a thread until it has fallen asleep, which it is about to do.
+const LOOKS_FOR_SLEEP: u32 = 8;
+
+#[derive(Clone, Copy)]
+pub struct Stack {
+    /// It is on its way along a path, and so holds no lock on a directory.
+    pub is_walking: bool,
+    /// Its lookup checks an entry that the kernel has, and discards that if the answer differs.
+    pub is_checking_an_entry: bool,
+}
+
+impl Stack {
+    /// For a thread that is waiting for our reply.
+    pub async fn of(worker: &dyn Worker, thread: u32) -> Option<Self> {
+        for look in 0..LOOKS_FOR_SLEEP {
+            let text = worker.read_about_thread(thread, "stack").await?;
+            let text = String::from_utf8_lossy(&text);
+            if text.contains(" fuse_") {
+                return Some(Self {
+                    is_walking: text.contains(" link_path_walk") || text.contains(" lookup_fast"),
+                    is_checking_an_entry: text.contains(" fuse_dentry_revalidate"),
+                });
+            }
+            worker.sleep(Duration::from_micros(20 << look)).await;
+        }
+        None
+    }
+}
