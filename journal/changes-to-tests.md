@@ -331,3 +331,14 @@ A second reader found that these, and those of the next section, only add.
 |---|---|
 | `a_create_that_meets_a_rival_empties_it_only_once` has a second case, in which the creating node does not know the rival beforehand. | Stricter. The first case is unchanged, and the second failed before the fix. |
 | The mount tests' volume knows `WriteAt::Unused` and `WriteAt::Within`. The simulator's writers show `pwrite64` in `/proc`, and no longer `ioctl`. | No check has changed. |
+
+## Network faults that could pass too easily
+
+| Change | As strict? |
+|---|---|
+| Every node must work within 5 s of a link fault's end. It was 5 s plus the run's longest calm wait. The rule now also covers cuts, resets, stalls, `freeze-store` and `store-outage`. | Stricter. |
+| `stall-flushes`, `stall-checkpoints`, `freeze-store` and `store-outage` excuse waits, but no error. | Stricter. |
+| A reset that ends no connection, garbage that reaches no port, and a stranger that fewer than three nodes call each fail the run, unless faults overlap. A connection counts only if `ss` no longer lists it. The stranger stays for 0.7 s as before, or for up to 5 s until three have called. | Stricter. |
+| `bad-links` has three more kinds of fault, so a seed draws another order than it did. `audit short` names its faults, and draws the same. | This only adds. |
+| The audit notes when its own machine takes over 0.5 s to sync a file or wake a thread. | No judge reads these notes. |
+| In the simulator, `costs_once` also counts slow calls under a slight delay, and the shared flaws have three more delays. The simulated disk answers probes, so every seed draws other timings. | These only add. |

@@ -35,6 +35,26 @@ then probed 40 times a second. It is *bad* after 2 s of round trips over 0.1 s, 
 twelve. A broken connection counts as a loss, so a link that is reset for ever is bad too. It is good again after 64 clean
 packets in a row. The grade belongs to the link and not to the connection.
 
+## The way back from the store
+
+Only a sender can count its losses, and the store said nothing of its own. So a link that lost packets only on the way *from* the store looked
+good, and in the simulator other nodes' calls still took over a second after the first ten. Now the store answers a ping with its kernel's counts for that
+connection, and the node grades them with a second gauge. The store judges nothing and remembers nothing. The cost is that every node pings twice a second,
+even when all is well. Counting packets that arrive out of order would have needed no ping, but a link with one answer in flight has none.
+
+## Slight delays
+
+The limit was 0.1 s because TCP holds an acknowledgement back for 40 ms if it has nothing to send with it, and probes got no answer. With 80 ms of delay on one
+node's link, every one of the other nodes' calls in the simulator's test was slowed, for as long as it lasted. Simply lowering the limit would have fenced healthy nodes in three ways.
+
+| Danger | Rule |
+|---|---|
+| Probing adds 40 ms to what is measured, so a link in doubt could condemn itself | Masters and peers now answer a probe. Masters' own probes are still unanswered, so their gauges keep the old limit. |
+| On a network where every link is near the limit, one is over it | A link is in doubt from 50 ms, and bad from 70. Links in doubt count as sharing the trouble. |
+| A node that streams fills the queue on its own link | While it moves 4 MB a second, a slight delay only puts its links in doubt. |
+
+Such a link is bad after 4 s and not 2, since it does little harm meanwhile, and idle nodes take 2 s to notice a delay that they share.
+
 ## Large packets
 
 Dialling again with a smaller segment size would keep the node working. But it would hide the fault, and each new
@@ -70,9 +90,11 @@ The longest wait on another node, in seconds. The simulator's are the range of 1
 | | 3 s of delay | 5.0 to 8.9 | 5.2 to 6.9 |
 | | 25% loss | 1.8 to 5.3 | 2.8 to 5.1 |
 | | A small MTU | 4.5 to 7.9 | 4.9, 5.0 |
+| | 80 ms of delay | 2.0 to 2.3 | 4.3 |
 | A master's | Any of those | 0.4 to 3.6 | 1.7 to 3.4 |
 | Node to master | | 0.4 to 4.4 | 0.7 to 4.4 |
 | Node to store | | 2.0 to 8.0 | 3.1 to 7.2 |
+| Store to node only | 25% loss | 2.0 to 6.7 | 4.0 |
 | Node to nodes | | Up to 4.2 | 2.4 to 6.1 |
 
 A fenced node worked again 2.0 to 4.1 s after its link was mended. The audit ran on a shared machine, at loads of 20 to 130.
@@ -89,8 +111,8 @@ A limit of 1,450 bytes is no test of the MTU's bug at all: TLS cannot shake hand
 ## What is left
 
 - The aim of 3 s is met only for a master's link. A node costs 2 s to be sure and 2 s of lease, or the 5 s of silence.
-- Loss only on the way *from* the store, on that link alone, is not seen: the store does not report what it has lost.
-  The link to a SAN is not measured at all.
-- A link under both limits, such as one with 80 ms of delay, still slows those who share its node's files.
+- The link to a SAN is not measured at all.
+- Any limit has links just under it. One with less than 70 ms of delay, or under 0.1 s while its node streams, still slows those who share
+  that node's files, by a few of its round trips for each call. Fencing costs a node its unsynced data, so we leave that to the operator.
 - The padding does not find an MTU fault above 16 KiB. By reading, its stuck connections would count as a link that keeps
   breaking, but only after about 15 s.

@@ -10,6 +10,7 @@ mod apart;
 mod campaign;
 mod cluster;
 mod faults;
+mod host;
 mod judge;
 mod load;
 mod lock_load;

@@ -127,9 +127,11 @@ impl Plan {
                 }
                 anyhow::Ok(())
             });
+            let watcher = scope.spawn(|| crate::host::watch(folder, events, &over));
             let result = self.disturb(stage, folder);
             over.store(true, Ordering::Relaxed);
-            result.and(tender.join().expect("tending does not panic"))
+            let watched = watcher.join().expect("watching does not panic");
+            result.and(tender.join().expect("tending does not panic")).and(watched)
         })?;
         squeeze.iter().for_each(Squeeze::report);
         stage.restart_the_dead(|_| true)

@@ -69,7 +69,7 @@ const CUTS: [Kind; 12] = [
     CutMasterFromNodes,
     CutEtcdMember,
 ];
-const BAD_LINKS: [Kind; 14] = [
+const BAD_LINKS: [Kind; 17] = [
     DelayNode,
     LongDelayNode,
     LossyNode,
@@ -84,6 +84,9 @@ const BAD_LINKS: [Kind; 14] = [
     SmallMtuToMaster,
     ResetConnections,
     SendGarbage,
+    LoseAnswersOfStore,
+    SlightDelayNode,
+    SlightDelayMaster,
 ];
 const STALLS: [Kind; 3] = [BlinkFlushes, StallFlushes, StallCheckpoints];
 const OUTAGES: [Kind; 3] = [StoreOutage, EtcdOutage, MastersOutage];

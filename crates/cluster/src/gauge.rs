@@ -14,7 +14,7 @@ use glockworks_net::{Reading, Sender};
 use glockworks_runtime::Instant;
 use serde::{Deserialize, Serialize};
 
-use crate::timing::{LAG, LASTING_TROUBLE};
+use crate::timing::{DOUBTFUL_DELAY, LAG, LASTING_SLIGHT_LAG, LASTING_TROUBLE, SLIGHT_LAG};
 
 /// Harm is counted in delivered packets, each of which takes one point off. So it mounts up on a
 /// link that loses more than one packet in this many.
@@ -42,6 +42,18 @@ pub enum Grade {
     Bad,
 }
 
+/// What a gauge makes of round trips that are long, but shorter than [`LAG`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum SlightDelay {
+    /// For a sender whose probes get no answer. TCP then holds each acknowledgement back for 40 ms,
+    /// which hides a delay of this size.
+    Ignored,
+    /// For a member whose own traffic may be what fills the queues.
+    Excused,
+    #[default]
+    Counted,
+}
+
 #[derive(Default)]
 pub struct Gauge {
     grade: Grade,
@@ -52,6 +64,7 @@ pub struct Gauge {
     harm: i64,
     is_idle: bool,
     slow_since: Option<Instant>,
+    slightly_slow_since: Option<Instant>,
     clean_run: u32,
 }
 
@@ -65,6 +78,11 @@ impl Gauge {
         self.grade
     }
 
+    /// On the latest connection.
+    pub fn delivered_bytes(&self) -> u64 {
+        self.last.map_or(0, |reading| reading.delivered_bytes)
+    }
+
     /// Whether nothing was delivered between the last two readings, so that they showed nothing.
     pub fn is_idle(&self) -> bool {
         self.is_idle
@@ -76,10 +94,11 @@ impl Gauge {
         sender: &Sender,
         even_if_good: bool,
         probe: &impl Serialize,
+        slight_delay: SlightDelay,
         now: Instant,
     ) -> bool {
         let Some(reading) = sender.reading() else { return false };
-        self.take(reading, now);
+        self.take(reading, slight_delay, now);
         let is_wanted = even_if_good || self.grade != Grade::Good;
         if is_wanted && sender.queued_bytes() == 0 {
             sender.send(probe);
@@ -87,7 +106,7 @@ impl Gauge {
         is_wanted
     }
 
-    pub fn take(&mut self, reading: Reading, now: Instant) {
+    pub fn take(&mut self, reading: Reading, slight_delay: SlightDelay, now: Instant) {
         let (before, is_replaced) = match self.last.replace(reading) {
             Some(last) if last.connection == reading.connection => (last, false),
             last => (Reading::default(), last.is_some()),
@@ -103,7 +122,8 @@ impl Gauge {
         }
 
         // The deviation jumps with the first late packet, long before the average does.
-        let may_be_slow = reading.round_trip + 2 * reading.deviation >= LAG;
+        let may_be_slow = reading.round_trip + 2 * reading.deviation >= LAG
+            || (slight_delay != SlightDelay::Ignored && reading.round_trip >= DOUBTFUL_DELAY);
         if lost > 0 || is_replaced || reading.is_stalled || (may_be_slow && delivered > 0) {
             self.grade = self.grade.max(Grade::Doubtful);
             self.clean_run = 0;
@@ -116,6 +136,8 @@ impl Gauge {
             self.count_harm(lost + i64::from(is_replaced), delivered, now);
             let is_slow = reading.round_trip >= LAG;
             self.slow_since = is_slow.then(|| self.slow_since.unwrap_or(now));
+            let counts = slight_delay == SlightDelay::Counted && reading.round_trip >= SLIGHT_LAG;
+            self.slightly_slow_since = counts.then(|| self.slightly_slow_since.unwrap_or(now));
         }
         // This does not wait for a delivery: on a very slow link the next is seconds away.
         if self.is_trouble_lasting(now) {
@@ -142,6 +164,7 @@ impl Gauge {
         let keeps_losing = self.harmed.is_some_and(|(first, last)| last - first >= LASTING_TROUBLE);
         (keeps_losing && self.harm >= BAD_HARM)
             || self.slow_since.is_some_and(|since| now - since >= LASTING_TROUBLE)
+            || self.slightly_slow_since.is_some_and(|since| now - since >= LASTING_SLIGHT_LAG)
     }
 }
 
@@ -154,6 +177,7 @@ mod tests {
     struct Bench {
         gauge: Gauge,
         reading: Reading,
+        slight_delay: SlightDelay,
         now: Instant,
     }
 
@@ -165,7 +189,7 @@ mod tests {
                 self.now = self.now + PROBING;
                 self.reading.delivered_packets += 1;
                 meet(step, &mut self.reading);
-                self.gauge.take(self.reading, self.now);
+                self.gauge.take(self.reading, self.slight_delay, self.now);
                 self.gauge.grade()
             });
             grades.max().unwrap()
@@ -195,6 +219,19 @@ mod tests {
         assert_eq!(bench.run(1.9, delay(200)), Grade::Doubtful);
         assert_eq!(bench.run(0.2, delay(200)), Grade::Bad);
         assert_eq!((bench.calm(1.5), bench.calm(0.2)), (Grade::Bad, Grade::Good));
+    }
+
+    #[test]
+    fn a_slight_delay_is_bad_once_it_has_lasted_longer() {
+        let worst = |slight_delay, seconds, milliseconds| {
+            let delay = |_, it: &mut Reading| it.round_trip = Duration::from_millis(milliseconds);
+            Bench { slight_delay, ..Bench::default() }.run(seconds, delay)
+        };
+        assert_eq!(worst(SlightDelay::Counted, 3.9, 80), Grade::Doubtful);
+        assert_eq!(worst(SlightDelay::Counted, 4.1, 80), Grade::Bad);
+        assert_eq!(worst(SlightDelay::Counted, 60.0, 65), Grade::Doubtful);
+        assert_eq!(worst(SlightDelay::Excused, 60.0, 80), Grade::Doubtful);
+        assert_eq!(worst(SlightDelay::Ignored, 60.0, 80), Grade::Good);
     }
 
     #[test]

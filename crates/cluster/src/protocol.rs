@@ -192,6 +192,8 @@ pub enum CallFrame {
     Pong,
     /// Gives the link something to carry.
     Probe,
+    /// It carries TCP's acknowledgement of a probe, which would otherwise be held back.
+    ProbeAnswer,
 }
 
 impl CallFrame {
@@ -202,7 +204,11 @@ impl CallFrame {
             Self::Request { body, .. } | Self::Reply { body: Some(body), .. } => {
                 body.len() <= MAX_BODY_BYTES
             }
-            Self::Reply { body: None, .. } | Self::Ping | Self::Pong | Self::Probe => true,
+            Self::Reply { body: None, .. }
+            | Self::Ping
+            | Self::Pong
+            | Self::Probe
+            | Self::ProbeAnswer => true,
         }
     }
 }

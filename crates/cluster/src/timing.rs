@@ -46,6 +46,12 @@ pub const LAG: Duration = milliseconds(100);
 /// A link is bad when it has been slow, or has kept losing packets or connections, for this long.
 /// By then the other links that have the same trouble are known to have it.
 pub const LASTING_TROUBLE: Duration = milliseconds(2_000);
+/// A link can be quicker than `LAG` and still slow everyone down. From the first of these round trips
+/// it is in doubt, and from the second it is bad once that has lasted for the third. The gap keeps a
+/// node from standing out on a network where all links are near the limit.
+pub const DOUBTFUL_DELAY: Duration = milliseconds(50);
+pub const SLIGHT_LAG: Duration = milliseconds(70);
+pub const LASTING_SLIGHT_LAG: Duration = milliseconds(4_000);
 /// Links that were in trouble together recover at different times, and the last must not be blamed.
 /// So each counts as being in trouble for this much longer.
 pub const CONVALESCENCE: Duration = milliseconds(5_000);

@@ -98,7 +98,13 @@ pub trait Disk {
         None
     }
 
-    /// Sends a small packet that does nothing, for [`Self::link_reading`] to count.
+    /// What the disk's end had delivered and lost when it answered the last probe. Only a sender
+    /// can count those. Round trips are left out, since they are the same from either end.
+    fn link_reading_back(&self) -> Option<Reading> {
+        None
+    }
+
+    /// Sends a small packet there and back, for the readings to count.
     fn probe_link(&self) {}
 }
 

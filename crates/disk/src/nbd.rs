@@ -75,6 +75,8 @@ pub mod command {
     pub const REGISTER: u16 = 0x4701;
     pub const PREEMPT: u16 = 0x4702;
     pub const LIST_KEYS: u16 = 0x4703;
+    /// Answered with the packets that the store has delivered and lost on this connection, and the
+    /// bytes that it has delivered.
     pub const PING: u16 = 0x4704;
     /// Carries the new size in the offset field.
     pub const GROW: u16 = 0x4705;

@@ -20,7 +20,7 @@ const THREAD_NAME: &str = "notifier";
 
 impl Injection<'_> {
     pub fn hang(&mut self, node: Node, length: Nanos) -> Result<()> {
-        self.fault.costs_once = true;
+        (self.fault.costs_once, self.fault.ends_cleanly) = (true, true);
         let daemon = Process::Node(node);
         // Another fault may have killed it.
         let Some(pid) = self.stage.cluster.pid(daemon) else { return Ok(()) };

@@ -42,13 +42,21 @@ pub struct Injection<'a> {
     /// Processes that this fault gives a reason to end by themselves.
     pub may_end: Vec<Process>,
     draw: Draw,
+    is_alone: bool,
     pub random: StdRng,
 }
 
 impl<'a> Injection<'a> {
-    pub fn new(stage: Stage<'a>, &draw: &Draw) -> Self {
+    pub fn new(stage: Stage<'a>, &draw: &Draw, is_alone: bool) -> Self {
         let fault = Fault { kind: draw.kind.name(), ..Fault::default() };
-        Self { stage, fault, may_end: Vec::new(), draw, random: StdRng::seed_from_u64(draw.seed) }
+        Self {
+            stage,
+            fault,
+            may_end: Vec::new(),
+            draw,
+            is_alone,
+            random: StdRng::seed_from_u64(draw.seed),
+        }
     }
 
     pub fn run(&mut self) -> Result<()> {
@@ -92,7 +100,7 @@ impl<'a> Injection<'a> {
             FreezeDaemon => self.strike(number).freeze(&node, PAST_THE_LEASE),
             FreezeMachine => self.strike(number).freeze_machine(number),
             FreezeMaster => self.freeze(&master, PAST_THE_LEASE),
-            FreezeStore => self.outage(NobodyElseFenced).freeze(&store, PAST_THE_LEASE),
+            FreezeStore => self.outage(OnlyWaits).ending_cleanly().freeze(&store, PAST_THE_LEASE),
             FreezeEtcdMember => self.freeze(&member, PAST_THE_LEASE),
             FreezeEverything => self.outage(Everyone).freeze(&all, PAST_THE_LEASE),
 
@@ -113,7 +121,7 @@ impl<'a> Injection<'a> {
             CutMasterFromNodes => self.cut(&master, &nodes, PAST_THE_LEASE),
             CutEtcdMember => self.cut(&member, &all, PAST_THE_LEASE),
 
-            StoreOutage => self.outage(NobodyElseFenced).restart(&store, ANY),
+            StoreOutage => self.outage(OnlyWaits).ending_cleanly().restart(&store, ANY),
             EtcdOutage => self.outage(Unnoticed).restart(&etcd, ANY),
             MastersOutage => self.outage(Everyone).restart(&masters, ANY),
             LongCutNode => self.strike(number).cut(&node, &all, PAST_THE_CALL_LIMIT),
@@ -163,6 +171,9 @@ impl<'a> Injection<'a> {
             SpoilNodeToMaster => self.spoil_between(node[0], &master, None),
             SpoilNodeToStore => self.strike(number).spoil_between(node[0], &store, None),
             SpoilNodeToNodes => self.spoil_between(node[0], &nodes, None),
+            LoseAnswersOfStore => self.strike(number).spoil_way(store[0], node[0], Flaw::Loss),
+            SlightDelayNode => self.strike(number).spoil_machine(node[0], Flaw::SlightDelay),
+            SlightDelayMaster => self.spoil_machine(master[0], Flaw::SlightDelay),
             SmallMtuToMaster => self.spoil_between(node[0], &master, Some(Flaw::SmallMtu)),
             ResetConnections => {
                 let process = [node, master, store][self.random.random_range(0..3)];
@@ -178,7 +189,7 @@ impl<'a> Injection<'a> {
                 let is_log = self.draw.kind == StallFlushes;
                 let length = self.length(PAST_THE_LEASE);
                 let thread = if is_log { LOG_THREAD } else { CHECKPOINT_THREAD };
-                self.outage(NobodyElseFenced).stall_store(thread, length)
+                self.outage(OnlyWaits).stall_store(thread, length)
             }
             FillStore => self.reach(NobodyElseFenced).fill_store(number, Self::stay_full),
             KillOnFullStore => {
@@ -200,6 +211,20 @@ impl<'a> Injection<'a> {
     fn outage(&mut self, reach: Reach) -> &mut Self {
         self.fault.prevents_fencing = true;
         self.reach(reach)
+    }
+
+    fn ending_cleanly(&mut self) -> &mut Self {
+        self.fault.ends_cleanly = true;
+        self
+    }
+
+    /// For a fault that has changed nothing, and so tested nothing. Among overlapping faults,
+    /// another may have taken its target away.
+    pub fn report_no_effect(&self, why: impl std::fmt::Display) {
+        match self.is_alone {
+            true => self.stage.events.trouble(format!("{} had no effect: {why}", self.fault.kind)),
+            false => self.note(format!("had no effect: {why}")),
+        }
     }
 
     pub fn note(&self, text: impl std::fmt::Display) {
@@ -323,14 +348,14 @@ impl<'a> Injection<'a> {
     }
 
     fn cut(&mut self, one: &[Process], others: &[Process], length: Range<u64>) -> Result<()> {
-        let length = self.length(length);
+        let length = self.ending_cleanly().length(length);
         let _cuts = (self.drop_packets(one, others)?, self.drop_packets(others, one)?);
         pause(length).inspect(|()| self.note("heal"))
     }
 
     fn cut_one_way(&mut self, one: &[Process], others: &[Process]) -> Result<()> {
         let (from, to) = if self.random.random() { (one, others) } else { (others, one) };
-        let _cut = self.drop_packets(from, to)?;
+        let _cut = self.ending_cleanly().drop_packets(from, to)?;
         pause(self.length(PAST_THE_LEASE)).inspect(|()| self.note("heal"))
     }
 

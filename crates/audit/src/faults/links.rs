@@ -1,13 +1,13 @@
 //! Links that work, but badly: they delay packets, lose some, drop the large ones, or are reset.
 //! And strangers, who talk nonsense to the cluster's ports or answer on one of them.
 
-use std::io::Write;
+use std::io::{self, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::ops::Range;
 use std::process::Command;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -26,6 +26,8 @@ const ANSWERS_OF_STRANGERS: [&[u8]; 3] =
 
 #[derive(Clone, Copy, Debug)]
 pub enum Flaw {
+    /// Of 80 ms.
+    SlightDelay,
     /// Of 0.2 s or more.
     Delay,
     /// Of 3 s.
@@ -65,6 +67,10 @@ impl Injection<'_> {
         self.spoil(one, others, flaw, (true, true))
     }
 
+    pub fn spoil_way(&mut self, from: Process, to: Process, flaw: Flaw) -> Result<()> {
+        self.spoil(from, &[to], flaw, (true, false))
+    }
+
     fn spoil(
         &mut self,
         one: Process,
@@ -77,11 +83,14 @@ impl Injection<'_> {
         let (near, far) = (cluster.addresses(&[one])?, cluster.addresses(&others)?);
         let largest = LARGEST_PACKETS[self.random.random_range(0..LARGEST_PACKETS.len())];
         let delay = match flaw {
+            Flaw::SlightDelay => 80 * MILLISECOND,
             Flaw::LongDelay => 3 * SECOND,
             _ => [200, 200, 500, 1000][self.random.random_range(0..4)] * MILLISECOND,
         };
         let what = match flaw {
-            Flaw::Delay | Flaw::LongDelay => format!("delay packets by {:.1} s", seconds(delay)),
+            Flaw::SlightDelay | Flaw::Delay | Flaw::LongDelay => {
+                format!("delay packets by {:.2} s", seconds(delay))
+            }
             Flaw::Loss => "drop a quarter of the packets".to_owned(),
             Flaw::SmallMtu => format!("drop packets of over {largest} bytes"),
         };
@@ -92,16 +101,21 @@ impl Injection<'_> {
             if is_chosen {
                 self.note(format!("{what}, on {one}'s way {way} {whom}"));
                 spoiled.push(match flaw {
-                    Flaw::Delay | Flaw::LongDelay => Spoiled::Delay(Delay::new(from, to, delay)?),
+                    Flaw::SlightDelay | Flaw::Delay | Flaw::LongDelay => {
+                        Spoiled::Delay(Delay::new(from, to, delay)?)
+                    }
                     Flaw::Loss => Spoiled::Cut(Cut::of_share(from, to, 25)?),
                     Flaw::SmallMtu => Spoiled::Cut(Cut::of_large_packets(from, to, largest)?),
                 });
             }
         }
-        self.fault.costs_once = true;
+        (self.fault.costs_once, self.fault.ends_cleanly) = (true, true);
         // A link between two processes may carry nothing long until it has to start afresh.
         if let (Flaw::SmallMtu, [_]) = (flaw, &others[..]) {
-            sockets(&["--kill", "state", "established", "src", &near[0], "dst", &far[0]])?;
+            let ended = end_connections(&["src", &near[0], "dst", &far[0]])?;
+            if ended == 0 {
+                self.report_no_effect("no connection could be ended");
+            }
         }
         pause(self.length(LENGTH)).inspect(|()| self.note("heal"))
     }
@@ -109,10 +123,16 @@ impl Injection<'_> {
     /// Ends all of a process's connections a few times, as a firewall that restarts would.
     pub fn reset_connections(&mut self, process: Process) -> Result<()> {
         let address = self.stage.cluster.addresses(&[process])?.remove(0);
+        let mut ended_in_all = 0;
+        self.fault.ends_cleanly = true;
         for _ in 0..self.random.random_range(1..=4) {
-            let ended = sockets(&["--kill", "state", "established", "src", &address])?;
-            self.note(format!("reset {} connections of {process}", ended.len()));
+            let ended = end_connections(&["src", &address])?;
+            self.note(format!("reset {ended} connections of {process}"));
+            ended_in_all += ended;
             pause(self.length(0..1500))?;
+        }
+        if ended_in_all == 0 {
+            self.report_no_effect(format!("no connection of {process} could be ended"));
         }
         Ok(())
     }
@@ -126,6 +146,7 @@ impl Injection<'_> {
             ports.extend(self.ports_of(process)?);
         }
         self.note(format!("send garbage to {} ports", ports.len()));
+        let mut sent = 0;
         for turn in 0..200 {
             let Some(port) = ports.choose(&mut self.random) else { break };
             let Ok(mut stream) = TcpStream::connect_timeout(port, Duration::from_millis(100))
@@ -139,8 +160,12 @@ impl Injection<'_> {
                 [&b"\x16\x03\x01"[..], b"\0\0\0\x03IHAVEOPT", b"glockwrk", b""][turn % 4];
             stream.set_nonblocking(true)?;
             let _hung_up = stream.write_all(&[opening, &garbage].concat());
+            sent += 1;
             lingering.extend(self.random.random::<bool>().then_some(stream));
             pause(15 * MILLISECOND)?;
+        }
+        if sent == 0 {
+            self.report_no_effect("no port took a connection");
         }
         Ok(())
     }
@@ -148,20 +173,25 @@ impl Injection<'_> {
     /// Restarts the store, and lets a stranger answer on its port in between.
     pub fn squat_on_store(&mut self) -> Result<()> {
         let ports = self.ports_of(Process::Store)?;
-        self.fault.costs_once = true;
+        (self.fault.costs_once, self.fault.ends_cleanly) = (true, true);
         self.kill(&[Process::Store])?;
-        let listeners: Vec<_> = ports.iter().flat_map(TcpListener::bind).collect();
+        let listeners = ports.iter().map(TcpListener::bind).collect::<io::Result<Vec<_>>>();
+        let listeners = listeners.context("a stranger cannot have the store's port")?;
         listeners.iter().try_for_each(|listener| listener.set_nonblocking(true))?;
         let (began, mut callers) = (now(), Vec::new());
-        wait_until(700 * MILLISECOND, || {
+        // Each kind of answer must have been given, however long the nodes take to call.
+        let has_answered = wait_until(5 * SECOND, || {
             for listener in &listeners {
                 while let Ok((mut caller, _)) = listener.accept() {
                     let _hung_up = caller.write_all(ANSWERS_OF_STRANGERS[callers.len() % 3]);
                     callers.push(caller);
                 }
             }
-            false
+            now() - began >= 700 * MILLISECOND && callers.len() >= ANSWERS_OF_STRANGERS.len()
         })?;
+        if !has_answered {
+            self.report_no_effect("too few nodes called the stranger");
+        }
         let took = seconds(now() - began);
         self.note(format!("a stranger answered {} callers in {took:.1} s", callers.len()));
         drop((listeners, callers));
@@ -170,15 +200,27 @@ impl Injection<'_> {
 
     fn ports_of(&self, process: Process) -> Result<Vec<SocketAddr>> {
         let address = self.stage.cluster.addresses(&[process])?.remove(0);
-        sockets(&["state", "listening", "src", &address])
+        let listening = sockets(&["state", "listening", "src", &address])?;
+        Ok(listening.iter().filter_map(|addresses| addresses.first().copied()).collect())
     }
 }
 
-/// The local address of each TCP socket that `ss` lists.
-fn sockets(arguments: &[&str]) -> Result<Vec<SocketAddr>> {
+/// Returns how many of the connections that `filter` picks have really ended. `ss` succeeds even
+/// on a kernel that cannot end any.
+fn end_connections(filter: &[&str]) -> Result<usize> {
+    let filter = [&["state", "established"], filter].concat();
+    let before = sockets(&filter)?;
+    let killed = sockets(&[&["--kill"], &filter[..]].concat())?;
+    let after = sockets(&filter)?;
+    Ok(killed.iter().filter(|it| before.contains(it) && !after.contains(it)).count())
+}
+
+/// The addresses of each TCP socket that `ss` lists: its own, and then its peer's if it has one.
+fn sockets(arguments: &[&str]) -> Result<Vec<Vec<SocketAddr>>> {
     let mut command = Command::new("ss");
     command.args(["--no-header", "--numeric", "--tcp"]).args(arguments);
-    let listing = String::from_utf8(command.output().context("install iproute2")?.stdout)?;
-    let local = |line: &str| line.split_whitespace().find_map(|word| word.parse().ok());
-    Ok(listing.lines().filter_map(local).collect())
+    let output = command.output().context("install iproute2")?;
+    ensure!(output.status.success(), "{command:?}: {}", String::from_utf8_lossy(&output.stderr));
+    let addresses = |line: &str| line.split_whitespace().flat_map(str::parse).collect();
+    Ok(String::from_utf8(output.stdout)?.lines().map(addresses).collect())
 }

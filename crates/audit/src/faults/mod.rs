@@ -108,6 +108,9 @@ pub enum Kind {
     StallCheckpoints,
     FillStore,
     KillOnFullStore,
+    LoseAnswersOfStore,
+    SlightDelayNode,
+    SlightDelayMaster,
 }
 
 impl Kind {
@@ -189,7 +192,8 @@ pub struct Stage<'a> {
 impl Stage<'_> {
     /// Says whether the cluster recovered.
     pub fn play(self, round: &[Draw]) -> Result<bool> {
-        let mut injections: Vec<_> = round.iter().map(|draw| Injection::new(self, draw)).collect();
+        let mut injections: Vec<_> =
+            round.iter().map(|draw| Injection::new(self, draw, round.len() == 1)).collect();
         let injected = thread::scope(|scope| {
             let threads: Vec<_> =
                 injections.iter_mut().map(|it| scope.spawn(|| it.run())).collect();

@@ -21,7 +21,8 @@ const RETURN_OF_ROOM: Nanos = 5 * SECOND;
 
 impl Injection<'_> {
     /// Stops one thread as a debugger would, which is all that the store sees of a slow `fsync`.
-    pub fn stall_store(&self, thread: &str, length: Nanos) -> Result<()> {
+    pub fn stall_store(&mut self, thread: &str, length: Nanos) -> Result<()> {
+        self.fault.ends_cleanly = true;
         let cluster = self.stage.cluster;
         // Another fault may have killed it.
         let Some(pid) = cluster.pid(Process::Store) else { return Ok(()) };

@@ -123,7 +123,7 @@ fn counted(record: &Record, call: &Call, wait: Span) -> Nanos {
 fn judge_failure(record: &Record, call: &Call, verdict: &mut Verdict) {
     // A full volume explains `ENOSPC`, and no other error.
     let mut faults = record.faults_during(call.span).filter(|fault| !fault.fills_volume);
-    let reached = faults.any(|fault| !spares(fault, call));
+    let reached = faults.any(|it| it.reach == Reach::NobodyElseFenced || it.strikes(call.node));
     // A descriptor that lost data in a fence reports it when it is next used, however late.
     let attached = Span::new(call.attached, call.span.to);
     let struck = record.is_struck(call.node, attached);
@@ -205,6 +205,13 @@ mod tests {
         let fails = |error| Story::new().fill(1.0, 5.0).call(0, 2.0, SYNC, Reply::Error(error));
         fails(libc::ENOSPC).passes();
         fails(libc::EIO).breaks(Promise::Containment);
+    }
+
+    #[test]
+    fn a_stall_explains_a_wait_but_no_error() {
+        let stall = || Story::new().stall(1.0, 15.0, 16.0);
+        stall().slow(0, 1.0, 15.5, SYNC).passes();
+        stall().call(0, 2.0, SYNC, Reply::Error(libc::EIO)).breaks(Promise::Containment);
     }
 
     #[test]

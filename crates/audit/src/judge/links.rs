@@ -1,5 +1,5 @@
 //! A link that stays bad may cost the other nodes one wait, which `calls` judges. After that it must
-//! cost them nothing, and its end must be the end of its effects.
+//! cost them nothing, and its end must be the end of its effects. So must the end of a cut or a stall.
 
 use super::calls::waits;
 use super::contention::holds;
@@ -20,13 +20,15 @@ pub fn judge(record: &Record, calm: Nanos, verdict: &mut Verdict) {
         judge_fences(record, fault, verdict);
         if !record.header.overloaded {
             judge_later_waits(record, fault, calm + NOISE, verdict);
-            let took = fault.recovered.saturating_sub(fault.active.to);
-            let text =
-                format!("{}: all nodes worked {:.2} s after its end", fault.kind, seconds(took));
-            match took > calm + TIME_TO_RECOVER {
-                true => verdict.blame(Promise::Containment, text, &[]),
-                false => verdict.remarks.push(text),
-            }
+        }
+    }
+    let is_judged = |fault: &&Fault| fault.ends_cleanly && fault.reach != Reach::Everyone;
+    for fault in record.faults.iter().filter(is_judged) {
+        let took = fault.recovered.saturating_sub(fault.active.to);
+        let text = format!("{}: all nodes worked {:.2} s after its end", fault.kind, seconds(took));
+        match took > TIME_TO_RECOVER && !record.header.overloaded {
+            true => verdict.blame(Promise::Containment, text, &[]),
+            false => verdict.remarks.push(text),
         }
     }
 }
@@ -86,5 +88,9 @@ mod tests {
     #[test]
     fn every_node_works_soon_after_its_end() {
         Story::new().bad_link(1, 1.0, 31.0, 37.0).breaks(Promise::Containment);
+        Story::new().stall(1.0, 15.0, 20.1).breaks(Promise::Containment);
+        // A slow farm gets no more time.
+        let slow_farm = Story::new().slow(0, 50.0, 52.0, SYNC);
+        slow_farm.bad_link(1, 1.0, 31.0, 36.5).breaks(Promise::Containment);
     }
 }

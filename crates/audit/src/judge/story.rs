@@ -75,8 +75,15 @@ impl Story {
             recovered,
             victims: vec![node],
             costs_once: true,
+            ends_cleanly: true,
             ..Fault::default()
         })
+    }
+
+    pub fn stall(self, from: f64, to: f64, recovered: f64) -> Self {
+        let (active, recovered) = (Span::new(time(from), time(to)), time(recovered));
+        let reach = Reach::OnlyWaits;
+        self.fault(Fault { active, recovered, reach, ends_cleanly: true, ..Fault::default() })
     }
 
     pub fn fill(self, from: f64, to: f64) -> Self {

@@ -28,6 +28,8 @@ pub enum Reach {
     /// Other nodes see no error, and wait at most 10 s longer.
     #[default]
     Unnoticed,
+    /// Other nodes may wait for as long as it lasts, but see no error and are not fenced.
+    OnlyWaits,
     /// Other nodes may see errors, but are not fenced and lose nothing.
     NobodyElseFenced,
     /// Every node is a victim.
@@ -52,6 +54,9 @@ pub struct Fault {
     /// However long it lasts, it may cost the other nodes only one wait and one fencing.
     #[serde(default)]
     pub costs_once: bool,
+    /// Its end leaves nothing to start or to mend, so every node must work within 5 s of that.
+    #[serde(default)]
+    pub ends_cleanly: bool,
 }
 
 /// A fence that was decided during a fault may land just after it.

@@ -10,7 +10,7 @@ use glockworks_runtime::{random, sleep, timeout, yield_now};
 
 use super::{Server, State};
 use crate::View;
-use crate::gauge::Gauge;
+use crate::gauge::{Gauge, SlightDelay};
 use crate::protocol::{Echo, Opening, ToMaster, ToMember, Wish};
 use crate::timing::{ABANDONED, PROBING, PULSE};
 
@@ -158,7 +158,10 @@ fn handle(server: &Server, state: &mut State, member: Incarnation, message: ToMa
             }
             _ => state.links[&member].send(&ToMember::RelayBroken(to)),
         },
-        ToMaster::Probe(padding) if padding.is_empty() => {}
+        // The answer carries TCP's acknowledgement, which would otherwise be held back.
+        ToMaster::Probe(padding) if padding.is_empty() => {
+            state.links[&member].send(&ToMember::Probe(padding));
+        }
         ToMaster::Probe(_) => state.links[&member].send(&ToMember::Probe(full_size_padding())),
         ToMaster::View(_) => unreachable!("views are taken by the caller"),
     }
@@ -183,7 +186,7 @@ pub async fn watch(server: Rc<Server>) {
             watched.retain(|&member| {
                 let Some(Link { sender, .. }) = links.get(&member) else { return false };
                 let gauge = evidence.gauge(member);
-                let is_troubled = gauge.probe(sender, false, &probe, now);
+                let is_troubled = gauge.probe(sender, false, &probe, SlightDelay::Ignored, now);
                 // A master only answers, so with late pulses it would never see how slow a link is.
                 if !is_troubled && gauge.is_idle() {
                     sender.send(&probe);

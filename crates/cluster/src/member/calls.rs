@@ -154,7 +154,7 @@ impl Core {
                 epoch >= roster_epoch && self.calls.handler.borrow().is_some()
             }
             CallFrame::Reply { roster_epoch, .. } => epoch >= roster_epoch,
-            CallFrame::Ping | CallFrame::Pong | CallFrame::Probe => true,
+            CallFrame::Ping | CallFrame::Pong | CallFrame::Probe | CallFrame::ProbeAnswer => true,
         }
     }
 
@@ -175,7 +175,8 @@ impl Core {
                     path.send(&core, from, CallFrame::Reply { number, roster_epoch, body });
                 });
             }
-            CallFrame::Probe => {}
+            CallFrame::Probe => path.send(self, from, CallFrame::ProbeAnswer),
+            CallFrame::ProbeAnswer => {}
             CallFrame::Ping => {
                 path.send(self, from, CallFrame::Pong);
                 if let Path::Through(_) = path {

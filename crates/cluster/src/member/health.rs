@@ -14,12 +14,14 @@ use glockworks_net::full_size_padding;
 use glockworks_runtime::{Instant, sleep};
 
 use super::Core;
-use crate::gauge::{Gauge, Grade};
+use crate::gauge::{Gauge, Grade, SlightDelay};
 use crate::protocol::ToMaster;
 use crate::timing::{LASTING_TROUBLE, PROBING, PULSE};
 
 /// A wait for the disk that is this long may be a large packet that cannot pass.
 const LONG_WAIT: Duration = Duration::from_secs(1);
+/// A node that moves this much may be filling a queue on its own link. It is a third of 100 Mbit/s.
+const STREAM_BYTES_PER_SECOND: f64 = 4e6;
 
 /// Of the links to masters that are not good, and of the link to the disk.
 type Grades = (Vec<(MasterId, Grade)>, Grade);
@@ -27,7 +29,8 @@ type Grades = (Vec<(MasterId, Grade)>, Grade);
 pub struct Health {
     /// Its links start out bad, because the incarnation before it ended with them in trouble.
     pub is_on_trial: bool,
-    disk: RefCell<Gauge>,
+    to_disk: RefCell<Gauge>,
+    from_disk: RefCell<Gauge>,
     /// These two are on the attentive clock.
     probing_all_until: Cell<Instant>,
     next_size_test: Cell<Instant>,
@@ -35,8 +38,8 @@ pub struct Health {
 
 impl Health {
     pub fn new(is_on_trial: bool) -> Self {
-        let (disk, probing_all_until, next_size_test) = Default::default();
-        Self { is_on_trial, disk, probing_all_until, next_size_test }
+        let (to_disk, from_disk, probing_all_until, next_size_test) = Default::default();
+        Self { is_on_trial, to_disk, from_disk, probing_all_until, next_size_test }
     }
 
     pub fn new_gauge(&self) -> Gauge {
@@ -44,7 +47,26 @@ impl Health {
     }
 
     pub fn disk_link(&self) -> Grade {
-        self.disk.borrow().grade()
+        self.to_disk.borrow().grade().max(self.from_disk.borrow().grade())
+    }
+}
+
+/// Tells whether this node has been streaming lately.
+struct Traffic {
+    counted: (Instant, u64),
+    slight_delay: SlightDelay,
+}
+
+impl Traffic {
+    fn note(&mut self, total_bytes: u64, now: Instant) -> SlightDelay {
+        let (then, bytes_then) = self.counted;
+        if now - then >= 2 * PULSE {
+            let rate = total_bytes.saturating_sub(bytes_then) as f64 / (now - then).as_secs_f64();
+            let streams = rate >= STREAM_BYTES_PER_SECOND;
+            self.slight_delay = if streams { SlightDelay::Excused } else { SlightDelay::Counted };
+            self.counted = (now, total_bytes);
+        }
+        self.slight_delay
     }
 }
 
@@ -52,17 +74,21 @@ impl Core {
     pub(super) async fn watch_links(self: Rc<Self>) {
         // A SAN's link cannot be read, and so could never pass a trial.
         if self.disk.link_reading().is_some() {
-            self.health.disk.replace(self.health.new_gauge());
+            self.health.to_disk.replace(self.health.new_gauge());
+            self.health.from_disk.replace(self.health.new_gauge());
         }
         let grades = || (self.masters.grades(), self.health.disk_link());
         let troubles = |(masters, disk): &Grades| masters.len() + usize::from(*disk != Grade::Good);
         let mut before = grades();
+        let counted = (self.masters.clock.now(), 0);
+        let mut traffic = Traffic { counted, slight_delay: SlightDelay::Counted };
         loop {
             let now = self.masters.clock.now();
             let probes_all = now < self.health.probing_all_until.get();
-            let is_probing = self.masters.probe(probes_all)
-                | self.probe_disk_link(probes_all, now)
-                | self.probe_peers(now);
+            let slight_delay = traffic.note(self.bytes_moved(), now);
+            let is_probing = self.masters.probe(probes_all, slight_delay)
+                | self.probe_disk_link(probes_all, slight_delay, now)
+                | self.probe_peers(slight_delay, now);
 
             let after = grades();
             let has_new_trouble = troubles(&after) > troubles(&before);
@@ -96,15 +122,23 @@ impl Core {
         self.health.probing_all_until.set(self.masters.clock.now() + 2 * PULSE);
     }
 
-    /// Returns whether it sent a probe.
-    fn probe_disk_link(&self, even_if_good: bool, now: Instant) -> bool {
+    fn bytes_moved(&self) -> u64 {
+        let Health { to_disk, from_disk, .. } = &self.health;
+        to_disk.borrow().delivered_bytes()
+            + from_disk.borrow().delivered_bytes()
+            + self.bytes_delivered_to_peers()
+    }
+
+    /// Returns whether the link wants probing again soon.
+    fn probe_disk_link(&self, even_if_good: bool, slight_delay: SlightDelay, now: Instant) -> bool {
         let Some(reading) = self.disk.link_reading() else { return false };
-        self.health.disk.borrow_mut().take(reading, now);
-        let is_wanted = even_if_good || self.health.disk_link() != Grade::Good;
-        if is_wanted {
-            self.disk.probe_link();
+        self.health.to_disk.borrow_mut().take(reading, slight_delay, now);
+        if let Some(reading) = self.disk.link_reading_back() {
+            self.health.from_disk.borrow_mut().take(reading, slight_delay, now);
         }
-        is_wanted
+        // Even a good link is probed, since only the answer tells of losses on the way back.
+        self.disk.probe_link();
+        even_if_good || self.health.disk_link() != Grade::Good
     }
 
     /// What is stuck on its way *to* this member shows in no reading here, only as a wait.

@@ -13,7 +13,7 @@ use glockworks_runtime::{Instant, random, sleep, timeout};
 
 use super::Core;
 use crate::clock::AttentiveClock;
-use crate::gauge::{Gauge, Grade};
+use crate::gauge::{Gauge, Grade, SlightDelay};
 use crate::protocol::{Echo, Loss, Opening, Pulse, ToMaster, ToMember, Wish, is_refusal};
 use crate::timing::{ATTEMPT, BAD_LINK, Backoff, LATE, MASTER_SILENCE, PULSE};
 use crate::view::{Kinship, Update};
@@ -111,12 +111,17 @@ impl Masters {
     }
 
     /// Takes a reading of each link, and probes those in trouble. Returns whether it probed any.
-    pub fn probe(&self, even_if_good: bool) -> bool {
+    pub fn probe(&self, even_if_good: bool, slight_delay: SlightDelay) -> bool {
         let (now, mut has_probed) = (self.clock.now(), false);
         for Link { sender, gauge, .. } in self.links.borrow_mut().values_mut() {
             if let Some(sender) = sender {
-                has_probed |=
-                    gauge.probe(sender, even_if_good, &ToMaster::Probe(Bytes::new()), now);
+                has_probed |= gauge.probe(
+                    sender,
+                    even_if_good,
+                    &ToMaster::Probe(Bytes::new()),
+                    slight_delay,
+                    now,
+                );
             }
         }
         has_probed

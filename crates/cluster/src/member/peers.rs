@@ -14,7 +14,7 @@ use glockworks_runtime::{Instant, now, random, sleep, timeout};
 use super::calls::Unanswered;
 use super::{CallError, Core};
 use crate::View;
-use crate::gauge::{Gauge, Grade};
+use crate::gauge::{Gauge, Grade, SlightDelay};
 use crate::protocol::{CallFrame, CallOpening, ToMaster};
 use crate::timing::{ABANDONED, ATTEMPT, Backoff, MASTER_SILENCE, PULSE};
 
@@ -100,13 +100,15 @@ impl Peer {
     }
 
     /// Returns whether the direct link is being probed.
-    fn probe(&mut self, now: Instant) -> bool {
+    fn probe(&mut self, slight_delay: SlightDelay, now: Instant) -> bool {
         let sender = match &self.route {
             Some(Path::Direct(sender)) => Some(sender),
             _ => self.direct.as_ref(),
         };
         let is_watched = std::mem::take(&mut self.is_in_use) || self.gauge.grade() != Grade::Good;
-        is_watched && sender.is_some_and(|it| self.gauge.probe(it, false, &CallFrame::Probe, now))
+        is_watched
+            && sender
+                .is_some_and(|it| self.gauge.probe(it, false, &CallFrame::Probe, slight_delay, now))
     }
 
     fn end_test(&mut self) {
@@ -284,11 +286,16 @@ impl Core {
         }
     }
 
+    /// On the direct connections that there are now.
+    pub(super) fn bytes_delivered_to_peers(&self) -> u64 {
+        self.calls.peers.borrow().values().map(|peer| peer.gauge.delivered_bytes()).sum()
+    }
+
     /// Moves calls off bad links, if a master offers a better way. Returns whether it probed any.
-    pub(super) fn probe_peers(&self, now: Instant) -> bool {
+    pub(super) fn probe_peers(&self, slight_delay: SlightDelay, now: Instant) -> bool {
         let mut has_probed = false;
         for (&to, peer) in self.calls.peers.borrow_mut().iter_mut() {
-            has_probed |= peer.probe(now);
+            has_probed |= peer.probe(slight_delay, now);
             if peer.gauge.grade() == Grade::Bad
                 && matches!(peer.route, Some(Path::Direct(_)))
                 && let relays @ [_, ..] = &self.masters.well_connected(&self.view())[..]

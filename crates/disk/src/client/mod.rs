@@ -184,6 +184,10 @@ impl Disk for StoreDisk {
         self.session.reading()
     }
 
+    fn link_reading_back(&self) -> Option<Reading> {
+        self.session.reading_back()
+    }
+
     fn probe_link(&self) {
         self.session.ping();
     }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use futures::FutureExt;
 use glockworks_net::{Outbox, Stream};
 use glockworks_runtime::{Instant, Meter, Reading, now, random, sleep, timeout, when_woken};
@@ -31,7 +31,7 @@ const COMPLAINT_INTERVAL: Duration = Duration::from_secs(5);
 const WATCHDOG_TICK: Duration = Duration::from_millis(250);
 const SILENT_TICKS_BEFORE_PING: u32 = 2;
 const SILENT_TICKS_BEFORE_RECONNECTING: u32 = 10;
-/// No real request has it, so the reply is ignored.
+/// No real request has it.
 const PING_COOKIE: u64 = 0;
 /// Only transfers this long count as parts of a stream.
 const BULK_BYTES: u64 = 512 << 10;
@@ -50,6 +50,8 @@ pub struct Session {
     signs: Arc<Signs>,
     /// Of the latest connection. There is none until the store has answered once.
     meter: RefCell<Option<Meter>>,
+    /// What the store said of the latest connection in answer to a ping.
+    reading_back: Cell<Option<Reading>>,
     /// Asked for in long transfers, since the watchdog's last tick.
     bulk_bytes: Cell<u64>,
 }
@@ -65,6 +67,7 @@ impl Session {
             outbox: RefCell::default(),
             signs: Arc::default(),
             meter: RefCell::default(),
+            reading_back: Cell::new(None),
             bulk_bytes: Cell::new(0),
         }
     }
@@ -96,6 +99,20 @@ impl Session {
 
     pub fn reading(&self) -> Option<Reading> {
         self.meter.borrow().as_ref()?.read()
+    }
+
+    pub fn reading_back(&self) -> Option<Reading> {
+        self.reading_back.get()
+    }
+
+    fn decode_reading(&self, mut answer: &[u8]) -> Option<Reading> {
+        Some(Reading {
+            connection: self.connections_made.get(),
+            delivered_packets: answer.try_get_u32().ok()?,
+            lost_packets: answer.try_get_u32().ok()?,
+            delivered_bytes: answer.try_get_u64().ok()?,
+            ..Reading::default()
+        })
     }
 
     /// The store answers it without touching its disk. Behind a backlog, it would show nothing new.
@@ -190,6 +207,9 @@ impl Session {
 
     /// Fails if the connection is of no further use.
     fn take_reply(&self, reply: Reply, payload: Bytes, run: Witness) -> io::Result<()> {
+        if reply.cookie == PING_COOKIE {
+            self.reading_back.set(self.decode_reading(&payload));
+        }
         let expected = self.requests.borrow().expected_bytes(reply.cookie);
         let whole = reply.error != 0 || expected.is_none_or(|bytes| bytes == payload.len() as u64);
         nbd::require(whole, "a read came back with the wrong length")?;

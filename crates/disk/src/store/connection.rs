@@ -7,9 +7,9 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{BufMut, Bytes};
 use glockworks_net::{NetError, Outbox, SharedStream, Stream};
-use glockworks_runtime::{Instant, next_turn, now, spawn, timeout, when_woken};
+use glockworks_runtime::{Instant, Meter, next_turn, now, spawn, timeout, when_woken};
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
 
@@ -79,6 +79,7 @@ impl Host {
             host: self,
             gate,
             history,
+            link: stream.socket().meter().clone(),
             outbox: Outbox::default(),
             open_bytes: Cell::new(0),
             memory_freed: Notify::new(),
@@ -128,6 +129,7 @@ struct Connection {
     host: Host,
     gate: Arc<Gate>,
     history: History,
+    link: Meter,
     outbox: Outbox,
     /// Memory held by requests that are not yet answered.
     open_bytes: Cell<usize>,
@@ -259,7 +261,13 @@ impl Connection {
                 let fields = fields.flat_map(|it| [it.free_bytes, it.stored_bytes, it.total_bytes]);
                 return Ok(fields.flat_map(u64::to_be_bytes).collect());
             }
-            command::PING => {}
+            command::PING => {
+                let (reading, mut answer) = (self.link.read().unwrap_or_default(), Vec::new());
+                answer.put_u32(reading.delivered_packets);
+                answer.put_u32(reading.lost_packets);
+                answer.put_u64(reading.delivered_bytes);
+                return Ok(answer.into());
+            }
             _ => return Err(nbd::error::INVALID),
         }
         Ok(Bytes::new())

@@ -72,6 +72,7 @@ impl SharedDisk {
             last_progress: Cell::default(),
             meter: self.links.new_meter(),
             stores_meter: self.links.new_meter(),
+            reading_back: Cell::new(None),
             needs_handshake: Cell::new(true),
         })))
     }
@@ -131,6 +132,7 @@ struct Client {
     last_progress: Cell<Duration>,
     meter: Rc<Meter>,
     stores_meter: Rc<Meter>,
+    reading_back: Cell<Option<Reading>>,
     /// It is new, or has had a large packet stuck, so nothing passes unless large packets do.
     needs_handshake: Cell<bool>,
 }
@@ -319,8 +321,25 @@ impl Disk for Handle {
         Some(self.0.meter.read())
     }
 
+    fn link_reading_back(&self) -> Option<Reading> {
+        self.0.reading_back.get()
+    }
+
     fn probe_link(&self) {
-        self.0.carry((self.0.address, Host::Disk.address()), 0, || ());
+        let (client, disk) = (Rc::clone(&self.0), Host::Disk.address());
+        self.0.carry((client.address, disk), 0, move || {
+            let Reading { delivered_packets, lost_packets, delivered_bytes, .. } =
+                client.stores_meter.read();
+            let counts =
+                Reading { delivered_packets, lost_packets, delivered_bytes, ..Reading::default() };
+            // Answers can overtake each other here, which they cannot on a real connection.
+            let newest = move |known: Option<Reading>| {
+                known.filter(|it| it.delivered_packets > delivered_packets).or(Some(counts))
+            };
+            Rc::clone(&client).carry((disk, client.address), 0, move || {
+                client.reading_back.update(newest);
+            });
+        });
     }
 
     fn silent_for(&self) -> Duration {

@@ -30,6 +30,8 @@ pub enum Fault {
     /// All of the host's links have a flaw.
     Spoil(Host, Direction, Flaw),
     SpoilLink(Host, Host, Flaw),
+    /// Only what the disk sends to the host meets the flaw.
+    SpoilAnswers(Host, Flaw),
     /// Each of the host's ports gets a connection that talks nonsense.
     Garbage(Host),
     Isolate(Host),
@@ -164,7 +166,9 @@ impl Fault {
                     world.sleep(world.dice.delay(duration / 5)).await;
                 }
             }
-            Self::Lag(..) | Self::Spoil(..) | Self::SpoilLink(..) => wait.await,
+            Self::Lag(..) | Self::Spoil(..) | Self::SpoilLink(..) | Self::SpoilAnswers(..) => {
+                wait.await
+            }
             Self::Garbage(host) => farm.switch.send_garbage(host),
             Self::Congestion => {
                 farm.links.congest();
@@ -220,7 +224,9 @@ impl Fault {
     pub fn flaw(self) -> Option<Flaw> {
         match self {
             Self::Lag(_, milliseconds) => Some(Flaw::Delay(milliseconds)),
-            Self::Spoil(.., flaw) | Self::SpoilLink(.., flaw) => Some(flaw),
+            Self::Spoil(.., flaw) | Self::SpoilLink(.., flaw) | Self::SpoilAnswers(_, flaw) => {
+                Some(flaw)
+            }
             _ => None,
         }
     }
@@ -244,6 +250,7 @@ impl Fault {
             Self::CutLink(one, other) | Self::SpoilLink(one, other, _) => {
                 [(one, other), (other, one)].contains(&(from, to))
             }
+            Self::SpoilAnswers(host, _) => (Host::Disk, host) == (from, to),
             Self::CutOneWay(one, other) => (one, other) == (from, to),
             Self::Partition => side.contains(&from) != side.contains(&to),
             _ => false,

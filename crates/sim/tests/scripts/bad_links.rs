@@ -1,6 +1,6 @@
 //! A link that works badly costs the others one wait, and then nothing for as long as it lasts.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -17,6 +17,7 @@ const VICTIM: Host = Host::Node(0);
 const LENGTH: Duration = Duration::from_secs(30);
 const ONE_FAILURE: Duration = Duration::from_secs(10);
 const RECOVERY: Duration = Duration::from_secs(5);
+const SLIGHT_DELAY: Flaw = Flaw::Delay(80);
 
 /// All three nodes work on the same files, in messages both short and long, while `fault` lasts.
 /// The two that it spares must see no error, and no slow call once its cost has been paid.
@@ -31,6 +32,7 @@ fn costs_once(fault: Fault) {
             a.does(Call::Sync(files[name])).await;
         }
         let (start, longest) = (world().now(), Cell::new(Duration::ZERO));
+        let later_calls = RefCell::new(Vec::new());
         let turns = || (0..).take_while(|_| world().now() - start < LENGTH);
         let work = async |node: &Node, reader: &Node| {
             for turn in turns() {
@@ -40,6 +42,7 @@ fn costs_once(fault: Fault) {
                     .read(node.make_file(format!("{}-{turn}", node.host), bytes(4, 10)).await)
                     .await;
                 let took = world().now() - began;
+                later_calls.borrow_mut().extend((began - start >= ONE_FAILURE).then_some(took));
                 longest.set(longest.get().max(took));
                 assert!(
                     took < Duration::from_secs(1) || world().now() - start < ONE_FAILURE,
@@ -80,6 +83,13 @@ fn costs_once(fault: Fault) {
             reconnect,
             recovery
         );
+        // A slight delay never costs a whole second, and any packet may straggle by as much. What
+        // shows it is how many calls it touches.
+        if let Some(Flaw::Delay(..100)) = fault.flaw() {
+            let calls = later_calls.take();
+            let slow = calls.iter().filter(|took| took.as_millis() >= 80).count();
+            assert!(slow * 6 < calls.len(), "{fault:?}: {slow} of {} were slow", calls.len());
+        }
         println!("{fault:?}: the longest wait was {:.1?}", longest.get());
     });
 }
@@ -94,6 +104,36 @@ fn a_node_whose_link_is_bad_is_fenced_once_and_stays_out() {
 #[test]
 fn so_is_one_whose_link_to_the_disk_is_bad() {
     FLAWS.into_iter().for_each(|flaw| costs_once(Fault::SpoilLink(VICTIM, Host::Disk, flaw)));
+}
+
+#[test]
+fn so_is_one_that_loses_only_what_the_disk_sends() {
+    costs_once(Fault::SpoilAnswers(VICTIM, Flaw::Loss(25)));
+}
+
+#[test]
+fn a_slight_delay_is_a_flaw_like_any_other() {
+    costs_once(Fault::Spoil(VICTIM, Direction::Out, SLIGHT_DELAY));
+    costs_once(Fault::SpoilAnswers(VICTIM, SLIGHT_DELAY));
+    costs_once(Fault::Spoil(Host::Master(1), Direction::In, SLIGHT_DELAY));
+    costs_once(Fault::SpoilLink(Host::Node(1), VICTIM, Flaw::Delay(40)));
+}
+
+/// Its own traffic may be what fills the queues, and using the volume must get no node fenced.
+#[test]
+fn a_slight_delay_is_not_held_against_a_node_that_streams() {
+    tell_once(ROOMY, async |simulation, [a, ..]| {
+        let (farm, file) = (&simulation.farm, a.make_file("file", bytes(1, 1 << 20)).await);
+        let trouble = Fault::Spoil(VICTIM, Direction::Out, SLIGHT_DELAY).inflict(farm, LENGTH / 2);
+        let stream = async {
+            let start = world().now();
+            while world().now() - start < LENGTH / 2 {
+                a.write(file, 0, bytes(2, 1 << 20)).await;
+                _ = a.mount.call(Call::Sync(file)).await;
+            }
+        };
+        join!(farm.episode(Vec::new(), false, trouble), stream);
+    });
 }
 
 #[test]
@@ -120,9 +160,8 @@ fn calls_go_around_a_bad_link_between_two_nodes() {
 fn a_flaw_that_all_links_share_gets_nobody_fenced() {
     let everyone = (0..3).map(Host::Node).collect::<Vec<_>>();
     for hosts in [everyone, vec![Host::Disk]] {
-        for flaw in
-            [Flaw::Delay(3), Flaw::Delay(60), Flaw::Delay(200), Flaw::Loss(5), Flaw::Loss(15)]
-        {
+        let delays = [3, 18, 25, 36, 60, 200].map(Flaw::Delay);
+        for flaw in delays.into_iter().chain([Flaw::Loss(5), Flaw::Loss(15)]) {
             let hosts = hosts.clone();
             tell_once(ROOMY, async move |simulation, [a, ..]| {
                 let farm = &simulation.farm;

@@ -99,14 +99,16 @@ fn a_deleted_file_of_many_fragments_is_not_kept_locked_while_it_is_freed() {
 
 #[test]
 fn a_truncate_or_a_punch_of_many_fragments_keeps_nobody_waiting() {
+    // Reading the leaves of either half of the file takes over 2 s.
+    const AT_ONCE: Duration = Duration::from_millis(700);
     tell_once(FORGETFUL, async |simulation, [a, b, c]| {
         let file = fragmented(&a, true).await;
         let punch = b.does(Call::ChangeSpace(file, 4096..SIZE / 2, SpaceChange::PunchHole));
-        beside(simulation, punch, a.write(file, 0, bytes(2, 10)), BRIEFLY).await;
+        beside(simulation, punch, a.write(file, 0, bytes(2, 10)), AT_ONCE).await;
         assert_eq!(c.does(Call::Seek(file, 4096, Seek::Data)).await.number(), SIZE / 2);
 
         let truncate = b.does(Call::Truncate(file, SIZE / 2 + 100));
-        beside(simulation, truncate, a.write(file, 0, bytes(3, 10)), BRIEFLY).await;
+        beside(simulation, truncate, a.write(file, 0, bytes(3, 10)), AT_ONCE).await;
         // What was cut off is still being freed, and must not show through.
         c.write(file, SIZE - 1, bytes(4, 1)).await;
         assert_eq!(
