@@ -103,6 +103,11 @@ A fenced node worked again 2.0 to 4.1 s after its link was mended. The audit ran
 where the limit was 2.1. They fell in the same 40 s, during a build that halved the farm's pace even between the faults, and during
 the first the bad node had been out for 15 s. So the machine is the likely cause, but that is not proved, and the limit stands.
 
+That run's record is gone, so we ran its seed again, once, with the code from before the two changes above, at loads of 35 to 50. A second program timed a
+sync and a sleep 20 times a second meanwhile. Neither was ever 0.4 s late, and the run passed; the longest without a fault was 0.13 s. So the seed's faults
+alone do not cause such a wait, but this does not show what did. The audit could not tell, because it recorded nothing about its own machine.
+It now notes each time that a sync or a wakeup takes over half a second there. The notes excuse nothing, but the next such failure will say which it was.
+
 At 49bafaa the audit fails on loss, at a node or a master, because the waits go on, and on a stranger at the store's port. It passed
 there on the delays that it drew, which cost 4.7 to 9.6 s, and on a small MTU at a node, whose link to the store stuck first.
 A run with `small-mtu-to-master` fails there too (seed 21).
