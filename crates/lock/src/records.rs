@@ -96,7 +96,8 @@ pub enum Operation {
         user: u32,
     },
     /// Takes effect at once, and ends when the master knows. Costs no message if the owner holds
-    /// nothing in the range. An unlock of [`Range::WHOLE`] is never refused.
+    /// nothing in the range. One that makes two ranges of one first asks the master for the room.
+    /// An unlock of [`Range::WHOLE`] is never refused.
     Unlock {
         range: Range,
     },
@@ -126,7 +127,7 @@ pub enum RecordError {
     Deadlock,
     #[error("the wait was interrupted")]
     Interrupted,
-    #[error("this user has too many locks on this node, or too many calls waiting for them")]
+    #[error("this user has too many locks, or too many calls waiting for them")]
     TooMany,
     #[error("no lock master answered; `glockworks status` shows which is missing")]
     TimedOut,
@@ -148,6 +149,12 @@ pub enum FromOwner {
         mode: RecordMode,
         range: Range,
         wait: bool,
+        user: u32,
+    },
+    /// Asks whether the owner may make two ranges of one, since a `Lower` cannot be refused.
+    Split {
+        id: RequestId,
+        owner: u64,
     },
     /// Within `range`, the owner now holds only `keeps`.
     Lower {
@@ -176,7 +183,7 @@ impl FromOwner {
                 let is_within = |(kept, _): &Segment| kept.is_valid() && range.contains(*kept);
                 range.is_valid() && keeps.len() <= MAX_KEEPS && keeps.iter().all(is_within)
             }
-            Self::Withdraw { .. } => true,
+            Self::Split { .. } | Self::Withdraw { .. } => true,
         }
     }
 }
@@ -189,6 +196,8 @@ pub enum Answer {
     /// It waits for another owner. `Done` follows.
     Queued,
     Deadlock,
+    /// The user has had their share of the master's memory.
+    TooMany,
 }
 
 /// One line of a report.
@@ -196,6 +205,7 @@ pub enum Answer {
 pub struct HeldRecord {
     pub target: Target,
     pub owner: Owner,
+    pub user: u32,
     pub mode: RecordMode,
     pub range: Range,
 }
@@ -212,6 +222,8 @@ impl std::hash::Hash for Since {
 #[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct Holding {
     pub pid: u32,
+    /// Who pays for it: whoever took its first range, even if the process changes its user.
+    pub user: u32,
     /// When the master learnt that the owner holds any of the file. For operators only.
     pub since: Since,
     ranges: RangeInclusiveMap<u64, RecordMode>,
@@ -253,9 +265,9 @@ impl Holding {
     }
 
     pub fn lines(&self, target: Target, id: u64) -> impl Iterator<Item = HeldRecord> {
-        let owner = Owner { id, pid: self.pid };
+        let (owner, user) = (Owner { id, pid: self.pid }, self.user);
         let segments = self.overlapping(Range::WHOLE);
-        segments.map(move |(range, mode)| HeldRecord { target, owner, mode, range })
+        segments.map(move |(range, mode)| HeldRecord { target, owner, user, mode, range })
     }
 
     pub fn len(&self) -> usize {

@@ -13,6 +13,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::thread::{scope, sleep};
 use std::time::{Duration, UNIX_EPOCH};
 
+use nix::sys::signal::Signal;
 use rustix::fs::{Access, AtFlags, CWD, Gid, Mode, OFlags, Uid, XattrFlags};
 use rustix::thread::{set_thread_groups, set_thread_res_gid, set_thread_res_uid};
 
@@ -37,6 +38,23 @@ fn a_node_judges_by_the_owners_and_modes_that_another_node_has_set() {
         capabilities_in_a_user_namespace_reach_only_its_own_files,
     ];
     side_by_side(parts, |part| part(&farm));
+    farm.stop_and_check();
+}
+
+#[test]
+fn a_node_that_was_out_during_a_chown_learns_the_owners_of_what_is_open() {
+    let farm = Farm::start("--nodes 2");
+    make_file(&farm.on(0, "file"), (0, 0), 0o644);
+    fs::create_dir(farm.on(0, "directory")).unwrap();
+    let names = ["file", "directory"];
+    let open = names.map(|name| File::open(farm.on(1, name)).unwrap());
+    farm.signal("node-1", Signal::SIGSTOP);
+    names.iter().for_each(|name| chown(farm.on(0, name), Some(USER), None).unwrap());
+    farm.signal("node-1", Signal::SIGCONT);
+    for file in open {
+        let change = || file.set_permissions(Permissions::from_mode(0o700));
+        eventually("the new owner may change the mode", seconds(20), || as_user(change).is_ok());
+    }
     farm.stop_and_check();
 }
 

@@ -40,7 +40,12 @@ struct Question {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Purpose {
     Test,
-    Set { wait: bool },
+    Set {
+        wait: bool,
+        user: u32,
+    },
+    /// An unlock in the middle of a range. Its mode means nothing.
+    Split,
 }
 
 #[derive(Clone, Copy, Debug, Hash)]
@@ -76,7 +81,10 @@ impl Client {
     /// Ends a set or a test with [`RecordError::Interrupted`], at once and without asking the
     /// master. One that has taken effect already is left to finish.
     pub fn interrupt_record(&mut self, ticket: Ticket) {
-        if self.records.withdraw(RequestId(ticket.0), &mut self.context) {
+        let id = RequestId(ticket.0);
+        let is_an_unlock =
+            self.records.questions.get(&id).is_some_and(|it| it.purpose == Purpose::Split);
+        if !is_an_unlock && self.records.withdraw(id, &mut self.context) {
             self.records.finish(ticket, Err(RecordError::Interrupted), &mut self.context);
         }
     }
@@ -125,7 +133,10 @@ impl Records {
             self.finish(ticket, Err(RecordError::TooMany), context);
             return ticket;
         }
+        let would_split =
+            self.held.get(&(target, owner.id)).is_some_and(|it| it.would_split(range));
         let (mode, purpose) = match operation {
+            Operation::Unlock { .. } if would_split => (RecordMode::Read, Purpose::Split),
             Operation::Unlock { .. } => {
                 self.unlock(
                     Lowering { target, owner: owner.id, range, caller: Some(ticket) },
@@ -134,7 +145,7 @@ impl Records {
                 return ticket;
             }
             Operation::Test { mode, .. } => (mode, Purpose::Test),
-            Operation::Set { mode, wait, .. } => (mode, Purpose::Set { wait }),
+            Operation::Set { mode, wait, user, .. } => (mode, Purpose::Set { wait, user }),
         };
         if purpose != Purpose::Test
             && let Some(holding) = self.held.get(&(target, owner.id))
@@ -195,8 +206,15 @@ impl Records {
         context: &mut Context,
     ) {
         let result = match (question.purpose, answer) {
-            (Purpose::Set { .. }, Answer::Done) => return self.on_grant(id, question, context),
-            (Purpose::Set { .. }, Answer::Conflict(_)) => Err(RecordError::WouldBlock),
+            (Purpose::Set { user, .. }, Answer::Done) => {
+                return self.on_grant(id, question, user, context);
+            }
+            (Purpose::Split, Answer::Done) => {
+                return self.unlock(question.lowering(Some(Ticket(id.0))), context);
+            }
+            (Purpose::Set { .. } | Purpose::Split, Answer::Conflict(_)) => {
+                Err(RecordError::WouldBlock)
+            }
             (Purpose::Test, Answer::Done) => Ok(None),
             (Purpose::Test, Answer::Conflict(conflict)) => Ok(Some(conflict)),
             (_, Answer::Queued) => {
@@ -205,6 +223,7 @@ impl Records {
                 return self.keep_question(id, question);
             }
             (_, Answer::Deadlock) => Err(RecordError::Deadlock),
+            (_, Answer::TooMany) => Err(RecordError::TooMany),
         };
         if question.repeated {
             self.lower(question.lowering(None), context);
@@ -239,7 +258,7 @@ impl Records {
         }
     }
 
-    fn on_grant(&mut self, id: RequestId, question: Question, context: &mut Context) {
+    fn on_grant(&mut self, id: RequestId, question: Question, user: u32, context: &mut Context) {
         let Question { target, owner, mode, range, .. } = question;
         // Answers come in order. So an unacknowledged lowering, by another thread of this owner,
         // reached the master after this grant was made, and has taken some of it away again.
@@ -252,6 +271,9 @@ impl Records {
         let holding = self.held.entry((target, owner.id)).or_default();
         let downgrades =
             mode == RecordMode::Read && holding.conflicts(range, mode).next().is_some();
+        if holding.is_empty() {
+            holding.user = user;
+        }
         holding.pid = owner.pid;
         holding.set(range, mode);
         if downgrades {
@@ -285,11 +307,11 @@ impl Records {
     /// Returns false if there is no such question any more.
     fn withdraw(&mut self, id: RequestId, context: &mut Context) -> bool {
         let Some(question) = self.take_question(id) else { return false };
-        if question.purpose != Purpose::Test {
+        if let Purpose::Set { .. } = question.purpose {
             send(question.target, FromOwner::Withdraw { id }, context);
             self.lower(question.lowering(None), context);
-            self.settle(question.key());
         }
+        self.settle(question.key());
         true
     }
 
@@ -358,7 +380,8 @@ impl Question {
         let Self { owner, mode, range, .. } = *self;
         match self.purpose {
             Purpose::Test => FromOwner::Test { id, owner: owner.id, mode, range },
-            Purpose::Set { wait } => FromOwner::Raise { id, owner, mode, range, wait },
+            Purpose::Set { wait, user } => FromOwner::Raise { id, owner, mode, range, wait, user },
+            Purpose::Split => FromOwner::Split { id, owner: owner.id },
         }
     }
 

@@ -1,5 +1,6 @@
 //! A master's side of the protocol: its shards, and its dealings with the members.
 
+mod accounts;
 mod blame;
 mod heat;
 mod holders;
@@ -18,6 +19,7 @@ use std::time::Duration;
 
 use glockworks_runtime::Instant;
 
+use self::accounts::Accounts;
 pub use self::blame::Fault;
 pub use self::inspect::{
     CallbackDump, LockDump, MasterCounters, RecordClaim, RecordDump, ShardDump, WaiterDump,
@@ -47,7 +49,8 @@ pub struct MasterSettings {
     pub hot_handoffs: u32,
     pub hot_window: Duration,
     /// Beyond this many (lock, holder) pairs, members are asked to shed. Each takes under 300
-    /// bytes. Requests are still served, since a release may depend on one.
+    /// bytes. Requests are still served, since a release may depend on one. Record locks count too,
+    /// and are refused before they have taken two thirds.
     pub max_locks: usize,
     /// How long a member may leave a callback or an invitation unanswered and unexplained. With
     /// a tick, a lease and a replay after it, this must fit in the 10 s that one failure may cost.
@@ -125,6 +128,7 @@ struct Context {
     now: Instant,
     /// When to serve the waiters for record locks that an unlock has left unserved.
     crowds_due: Option<Instant>,
+    accounts: Accounts,
     live: BTreeSet<Incarnation>,
     actions: VecDeque<MasterAction>,
     counters: MasterCounters,
@@ -142,6 +146,7 @@ impl Master {
                 settings,
                 now: Instant::ORIGIN,
                 crowds_due: None,
+                accounts: Accounts::default(),
                 live: BTreeSet::new(),
                 actions: VecDeque::new(),
                 counters: MasterCounters::default(),
@@ -164,7 +169,13 @@ impl Master {
         let gone = gone.filter(|it| !self.dead.contains(it) && !self.context.live.contains(it));
         let gone: BTreeSet<_> = gone.collect();
         // First, so that nothing is granted from a shard that this view takes away.
-        self.shards.retain(|&id, shard| view.shards.contains(&(id, shard.epoch())));
+        self.shards.retain(|&id, shard| {
+            let stays = view.shards.contains(&(id, shard.epoch()));
+            if !stays {
+                shard.records.refund_all(&mut self.context.accounts);
+            }
+            stays
+        });
         let has_new_shards = self.shards.len() < view.shards.len();
         // Shards are much alike, and a table that grows as reports come costs twice as much.
         let locks: usize = self.shards.values().map(|shard| shard.glocks.len()).sum();
@@ -223,6 +234,7 @@ impl Master {
             return;
         }
         self.context.now = now;
+        self.context.accounts.tick();
         let mut faults = BTreeMap::new();
         for shard in self.shards.values_mut() {
             shard.tick(&mut faults, &self.context);
@@ -258,7 +270,9 @@ impl Master {
     /// Asks each member for its share of the excess, and a tenth more so as not to ask again soon.
     fn ask_to_shed(&mut self) -> bool {
         let total: usize = self.shards.values().map(Shard::holdings).sum();
-        let budget = self.context.settings.max_locks;
+        let all = self.context.settings.max_locks;
+        // A rebuild can bring more record locks than were ever allowed here.
+        let budget = all.saturating_sub(self.context.accounts.spent()).max(all / 3);
         if total <= budget {
             return false;
         }

@@ -5,12 +5,14 @@ use std::time::Duration;
 
 use glockworks_runtime::Instant;
 
+use super::accounts::{Accounts, COST_OF_A_WAITER, cost_of};
 use super::holdings::{Holdings, Party};
 use super::peers::Scope;
 use super::waiters::Waiters;
 use super::{RecordClaim, RecordDump};
 use crate::records::{
-    Answer, Conflict, Family, FromOwner, HeldRecord, Owner, Range, RecordMode, Since, Target,
+    Answer, Conflict, Family, FromOwner, HeldRecord, Holding, Owner, Range, RecordMode, Since,
+    Target,
 };
 use crate::{Incarnation, RequestId, ToClient};
 
@@ -47,6 +49,7 @@ pub(super) struct Raise {
     pub member: Incarnation,
     pub id: RequestId,
     owner: Owner,
+    pub user: u32,
     mode: RecordMode,
     range: Range,
     since: Since,
@@ -64,20 +67,38 @@ impl RecordTable {
             return self.parked.push((member, target, message));
         }
         let file = self.files.entry(target).or_default();
+        let (accounts, budget) = (&mut scope.context.accounts, scope.context.settings.max_locks);
+        let payer = |owner| file.held.by_party().get(&(member, owner)).map(|holding| holding.user);
         match message {
-            FromOwner::Raise { id, owner, mode, range, wait } => {
-                let since = Since(scope.context.now);
-                let raise = Raise { member, id, owner, mode, range, since };
+            FromOwner::Raise { id, owner, mode, range, wait, user } => {
+                let (since, user) = (Since(scope.context.now), payer(owner.id).unwrap_or(user));
+                let raise = Raise { member, id, owner, user, mode, range, since };
                 let must_queue = wait && self.unserved.contains(&target);
-                let answer = file.request(raise, wait, must_queue, target.family);
+                let answer = match accounts.has_room_for(user, budget) {
+                    true => file.request(raise, wait, must_queue, target.family, accounts),
+                    false => Answer::TooMany,
+                };
+                reply(member, target, id, answer, scope);
+            }
+            FromOwner::Split { id, owner } => {
+                let user = payer(owner);
+                let has_room = user.is_none_or(|user| accounts.has_room_for(user, budget));
+                user.filter(|_| has_room).into_iter().for_each(|it| accounts.promise_a_split(it));
+                let answer = if has_room { Answer::Done } else { Answer::TooMany };
                 reply(member, target, id, answer, scope);
             }
             FromOwner::Lower { id, owner, range, keeps } => {
-                if file.held.by_party().contains_key(&(member, owner)) {
-                    file.held.change((member, owner), range, |holding| {
+                if let Some(user) = payer(owner) {
+                    let mut has_split = false;
+                    change(&mut file.held, (member, owner), range, accounts, |holding| {
+                        let before = holding.len();
                         holding.clear(range);
                         keeps.into_iter().for_each(|(range, mode)| holding.set(range, mode));
+                        has_split = holding.len() > before;
                     });
+                    if has_split {
+                        accounts.note_a_split(user);
+                    }
                 }
                 reply(member, target, id, Answer::Done, scope);
                 if file.waiters.len() <= MOST_SERVED_AT_ONCE {
@@ -92,7 +113,7 @@ impl RecordTable {
                 let answer = conflict.map_or(Answer::Done, |(_, found)| Answer::Conflict(found));
                 reply(member, target, id, answer, scope);
             }
-            FromOwner::Withdraw { id } => file.waiters.remove(member, id),
+            FromOwner::Withdraw { id } => file.waiters.remove(member, id, accounts),
         }
         if file.held.by_party().is_empty() && file.waiters.is_empty() {
             self.files.remove(&target);
@@ -107,14 +128,19 @@ impl RecordTable {
     ) {
         let mut lowered = Vec::new();
         for (&target, file) in &mut self.files {
+            for (_, holding) in file.held.by_party().range((member, 0)..=(member, u64::MAX)) {
+                scope.context.accounts.refund(holding.user, cost_of(holding));
+            }
             if file.held.remove_member(member) {
                 lowered.push(target);
             }
         }
-        for &HeldRecord { target, owner, mode, range } in report {
+        // These were granted, so they are taken whatever they cost.
+        let (accounts, since) = (&mut scope.context.accounts, Since(scope.context.now));
+        for &HeldRecord { target, owner, user, mode, range } in report {
             let file = self.files.entry(target).or_default();
-            file.held.change((member, owner.id), range, |holding| {
-                (holding.pid, holding.since) = (owner.pid, Since(scope.context.now));
+            change(&mut file.held, (member, owner.id), range, accounts, |holding| {
+                (holding.pid, holding.user, holding.since) = (owner.pid, user, since);
                 holding.set(range, mode);
             });
         }
@@ -136,10 +162,21 @@ impl RecordTable {
         }
     }
 
-    pub fn withdraw_requests(&mut self, members: &BTreeSet<Incarnation>) {
+    /// For a shard that this master gives up.
+    pub fn refund_all(&self, accounts: &mut Accounts) {
+        for file in self.files.values() {
+            file.held.by_party().values().for_each(|it| accounts.refund(it.user, cost_of(it)));
+            file.waiters.iter().for_each(|waiter| accounts.refund(waiter.user, COST_OF_A_WAITER));
+        }
+    }
+
+    pub fn withdraw_requests(&mut self, members: &BTreeSet<Incarnation>, accounts: &mut Accounts) {
         self.parked.retain(|(member, ..)| !members.contains(member));
         for file in self.files.values_mut() {
-            file.waiters.retain(|waiter| !members.contains(&waiter.member));
+            let leaving = file.waiters.iter().filter(|waiter| members.contains(&waiter.member));
+            for waiter in Vec::from_iter(leaving.copied()) {
+                file.waiters.remove(waiter.member, waiter.id, accounts);
+            }
         }
     }
 
@@ -191,11 +228,18 @@ impl File {
     }
 
     /// `must_queue` keeps a program that locks in a loop from passing an unserved crowd for ever.
-    fn request(&mut self, raise: Raise, wait: bool, must_queue: bool, family: Family) -> Answer {
+    fn request(
+        &mut self,
+        raise: Raise,
+        wait: bool,
+        must_queue: bool,
+        family: Family,
+        accounts: &mut Accounts,
+    ) -> Answer {
         let conflict = raise.conflicts(&self.held).next();
         match conflict {
             None if !must_queue => {
-                raise.apply(&mut self.held, raise.since);
+                raise.apply(&mut self.held, raise.since, accounts);
                 return Answer::Done;
             }
             Some((_, conflict)) if !wait => return Answer::Conflict(conflict),
@@ -204,19 +248,22 @@ impl File {
         if family == Family::Fcntl && self.would_deadlock(&raise) {
             return Answer::Deadlock;
         }
-        self.waiters.push(raise);
+        self.waiters.push(raise, accounts);
         Answer::Queued
     }
 
     fn serve_waiters(&mut self, target: Target, scope: &mut Scope) {
-        self.waiters.retain(|waiter| {
-            let blocked = waiter.blockers(&self.held).next().is_some();
-            if !blocked {
-                waiter.apply(&mut self.held, Since(scope.context.now));
+        let mut served = Vec::new();
+        for waiter in self.waiters.iter() {
+            if waiter.blockers(&self.held).next().is_none() {
+                waiter.apply(&mut self.held, Since(scope.context.now), &mut scope.context.accounts);
                 reply(waiter.member, target, waiter.id, Answer::Done, scope);
+                served.push((waiter.member, waiter.id));
             }
-            blocked
-        });
+        }
+        for (member, id) in served {
+            self.waiters.remove(member, id, &mut scope.context.accounts);
+        }
     }
 
     /// Whether those in the way are waiting, directly or through others, for the asker.
@@ -258,15 +305,38 @@ impl Raise {
         conflicts(held, self.party(), self.mode, self.range)
     }
 
-    fn apply(&self, held: &mut Holdings, now: Since) {
-        held.change(self.party(), self.range, |holding| {
+    fn apply(&self, held: &mut Holdings, now: Since, accounts: &mut Accounts) {
+        // A read lock in the middle of a write lock changes nothing yet, but a `Lower` will follow.
+        let own = held.by_party().get(&self.party());
+        if let Some(own) = own.filter(|own| own.would_split(self.range))
+            && self.mode == RecordMode::Read
+            && own.conflicts(self.range, self.mode).next().is_some()
+        {
+            accounts.promise_a_split(own.user);
+        }
+        change(held, self.party(), self.range, accounts, |holding| {
             if holding.is_empty() {
-                holding.since = now;
+                (holding.since, holding.user) = (now, self.user);
             }
             holding.pid = self.owner.pid;
             holding.raise(self.range, self.mode);
         });
     }
+}
+
+/// As [`Holdings::change`], and keeps the accounts.
+fn change(
+    held: &mut Holdings,
+    party: Party,
+    range: Range,
+    accounts: &mut Accounts,
+    change: impl FnOnce(&mut Holding),
+) {
+    held.change(party, range, |holding| {
+        accounts.refund(holding.user, cost_of(holding));
+        change(holding);
+        accounts.charge(holding.user, cost_of(holding));
+    });
 }
 
 fn conflicts(

@@ -195,7 +195,7 @@ impl Shard {
         if !ended.is_empty() {
             let (glocks, records, mut scope) = self.parts(context);
             glocks.withdraw_requests(&ended, &mut scope);
-            records.withdraw_requests(&ended);
+            records.withdraw_requests(&ended, &mut scope.context.accounts);
         }
     }
 

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{Hash, Hasher};
 
+use super::accounts::{Accounts, COST_OF_A_WAITER};
 use super::holdings::Party;
 use super::records::Raise;
 use crate::{Incarnation, RequestId};
@@ -43,25 +44,21 @@ impl Waiters {
         places.map(|(_, place)| &self.by_place[place])
     }
 
-    pub fn push(&mut self, raise: Raise) {
-        self.remove(raise.member, raise.id);
+    pub fn push(&mut self, raise: Raise, accounts: &mut Accounts) {
+        self.remove(raise.member, raise.id, accounts);
+        accounts.charge(raise.user, COST_OF_A_WAITER);
         let place = self.by_place.last_key_value().map_or(0, |(last, _)| last + 1);
         self.by_place.insert(place, raise);
         self.places_by_request.insert((raise.member, raise.id), place);
         self.places_by_party.insert((raise.party(), place));
     }
 
-    pub fn remove(&mut self, member: Incarnation, id: RequestId) {
+    pub fn remove(&mut self, member: Incarnation, id: RequestId, accounts: &mut Accounts) {
         if let Some(place) = self.places_by_request.remove(&(member, id))
             && let Some(raise) = self.by_place.remove(&place)
         {
             self.places_by_party.remove(&(raise.party(), place));
+            accounts.refund(raise.user, COST_OF_A_WAITER);
         }
-    }
-
-    /// Asks about the oldest first.
-    pub fn retain(&mut self, mut stays: impl FnMut(&Raise) -> bool) {
-        let leaving: Vec<_> = self.iter().filter(|raise| !stays(raise)).copied().collect();
-        leaving.into_iter().for_each(|raise| self.remove(raise.member, raise.id));
     }
 }

@@ -1,5 +1,6 @@
 //! `fcntl` and `flock` locks.
 
+use glockworks_lock::MasterSettings;
 use glockworks_lock::records::RecordMode::{Read, Write};
 use glockworks_lock::records::{
     Conflict, Family, MAX_KEEPS, Operation, Owner, Range, RecordError, RecordMode, RecordResult,
@@ -230,6 +231,90 @@ fn a_user_who_has_spent_their_allowance_takes_nothing_from_others() {
     rig.on_node(A, |node| node.record(FCNTL, Owner { id: 2, pid: 100 }, UNLOCK_ALL));
     rig.run();
     assert_eq!(lock(&mut rig, 2, 1000), DONE);
+}
+
+const SMALL_BUDGET: usize = 12_000;
+
+fn rig_with_a_small_master(nodes: usize) -> Rig {
+    Rig::with(nodes, Default::default(), small_master())
+}
+
+fn small_master() -> MasterSettings {
+    MasterSettings { max_locks: SMALL_BUDGET, ..MasterSettings::default() }
+}
+
+/// Takes a read lock for a new owner.
+fn lock_as(rig: &mut Rig, node: usize, id: u64, user: u32) -> Option<RecordResult> {
+    let operation = Operation::Set { mode: Read, range: Range::WHOLE, wait: false, user };
+    rig.on_node(node, |node| node.record(FCNTL, Owner { id, pid: 100 }, operation));
+    rig.outcome(node)
+}
+
+#[test]
+fn a_user_has_one_share_of_a_master_for_all_nodes_and_keeps_it_through_a_rebuild() {
+    let mut rig = rig_with_a_small_master(3);
+    let refused = (2..1000).find(|&id| lock_as(&mut rig, id as usize % 2, id, 1000) != DONE);
+    assert!(refused.is_some_and(|id| id > 200), "{refused:?}");
+    assert_eq!(lock_as(&mut rig, C, 1, 1000), TOO_MANY);
+    assert_eq!(lock_as(&mut rig, C, 1, 1001), DONE);
+
+    rig.crash_master(rig.current());
+    rig.appoint_master(small_master());
+    rig.learn_view(rig.current());
+    rig.run();
+    assert_eq!(lock_as(&mut rig, C, 2, 1000), TOO_MANY);
+    rig.declare(A, Life::Gone);
+    rig.run();
+    assert_eq!(lock_as(&mut rig, C, 2, 1000), DONE, "a dead node's locks are paid back");
+}
+
+#[test]
+fn splits_that_are_all_asked_for_at_once_stay_within_the_share() {
+    for downgrades in [false, true] {
+        let mut rig = rig_with_a_small_master(1);
+        rig.call(A, set(Write, Range::WHOLE));
+        for piece in 0..3000 {
+            let range = bytes(2 * piece + 1, 2 * piece + 1);
+            rig.start(A, if downgrades { set(Read, range) } else { Operation::Unlock { range } });
+        }
+        rig.outcome(A);
+        let ranges = rig.master().record_holdings().count();
+        assert!((400..=SMALL_BUDGET / 12 + 2).contains(&ranges), "{ranges}");
+        assert_eq!(rig.call(A, UNLOCK_ALL), DONE);
+        assert_eq!(rig.call(A, set(Write, Range::WHOLE)), DONE);
+        rig.finish();
+    }
+}
+
+#[test]
+fn waiters_come_out_of_their_users_share_until_they_leave() {
+    let mut rig = rig_with_a_small_master(2);
+    rig.call(A, Operation::Set { mode: Write, range: Range::WHOLE, wait: false, user: 1000 });
+    for _ in 0..2 {
+        for id in 2..1000 {
+            let owner = Owner { id, pid: 100 };
+            rig.on_node(B, |node| node.record(FCNTL, owner, wait(Read, Range::WHOLE)));
+        }
+        assert_eq!(rig.outcome(B), TOO_MANY);
+        let waiting = rig.nodes[B].record_calls.clone();
+        assert!((150..200).contains(&waiting.len()), "{}", waiting.len());
+        for ticket in waiting {
+            rig.on_node(B, |node| node.client.interrupt_record(ticket));
+        }
+        rig.outcome(B);
+    }
+}
+
+#[test]
+fn many_user_ids_leave_each_other_a_few_locks_and_cannot_take_the_whole_master() {
+    let (mut rig, mut owners) = (rig_with_a_small_master(1), 2..);
+    let mut fill = |user| {
+        (0..1000).take_while(|_| lock_as(&mut rig, A, owners.next().unwrap(), user) == DONE).count()
+    };
+    let locks = Vec::from_iter((1000..1020).map(&mut fill));
+    assert!(locks[..2].iter().all(|&count| count > 200), "{locks:?}");
+    assert!(locks[3..12].iter().all(|count| (20..25).contains(count)), "{locks:?}");
+    assert_eq!(locks.last(), Some(&0));
 }
 
 #[test]
