@@ -9,7 +9,7 @@ use std::time::Duration;
 use glockworks_fs::interface::InodeId;
 use glockworks_runtime::Instant;
 
-use crate::machine::{Machine, Worker};
+use crate::machine::{Machine, Worker, is_a_wait_for_a_page};
 
 /// A thread that takes longer than this is a *straggler*, which no recall waits for.
 pub const USUAL_RECEIPT: Duration = Duration::from_secs(1);
@@ -208,8 +208,8 @@ pub async fn is_at_rest(worker: &dyn Worker, thread: u32) -> bool {
 }
 
 pub async fn waits_for_a_page(worker: &dyn Worker, thread: u32) -> bool {
-    worker.read_about_thread(thread, "wchan").await.is_some_and(|place| {
-        let place = String::from_utf8_lossy(&place);
-        place.contains("folio") || place.contains("page")
-    })
+    worker
+        .read_about_thread(thread, "wchan")
+        .await
+        .is_some_and(|place| is_a_wait_for_a_page(&place))
 }

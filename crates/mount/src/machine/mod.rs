@@ -81,6 +81,12 @@ impl dyn Machine {
     }
 }
 
+/// For the place where a thread sleeps, as its `wchan` file gives it.
+pub fn is_a_wait_for_a_page(place: &[u8]) -> bool {
+    let place = String::from_utf8_lossy(place);
+    place.contains("folio") || place.contains("page")
+}
+
 /// The thread that runs a job.
 pub trait Worker {
     /// Its number, as requests and `/proc` give it.

@@ -4,13 +4,14 @@
 //! waits for our reply. Any user can make that moment last for many seconds, by giving the thread the
 //! lowest priority on a busy processor. Other users' calls then stand still, and so do recalls, for
 //! which the node would be fenced. The kernel's locks pass on no priority, so we do: each starved
-//! thread is put ahead of all programs for an instant, one at a time.
+//! thread is put ahead of all programs for an instant.
 
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
 
+use super::is_a_wait_for_a_page;
 use super::linux::{all_threads, read_about_thread, status_of};
 
 /// A caller that can run, and has not from one round to the next, is starved.
@@ -34,12 +35,16 @@ fn state_of(thread: u32) -> Option<char> {
     status_of(thread, ["State:"]).and_then(|[state]| state.chars().next())
 }
 
+fn waits_for_a_page(thread: u32) -> bool {
+    read_about_thread(thread, "wchan").is_some_and(|place| is_a_wait_for_a_page(&place))
+}
+
 #[derive(Default)]
 pub struct Relief {
     /// Callers that may not have run since our reply, with their progress if they could run last time.
     watched: FxHashMap<u32, Progress>,
-    /// Callers that were starved, and when. They will be again after their next request.
-    starved: FxHashMap<u32, Instant>,
+    /// The threads that were starved or queued behind such a one, and when. They soon will be again.
+    needy: FxHashMap<u32, Instant>,
 }
 
 impl Relief {
@@ -49,31 +54,29 @@ impl Relief {
     }
 
     pub fn has_work(&self) -> bool {
-        !(self.watched.is_empty() && self.starved.is_empty())
+        !(self.watched.is_empty() && self.needy.is_empty())
     }
 
     /// Blocks for a little over a [`ROUND`] if anybody needs help. Giving it needs `CAP_SYS_NICE`.
     pub fn round(mut self, is_held_up: bool) -> Self {
-        self.starved.retain(|_, since| since.elapsed() < LENGTH_OF_HELP);
+        self.needy.retain(|_, since| since.elapsed() < LENGTH_OF_HELP);
         let has_found_more = self.find_starved_callers();
-        let mut needy = if is_held_up || has_found_more { search_machine() } else { Vec::new() };
-        needy.retain(|thread| !self.starved.contains_key(thread));
-        needy.extend(self.starved.keys());
-        if !needy.is_empty() {
-            lend(&needy);
+        let queued = if is_held_up || has_found_more { self.search_machine() } else { Vec::new() };
+        if !self.needy.is_empty() {
+            self.lend(&queued, ROUND);
         }
         self
     }
 
     fn find_starved_callers(&mut self) -> bool {
-        let known = self.starved.len();
+        let known = self.needy.len();
         self.watched.retain(|&thread, before| match state_of(thread) {
             Some('R') if before.is_none() => {
                 *before = progress_of(thread);
                 before.is_some()
             }
             Some('R') if *before == progress_of(thread) => {
-                self.starved.insert(thread, Instant::now());
+                self.needy.insert(thread, Instant::now());
                 false
             }
             // It is queued for a lock, and may be starved once it has that.
@@ -83,39 +86,57 @@ impl Relief {
             }
             _ => false,
         });
-        self.starved.len() > known
+        self.needy.len() > known
     }
-}
 
-/// We cannot tell who holds a lock, and it need not be one of our callers. So this finds every
-/// starved thread, and all that are queued for locks, who may be as starved when their turn comes.
-fn search_machine() -> Vec<u32> {
-    let (mut runnable, mut blocked) = (Vec::new(), Vec::new());
-    for thread in all_threads() {
-        match state_of(thread) {
-            Some('R') => runnable.push((thread, progress_of(thread))),
-            Some('D') => blocked.push(thread),
-            _ => {}
-        }
-    }
-    sleep(STARVED_AFTER);
-    runnable.retain(|(thread, before)| progress_of(*thread) == *before);
-    if runnable.is_empty() {
-        return Vec::new();
-    }
-    runnable.into_iter().map(|(thread, _)| thread).chain(blocked).collect()
-}
-
-fn lend(needy: &[u32]) {
-    // This thread must be able to end a loan on its own processor.
-    let (Some(_lender), began) = (Precedence::give(0, 2), Instant::now()) else { return };
-    while began.elapsed() < ROUND {
-        for &thread in needy.iter().filter(|&&thread| state_of(thread) == Some('R')) {
-            if let Some(_loan) = Precedence::give(thread, 1) {
-                sleep(LOAN);
+    /// We cannot tell who holds a lock, and it need not have made a request. So this finds every
+    /// starved thread. Those that are queued for locks may be as starved when their turn comes. It
+    /// keeps those that wait for pages, and returns the others.
+    fn search_machine(&mut self) -> Vec<u32> {
+        let (mut runnable, mut blocked) = (Vec::new(), Vec::new());
+        for thread in all_threads().filter(|thread| !self.needy.contains_key(thread)) {
+            match state_of(thread) {
+                Some('R') => runnable.push((thread, progress_of(thread))),
+                Some('D') => blocked.push(thread),
+                _ => {}
             }
         }
-        sleep(PAUSE);
+        self.lend(&[], STARVED_AFTER);
+        runnable.retain(|(thread, before)| progress_of(*thread) == *before);
+        self.needy.extend(runnable.into_iter().map(|(thread, _)| (thread, Instant::now())));
+        if !self.needy.is_empty() {
+            let for_pages = blocked.extract_if(.., |thread| waits_for_a_page(*thread));
+            self.needy.extend(for_pages.map(|thread| (thread, Instant::now())));
+        }
+        blocked
+    }
+
+    /// Helps the needy, and `others`, for `length`.
+    fn lend(&self, others: &[u32], length: Duration) {
+        let began = Instant::now();
+        // This thread must be able to end a loan on its own processor.
+        let Some(_lender) = Precedence::give(0, 2) else { return sleep(length) };
+        while began.elapsed() < length {
+            let pass_began = Instant::now();
+            let (mut runnable, mut blocked) = (Vec::new(), Vec::new());
+            for &thread in self.needy.keys().chain(others) {
+                match state_of(thread) {
+                    Some('R') => runnable.push(thread),
+                    Some('D') => blocked.push(thread),
+                    _ => {}
+                }
+            }
+            // A page's waiters wake each other one by one, and a recall can take the page away in any
+            // gap. So the whole queue has a loan while its head runs.
+            blocked.retain(|&thread| !runnable.is_empty() && waits_for_a_page(thread));
+            let queue = Vec::from_iter(blocked.iter().map(|&thread| Precedence::give(thread, 1)));
+            for _loan in runnable.iter().filter_map(|&thread| Precedence::give(thread, 1)) {
+                sleep(LOAN);
+            }
+            drop(queue);
+            // However many threads a user brings, they are ahead for half of the time at most.
+            sleep(PAUSE.max(pass_began.elapsed()));
+        }
     }
 }
 
