@@ -47,7 +47,7 @@ One entry for each decision that mattered: the problem, what was tried, and what
 - [Sizes that come late](sizes-that-come-late.md), and [one gate for them](one-gate-for-sizes.md)
 - [Notice of a truncate](notice-of-a-truncate.md), and [the kernel's own truncate](the-kernels-own-truncate.md)
 - [Readers of a growing file](readers-of-a-growing-file.md)
-- [Checking permissions again](checking-permissions-again.md)
+- [Checking permissions again](checking-permissions-again.md), and [late replies that brought old modes back](late-replies-and-old-modes.md)
 - [What FUSE leaves no way to do](what-fuse-leaves-no-way-to-do.md), and what only seemed so
 - [The supervisor](the-supervisor.md)
 - [What a sync answers for](what-a-sync-answers-for.md), and [hearing of `syncfs`](hearing-of-syncfs.md)

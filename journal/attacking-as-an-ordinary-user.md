@@ -54,4 +54,4 @@ now too long for the volume, so nobody can have it.
 - By the code, a thread that waits for a page of its own FUSE mount just after a lookup should keep that directory guarded. Five
   variants did not show it.
 - By the code, a poser can still fail another user's call that has waited for a second, or that a census found blocked.
-- Record locks still cost the masters memory outside their budget ([33 MB for each user on each node](bounding-record-locks.md)).
+- Record locks cost the masters memory outside their budget. They have [since been brought into it](bounding-record-locks.md#a-share-of-each-master).

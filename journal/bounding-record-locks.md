@@ -25,8 +25,29 @@ steps. With the interval tree it is linear in the waiters. My first tree still w
 On real mounts a hostile user got 258,107 ranges, and then tested the file from 64 threads. Another user's lock and unlock of that file
 took at most 18 ms meanwhile, and 194 ms when the hostile process ended and all its ranges went at once.
 
-**What is left.** That cost the master 33 MB, which does not count towards its memory budget. A hostile user who runs on all 96 nodes
-could make it 3 GB.
+That cost the master 33 MB, which did not count towards its memory budget. A hostile user who ran on all 96 nodes could have made it 3 GB.
+
+## A share of each master
+
+A master now keeps an account for each user (`lock/src/master/accounts.rs`), in the units of its budget for glocks. A range costs two units,
+an owner seven and a waiter eleven. A user may take a sixth of the budget, and then gets `ENOLCK`. What record locks take, glocks must shed.
+
+The hard part is that a master cannot refuse a lowering, and an unlock in the middle of a range is a lowering that adds one.
+
+| Option | Outcome |
+|---|---|
+| Divide the budget among the nodes' allowances | It needs no message, but leaves a user 13,000 ranges on each of 96 nodes. A limit like that had refused honest programs before. Not built. |
+| Have each answer say whether the user is at the limit | The node's copy goes stale when the user unlocks on another node, and then refuses wrongly. Not built. |
+| Ask the master before such an unlock | Chosen. It costs that rare call a second round trip, and no other call anything. |
+
+Asking is not enough by itself, since thousands of threads can all ask before any has split. So the master counts each split that it has
+allowed until it sees it, or until its next tick.
+
+One person can have thousands of user ids, so no rule can both bound the total and spare everybody else. Once half the budget is spent, which takes
+three users at their limit, each user gets about 20 files. At two thirds, which takes some 6,000 more ids, nobody gets any.
+
+**What is left.** A rebuild takes in all that was granted, so a master that inherits other masters' shards can be over its budget until those locks go.
+One read lock across many gaps between its owner's write locks fills them all, and so can take a user to twice their share.
 
 ## A lock that vanished
 

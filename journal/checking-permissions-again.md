@@ -55,10 +55,8 @@ have seen; a file that has never left its maker, as under `tar` or `cp -a`, cost
 
 - A thread outside the daemon's process namespace has no entry in `/proc` that we can read. For an inode that another node has changed
   since this kernel first saw it, such a caller gets only what its user and primary group allow.
-- A node that does not answer an announcement within 3 s is not waited for. It may refuse the new owner until its next `stat` of the file.
-- The kernel installs the reply to a `utimes` or a link however late its thread runs. For 30 s after such a reply, an inode that has
-  changed since is therefore installed afresh for each `stat`. By reading, that reply can still land in the microseconds between an install and the
-  verdict that it was for. It matters only for the verdicts that are not checked again.
+- Two more gaps were listed here: an announcement that waited only 3 s, and a late reply that could undo an install. The second was
+  much wider than the microseconds that I had guessed. [Both have been closed](late-replies-and-old-modes.md).
 
 pjdfstest passes as before: 8,798 checks.
 

@@ -26,7 +26,8 @@ second for 30 s, which is the peak's rate for each node. One run each, on a mach
 - **Missing names that outlast the lease**, in directories that are searched ([recalling-names.md](recalling-names.md)). I had
   expected more. A name that exists gains nothing from a long timeout: its LOOKUP would only become a GETATTR.
 - **A new inode's attributes** may be kept. They had been withheld because the kernel installs them even after a recall. But until
-  it does, it does not know the inode, and a recall already waits in that case.
+  it does, it does not know the inode, and a recall already waits in that case. This was wrong for a caller that is over a second late,
+  and [has been taken back](late-replies-and-old-modes.md).
 - **A crowd that was counted wrongly.** The log showed that 61% of the hot directory's GETATTRs got no timeout. I first guessed that
   commits in flight hid the durable attributes. In fact the host remembered only seven changers, so a repeat among them looked
   like no crowd. Each such GETATTR was also a call to the host. With 96 nodes repeats are rarer, and so is the gain.

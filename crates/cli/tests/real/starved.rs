@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use nix::sys::resource::{UsageWho, getrusage};
+use nix::unistd::Pid;
 
 use crate::farm::{Farm, Job, eventually, seconds};
 
@@ -21,6 +22,78 @@ fn share_one_processor() {
     let processor = status.cpus_allowed_list.unwrap()[0].0.to_string();
     Job::start(Command::new("taskset").args(["-pc", &processor, &thread])).succeeds();
     Job::start(Command::new("chrt").args(["-fp", "1", &thread])).succeeds();
+}
+
+/// Moves a thread to the last processor, which the other tests here leave alone, with this policy.
+fn crowd_in(thread: Pid, policy: &str) {
+    let (thread, status) =
+        (thread.to_string(), procfs::process::Process::myself().unwrap().status());
+    let processor = status.unwrap().cpus_allowed_list.unwrap().last().unwrap().1.to_string();
+    Job::start(Command::new("taskset").args(["-pc", &processor, &thread])).succeeds();
+    Job::start(Command::new("chrt").args([policy, "-p", "0", &thread])).succeeds();
+}
+
+/// Each lookup keeps the directory locked until its thread has run again. No other node is involved,
+/// so there is no recall whose delay would show that.
+#[test]
+fn lookups_that_get_no_processor_do_not_keep_others_out_of_a_directory() {
+    const BUSY_THREADS: usize = 8;
+    const STARVED_THREADS: usize = 16;
+    let farm = Farm::start("--nodes 1");
+    let (ready, is_over) =
+        (Barrier::new(BUSY_THREADS + STARVED_THREADS + 1), AtomicBool::new(false));
+    let (tell, threads) = std::sync::mpsc::channel();
+    let made = std::thread::scope(|scope| {
+        for index in 0..BUSY_THREADS + STARVED_THREADS {
+            let (farm, ready, is_over, tell) = (&farm, &ready, &is_over, &tell);
+            scope.spawn(move || {
+                let is_starved = index >= BUSY_THREADS;
+                tell.send((nix::unistd::gettid(), if is_starved { "--idle" } else { "--other" }))
+                    .unwrap();
+                ready.wait();
+                for round in (0_u64..).take_while(|_| !is_over.load(SeqCst)) {
+                    assert!(!(is_starved && farm.on(0, &format!("{index}-{round}")).exists()));
+                }
+            });
+        }
+        let all = threads.iter().take(BUSY_THREADS + STARVED_THREADS);
+        all.for_each(|(thread, policy)| crowd_in(thread, policy));
+        ready.wait();
+        std::thread::sleep(STARVATION);
+        let began = Instant::now();
+        let rounds = (0..100).take_while(|_| began.elapsed() < seconds(20));
+        let made = rounds.filter(|round| {
+            std::thread::sleep(Duration::from_millis(10));
+            fs::create_dir(farm.on(0, &format!("new-{round}"))).is_ok()
+        });
+        let made = made.count();
+        is_over.store(true, SeqCst);
+        made
+    });
+    assert_eq!(made, 100);
+    farm.stop_and_check();
+}
+
+/// Threads that keep asking could otherwise take each page away before a fault has got it.
+#[test]
+fn a_stat_of_a_hot_file_leaves_its_pages_in_the_kernel() {
+    const ROUNDS: i64 = 100;
+    let farm = Farm::start("--nodes 2");
+    fs::write(farm.on(0, "hot"), [0; 64 << 12]).unwrap();
+    let open = |node| File::options().read(true).write(true).open(farm.on(node, "hot")).unwrap();
+    let files = [0, 1].map(open);
+    let mapping = memmap2::MmapOptions::new().map_raw(&files[0]).unwrap();
+    mapping.advise(memmap2::Advice::Random).unwrap();
+    let faults = || getrusage(UsageWho::RUSAGE_THREAD).unwrap().major_page_faults();
+    let before = faults();
+    for _ in 0..ROUNDS {
+        files.iter().for_each(|file| file.write_all_at(&[1], 63 << 12).unwrap());
+        assert_eq!(fs::metadata(farm.on(0, "hot")).unwrap().len(), 64 << 12);
+        mapping.advise_range(memmap2::Advice::PopulateRead, 0, 4096).unwrap();
+    }
+    assert!(faults() - before < ROUNDS / 2, "{} faults", faults() - before);
+    drop((mapping, files));
+    farm.stop_and_check();
 }
 
 #[test]

@@ -1,0 +1,61 @@
+# Late replies and old modes
+
+**Conclusion.** A thread that got no processor could put an old mode back into the kernel, and another user was then let in by it.
+Three rules end that, and none of them has a timer.
+
+1. Attributes get a timeout only if the kernel already has their inode, with that very mode and those owners.
+2. A new mode or owner counts as installed only after every earlier reply about the inode has been taken in (`mount/src/cache/installs.rs`).
+3. A `chown` waits until each node has answered or is out. A node that was out catches up on what its programs have open.
+
+## The problem
+
+`access`, `chdir`, a walk through a cached name and the opening of a FIFO send no request, so they cannot be [checked again](checking-permissions-again.md).
+There were two ways to have them judged by an old mode.
+
+- **The inode is new to the kernel.** A notification cannot reach it until the thread that looked it up or made it has run. A recall waited
+  a second for that, and then went on. The thread later brought in the old attributes with their whole timeout.
+- **The reply cannot be dropped.** The kernel installs the reply to a `utimes`, a link or a create however late it is. We installed the new
+  mode afresh for 30 s after such a reply, and I took the remaining gap to be microseconds. But the user who is being judged can be starved
+  too. The late reply then both restores the old mode and makes the kernel drop ours.
+
+No test saw this. The simulator's `permissions` scenes never enter a directory or set its times, their inodes are seldom new, and their threads
+are seldom late for over a second. The new `verdicts` scenes do just those things, and one thread in five is outside the daemon's process namespace.
+
+| `glockworks-sim run verdicts` | Before | After |
+|---|---|---|
+| Seeds that fail | 10 of the first 150 | 0 of 1,000 |
+| A user walks through a directory that is shut to them | 2 | |
+| `stat` shows an old mode or owner | 6 | |
+| A new owner gets `EPERM` | 2 | |
+
+All of this was shown on the model of the kernel, and not on a real mount.
+
+## Options for new inodes
+
+| Option | Why not |
+|---|---|
+| Let the recall wait for the thread, however late | It costs no request. But wherever we cannot lend a processor, any user could then get their node fenced with a lookup. |
+| Give no timeout with any lookup | The simplest rule. The main job makes 8.8 lookups a task only to renew attributes, and each would need a second request. |
+| Evict some other inode, which makes Linux 6.13 and later distrust all lookups in flight | It does nothing for creates or for older kernels, and needs a directory's kernel lock in the middle of a recall. |
+| Put a mode of 000 into replies that nobody is shown | A late one could then only refuse. But it would also refuse in ordinary races, with nobody starved. |
+
+So the rule goes by whether the kernel has asked about the inode since it last forgot it. That costs one more request for each inode that is made, or looked up for the first
+time. For the main job it is the one request a task, of 64, that [had been saved](fewer-requests-for-each-task.md). It needs no cluster lock that the node does not have.
+
+The kernel's notice that it has forgotten an inode can arrive after the next lookup. Only in that rare case does a recall wait for a late thread.
+
+## Knowing that a reply has been taken in
+
+The proofs are those that names already use: the thread's next request, or a look at it in `/proc`. A thread outside our process namespace has neither.
+But a reply that cannot be dropped always comes with an exclusive kernel lock, on the inode or on its directory, so a thread of ours takes that lock.
+
+The same wait serves an announcement of new owners. It used to give a lookup 100 ms to bring the inode in.
+
+## What is left
+
+- A thread outside the daemon's process namespace is followed only by its lock. A call that has taken that lock next, and meets a new mode, can
+  therefore wait for itself until it gets `EIO`. That is by reading: the simulator has not hit it. For the same reason such a thread's own `chmod`
+  can be seen on another node before it is seen on its own, until the call returns.
+- A node that has been fenced catches up just after it serves again, and not before. It does not catch up on `O_PATH` descriptors until they are used for a `stat`.
+  Either can only refuse a new owner, and never lets an old one through.
+- A timeout starts when its thread runs. If the daemon freezes just after a reply, and that thread is also starved past the lease, nobody is there to have the reply dropped.
