@@ -51,6 +51,11 @@ But a reply that cannot be dropped always comes with an exclusive kernel lock, o
 
 The same wait serves an announcement of new owners. It used to give a lookup 100 ms to bring the inode in.
 
+## A daemon that freezes
+
+A timeout starts only when its thread runs, so a reply that is taken in after the lease would outlast it. No recall comes for a node that is frozen.
+The daemon now lists such replies in the memory that it shares with its supervisor, and the supervisor has the kernel drop them when the lease ends.
+
 ## What is left
 
 - A thread outside the daemon's process namespace is followed only by its lock. A call that has taken that lock next, and meets a new mode, can
@@ -58,4 +63,4 @@ The same wait serves an announcement of new owners. It used to give a lookup 100
   can be seen on another node before it is seen on its own, until the call returns.
 - A node that has been fenced catches up just after it serves again, and not before. It does not catch up on `O_PATH` descriptors until they are used for a `stat`.
   Either can only refuse a new owner, and never lets an old one through.
-- A timeout starts when its thread runs. If the daemon freezes just after a reply, and that thread is also starved past the lease, nobody is there to have the reply dropped.
+- If a whole machine is frozen past its lease, supervisor included, a reply that was on its way is still believed when the machine wakes.

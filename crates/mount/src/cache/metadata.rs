@@ -126,6 +126,7 @@ impl KernelCache {
             || self.existing(inode, |cached| cached.metadata.withholds_attributes()) == Some(true)
             || self.tree.borrow().may_be_elsewhere(inode)
             || self.moves.borrow().is_closed(inode)
+            || !self.list_attributes(inode, caller)
         {
             return Duration::ZERO;
         }

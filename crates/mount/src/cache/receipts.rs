@@ -19,6 +19,7 @@ use super::callers::{Caller, Watch};
 use super::metadata::Given;
 use super::{KernelCache, Purpose};
 use crate::machine::OwnFile;
+use crate::supervisor::Listing;
 
 /// Three of these, which a busy thread needs, are less than a straggler's delay.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
@@ -33,6 +34,8 @@ pub type Guard = Shared<LocalBoxFuture<'static, ()>>;
 pub struct Receipts {
     /// By thread. Its next request is the usual proof of receipt.
     awaited: RefCell<FxHashMap<u32, Answer>>,
+    /// The attributes among those answers, for the supervisor to drop if the lease ends.
+    listings: RefCell<FxHashMap<u32, Listing>>,
     is_reviewing: Cell<bool>,
     guards: RefCell<FxHashMap<InodeId, Guard>>,
     /// The answers to threads that we cannot watch, by the inode whose kernel lock each thread holds.
@@ -74,6 +77,17 @@ impl KernelCache {
             }
             self.renew(&late);
         }
+        self.receipts.listings.borrow_mut().remove(&thread);
+    }
+
+    /// Call before giving attributes a timeout. Returns false if the supervisor may have missed them.
+    pub(super) fn list_attributes(&self, inode: InodeId, caller: Caller) -> bool {
+        let listing = self.link.list_attributes(self.node_of(inode));
+        let is_in_time = !self.link.is_covering();
+        if is_in_time {
+            self.receipts.listings.borrow_mut().insert(caller.thread, listing);
+        }
+        is_in_time
     }
 
     /// Ends when `thread` may walk through `directory`. `None` if it may now.
@@ -201,10 +215,6 @@ impl KernelCache {
 
     fn guard(&self, answer: Answer) {
         let Answer { mut watch, name, attributes, .. } = answer;
-        if let Some((inode, _)) = attributes {
-            // If it has not been taken in yet, it is dropped now.
-            let _not_cached = self.machine.invalidate_attributes(self.node_of(inode));
-        }
         let directory = name.as_ref().map_or(watch.caller.inode, |(directory, ..)| *directory);
         let cache = self.shared();
         self.hold_walks(directory, async move {

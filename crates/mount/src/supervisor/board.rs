@@ -28,6 +28,7 @@ const ROW_WORDS: usize = 3;
 const ROWS: usize = 1 << 26;
 const WORDS: usize = HEADER_WORDS + ROWS * ROW_WORDS;
 const WHOLE_FILE: u64 = u64::MAX;
+const ATTRIBUTES: u64 = u64::MAX - 1;
 const WRITE_BACK: u64 = 1 << 63;
 
 pub struct Board {
@@ -39,6 +40,8 @@ pub struct Board {
 pub enum Row {
     /// The kernel may have any page of the file before `end`.
     File { end: u64 },
+    /// A thread may not have taken in the inode's attributes, so their timeout may not have begun.
+    Attributes,
     /// The daemon has yet to answer a read of these pages.
     Read(Range<u64>),
     /// The daemon has these dirty pages, but has yet to say so.
@@ -95,6 +98,7 @@ impl Board {
     pub fn set_row(&self, index: usize, node: u64, row: &Row) {
         let (start, end) = match row {
             Row::File { end } => (WHOLE_FILE, *end),
+            Row::Attributes => (ATTRIBUTES, 0),
             Row::Read(pages) => (pages.start, pages.end),
             Row::WriteBack { unique, length } => (WRITE_BACK | u64::from(*length), *unique),
         };
@@ -120,6 +124,7 @@ impl Board {
             match row {
                 [0, ..] => None,
                 [node, WHOLE_FILE, end] => Some((node, Row::File { end })),
+                [node, ATTRIBUTES, _] => Some((node, Row::Attributes)),
                 [node, length, unique] if length >= WRITE_BACK => {
                     Some((node, Row::WriteBack { unique, length: length as u32 }))
                 }

@@ -110,6 +110,10 @@ impl Link {
         self.list(node, &Row::File { end: 0 })
     }
 
+    pub fn list_attributes(&self, node: u64) -> Listing {
+        self.list(node, &Row::Attributes)
+    }
+
     pub fn list_read(&self, node: u64, pages: &Range<u64>) -> Listing {
         self.list(node, &Row::Read(pages.clone()))
     }

@@ -60,6 +60,7 @@ impl Purge {
         for (node, row) in board.rows() {
             match row {
                 Row::File { end } => purge.waiting.push_back((node, 0..end)),
+                Row::Attributes => _ = purge.machine.invalidate_attributes(node),
                 Row::Read(pages) => purge.read_arrived(node, pages),
                 Row::WriteBack { unique, length } => _ = purge.acknowledge(node, unique, length),
             }

@@ -144,6 +144,10 @@ impl Thread {
         };
         self.kernel.connection.send(Some(self), (opcode, node), parts, Some(Box::new(end)));
         self.wait_until(&slot.1, Sleep::FOR_REPLY, || slot.0.borrow().is_some()).await;
+        if let Some((_, length)) = self.activity.starved_after.get().filter(|it| it.0 == opcode) {
+            self.activity.starved_after.set(None);
+            world().sleep(length).await;
+        }
         slot.0.take().expect("it has been waited for")
     }
 }

@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use glockworks_mount::abi::{SetAttributesIn, Stat, change};
@@ -128,6 +129,10 @@ impl Program {
         let (working_directory, (file, mapping)) =
             (thread.kernel.root().into(), Default::default());
         Self(Rc::new(State { thread, working_directory, file, mapping }))
+    }
+
+    pub fn starve_after(&self, opcode: u32, length: Duration) {
+        self.0.thread.activity.starved_after.set(Some((opcode, length)));
     }
 
     /// `EFAULT` stands for `SIGBUS`.

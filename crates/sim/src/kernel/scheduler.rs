@@ -69,6 +69,8 @@ pub struct Activity {
     pub system_call: Cell<i64>,
     /// Those of the kernel's functions that it is in, as far as the mount cares.
     frames: RefCell<Vec<&'static str>>,
+    /// A script has it starved for so long after the next reply to this kind of request.
+    pub starved_after: Cell<Option<(u32, Duration)>>,
     state: Cell<State>,
     waker: Cell<Option<Waker>>,
     computed: Cell<Duration>,
@@ -78,7 +80,7 @@ pub struct Activity {
 
 impl Activity {
     pub fn new(identity: Identity, temper: Temper, born: Instant) -> Rc<Self> {
-        let (waker, computed, sleeps, system_call, frames) = Default::default();
+        let (waker, computed, sleeps, system_call, frames, starved_after) = Default::default();
         let (state, turns) = (Cell::new(State::Runnable), Cell::new(1));
         let activity = Self {
             identity,
@@ -86,6 +88,7 @@ impl Activity {
             born,
             system_call,
             frames,
+            starved_after,
             state,
             waker,
             computed,

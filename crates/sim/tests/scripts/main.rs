@@ -13,6 +13,7 @@ mod full_store;
 mod growing;
 mod guesses;
 mod hostile_peers;
+mod late_replies;
 mod long_scans;
 mod loose_inodes;
 mod moves;

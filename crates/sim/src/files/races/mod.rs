@@ -62,6 +62,13 @@ pub struct Actor {
     program: Program,
 }
 
+impl Actor {
+    /// Keeps it from a processor for this long, once, when a request of this kind has been answered.
+    pub fn starve_after(&self, opcode: u32, length: Duration) {
+        self.program.starve_after(opcode, length);
+    }
+}
+
 impl Stage {
     pub fn new(simulation: &Rc<Simulation>, top: String) -> Self {
         let (actors, history) = Default::default();
@@ -73,7 +80,7 @@ impl Stage {
     }
 
     /// An actor that is outside the daemon's process namespace.
-    fn cast_unseen(&self, node: usize, user: u32, temper: Temper) -> Actor {
+    pub fn cast_unseen(&self, node: usize, user: u32, temper: Temper) -> Actor {
         self.add_actor(node, user, self.new_thread(node, user, temper).unseen())
     }
 

@@ -1,0 +1,95 @@
+//! A mode or an owner changes while a thread has yet to take in a reply that has the old one.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::join;
+use glockworks_mount::abi::opcode;
+use glockworks_sim::devices::Host;
+use glockworks_sim::farm::Fault;
+use glockworks_sim::files::races::{Actor, Stage};
+use glockworks_sim::files::{Simulation, Upper};
+use glockworks_sim::kernel::{Answer, Call, Temper};
+use glockworks_sim::world::{self, Detail, world};
+use nix::errno::Errno;
+
+use crate::stage::{ROOMY, seconds};
+
+const USER: u32 = 1;
+const MOMENT: Duration = Duration::from_millis(100);
+
+/// The script is given root on the second node, and a user on the first who is inside `/d`.
+fn play(script: impl AsyncFn(&Rc<Simulation>, &Stage, [Actor; 2]) + Copy + 'static) {
+    for seed in 0..3 {
+        let replay = format!("run this test again; it failed with seed {seed}");
+        world::run(seed, replay, Detail::OnFailure, async move {
+            let simulation = Simulation::start_under(Upper::RealMount, ROOMY).await;
+            let stage = Stage::new(&simulation, String::new());
+            let [root, user] = [(1, 0), (0, USER)].map(|it| stage.cast(it.0, it.1, Temper::PROMPT));
+            stage.call(&root, Call::MakeDirectory("/d".into(), 0o755)).await.unwrap();
+            stage.call(&user, Call::ChangeDirectory("/d".into())).await.unwrap();
+            seconds(3).await;
+            script(&simulation, &stage, [root, user]).await;
+            simulation.stop().await;
+        });
+    }
+}
+
+fn enter() -> Call {
+    Call::ChangeDirectory(".".into())
+}
+
+async fn touch_late(stage: &Stage, toucher: Actor, delay: u64) {
+    toucher.starve_after(opcode::SETATTR, Duration::from_secs(delay));
+    stage.call(&toucher, Call::SetTimes("/d".into(), 1)).await.unwrap();
+}
+
+#[test]
+fn a_late_change_of_times_does_not_open_a_directory_again() {
+    for cast in [Stage::cast, Stage::cast_unseen] {
+        play(async move |_, stage, [root, user]| {
+            let shut_and_enter = async {
+                world().sleep(MOMENT).await;
+                stage.call(&root, Call::SetMode("/d".into(), 0o700)).await.unwrap();
+                user.starve_after(opcode::GETATTR, Duration::from_secs(3));
+                assert_eq!(stage.call(&user, Call::Stat(".".into())).await, Err(Errno::EACCES));
+            };
+            join!(touch_late(stage, cast(stage, 0, 0, Temper::PROMPT), 2), shut_and_enter);
+        });
+    }
+}
+
+#[test]
+fn a_chown_waits_for_a_node_however_long_that_takes_to_get_the_new_owner_in() {
+    play(async |_, stage, [root, user]| {
+        let give_and_use = async {
+            world().sleep(MOMENT).await;
+            stage.call(&root, Call::SetOwner("/d".into(), USER)).await.unwrap();
+            let changed = stage.call(&user, Call::SetMode("/d".into(), 0o700)).await;
+            assert_eq!(changed, Ok(Answer::Done));
+        };
+        join!(touch_late(stage, stage.cast(0, 0, Temper::PROMPT), 8), give_and_use);
+    });
+}
+
+/// A timeout starts only when its reply is taken in, which here is long after the lease has ended.
+#[test]
+fn a_reply_from_a_daemon_that_has_since_frozen_is_not_believed() {
+    play(async |simulation, stage, [root, user]| {
+        let enter_twice = async {
+            user.starve_after(opcode::GETATTR, Duration::from_secs(15));
+            let _began_in_time = stage.call(&user, enter()).await;
+            assert_eq!(stage.call(&user, enter()).await, Err(Errno::EACCES));
+        };
+        let freeze = async {
+            world().sleep(MOMENT).await;
+            simulation.farm.suffer(Fault::Pause(Host::Node(0)), Duration::from_secs(18)).await;
+        };
+        let shut = async {
+            // A fault begins at a random moment, but before this.
+            seconds(3).await;
+            stage.call(&root, Call::SetMode("/d".into(), 0o700)).await.unwrap();
+        };
+        join!(enter_twice, freeze, shut);
+    });
+}
