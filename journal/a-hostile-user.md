@@ -1,7 +1,7 @@
 # A hostile user
 
 **Four of thirteen attacks by a user with no rights did harm, and two of them got a healthy node fenced. The daemon now limits what one
-user's requests hold, and lends a processor to starved threads that a recall may be waiting for.** The audit's `hostile` scenario
+user's requests hold, and lends a processor to starved threads that others may be waiting for.** The audit's `hostile` scenario
 makes these attacks, and is part of `make test`.
 
 ## What was tried
@@ -38,15 +38,15 @@ A fault holds its page's lock until the thread has run again, and the kernel's p
 - *Excuse the recall to the master.* The other nodes would wait instead, and fail.
 - *Kill the thread.* It needs a processor to die.
 - *Give it ordinary priority and all processors.* The user can undo that.
-- *Lend it real-time priority*, chosen: for 100 µs at a time and one thread at a time, while a recall has stood still for 400 ms or
+- *Lend it real-time priority*, chosen: for 100 µs at a time, at first only while a recall has stood still for 400 ms or
   an answer has not been taken in for a second. We cannot tell who holds the lock, so every thread that has been starved for 100 ms gets a loan.
 
 A thread that changes its own policy during a loan gets `EPERM`, because the loan is marked so that children do not inherit it. The attack's
 own script met that, in 28 of its 40 threads, so its result above is weaker than it looks. The audit's version does not.
 
-## Starved threads that hold up no recall: not mended
+## Starved threads that hold up no recall
 
-In the audit's `hostile-stall`, another user still waits up to about 8 s. Sampling the threads' kernel stacks showed two causes.
+In the audit's `hostile-stall`, another user still waited up to 9.4 s. That is now under 2 s, by the three changes at the end of this section. Sampling the threads' kernel stacks showed two causes.
 
 - **A store to a mapped page can lose every time.** The kernel throws a file's pages away when a `stat` brings a new modification
   time. Twenty starved threads stand in the queue for the page's lock to do that, and one is always ahead of the fault. Such a wait
@@ -67,10 +67,28 @@ In the audit's `hostile-stall`, another user still waits up to about 8 s. Sampli
 
 The first four tries rested on a wrong guess, that the queue only moved too slowly. The best one is wrong: the simulator found that `link`
 then fails in 4 of 200 seeds, because the kernel's count of links is never put right. Why the narrower rule loses the gain is not known.
-So none of them was kept. The way on is to drop only those replies that differ from the kernel's copy in nothing but their times.
+So none of them was kept. These three changes were, later.
+
+1. **A hot file's new times no longer cost it its pages.** Nobody sees the times in the reply to a lookup, so that carries a time which never
+   changes, and still puts the count of links right. The reply to a `stat` is shown to its caller, but made to be dropped. That is not done while a new
+   mode or a count of links is being put into the kernel.
+2. **Starved callers are found without a recall.** A thread that falls silent after a reply is looked at in `/proc`. If it can run, and has not
+   200 ms later, it gets loans for the next 10 s, as do the other starved threads of the machine. This costs one look for each such silence, on another thread.
+3. **The whole queue for a page has a loan while its head runs.** A page's waiters wake each other one by one, so each of twenty needed a turn of its own, and
+   a recall took the page away in between. The store then went to the back of the queue for the next page. Most of the waiters make no request, so they are remembered too.
+
+| On 8 cores of a machine whose load was 15 to 120 | Longest wait in each run, in seconds |
+|---|---|
+| Before | 1.5, 3.8, 4.0, 4.2, 4.7, 5.5, 7.3, 7.4, 8.4, 9.4 |
+| The first two changes | 1.3, 1.4, 1.4, 2.0, 2.1, 2.3, 2.5, 2.6, 3.3, 5.8, 8.2 |
+| All three | 0.8, 0.9, 1.0, 1.0, 1.1, 1.1, 1.1, 1.1, 1.6, 1.7 |
+
+After the first six runs with two changes I took the matter to be closed. The two long waits came only when I ran one seed again to keep its record.
+So the queue did also move too slowly, and the first four tries had failed because there were two causes.
 
 ## What is left
 
 - Limits are for each user number. Somebody who may use a range of them, in a user namespace, has the limits that many times over.
-- A user can slow the node for others, and can hold a directory's kernel lock with a starved thread, as on a local file system.
+- A user can slow the node for others. Each new starved thread can hold a directory's kernel lock for about half a second before it is noticed.
+- Loans to a page's queue run side by side, so a user with many threads could be ahead of other programs on several processors. Pauses keep that to half of the time.
 - A thread that is starved by a frozen control group, or by real-time programs, is not helped. Both need privileges.

@@ -342,3 +342,10 @@ A second reader found that these, and those of the next section, only add.
 | `bad-links` has three more kinds of fault, so a seed draws another order than it did. `audit short` names its faults, and draws the same. | This only adds. |
 | The audit notes when its own machine takes over 0.5 s to sync a file or wake a thread. | No judge reads these notes. |
 | In the simulator, `costs_once` also counts slow calls under a slight delay, and the shared flaws have three more delays. The simulated disk answers probes, so every seed draws other timings. | These only add. |
+
+## Late replies and old modes
+
+| Change | As strict? |
+|---|---|
+| `an_install_lasts_unless_an_older_reply_may_still_undo_it` shows a new mode during an install, where it used to record an imposed reply before one. | The 30 s timer that it tested has gone. Replies from before an install are now waited for, which `late_replies.rs` tests. It also checks that an install which does last ends the doubt. |
+| `a_forget_that_crosses_a_new_lookup_leaves_the_record` calls `show` and `is_in_doubt` for `must_install`. | The same check, through the two halves of that function. |

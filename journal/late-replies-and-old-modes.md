@@ -28,7 +28,8 @@ are seldom late for over a second. The new `verdicts` scenes do just those thing
 | `stat` shows an old mode or owner | 6 | |
 | A new owner gets `EPERM` | 2 | |
 
-All of this was shown on the model of the kernel, and not on a real mount.
+The scripts in `sim/tests/scripts/late_replies.rs` each fail when their rule is taken out. All of this was shown on the model of the kernel, and not on a real mount.
+Only the fenced node's catching up has a test on real mounts.
 
 ## Options for new inodes
 
