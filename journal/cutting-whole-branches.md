@@ -39,6 +39,17 @@ and a change to any of them makes that inode look unsettled. A demote of the fil
 reported a loss to a file that had none. So a node that is freed first moves to the slot's account. An offcut that turns out to be damaged is
 logged and dropped, and its blocks stay marked until `fsck` has seen whose they are.
 
+## Figures
+
+One run of each on real mounts, on a busy machine. One node made a file of 400,000 extents, and another cut it down to ten pages.
+
+| | Before | After |
+|---|---|---|
+| The truncate | 0.66 s | 0.02 s |
+| Until the other node's `statfs` showed all the space | 6.7 s | 10.7 s |
+
+So the blocks came back later, in this run. We did not find out how much of that was the machine's load.
+
 ## What it costs
 
 - A pointer has 24 bytes, where it had 8. The root in a 512-byte inode has room for 9 children and not 16, and a node for 109 and not 192.
@@ -59,7 +70,7 @@ true enough for that node, since a write of its own that finds no room waits for
 lists, so this needs no new counter. A deleted file is left out while it is open here, or is known to be open elsewhere. That becomes known at the
 reaper's first look, within half a second; until then, such a file's space shows as free.
 
-Other nodes' changes show within about 3 s: each writes its counters every 2 s, and they are read at most twice a second. We left that as it is.
+Other nodes' changes show within about 3 s, counted for a deletion from when the blocks have really been freed: each writes its counters every 2 s, and they are read at most twice a second. We left that as it is.
 
 | To be exact | Why not |
 |---|---|
