@@ -305,8 +305,7 @@ pub trait UpperCache {
     /// The directory still had its old name when that receipt was given.
     fn move_was_heard_in_time(&self, _directory: InodeId, _receipt: u64) {}
 
-    /// Another node has removed a directory, and still holds its lock. Ends when no path is shown
-    /// for it.
+    /// Some node has removed a directory, and still holds its lock. Ends when no path is shown for it.
     fn directory_removed(&self, _directory: InodeId) -> LocalBoxFuture<'static, ()> {
         Box::pin(async {})
     }

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::channel::oneshot;
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use glockworks_cluster::Incarnation;
 use glockworks_runtime::timeout;
 
@@ -75,7 +75,10 @@ impl Node {
             && !self.listeners().is_empty()
             && self.storage.commit(Owner::Inode(parent)).await.is_ok()
         {
-            Box::pin(self.tell_everyone(Message::Removed(child.inode))).await;
+            // This node's kernel would otherwise go on showing a path after the others had stopped.
+            let here = timeout(PATIENCE, self.upper.directory_removed(child.inode));
+            let _all =
+                Box::pin(join(self.tell_everyone(Message::Removed(child.inode)), here)).await;
         }
     }
 

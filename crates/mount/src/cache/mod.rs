@@ -52,7 +52,7 @@ pub use self::stacks::Stack;
 pub use self::streams::Found;
 use self::streams::Streams;
 use self::tree::Tree;
-pub use self::tree::Version;
+pub use self::tree::{DISCARDED, Version};
 pub use self::truncates::Notice;
 use self::truncates::Truncates;
 use crate::kernel::handshake::Kernel;

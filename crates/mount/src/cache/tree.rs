@@ -4,6 +4,7 @@
 //! `..`, for `getcwd`, and to decide which directory a `rmdir` or a rename has put an end to. No
 //! timeout applies to this, so a record here lasts until the kernel forgets the directory.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,6 +17,8 @@ use super::changes::{Name, Place};
 
 /// A call that is under way may still be using a name that its directory has since left.
 const OLD_NAME_LIFE: Duration = Duration::from_secs(60);
+/// What `/proc` adds to the name of an entry that has been discarded.
+pub const DISCARDED: &[u8] = b" (deleted)";
 const CALM: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
@@ -62,6 +65,10 @@ impl Directory {
 impl Tree {
     pub fn has(&self, directory: InodeId) -> bool {
         self.directories.contains_key(&directory)
+    }
+
+    pub fn all(&self) -> Vec<InodeId> {
+        self.directories.keys().copied().collect()
     }
 
     pub fn is_alive(&self, directory: InodeId) -> bool {
@@ -163,11 +170,24 @@ impl Tree {
         }
     }
 
-    /// The kernel has been seen to have it under `parent`.
-    pub fn note_sighting(&mut self, directory: InodeId, parent: InodeId, is_detached: bool) {
-        if let Some(known) = self.directories.get_mut(&directory) {
-            known.leave(|(of, _)| is_detached || *of != parent);
+    /// The kernel has been seen to have it under `parent`, and to show this name for it.
+    pub fn note_sighting(&mut self, directory: InodeId, parent: InodeId, shown: Option<Bytes>) {
+        let Some(known) = self.directories.get_mut(&directory) else { return };
+        let is_shown = |name: &Bytes| shown.as_ref().is_none_or(|shown| shown == name);
+        known.leave(|(of, name)| *of != parent || !is_shown(name));
+        // A real name can end so too, but then it is one that we have given.
+        let is_a_name = |shown: &Bytes| {
+            !shown.ends_with(DISCARDED) || known.names.iter().any(|((_, name), _)| name == shown)
+        };
+        if let Some(name) = shown.filter(is_a_name) {
+            self.add_name((parent, &name), directory);
         }
+    }
+
+    /// Each parent in which a lookup has lately found it.
+    pub fn recent_parents(&self, directory: InodeId) -> BTreeSet<InodeId> {
+        let names = self.directories.get(&directory).into_iter().flat_map(|known| &known.names);
+        names.map(|((parent, _), _)| *parent).collect()
     }
 
     /// The kernel has it where the volume had it at some time after `version`.

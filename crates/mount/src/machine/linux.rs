@@ -160,12 +160,11 @@ impl Worker for Linux {
         self.look_up((directory, b".."))
     }
 
-    fn is_detached(&self, directory: u64) -> Blocking<'_, io::Result<bool>> {
+    fn shown_name(&self, directory: u64) -> Blocking<'_, io::Result<Vec<u8>>> {
         Box::pin(async move {
             let directory = self.reach(directory)?;
-            // This fails for a very long path.
-            let path = read_link(format!("/proc/self/fd/{}", directory.as_raw_fd())).ok();
-            Ok(path.is_none_or(|path| path.as_os_str().as_bytes().ends_with(b" (deleted)")))
+            let path = read_link(format!("/proc/self/fd/{}", directory.as_raw_fd()))?;
+            Ok(path.file_name().unwrap_or_default().as_bytes().to_vec())
         })
     }
 

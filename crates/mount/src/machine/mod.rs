@@ -134,8 +134,9 @@ pub trait Worker {
     /// lock, but the check of the directory's permissions may cause a GETATTR.
     fn parent_of(&self, directory: u64) -> Blocking<'_, io::Result<u64>>;
 
-    /// Whether `getcwd` would take a cached directory for deleted. A mistaken yes is possible.
-    fn is_detached(&self, directory: u64) -> Blocking<'_, io::Result<bool>>;
+    /// The last part of the path that `/proc` shows for a cached directory, with the word that it adds
+    /// for a deleted one. Fails for a very long path.
+    fn shown_name(&self, directory: u64) -> Blocking<'_, io::Result<Vec<u8>>>;
 
     /// Has the kernel look a name up in a cached directory, as `open` with `O_PATH` and `O_NOFOLLOW`
     /// does. Returns the number of the inode.

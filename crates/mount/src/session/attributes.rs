@@ -110,6 +110,7 @@ impl<F: Operations> Session<F> {
             let _is_cached = call.machine.invalidate_attributes(call.request.header.node);
         }
         let timeout = self.cache.give_attributes(protection, keep_for, call.caller());
+        self.note_visit(call, call.inode);
         call.reply(&attributes_out(self.show(&attributes.value), timeout))
     }
 

@@ -17,11 +17,11 @@ use bytes::Bytes;
 use glockworks_fs::interface::{InodeId, MovedDirectory, Operations};
 use glockworks_runtime::{Instant, now, sleep, spawn, timeout};
 use nix::errno::Errno;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use super::Session;
 use super::call::{Call, Outcome};
-use crate::cache::{Name, Place, Purpose, Watch};
+use crate::cache::{DISCARDED, Place, Purpose, Watch, Withheld};
 use crate::kernel::abi::{EntryOut, Stat};
 
 /// Nearly the only error that fails the check of an entry without discarding it. It is passed on to
@@ -31,53 +31,79 @@ pub const LEAVES_THE_ENTRY: Errno = Errno::ENOMEM;
 /// waits this long, with its parents closed, for the lookups of walks that are already inside.
 pub const LAST_CHECKS: Duration = Duration::from_millis(1);
 /// How long after a rename a lookup of the old name may still be from a walk that began before it.
-const LATEST_WALK: Duration = Duration::from_secs(5);
+const LATEST_WALK: Duration = Duration::from_secs(2);
 /// There is no proof that a thread which we cannot watch has run, so we look several times.
 const LOOKS_AFTER_A_STRANGER: [Duration; 3] =
     [Duration::from_millis(1), Duration::from_millis(20), Duration::from_secs(1)];
 
-/// The names that directories' entries have lately been moved from.
+/// The names that directories' entries have lately been moved from, by parent.
 #[derive(Default)]
-pub struct Departures(RefCell<FxHashMap<Name, Departure>>);
+pub struct Departures(RefCell<FxHashMap<InodeId, Parent>>);
 
+struct Parent {
+    departures: FxHashMap<Bytes, Departure>,
+    /// The cache's number when each thread was last answered here. It had found no entry by then.
+    visits: FxHashMap<u32, u64>,
+    /// So that every new walk makes such a visit.
+    _withheld: Withheld,
+}
+
+#[derive(Clone, Copy)]
 struct Departure {
     directory: InodeId,
+    number: u64,
     at: Instant,
-    /// The directory had this name at some time during each walk that found its entry here.
+    /// The directory had this name at some time during each walk that was already inside.
     is_trusted: bool,
-    /// The threads that have asked about the name since, and so cannot be holding the entry.
-    threads: FxHashSet<u32>,
 }
 
 impl Departures {
-    pub fn note(&self, call: &Call, (parent, name): Place, directory: InodeId, is_trusted: bool) {
-        let threads = FxHashSet::from_iter([call.thread()]);
-        let departure = Departure { directory, at: now(), is_trusted, threads };
-        self.0.borrow_mut().insert((parent, Bytes::copy_from_slice(name)), departure);
-    }
-
     pub fn sweep(&self) {
-        self.0.borrow_mut().retain(|_, departure| departure.at.elapsed() < LATEST_WALK);
+        self.0.borrow_mut().retain(|_, Parent { departures, visits, .. }| {
+            departures.retain(|_, departure| departure.at.elapsed() < LATEST_WALK);
+            let oldest = departures.values().map(|departure| departure.number).min();
+            visits.retain(|_, visit| Some(*visit) > oldest);
+            oldest.is_some()
+        });
     }
 
-    /// The directory whose entry the caller may have found under this name before it moved.
-    fn of(&self, call: &Call, (parent, name): Place) -> Option<(InodeId, Instant, bool)> {
+    /// That of the entry which the caller may have found under this name before it moved.
+    fn of(&self, call: &Call, (parent, name): Place) -> Option<Departure> {
         let all = self.0.borrow();
-        let departure = all.get(&(parent, name.clone()));
-        let departure = departure.filter(|it| !it.threads.contains(&call.thread()))?;
-        Some((departure.directory, departure.at, departure.is_trusted))
-    }
-
-    fn note_answer(&self, call: &Call, (parent, name): Place) {
-        let mut all = self.0.borrow_mut();
-        let departure = all.get_mut(&(parent, name.clone()));
-        if let Some(departure) = departure.filter(|_| call.caller().can_be_watched()) {
-            departure.threads.insert(call.thread());
-        }
+        let Parent { departures, visits, .. } = all.get(&parent)?;
+        departures.get(name).copied().filter(|it| visits.get(&call.thread()) < Some(&it.number))
     }
 }
 
 impl<F: Operations> Session<F> {
+    /// Call with the reply that makes the kernel move the entry of `directory` away from a name.
+    pub(super) fn note_departure(
+        &self,
+        call: &Call,
+        (parent, name): Place,
+        directory: InodeId,
+        is_trusted: bool,
+    ) {
+        let departure = Departure { directory, number: self.cache.number(), at: now(), is_trusted };
+        let mut all = self.departures.0.borrow_mut();
+        let known = all.entry(parent).or_insert_with(|| Parent {
+            departures: FxHashMap::default(),
+            visits: FxHashMap::default(),
+            _withheld: self.cache.withhold_attributes(parent),
+        });
+        known.departures.insert(Bytes::copy_from_slice(name), departure);
+        drop(all);
+        self.note_visit(call, parent);
+    }
+
+    /// Call with each reply that gives a directory's attributes, or a name in it.
+    pub(super) fn note_visit(&self, call: &Call, directory: InodeId) {
+        let mut all = self.departures.0.borrow_mut();
+        if let Some(parent) = all.get_mut(&directory).filter(|_| call.caller().can_be_watched()) {
+            parent.visits.insert(call.thread(), self.cache.number());
+        }
+    }
+
     /// A lookup that fails discards an entry too.
     pub(super) async fn look_up_with_care(&self, call: &mut Call) -> Outcome {
         let name = call.request.clone().take_name()?;
@@ -108,7 +134,7 @@ impl<F: Operations> Session<F> {
         }
         let Some(stack) = call.stack().await else { return Ok(false) };
         if !stack.is_checking_an_entry {
-            self.departures.note_answer(call, place);
+            self.note_visit(call, place.0);
             return Ok(false);
         }
         if !stack.is_walking && call.second_pass.is_some() {
@@ -134,9 +160,8 @@ impl<F: Operations> Session<F> {
     fn entry_being_checked(&self, call: &Call, place: Place) -> Option<(InodeId, bool)> {
         let tree = self.cache.tree.borrow();
         let likeliest = match (tree.occupant(place), self.departures.of(call, place)) {
-            (None, Some((directory, _, is_trusted))) => (directory, is_trusted),
-            (_, Some((directory, at, is_trusted))) if at >= call.request.came => {
-                (directory, is_trusted)
+            (occupant, Some(left)) if occupant.is_none() || left.at >= call.request.came => {
+                (left.directory, left.is_trusted)
             }
             (occupant, _) => (occupant?, self.cache.moves.borrow().is_trusted(occupant?)),
         };
@@ -157,27 +182,17 @@ impl<F: Operations> Session<F> {
 
     /// Call in the same poll as any reply that tells the kernel that `place` stands for `child`.
     pub(super) fn note_discards(&self, call: &Call, place: Place, child: Option<InodeId>) {
-        let departed = self.departures.of(call, place).filter(|&(it, ..)| Some(it) != child);
-        self.departures.note_answer(call, place);
-        if let Some((directory, ..)) = departed {
+        let departed = self.departures.of(call, place).map(|it| it.directory);
+        let occupant = self.cache.tree.borrow().occupant(place);
+        self.note_visit(call, place.0);
+        for directory in departed.into_iter().chain(occupant).filter(|&it| Some(it) != child) {
             self.bring_back_if_discarded(call, place, directory);
         }
         // A caller that is spared for an entry which has left is not checking the new one.
-        let is_for_departed = child.is_some() && child == self.last_to_leave(call, place);
-        let occupant = self.cache.tree.borrow().occupant(place);
-        if let Some(directory) = occupant.filter(|&it| Some(it) != child) {
-            if !is_for_departed {
-                self.cache.tree.borrow_mut().note_discard(place, directory, call.caller());
-            }
-            self.bring_back_if_discarded(call, place, directory);
+        let is_for_departed = child.is_some() && child == departed;
+        if let Some(directory) = occupant.filter(|&it| Some(it) != child && !is_for_departed) {
+            self.cache.tree.borrow_mut().note_discard(place, directory, call.caller());
         }
-    }
-
-    fn last_to_leave(&self, call: &Call, (parent, name): Place) -> Option<InodeId> {
-        let all = self.departures.0.borrow();
-        all.get(&(parent, name.clone()))
-            .filter(|it| it.at >= call.request.came)
-            .map(|it| it.directory)
     }
 
     fn bring_back_if_discarded(&self, call: &Call, (parent, _): Place, directory: InodeId) {
@@ -196,7 +211,7 @@ impl<F: Operations> Session<F> {
                 let is_detached = cache.machine.start(async move |worker| {
                     watch.wait(worker, |_| false).await;
                     let _own = own.enter(worker, directory, Purpose::Probe);
-                    worker.is_detached(node).await.unwrap_or(false)
+                    worker.shown_name(node).await.is_ok_and(|name| name.ends_with(DISCARDED))
                 });
                 let is_detached = is_detached.await;
                 // The record may also have been wrong to say that it was discarded.

@@ -64,7 +64,7 @@ impl<F: Operations> Session<F> {
         }
         let is_trusted = self.cache.moves.borrow().is_trusted(directory);
         for (parent, name) in places.iter().filter(|(parent, name)| (*parent, name) != place) {
-            self.departures.note(call, (*parent, name), directory, is_trusted);
+            self.note_departure(call, (*parent, name), directory, is_trusted);
         }
         let is_known = self.cache.tree.borrow().has(directory);
         if is_ours && is_known && self.cache.moves.borrow().is_bound_for(directory, place.0) {

@@ -9,11 +9,11 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::future::poll_fn;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use glockworks_fs::interface::{Error, InodeId, MovedDirectory, Operations, Result};
-use glockworks_runtime::{Instant, now, sleep, timeout};
+use glockworks_runtime::sleep;
 use nix::errno::Errno;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -26,11 +26,13 @@ use crate::kernel::abi::{EntryOut, opcode};
 /// A directory that is a mount point cannot be renamed, so only a lucky lookup moves it.
 const MOST_TRIES: u32 = 200;
 const PAUSE: Duration = Duration::from_millis(2);
-/// How long a directory waits for another's entry to leave its name. Each may be in the other's way.
-const PATIENCE: Duration = Duration::from_millis(300);
+/// A longer chain of entries, each in the way of the one before, is taken for a ring.
+const MOST_IN_THE_WAY: usize = 8;
 /// For an entry that has no name: one that was discarded, or a removed directory's. It is too long
 /// for the volume, so no user can have put a file, or its absence, into the kernel's cache under it.
 const PASSING_NAME: Bytes = Bytes::from_static(&[b'~'; 256]);
+/// Each directory costs a lock, and every node may have been fenced at once.
+const CATCH_UP_PAUSE: Duration = Duration::from_millis(10);
 const LISTED_AT_ONCE: usize = 1024;
 
 /// The renames that our threads are making, by number.
@@ -64,13 +66,14 @@ impl<F: Operations> Session<F> {
     pub async fn follow_moves(&self) -> Infallible {
         self.cache.moves.borrow_mut().start_again();
         let mut under_way = FuturesUnordered::new();
+        under_way.push(self.catch_up().boxed_local());
         loop {
             let next = poll_fn(|context| self.cache.moves.borrow_mut().poll_next(context));
             tokio::select! {
                 biased;
                 () = self.last_call_ended.notified() => break,
                 Some(()) = under_way.next() => {}
-                directory = next => under_way.push(self.run_errand(directory)),
+                directory = next => under_way.push(self.run_errand(directory).boxed_local()),
             }
         }
         // A node that is leaving gives each lock up as soon as it is idle. Work that went on then
@@ -79,9 +82,25 @@ impl<F: Operations> Session<F> {
         std::future::pending().await
     }
 
+    /// After a fencing, looks for the moves and removals that were announced while this node was out.
+    async fn catch_up(&self) {
+        let all = self.cache.tree.borrow().all();
+        for directory in all {
+            sleep(CATCH_UP_PAUSE).await;
+            let Some(name) = self.cache.tree.borrow().last_name(directory) else { continue };
+            let Ok(Step { parent, is_removed: false, .. }) = self.read_step(directory).await else {
+                continue;
+            };
+            let is_there = self.cache.tree.borrow().occupant((parent, &name)) == Some(directory);
+            if !is_there || self.filesystem.resolve(parent, &name).await != Ok(Some(directory)) {
+                drop(self.cache.follow(MovedDirectory { directory, parent, name }));
+            }
+        }
+    }
+
     /// If it gives up, the directory stays in doubt, and its next use tries again.
     async fn run_errand(&self, directory: InodeId) {
-        let (mut failures, mut waiters, mut round_began) = (0, Vec::new(), now());
+        let (mut failures, mut waiters) = (0, Vec::new());
         while self.cache.tree.borrow().is_in_doubt(directory)
             && failures < MOST_TRIES
             && !self.closing.get()
@@ -89,8 +108,8 @@ impl<F: Operations> Session<F> {
             let round = self.cache.moves.borrow_mut().start_round(directory);
             let Some((moved, newcomers)) = round else { break };
             waiters.extend(newcomers);
-            match self.place(&moved, round_began).await {
-                Ok(true) => (waiters, failures, round_began) = (Vec::new(), 0, now()),
+            match self.place(&moved, &[]).await {
+                Ok(true) => (waiters, failures) = (Vec::new(), 0),
                 Ok(false) | Err(Error::Unavailable(_)) => {
                     failures += 1;
                     sleep(PAUSE).await;
@@ -105,7 +124,11 @@ impl<F: Operations> Session<F> {
 
     /// Goes down from the root, since the kernel may lack the new parent, or have it *beneath* the
     /// directory. False if something changed meanwhile.
-    async fn place(&self, moved: &MovedDirectory, began: Instant) -> Result<bool> {
+    async fn place(
+        &self,
+        moved: &MovedDirectory,
+        in_the_way: &[(InodeId, Version)],
+    ) -> Result<bool> {
         let (mut path, mut directory) = (Vec::<Step>::new(), moved.directory);
         let mut seen = FxHashSet::default();
         while directory != self.cache.root.get() {
@@ -134,7 +157,7 @@ impl<F: Operations> Session<F> {
             let has_arrived = match step.is_removed {
                 true => self.place_removed(step).await,
                 false => match self.name_of(directory, parent, &moved.name).await? {
-                    Some(name) => self.place_one(step, (parent, name), began).await?,
+                    Some(name) => self.place_one(step, (parent, name), in_the_way).await?,
                     None => false,
                 },
             };
@@ -189,7 +212,12 @@ impl<F: Operations> Session<F> {
     }
 
     /// Returns whether the kernel now has the directory under the name `to`.
-    async fn place_one(&self, step: Step, to: Name, began: Instant) -> Result<bool> {
+    async fn place_one(
+        &self,
+        step: Step,
+        to: Name,
+        in_the_way: &[(InodeId, Version)],
+    ) -> Result<bool> {
         let occupant = || self.cache.tree.borrow().occupant(place_of(&to));
         let has_arrived =
             async || self.find_entry(step.directory).await.is_some_and(|from| from == to);
@@ -211,14 +239,7 @@ impl<F: Operations> Session<F> {
                     return Ok(true);
                 }
             }
-            if began.elapsed() > PATIENCE {
-                self.cache.discard(other).await;
-            }
-            let name = Bytes::new();
-            let has_left =
-                self.cache.follow(MovedDirectory { directory: other, parent: to.0, name });
-            let _left_or_not = timeout(8 * PAUSE, has_left).await;
-            return Ok(false);
+            return self.clear_the_way(other, to.0, in_the_way).await.map(|()| false);
         }
         if let Some(from) = from.clone()
             && self.rename_entry(Plan { step, from, to: to.clone(), exchanged: None }).await
@@ -235,6 +256,30 @@ impl<F: Operations> Session<F> {
         Ok(has_arrived().await)
     }
 
+    /// Moves an entry in `parent` that has a name which is now another directory's.
+    async fn clear_the_way(
+        &self,
+        directory: InodeId,
+        parent: InodeId,
+        earlier: &[(InodeId, Version)],
+    ) -> Result<()> {
+        let moved = MovedDirectory { directory, parent, name: Bytes::new() };
+        if !self.cache.tree.borrow().is_in_doubt(directory) {
+            drop(self.cache.follow(moved.clone()));
+        }
+        let this = (directory, self.cache.tree.borrow().version(directory));
+        if earlier.contains(&this) || earlier.len() >= MOST_IN_THE_WAY {
+            // They form a ring, so one must do without an entry for a moment.
+            self.cache.discard(directory).await;
+            return Ok(());
+        }
+        match Box::pin(self.place(&moved, &[earlier, &[this]].concat())).await {
+            // It has been removed.
+            Ok(_) | Err(Error::Stale) => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+
     /// Its entry has to be given a name in order to move, and is then discarded again.
     async fn place_removed(&self, step: Step) -> bool {
         let Some(from) = self.find_entry(step.directory).await else { return false };
@@ -248,21 +293,27 @@ impl<F: Operations> Session<F> {
     }
 
     /// Where the kernel has the directory. The name is [`PASSING_NAME`] if the entry was discarded.
+    /// `None` if the kernel does not have it, or has moved it meanwhile.
     async fn find_entry(&self, directory: InodeId) -> Option<Name> {
         let (own, node) = (self.cache.own_calls.clone(), self.cache.node_of(directory));
         let version = self.cache.tree.borrow().version(directory);
+        let parents = self.cache.tree.borrow().recent_parents(directory);
+        let parents: Vec<_> = parents.into_iter().map(|it| self.cache.node_of(it)).collect();
         let seen = self.cache.machine.start(async move |worker| {
+            // A lookup that we have answered can still move the entry, until it lets go of its lock.
+            for parent in parents {
+                // The kernel caches no such name, so this only takes that lock.
+                let _not_cached = worker.invalidate_name(parent, b".", 0).await;
+            }
             let _own = own.enter(worker, directory, Purpose::Probe);
-            Some((
-                InodeId(worker.parent_of(node).await.ok()?),
-                worker.is_detached(node).await.ok()?,
-            ))
+            Some((InodeId(worker.parent_of(node).await.ok()?), worker.shown_name(node).await.ok()))
         });
-        let (parent, is_detached) = seen.await?;
+        let (parent, name) = seen.await?;
         let mut tree = self.cache.tree.borrow_mut();
-        if tree.has_lain_still(directory, version) {
-            tree.note_sighting(directory, parent, is_detached);
+        if !tree.has_lain_still(directory, version) {
+            return None;
         }
+        tree.note_sighting(directory, parent, name.map(Bytes::from));
         let place = tree.places_of(directory).into_iter().rfind(|(of, _)| *of == parent);
         Some(place.unwrap_or((parent, PASSING_NAME)))
     }
@@ -328,7 +379,7 @@ impl<F: Operations> Session<F> {
         for (from, to, directory) in [(from, to, Some(*directory)), (to, from, target)] {
             let Some(directory) = directory else { continue };
             tree.note_arrival(to, directory);
-            self.departures.note(
+            self.note_departure(
                 call,
                 from,
                 directory,

@@ -105,7 +105,7 @@ impl<F: Operations> Session<F> {
         for (from, to, directory) in moves {
             if let Some(directory) = directory {
                 tree.note_rename(to, directory);
-                self.departures.note(call, from, directory, true);
+                self.note_departure(call, from, directory, true);
             }
         }
         drop(tree);

@@ -132,10 +132,11 @@ impl Dentries {
         all.into_iter().for_each(|it| self.remove_if_unused(&it));
     }
 
-    /// Whether it has been taken out of the cache.
-    pub fn is_detached(&self, dentry: &Rc<Dentry>) -> bool {
-        let cached = self.cached.borrow();
-        dentry.key().is_some_and(|key| !cached.get(&key).is_some_and(|it| Rc::ptr_eq(it, dentry)))
+    /// The last part of the path that `/proc` shows for it.
+    pub fn shown_name(&self, dentry: &Rc<Dentry>) -> Vec<u8> {
+        let Some(key) = dentry.key() else { return Vec::new() };
+        let is_cached = self.cached.borrow().get(&key).is_some_and(|it| Rc::ptr_eq(it, dentry));
+        [&key.1[..], if is_cached { b"" } else { b" (deleted)" }].concat()
     }
 
     /// The caller's reference and the cache's do not count.

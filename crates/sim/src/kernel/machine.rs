@@ -206,10 +206,10 @@ impl Worker for Thread {
         self.look_up((directory, b".."))
     }
 
-    fn is_detached(&self, directory: u64) -> Blocking<'_, io::Result<bool>> {
+    fn shown_name(&self, directory: u64) -> Blocking<'_, io::Result<Vec<u8>>> {
         Box::pin(self.enter(async move |thread| {
             let dentry = thread.path_from(directory, Bytes::new()).await?.start;
-            Ok(thread.kernel.dentries.is_detached(&dentry))
+            Ok(thread.kernel.dentries.shown_name(&dentry))
         }))
     }
 
