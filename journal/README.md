@@ -7,6 +7,7 @@ One entry for each decision that mattered: the problem, what was tried, and what
 - [Holding and blaming](holding-and-blaming.md), and [who is to blame for a late demote](blame-for-a-late-demote.md)
 - [A deadline for a whole call](a-deadline-for-a-whole-call.md)
 - [One deadline, passed down with the call](one-deadline.md)
+- [Outages and jams](outages-and-jams.md)
 - [Record locks only rise at the master](record-locks-only-rise-at-the-master.md), and [bounding them](bounding-record-locks.md)
 - [Measuring the locks](measuring-the-locks.md)
 

@@ -53,5 +53,5 @@ now too long for the volume, so nobody can have it.
   Older kernels keep their lock for longer there, and were not tried.
 - By the code, a thread that waits for a page of its own FUSE mount just after a lookup should keep that directory guarded. Five
   variants did not show it.
-- By the code, a poser can still fail another user's call that has waited for a second, or that a census found blocked.
+- A poser could still fail another user's call that had waited for a second. That has been [shown and mended](outages-and-jams.md) since.
 - Record locks cost the masters memory outside their budget. They have [since been brought into it](bounding-record-locks.md#a-share-of-each-master).

@@ -349,3 +349,13 @@ A second reader found that these, and those of the next section, only add.
 |---|---|
 | `an_install_lasts_unless_an_older_reply_may_still_undo_it` shows a new mode during an install, where it used to record an imposed reply before one. | The 30 s timer that it tested has gone. Replies from before an install are now waited for, which `late_replies.rs` tests. It also checks that an install which does last ends the doubt. |
 | `a_forget_that_crosses_a_new_lookup_leaves_the_record` calls `show` and `is_in_doubt` for `must_install`. | The same check, through the two halves of that function. |
+
+## Outages and jams
+
+| Change | As strict? |
+|---|---|
+| The simulated disk's `silent_for` gives the age of the oldest open request, as the interface says and the real disks do. It gave the time since any answer. | It is not a check. The old model hid a stalled flush from the node. |
+| `an_overdue_call_ends_only_what_it_can_be_queued_behind` became `an_overdue_call_suspects_the_inode_that_it_asked_about_and_later_any_slow_call`. | The same times. **It no longer checks that a younger call is spared**, since younger calls do overtake. It now checks that a quick call is, and that the guess ends at 30 s. |
+| `a_thread_that_poses_as_overdue_cannot_fail_a_call_that_has_just_come` is gone, and the thread in `a_thread_that_is_blocked_for_reasons_of_its_own_costs_nobody_anything` no longer asks anything first. | A thread that has asked is now stopped outside `ages`, by the lack of a jam. The first test allowed a poser to fail a call after 1 s. The new case `a_thread_that_poses_as_an_old_call_fails_nobody`, on a real mount, allows nothing in 8 s. |
+| `time_in_a_kernel_queue_counts_and_time_spent_otherwise_does_not` asks `oldest_queued` in place of `oldest`. | The same values. |
+| `waits` shares its setting up with the new `queues`. | It draws the same numbers in the same order. |

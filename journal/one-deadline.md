@@ -2,7 +2,8 @@
 
 **A system call has 25 s. Each of its requests gets what is left, as a `Deadline` that every wait beneath it finds. When a call that is
 queued in the kernel runs out, only the request ahead of it is failed.** This replaces the second half of
-[a deadline for a whole call](a-deadline-for-a-whole-call.md).
+[a deadline for a whole call](a-deadline-for-a-whole-call.md). Its guesses about overtaken calls have since been replaced:
+see [outages and jams](outages-and-jams.md).
 
 ## The problem
 
@@ -75,5 +76,4 @@ call, which one failure does not cause and a user cannot feign. Then they can fa
 - In seed 1230 of that last run, a healthy node gave up during the outage, because a dirty page could not be written back.
 - None of this has been run with 96 nodes.
 - A loop of lookups or `stat`s that each take over 3 s can still be taken for one call, and then one of them fails.
-- An old call may really queue behind another user's young one, and that one then gets as little as 3 s.
 - A node without a lease fails all its calls together. They do all wait for the same thing.

@@ -22,6 +22,7 @@ pub struct Deadline(Rc<State>);
 struct State {
     end: Cell<Instant>,
     head_start: Duration,
+    skips_lost_masters: Cell<bool>,
     expired: Notify,
 }
 
@@ -42,7 +43,8 @@ impl Deadline {
     /// For a call that has already lasted for `age`.
     pub fn new(age: Duration, end: Instant) -> Self {
         let head_start = if age >= SENIOR { age / 2 } else { Duration::ZERO };
-        Self(Rc::new(State { end: Cell::new(end), head_start, expired: Notify::new() }))
+        let (skips_lost_masters, expired) = Default::default();
+        Self(Rc::new(State { end: Cell::new(end), head_start, skips_lost_masters, expired }))
     }
 
     /// That of the call that is running. Work that belongs to no call gets a fresh one.
@@ -58,10 +60,25 @@ impl Deadline {
         now() >= self.end()
     }
 
-    /// Ends the call's waits now, because an older call is waiting behind it.
+    /// Ends the call's waits now.
     pub fn expire(&self) {
         self.0.end.update(|end| end.min(now()));
         self.0.expired.notify_waiters();
+    }
+
+    /// Has it expire as soon as the call needs a lock from a master that is out of reach.
+    pub fn skip_lost_masters(&self) {
+        self.0.skips_lost_masters.set(true);
+    }
+
+    /// For a wait for a lock that is about to begin.
+    pub(crate) fn expire_current_if(master_is_lost: impl FnOnce() -> bool) {
+        let current = CURRENT.with_borrow(Clone::clone);
+        if let Some(deadline) =
+            current.filter(|it| it.0.skips_lost_masters.get() && master_is_lost())
+        {
+            deadline.expire();
+        }
     }
 
     /// Drops `work` when the deadline passes. Work that need not wait is done however late it is.

@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use glockworks_cluster::{Environment, JoinError, Member, MemberSettings, RecordLocks};
+use glockworks_cluster::{Environment, JoinError, Member, MemberSettings, RecordLocks, Silences};
 use glockworks_fs::interface::Error;
 use glockworks_fs::{Filesystem, StartError};
 use glockworks_runtime::{Tasks, now, sleep, sleep_until};
@@ -161,6 +161,10 @@ impl Incarnation {
 impl Membership for Incarnation {
     fn lease_left(&self) -> Duration {
         self.member.lease_left()
+    }
+
+    fn silences(&self) -> Silences {
+        self.member.silences()
     }
 
     fn records(&self) -> RecordLocks {

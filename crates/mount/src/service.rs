@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::LocalBoxFuture;
-use glockworks_cluster::RecordLocks;
 use glockworks_cluster::observer::Observer;
+use glockworks_cluster::{RecordLocks, Silences};
 use glockworks_fs::interface::{Error, Operations, UpperCache};
 use glockworks_runtime::{now, sleep, timeout, when_woken};
 use nix::errno::Errno;
@@ -31,6 +31,8 @@ const WIND_DOWN_LIMIT: Duration = Duration::from_secs(60);
 #[expect(async_fn_in_trait, reason = "a node is one thread, so no future needs to be Send")]
 pub trait Membership {
     fn lease_left(&self) -> Duration;
+
+    fn silences(&self) -> Silences;
 
     fn records(&self) -> RecordLocks;
 
@@ -135,10 +137,11 @@ impl Service {
             Rc::clone(&self.observer),
         );
         let link = self.cache.link.clone();
+        let silences = || membership.silences();
         let outcome = tokio::select! {
             biased;
             never = when_woken(keep_house(&session, &link, membership)) => match never {},
-            never = when_woken(session.keep_deadlines()) => match never {},
+            never = when_woken(session.keep_deadlines(&silences)) => match never {},
             never = when_woken(session.follow_moves()) => match never {},
             outcome = self.serve_until(&session, membership, stop, detach) => outcome,
         };

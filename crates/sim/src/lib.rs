@@ -47,6 +47,8 @@ pub enum Subject {
     Verdicts,
     /// The length of system calls, beside a hostile user and through long outages.
     Waits,
+    /// The same, with longer queues in the kernel, a slow disk and more kinds of outage.
+    Queues,
 }
 
 impl Subject {
@@ -64,6 +66,7 @@ impl Subject {
             Self::Permissions => "permissions",
             Self::Verdicts => "verdicts",
             Self::Waits => "waits",
+            Self::Queues => "queues",
         }
     }
 
@@ -86,6 +89,7 @@ impl Subject {
             Self::Moves => world::run(seed, replay, detail, races::simulate(Theme::Moves)),
             Self::Verdicts => world::run(seed, replay, detail, races::simulate(Theme::Verdicts)),
             Self::Waits => world::run(seed, replay, detail, races::waits::simulate()),
+            Self::Queues => world::run(seed, replay, detail, races::queues::simulate()),
             Self::Permissions => {
                 world::run(seed, replay, detail, races::simulate(Theme::Permissions))
             }

@@ -86,6 +86,14 @@ fn damage_under_running_nodes_aborts_none_and_spreads_to_no_file() {
 }
 
 #[test]
+fn system_calls_end_in_time_however_the_kernel_queues_them() {
+    let tally = common::run_seeds(Subject::Queues, 0..40);
+    for what in ["syncs while the masters were away", "calls that ran out of time"] {
+        assert!(tally.get(what) > 0, "the seeds had no {what}");
+    }
+}
+
+#[test]
 fn system_calls_end_in_time_beside_a_hostile_user_and_through_outages() {
     let tally = common::run_seeds(Subject::Waits, 0..40);
     for what in ["calls beside a hostile user", "calls that ran out of time"] {

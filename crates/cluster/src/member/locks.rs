@@ -227,6 +227,7 @@ impl Core {
             Some(Acquired::Held(mode)) => Started::Settled(Ok(self.holder(lock, mode))),
             Some(Acquired::Failed(error)) => Started::Settled(Err(error)),
             Some(Acquired::Waiting(ticket)) => {
+                Deadline::expire_current_if(|| self.masters.has_lost(lock, &self.view()));
                 let (core, key) = (Rc::clone(self), self.begin_wait(lock, request.mode));
                 Started::Waiting(Waiter { core, lock, ticket: Some(ticket), key })
             }

@@ -4,10 +4,11 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{AbortHandle, abortable};
-use glockworks_lock::{DEFAULT_WAIT, MasterId, ToClient};
+use glockworks_lock::{DEFAULT_WAIT, LockId, MasterId, ToClient};
 use glockworks_net::{Connection, NetError, Sender, Service};
 use glockworks_runtime::{Instant, random, sleep, timeout};
 
@@ -91,6 +92,18 @@ impl Masters {
 
     pub fn has_lost_most(&self, view: &View) -> bool {
         self.in_touch(view).len() * 2 < view.serving().count()
+    }
+
+    /// Whether the master that has the lock's shard is out of touch.
+    pub fn has_lost(&self, lock: LockId, view: &View) -> bool {
+        let owner = view.shards[usize::from(lock.shard().0)];
+        owner.is_none_or(|(master, _)| !self.in_touch(view).contains(&master))
+    }
+
+    /// The longest silence of a master that has shards.
+    pub fn longest_silence(&self, view: &View) -> Duration {
+        let serving = self.losses().into_iter().filter(|loss| view.is_serving(loss.master));
+        serving.map(|loss| loss.silence).max().unwrap_or_default()
     }
 
     /// Whether some master that it hears has yet to reach its wish to leave.

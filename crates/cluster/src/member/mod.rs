@@ -83,6 +83,15 @@ pub trait Recovery {
     ) -> LocalBoxFuture<'static, Result<(), Box<dyn Error>>>;
 }
 
+/// For how long a member has waited in vain for each of the things that all its work depends on.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Silences {
+    /// Of the master that has been silent for longest, among those that have shards.
+    pub master: Duration,
+    /// Of the oldest request that the disk has not answered.
+    pub disk: Duration,
+}
+
 /// Dropping it without [`leave`](Self::leave) is a crash: the others fence it and replay its slot.
 pub struct Member {
     core: Rc<Core>,
@@ -105,6 +114,11 @@ impl Member {
     /// For how long it may still answer from its caches. Zero is a pause, not an end.
     pub fn lease_left(&self) -> Duration {
         self.core.lease.left()
+    }
+
+    pub fn silences(&self) -> Silences {
+        let master = self.core.masters.longest_silence(&self.view());
+        Silences { master, disk: self.core.disk.silent_for() }
     }
 
     /// Resolves when this incarnation is over, for whatever reason.

@@ -2,7 +2,11 @@
 //!
 //! While requests are quick, each is simply given all the time that a call has. Once one is slow,
 //! the mount follows the [`Ages`] of its callers, and a request gets only what its call has left.
-//! A call that is queued in the kernel cannot be failed, so the request ahead of it is.
+//!
+//! A call that is queued in the kernel cannot be failed, so the requests ahead of it must end.
+//! In an outage they all do, together: see [`Outages`]. On a cluster that is merely slow, a request
+//! is failed for the sake of an overdue call only if its user is in one of the [`Jams`]. And since
+//! a jam takes time to show, an old call is not let into a queue that may be about to become one.
 
 use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
@@ -10,6 +14,7 @@ use std::hash::BuildHasher;
 use std::rc::Rc;
 use std::time::Duration;
 
+use glockworks_cluster::Silences;
 use glockworks_cluster::observer::Errand;
 use glockworks_fs::interface::Deadline;
 use glockworks_runtime::{Instant, now, sleep};
@@ -19,6 +24,8 @@ use slab::Slab;
 use tokio::sync::Notify;
 
 use super::ages::{Ages, Step};
+use super::jams::{Jams, ONE_FAILURE};
+use super::outages::Outages;
 use crate::cache::KernelCache;
 use crate::kernel::Request;
 use crate::kernel::abi::opcode;
@@ -31,6 +38,9 @@ const CALM: Duration = Duration::from_secs(2);
 /// the queue has taken less than `OVERTIME` to empty.
 const LAST_CHANCE: Duration = Duration::from_millis(20);
 const OVERTIME: Duration = Duration::from_secs(3);
+/// If a call joins a queue at this age, a jam there shows before its overtime is up.
+const LAST_TO_QUEUE: Duration =
+    Deadline::LIMIT.saturating_add(OVERTIME).saturating_sub(ONE_FAILURE);
 
 /// Bounds a wait in a handler by the deadline of its call.
 pub async fn in_time<T>(work: impl Future<Output = T>) -> Result<T, Errno> {
@@ -46,6 +56,8 @@ pub struct Deadlines {
     last_slow: Cell<Instant>,
     /// When the latest call began that has used up all its time.
     last_overdue: Cell<Option<Instant>>,
+    outages: Cell<Outages>,
+    jams: RefCell<Jams>,
     /// A request that is answered after its deadline may well have succeeded.
     has_just_failed: Cell<bool>,
 }
@@ -55,6 +67,8 @@ struct Parked {
     came: Instant,
     began: Instant,
     deadline: Deadline,
+    /// False for writeback, which loses data if it fails, and so is never hurried.
+    is_a_call: bool,
 }
 
 /// The account of one request, which is settled when this is dropped.
@@ -64,6 +78,7 @@ pub struct Timing {
     step: Option<Step>,
     came: Instant,
     began: Instant,
+    is_a_call: bool,
     place: Option<usize>,
 }
 
@@ -75,17 +90,23 @@ impl Deadlines {
         // Writeback belongs to no call, though calls can queue behind it.
         let thread = if request.is_write_back() { 0 } else { thread };
         let name = request.pages_to_fill().map_or(FxBuildHasher.hash_one(name), |it| it.start);
-        let step = Step { thread, operation, inode, name };
+        let step = Step { thread, user: request.header.user, operation, inode, name };
         let (now, came) = (now(), request.came);
         if is_timed && now - came >= SLOW {
             self.note_slow_request(came);
         }
         let is_a_call = is_timed && !request.is_write_back();
         let began = if is_a_call { self.beginning(step, came) } else { came };
+        let patience = self.outages.get().patience().filter(|_| is_a_call);
         let end = if is_a_call { began } else { now } + Deadline::LIMIT;
-        let deadline = Deadline::new(now - began, (now + LAST_CHANCE).clamp(end, end + OVERTIME));
+        let end = (now + LAST_CHANCE).clamp(end, end + OVERTIME);
+        let end = patience.map_or(end, |patience| end.min(now + patience));
+        let deadline = Deadline::new(now - began, end);
+        if patience.is_some() {
+            deadline.skip_lost_masters();
+        }
         let step = is_timed.then_some(step);
-        Timing { deadlines: Rc::clone(self), deadline, step, came, began, place: None }
+        Timing { deadlines: Rc::clone(self), deadline, step, came, began, is_a_call, place: None }
     }
 
     pub fn will_start_over(&self, thread: u32) {
@@ -111,38 +132,42 @@ impl Deadlines {
             if step.operation != opcode::READ {
                 self.follow(|ages| ages.end_failed_fault(step.thread));
             }
+            if self.is_jammed(step.user) {
+                self.follow(|ages| ages.was_in_a_jam(step.thread));
+            }
             return self.follow(|ages| ages.asked(step.thread, came)).unwrap_or(came);
         }
         // It is in a process namespace that we cannot see into, so nothing tells whether it was
         // queued behind a call that has just run out of time.
         let is_recent = |&began: &Instant| came - began < Deadline::LIMIT + OVERTIME;
-        self.last_overdue.get().filter(is_recent).unwrap_or(came)
+        self.last_overdue
+            .get()
+            .filter(|it| is_recent(it) && self.is_jammed(step.user))
+            .unwrap_or(came)
     }
 
-    pub async fn keep(&self, cache: &KernelCache) -> Infallible {
+    pub async fn keep(&self, cache: &KernelCache, silences: &dyn Fn() -> Silences) -> Infallible {
         tokio::select! {
             biased;
-            never = self.watch(cache) => never,
+            never = self.watch(cache, silences) => never,
             never = self.take_censuses(cache) => never,
         }
     }
 
-    async fn watch(&self, cache: &KernelCache) -> Infallible {
+    async fn watch(&self, cache: &KernelCache, silences: &dyn Fn() -> Silences) -> Infallible {
         loop {
             self.until_needed().await;
             sleep(TICK).await;
             let earliest = self.parked.borrow().iter().map(|(_, it)| it.came).min();
             if let Some(came) = earliest.filter(|came| came.elapsed() >= SLOW) {
                 self.note_slow_request(came);
-                self.follow(|ages| ages.still_waits(came, now()));
             } else if self.last_slow.get().elapsed() >= CALM && !cache.link.is_covering() {
                 self.ages.take();
             }
-            for (_, Parked { step, deadline, .. }) in self.parked.borrow().iter() {
-                self.expire_if_in_the_way(*step, deadline);
-            }
-            let oldest = self.oldest_parked().and_then(|it| self.follow(|ages| ages.oldest(it)));
-            cache.link.publish_oldest_call(oldest.map(Instant::elapsed));
+            self.follow(|ages| ages.review_queues(now()));
+            self.observe(silences());
+            self.expire_for_the_kernels_queues();
+            cache.link.publish_oldest_call(self.oldest_call().map(Instant::elapsed));
         }
     }
 
@@ -163,12 +188,52 @@ impl Deadlines {
         }
     }
 
-    fn oldest_parked(&self) -> Option<Instant> {
-        self.parked.borrow().iter().map(|(_, it)| it.began).min()
+    fn observe(&self, silences: Silences) {
+        let before = self.outages.get();
+        let after = before.observe(silences, self.oldest_call(), now());
+        if before.patience().is_none() && after.patience().is_some() {
+            tracing::error!(?silences, "failing the calls that need a silent master or disk");
+        }
+        self.outages.set(after);
+        let parked = self.parked.borrow();
+        // The kernel sends writeback and releases in nobody's name.
+        let calls =
+            parked.iter().filter(|(_, it)| it.is_a_call && it.step.operation != opcode::RELEASE);
+        self.jams.borrow_mut().observe(calls.map(|(_, it)| (it.step.user, it.came)), now());
+    }
+
+    /// Whether this user's calls may be failed on a guess about another call.
+    fn is_jammed(&self, user: u32) -> bool {
+        self.outages.get().is_recent(now()) || self.jams.borrow().has_caught(user, now())
+    }
+
+    fn expire_for_the_kernels_queues(&self) {
+        let (parked, outages, now) = (self.parked.borrow(), self.outages.get(), now());
+        // These cannot be failed for an overdue call's sake, and may go on for long.
+        let is_spared = |it: &Parked| now - it.came >= SLOW && !self.is_jammed(it.step.user);
+        let spared = parked.iter().filter(|(_, it)| is_spared(it)).count();
+        for (_, it) in parked.iter().filter(|(_, it)| it.is_a_call) {
+            let is_too_old_to_queue = spared > usize::from(is_spared(it))
+                && now - it.began >= LAST_TO_QUEUE
+                && self.follow(|ages| ages.is_on_a_long_walk(it.step, now)) == Some(true);
+            let is_given_up = outages.patience().is_some_and(|patience| now - it.came >= patience);
+            if is_too_old_to_queue || is_given_up {
+                it.deadline.expire();
+            }
+            self.expire_if_in_the_way(it);
+        }
+    }
+
+    /// When the oldest call may have begun, whether it waits here or in the kernel.
+    fn oldest_call(&self) -> Option<Instant> {
+        let parked = self.parked.borrow().iter().map(|(_, it)| it.began).min();
+        let queued = self.follow(|ages| ages.oldest_queued()).flatten();
+        parked.into_iter().chain(queued).min()
     }
 
     async fn until_needed(&self) {
-        if self.parked.borrow().is_empty() && self.ages.borrow().is_none() {
+        let has_given_up = self.outages.get().patience().is_some();
+        if self.parked.borrow().is_empty() && self.ages.borrow().is_none() && !has_given_up {
             self.first_parked.notified().await;
         }
     }
@@ -186,8 +251,11 @@ impl Deadlines {
         });
     }
 
-    fn expire_if_in_the_way(&self, step: Step, deadline: &Deadline) {
-        if self.follow(|ages| ages.is_in_the_way(step, now())) == Some(true) {
+    fn expire_if_in_the_way(&self, &Parked { step, ref deadline, is_a_call, .. }: &Parked) {
+        if is_a_call
+            && self.is_jammed(step.user)
+            && self.follow(|ages| ages.may_hold_up_an_overdue_call(step, now())) == Some(true)
+        {
             let Step { inode, operation, .. } = step;
             tracing::warn!(inode, operation, "failing a call, since one behind it is out of time");
             deadline.expire();
@@ -208,8 +276,9 @@ impl Timing {
             self.deadlines.first_parked.notify_waiters();
         }
         let (came, began, deadline) = (self.came, self.began, self.deadline.clone());
-        self.place = Some(parked.insert(Parked { step, came, began, deadline }));
-        self.deadlines.expire_if_in_the_way(step, &self.deadline);
+        let request = Parked { step, came, began, deadline, is_a_call: self.is_a_call };
+        self.deadlines.expire_if_in_the_way(&request);
+        self.place = Some(parked.insert(request));
     }
 }
 

@@ -12,12 +12,14 @@ mod entries;
 mod extended;
 mod handles;
 mod intents;
+mod jams;
 mod lockers;
 mod locks;
 mod losses;
 mod moves;
 mod names;
 mod opening;
+mod outages;
 mod own_calls;
 mod pairs;
 mod placing;
@@ -37,8 +39,8 @@ use std::task::{Context, Waker};
 use std::time::Duration;
 
 use futures::FutureExt;
-use glockworks_cluster::RecordLocks;
 use glockworks_cluster::observer::{Actor, Errand, Observer};
+use glockworks_cluster::{RecordLocks, Silences};
 use glockworks_fs::interface::{Deadline, Error, Operations};
 use glockworks_runtime::{Tasks, sleep};
 use nix::errno::Errno;
@@ -279,8 +281,8 @@ impl<F: Operations> Session<F> {
         open.into_iter().chain(pinned).for_each(|inode| self.filesystem.close(inode));
     }
 
-    pub async fn keep_deadlines(&self) -> Infallible {
-        self.deadlines.keep(&self.cache).await
+    pub async fn keep_deadlines(&self, silences: &dyn Fn() -> Silences) -> Infallible {
+        self.deadlines.keep(&self.cache, silences).await
     }
 
     /// Once the supervisor has failed the calls in progress, their callers move on. A change that

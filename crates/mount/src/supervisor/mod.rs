@@ -44,6 +44,9 @@ use crate::machine::{Linux, Machine, Requests};
 
 /// Covering begins when this much of the lease is left.
 pub const LEASE_MARGIN: Duration = Duration::from_millis(250);
+/// The age of the oldest call is a guess that a user can raise. However high it is, calls are held
+/// for long enough to hide a restart of the store.
+const SHORTEST_HOLD: Duration = Duration::from_secs(3);
 const REPLACEMENT_PAUSE: Duration = Duration::from_millis(100);
 
 /// Runs this program again with `arguments`, which must lead it to [`supervise`].
@@ -188,7 +191,8 @@ impl Supervisor {
         self.background.widen();
         let mut reader = Some(self.machine.requests());
         // One deadline serves for all the calls, since they all wait for the same lease.
-        let mut refuse_at = now() + Deadline::LIMIT.saturating_sub(self.board.age_of_oldest_call());
+        let time_left = Deadline::LIMIT.saturating_sub(self.board.age_of_oldest_call());
+        let mut refuse_at = now() + time_left.max(SHORTEST_HOLD);
         let mut purges_owed = 0;
         self.report(Report::Covering);
         loop {

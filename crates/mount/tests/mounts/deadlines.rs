@@ -7,6 +7,7 @@ use std::os::unix::fs::FileExt;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
+use nix::sched::{CloneFlags, clone};
 use nix::sys::signal::Signal;
 
 use crate::double::{CONTESTED_WRITE, UNREACHABLE};
@@ -19,6 +20,7 @@ pub fn each_call_ends_in_time_and_fails_only_what_it_waited_behind() {
     let cases = [
         a_call_that_runs_out_of_time_spares_its_neighbours,
         an_old_call_ends_in_time_behind_a_young_one,
+        a_thread_that_poses_as_an_old_call_fails_nobody,
         a_fault_ends_in_time_though_the_kernel_reads_again,
         the_time_for_which_the_supervisor_held_a_call_counts,
         a_write_that_the_supervisor_has_failed_does_not_land_later,
@@ -68,6 +70,48 @@ fn an_old_call_ends_in_time_behind_a_young_one(farm: &Farm) {
             let _in_the_way = fs::create_dir(farm.path(0, "folder/contested-young"));
         }
     });
+}
+
+/// One user's calls are slow throughout, as any user's can be. A thread asks about a folder now and
+/// then, and is otherwise blocked for reasons of its own, so it looks queued there and out of time.
+fn a_thread_that_poses_as_an_old_call_fails_nobody(farm: &Farm) {
+    const SLOW_USER: u32 = 54321;
+    let (folder, slow) = (farm.path(0, "folder"), farm.path(0, "contested"));
+    fs::write(&slow, "").unwrap();
+    fs::create_dir(&folder).unwrap();
+    together(3, |index| match index {
+        0 => {
+            nix::unistd::setfsuid(SLOW_USER.into());
+            (0..3).for_each(|_| assert!(File::open(&slow).is_ok()));
+        }
+        1 => {
+            sleep(seconds(1));
+            for (name, time) in [("first", seconds(21)), ("second", seconds(7))] {
+                assert!(!folder.join(name).exists());
+                // The other cases' nodes see this thread too, and must not take it for one call.
+                (0..40).for_each(|_| sleep(Duration::from_micros(100)));
+                sleep_uninterruptibly(time);
+            }
+        }
+        _ => {
+            sleep(seconds(21));
+            let error = fs::metadata(folder.join("contested")).unwrap_err();
+            assert_eq!(error.kind(), io::ErrorKind::NotFound);
+        }
+    });
+}
+
+/// As the parent of a `vfork` does.
+#[expect(unsafe_code, reason = "there is no safe way to make such a child")]
+fn sleep_uninterruptibly(time: Duration) {
+    let flags = CloneFlags::CLONE_VFORK | CloneFlags::CLONE_VM | CloneFlags::CLONE_FILES;
+    let life = Box::new(move || {
+        sleep(time);
+        0
+    });
+    // SAFETY: the child only sleeps, and its stack outlives it, since this thread waits for it.
+    let child = unsafe { clone(life, &mut vec![0; 1 << 16], flags, Some(libc::SIGCHLD)) };
+    nix::sys::wait::waitpid(child.unwrap(), None).unwrap();
 }
 
 fn a_fault_ends_in_time_though_the_kernel_reads_again(farm: &Farm) {

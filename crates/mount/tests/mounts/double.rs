@@ -225,6 +225,10 @@ impl Membership for Node {
         if self.0.fenced.get() { Duration::ZERO } else { LEASE.saturating_sub(frozen_for) }
     }
 
+    fn silences(&self) -> glockworks_cluster::Silences {
+        self.0.member.silences()
+    }
+
     fn records(&self) -> RecordLocks {
         self.0.member.records()
     }

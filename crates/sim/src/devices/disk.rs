@@ -4,6 +4,7 @@
 //! may land when it wakes, and what a dead one had may land much later, or never.
 
 use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
 use std::hash::BuildHasher;
 use std::net::IpAddr;
 use std::rc::Rc;
@@ -68,8 +69,7 @@ impl SharedDisk {
             address: host.address(),
             process,
             key: Cell::new(None),
-            in_flight: Cell::new(0),
-            last_progress: Cell::default(),
+            in_flight: RefCell::default(),
             meter: self.links.new_meter(),
             stores_meter: self.links.new_meter(),
             reading_back: Cell::new(None),
@@ -128,8 +128,8 @@ struct Client {
     address: IpAddr,
     process: ProcessId,
     key: Cell<Option<Key>>,
-    in_flight: Cell<usize>,
-    last_progress: Cell<Duration>,
+    /// When each open request was made, oldest first.
+    in_flight: RefCell<VecDeque<Duration>>,
     meter: Rc<Meter>,
     stores_meter: Rc<Meter>,
     reading_back: Cell<Option<Reading>>,
@@ -170,9 +170,8 @@ impl Client {
         if !world.is_alive(self.process) {
             return Box::pin(futures::future::pending());
         }
-        if self.in_flight.replace(self.in_flight.get() + 1) == 0 {
-            self.last_progress.set(world.now());
-        }
+        let made = world.now();
+        self.in_flight.borrow_mut().push_back(made);
         let (answer, answered) = oneshot::channel();
         let serve = Box::new(move |client: Rc<Self>| {
             let result = perform(&client).now_or_never().expect("memory answers at once");
@@ -180,8 +179,8 @@ impl Client {
             let route = (Host::Disk.address(), client.address);
             let is_fenced = matches!(result, Err(DiskError::Fenced));
             let deliver = move || {
-                client.in_flight.set(client.in_flight.get() - 1);
-                client.last_progress.set(crate::world::world().now());
+                let place = client.in_flight.borrow().partition_point(|&other| other < made);
+                client.in_flight.borrow_mut().remove(place);
                 drop(answer.send(result));
             };
             if is_fenced {
@@ -343,9 +342,6 @@ impl Disk for Handle {
     }
 
     fn silent_for(&self) -> Duration {
-        match self.0.in_flight.get() {
-            0 => Duration::ZERO,
-            _ => world().now() - self.0.last_progress.get(),
-        }
+        self.0.in_flight.borrow().front().map_or(Duration::ZERO, |&made| world().now() - made)
     }
 }

@@ -10,8 +10,9 @@ use std::time::Duration;
 
 use glockworks_fs::interface::Deadline;
 use glockworks_runtime::Instant;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::jams::ONE_FAILURE;
 use crate::kernel::abi::opcode;
 
 /// A rename within a directory asks for its attributes four times, and looks up in it as often.
@@ -25,24 +26,16 @@ const MOST_SLEEPS: u64 = 32;
 const HANDOVER: Duration = Duration::from_millis(500);
 /// How long an overdue call stays in its queue before we doubt which lock it is queued for.
 const BENEFIT_OF_THE_DOUBT: Duration = Duration::from_secs(2);
-
 /// A call that is still blocked at this age was never queued behind us.
 const PROMISED: Duration = Duration::from_secs(30);
-/// One failure costs a request less than this. So a longer wait shows that the cluster is in
-/// trouble, which no user can feign.
-const TROUBLE: Duration = Duration::from_secs(11);
 /// An age can be too high by this much.
 const CENSUS_INTERVAL: Duration = Duration::from_secs(3);
-/// While a call that we cannot fail is about to break the promise.
-const URGENT_CENSUS_INTERVAL: Duration = Duration::from_millis(750);
-/// Any user can make a thread look queued and overdue. So while the cluster is not in trouble, no call
-/// is failed for another's sake until it has waited this long itself, or has been seen in a queue.
-const LEAST_WAIT: Duration = Duration::from_secs(1);
 
 /// One request of a system call.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Step {
     pub thread: u32,
+    pub user: u32,
     pub operation: u32,
     pub inode: u64,
     /// A hash of the name that it looks up, or the first page that it fills.
@@ -59,12 +52,14 @@ pub struct Ages {
     blocked: FxHashMap<u32, Blocked>,
     /// Those that only the census before found so. Their requests may be on the way to us.
     released: FxHashMap<u32, (Blocked, Option<Thread>)>,
-    /// The blocked threads that we have heard from, and those whose faults will read again.
+    /// The blocked threads that we have heard from, and the old ones that may want a page next.
     queued: Vec<u32>,
-    /// When each call began that is nearly out of time and has been overtaken, and when it last was.
-    overtaken: Vec<(u32, Instant, Instant)>,
-    /// When a request last showed [`TROUBLE`].
-    last_trouble: Option<Instant>,
+    /// As of the last review: when the oldest call began that may be queued in the kernel.
+    oldest_queued: Option<Instant>,
+    /// The same, of those that may be behind younger calls, since they are not in their first queue.
+    oldest_overtaken: Option<Instant>,
+    /// The inodes that those queued calls which are out of time have last asked about.
+    wanted_by_overdue_calls: FxHashSet<u64>,
 }
 
 #[derive(Clone, Copy)]
@@ -72,8 +67,9 @@ struct Blocked {
     /// It was not blocked before this.
     since: Instant,
     sleeps: u64,
-    /// The latest census that found it to have woken, and gone back to sleep.
-    stirred: Option<Instant>,
+    /// It has woken and gone back to sleep, as it does when it moves from one queue to another.
+    has_stirred: bool,
+    was_in_a_jam: bool,
 }
 
 #[derive(Default)]
@@ -123,26 +119,10 @@ impl Thread {
         (last.operation == opcode::READ).then_some(last)
     }
 
-    /// A fault must lock its page again for each try, and younger ones can get there first.
-    fn will_read_again(&self, step: Step, now: Instant) -> bool {
-        let is_same = |failed: Step| Step { thread: step.thread, ..failed } == step;
-        self.unanswered == 0
-            && self.failed_read().is_some_and(is_same)
-            && now - self.began < PROMISED
-    }
-
-    /// Within one queue, only a call that was under way when it fell silent can be ahead of it.
-    fn may_be_behind(&self, began: Instant) -> bool {
-        self.unanswered == 0 && !self.steps.is_empty() && began <= self.last_heard + HANDOVER
-    }
-
-    /// For a thread in a queue. The kernel does not say which lock it wants, but that is nearly
-    /// always the lock of something that it has just asked about. If it stays queued we must end
-    /// the other suspects too. Then only the time that we have seen it wait counts, and no guesses.
-    fn is_overdue_behind(&self, inode: u64, now: Instant) -> bool {
-        let is_likely = self.steps.iter().rev().take(2).any(|(step, ..)| step.inode == inode);
-        now - self.began >= Deadline::LIMIT
-            && (is_likely || self.seen_waiting(now) >= Deadline::LIMIT + BENEFIT_OF_THE_DOUBT)
+    /// When its call began, if that may be going on in the kernel, and the inode that it last asked about.
+    fn unseen_call(&self) -> Option<(u64, Instant)> {
+        let between_steps = self.steps.back().map(|&(step, ..)| (step.inode, self.began));
+        self.dropping_pages.or(between_steps).filter(|_| self.unanswered == 0)
     }
 
     /// For a thread that is waiting now, in a queue or for an answer.
@@ -172,8 +152,8 @@ impl Ages {
         let may_have_queued = ahead.is_some() || blocked.is_some();
         if thread.unanswered == 0 && thread.steps.is_empty() {
             // A new call may have been queueing, but as a rule only behind one that is older still.
-            let since = blocked.map(|it| it.since).filter(|&it| self.last_trouble >= Some(it));
-            let began = ahead.map_or(came, |(_, began)| since.unwrap_or(began));
+            let since = blocked.filter(|it| it.was_in_a_jam).map(|it| it.since);
+            let began = since.or(ahead.map(|(_, began)| began)).unwrap_or(came);
             thread.begin_no_sooner_than(began.min(came));
         } else if thread.unanswered == 0 && !may_have_queued && came - thread.last_heard > HANDOVER
         {
@@ -184,7 +164,6 @@ impl Ages {
         thread.has_queued |= blocked.is_some();
         thread.unanswered += 1;
         self.queued.retain(|&other| other != id);
-        self.overtaken.retain(|&(other, ..)| other != id);
         thread.began
     }
 
@@ -194,6 +173,15 @@ impl Ages {
         {
             // The read may have been a read ahead, and the thread in another call ever since.
             thread.begin_no_sooner_than(thread.last_asked);
+        }
+    }
+
+    /// Call before [`Self::asked`]. All the time for which the thread was blocked then counts, even
+    /// if the call ahead of it was younger.
+    pub fn was_in_a_jam(&mut self, thread: u32) {
+        let released = self.released.get_mut(&thread).map(|(blocked, _)| blocked);
+        if let Some(blocked) = self.blocked.get_mut(&thread).or(released) {
+            blocked.was_in_a_jam = true;
         }
     }
 
@@ -227,17 +215,12 @@ impl Ages {
         if let Some(ended) = ended {
             thread.begin_no_sooner_than(ended);
         }
-        if thread.failed_read().is_some() {
+        // The next census might come too late to find it waiting for a page.
+        let wants_a_page = thread.failed_read().is_some() || thread.dropping_pages.is_some();
+        if wants_a_page && now - began >= Deadline::LIMIT - CENSUS_INTERVAL {
             self.queued.push(step.thread);
         }
         self.depart(began, now);
-    }
-
-    /// Call often for the request that has waited longest.
-    pub fn still_waits(&mut self, came: Instant, now: Instant) {
-        if now - came >= TROUBLE {
-            self.last_trouble = Some(now);
-        }
     }
 
     /// A request has ended, and so the next in a kernel queue may come. Its call began at `began`.
@@ -260,9 +243,8 @@ impl Ages {
                 self.forget_if_silent(id, taken);
             }
             let since = has_stayed.map_or(last_census, |earlier| earlier.since);
-            let stirred =
-                has_stayed.and_then(|it| (it.sleeps != sleeps).then_some(taken).or(it.stirred));
-            self.blocked.insert(id, Blocked { since, sleeps, stirred });
+            let has_stirred = has_stayed.is_some_and(|it| it.has_stirred || it.sleeps != sleeps);
+            self.blocked.insert(id, Blocked { since, sleeps, has_stirred, was_in_a_jam: false });
         }
         let released = before.into_iter().filter(|(id, _)| !self.blocked.contains_key(id));
         let released = Vec::from_iter(released).into_iter();
@@ -276,15 +258,6 @@ impl Ages {
                 self.queued.push(id);
             }
         }
-        let overtaken = self.blocked.iter().filter_map(|(id, blocked)| {
-            let known = self.threads.get(id);
-            let in_a_call = known.filter(|it| !it.steps.is_empty());
-            let began = in_a_call.map_or(blocked.since, |it| it.began);
-            let stirred = blocked.stirred.max(in_a_call.map(|it| it.last_heard))?;
-            let is_old = (Deadline::LIMIT - CENSUS_INTERVAL..PROMISED).contains(&(taken - began));
-            (is_old && known.is_none_or(|it| it.unanswered == 0)).then_some((*id, began, stirred))
-        });
-        self.overtaken = overtaken.collect();
     }
 
     fn forget_if_silent(&mut self, id: u32, now: Instant) -> Option<Thread> {
@@ -296,55 +269,53 @@ impl Ages {
     /// It is needed even while no request is old. A new call can be taken for as old as the last
     /// census, and any user can keep the ages followed with requests that are only a little slow.
     pub fn needs_a_census(&self, now: Instant) -> bool {
-        let is_late = |began| {
-            self.last_trouble >= Some(began) && (Deadline::LIMIT..PROMISED).contains(&(now - began))
-        };
-        let is_unseen = |it: &&Thread| it.unanswered == 0 && !it.steps.is_empty();
-        let mut unseen = self.threads.values().filter(is_unseen).map(|it| it.began);
-        let is_urgent = unseen.any(is_late) || self.blocked.values().any(|it| is_late(it.since));
-        now - self.last_census >= CENSUS_INTERVAL
-            || is_urgent && now - self.last_census >= URGENT_CENSUS_INTERVAL
+        let is_due = |time| self.last_census < time && time <= now;
+        now - self.last_census >= CENSUS_INTERVAL || self.end_of_doubt().is_some_and(is_due)
     }
 
-    /// Whether a call that is out of time is queued in the kernel behind this request.
-    pub fn is_in_the_way(&self, step: Step, now: Instant) -> bool {
-        let Some(holder) = self.threads.get(&step.thread) else { return false };
-        let is_in_trouble = self.last_trouble.is_some_and(|last| now - last < PROMISED);
-        if !(is_in_trouble || holder.has_queued || holder.seen_waiting(now) >= LEAST_WAIT) {
-            return false;
-        }
-        let mut queued = self.queued.iter().filter_map(|id| self.threads.get(id));
-        queued.any(|it| {
-            let waits_for_the_page = it.dropping_pages.is_some_and(|(inode, began)| {
-                (step.operation, step.inode) == (opcode::READ, inode)
-                    && (Deadline::LIMIT..PROMISED).contains(&(now - began))
-                    && self.last_trouble >= Some(began)
-            });
-            waits_for_the_page
-                || it.will_read_again(step, now)
-                || it.may_be_behind(holder.began) && it.is_overdue_behind(step.inode, now)
-        }) || self.may_have_overtaken(holder.began, now)
+    /// If a census from this time on still finds the oldest overtaken call blocked, it is not where we thought.
+    fn end_of_doubt(&self) -> Option<Instant> {
+        Some(self.oldest_overtaken? + Deadline::LIMIT + BENEFIT_OF_THE_DOUBT)
     }
 
-    /// A call that needs several locks, or a page's, can end up behind any younger one, and may
-    /// never have sent us a request. Any program can look like that, so this guess is the last
-    /// resort, and is made only when the cluster has been in trouble during that call.
-    fn may_have_overtaken(&self, holder_began: Instant, now: Instant) -> bool {
-        self.overtaken.iter().any(|&(_, began, stirred)| {
-            now - began >= Deadline::LIMIT + BENEFIT_OF_THE_DOUBT
-                && holder_began <= stirred + CENSUS_INTERVAL
-                && self.last_trouble >= Some(began)
-        })
+    /// Works out what the two questions below depend on. Call often.
+    pub fn review_queues(&mut self, now: Instant) {
+        let unseen_call = |id| self.threads.get(id)?.unseen_call();
+        let is_overdue = |began| (Deadline::LIMIT..PROMISED).contains(&(now - began));
+        let overdue = self.queued.iter().filter_map(unseen_call).filter(|it| is_overdue(it.1));
+        self.wanted_by_overdue_calls = overdue.map(|(inode, _)| inode).collect();
+        let calls = self.blocked.iter().map(|(id, blocked)| match unseen_call(id) {
+            Some((_, began)) => (began, true),
+            None => (blocked.since, blocked.has_stirred),
+        });
+        let calls = calls.filter(|&(began, _)| now - began < PROMISED);
+        self.oldest_queued = calls.clone().map(|(began, _)| began).min();
+        self.oldest_overtaken =
+            calls.filter_map(|(began, has_moved)| has_moved.then_some(began)).min();
     }
 
-    /// When the oldest call began, of one that began at `ahead` and those that may be behind it.
-    pub fn oldest(&self, ahead: Instant) -> Instant {
-        self.queued_behind(ahead).map(|thread| thread.began).fold(ahead, Instant::min)
+    pub fn oldest_queued(&self) -> Option<Instant> {
+        self.oldest_queued
     }
 
-    fn queued_behind(&self, began: Instant) -> impl Iterator<Item = &Thread> {
-        let queued = self.queued.iter().filter_map(|id| self.threads.get(id));
-        queued.filter(move |thread| thread.may_be_behind(began))
+    /// Whether a call that is out of time may be queued behind this request. The kernel does not
+    /// say which lock a thread wants, but that is nearly always the lock of what it has just asked
+    /// about. If it stays queued, or has never asked, every call that is not quick is a suspect.
+    pub fn may_hold_up_an_overdue_call(&self, step: Step, now: Instant) -> bool {
+        let is_slow =
+            |it: &Thread| it.has_queued || it.failures > 0 || it.seen_waiting(now) >= HANDOVER;
+        self.wanted_by_overdue_calls.contains(&step.inode)
+            || self.end_of_doubt().is_some_and(|end| self.last_census >= end)
+                && self.threads.get(&step.thread).is_some_and(is_slow)
+    }
+
+    /// Whether the request is a step along a path, in a call that has really waited for long. The
+    /// age alone does not show that, since a loop with short pauses can be taken for one call.
+    pub fn is_on_a_long_walk(&self, step: Step, now: Instant) -> bool {
+        let has_waited = |it: &Thread| it.has_queued || it.seen_waiting(now) >= ONE_FAILURE;
+        may_be_followed(step.operation)
+            && step.operation != opcode::READ
+            && self.threads.get(&step.thread).is_some_and(has_waited)
     }
 }
 

@@ -9,7 +9,7 @@ fn at(seconds: u64) -> Instant {
 }
 
 fn step(thread: u32, operation: u32, inode: u64) -> Step {
-    Step { thread, operation, inode, name: 0 }
+    Step { thread, user: 0, operation, inode, name: 0 }
 }
 
 /// Makes the requests one after another from `start`, each taking three seconds.
@@ -20,7 +20,7 @@ fn request(ages: &mut Ages, thread: u32, start: u64, operations: &[u32]) {
 fn request_names(ages: &mut Ages, thread: u32, start: u64, operations: &[u32], names: u64) {
     for (&operation, time) in operations.iter().zip((start..).step_by(3)) {
         ages.asked(thread, at(time));
-        let step = Step { thread, operation, inode: DIRECTORY, name: time % names };
+        let step = Step { name: time % names, ..step(thread, operation, DIRECTORY) };
         ages.answered(step, at(time + 3), false);
     }
 }
@@ -57,7 +57,8 @@ fn time_in_a_kernel_queue_counts_and_time_spent_otherwise_does_not() {
         for time in (108..=120).step_by(3) {
             ages.count(sleeps_per_second.map(|sleeps| (1, sleeps * time)), at(time));
         }
-        assert_eq!(ages.oldest(at(106)) == at(100), began == 100);
+        ages.review_queues(at(120));
+        assert_eq!(ages.oldest_queued() == Some(at(100)), began == 100);
         ages.answered(step(2, opcode::MKDIR, DIRECTORY), at(121), false);
         assert_eq!(ages.asked(1, at(121)), at(began));
     }
@@ -92,49 +93,40 @@ fn a_fault_keeps_its_age_while_the_kernel_asks_again_and_a_failed_readlink_does_
 }
 
 #[test]
-fn an_overdue_call_ends_only_what_it_can_be_queued_behind() {
+fn an_overdue_call_suspects_the_inode_that_it_asked_about_and_later_any_slow_call() {
     let mut ages = Ages::new(at(100));
     request(&mut ages, 1, 100, &WALK.repeat(3));
-    let [likely, unlikely, later] = [(2, DIRECTORY, 117), (3, ELSEWHERE, 117), (4, DIRECTORY, 120)]
-        .map(|(thread, inode, came)| {
-            ages.departed = None;
-            ages.asked(thread, at(came));
-            step(thread, opcode::MKDIR, inode)
-        });
     ages.count([(1, 0)], at(121));
-    let in_the_way = |time| [likely, unlikely, later].map(|it| ages.is_in_the_way(it, at(time)));
-    assert_eq!(in_the_way(124), [false; 3]);
-    assert_eq!(in_the_way(125), [true, false, false]);
-    assert_eq!(in_the_way(127), [true, true, false]);
+    let mut ask = |thread, inode, came| {
+        ages.departed = None;
+        ages.asked(thread, at(came));
+        step(thread, opcode::MKDIR, inode)
+    };
+    let suspects = [ask(2, DIRECTORY, 121), ask(3, ELSEWHERE, 121)];
+    let review = |ages: &mut Ages, time| {
+        ages.review_queues(at(time));
+        suspects.map(|it| ages.may_hold_up_an_overdue_call(it, at(time)))
+    };
+    assert_eq!(review(&mut ages, 124), [false; 2]);
+    assert_eq!(review(&mut ages, 125), [true, false]);
+    assert_eq!(review(&mut ages, 127), [true, false]);
+    assert!(ages.needs_a_census(at(127)));
+    ages.count([(1, 0)], at(127));
+    assert_eq!(review(&mut ages, 127), [true, true]);
+    ages.asked(4, at(127));
+    assert!(!ages.may_hold_up_an_overdue_call(step(4, opcode::MKDIR, ELSEWHERE), at(127)));
+    // A thread that is still blocked now was never queued behind us.
+    assert_eq!(review(&mut ages, 130), [false; 2]);
 }
 
 #[test]
 fn a_thread_that_is_blocked_for_reasons_of_its_own_costs_nobody_anything() {
     let mut ages = Ages::new(at(100));
-    ages.asked(1, at(100));
-    ages.answered(step(1, opcode::GETATTR, DIRECTORY), at(100), false);
-    for time in 102..200 {
-        ages.asked(2, at(time));
+    ages.asked(2, at(100));
+    for time in 101..200 {
         ages.count([(1, 0)], at(time));
-        assert!(!ages.is_in_the_way(step(2, opcode::FSYNC, DIRECTORY), at(time)));
-        assert_eq!(ages.oldest(at(time)), at(time));
-        ages.answered(step(2, opcode::FSYNC, DIRECTORY), at(time + 1), false);
-    }
-}
-
-#[test]
-fn a_thread_that_poses_as_overdue_cannot_fail_a_call_that_has_just_come() {
-    for has_queued in [false, true] {
-        let mut ages = Ages::new(at(100));
-        // It asks now and then, and spends the rest of its time blocked, as in `vfork`.
-        for (time, inode) in [(100, ELSEWHERE), (127, DIRECTORY)] {
-            ages.asked(1, at(time));
-            ages.answered(step(1, opcode::GETATTR, inode), at(time), false);
-            ages.count([(1, 0)].into_iter().chain(has_queued.then_some((2, 0))), at(time));
-        }
-        ages.asked(2, at(127));
-        let is_in_the_way = |time| ages.is_in_the_way(step(2, opcode::MKDIR, DIRECTORY), at(time));
-        assert_eq!([127, 128].map(is_in_the_way), [has_queued, true]);
+        ages.review_queues(at(time));
+        assert!(!ages.may_hold_up_an_overdue_call(step(2, opcode::FSYNC, DIRECTORY), at(time)));
     }
 }
 

@@ -3,6 +3,7 @@
 //! First a hostile user crowds a file, which may fail nobody else's call. Then the masters or the
 //! disk go away for up to a minute. Calls may fail then, but each must end in time.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
@@ -22,6 +23,14 @@ const FILE: &str = "/a/shared";
 const LONGEST_BESIDE_A_HOSTILE_USER: Duration = Duration::from_secs(10);
 
 pub async fn simulate() {
+    let (stage, actors) = set_the_stage(2..12).await;
+    beside_a_hostile_user(&stage, &actors[..2]).await;
+    through_an_outage(&stage, &actors).await;
+    clear_the_stage(stage).await;
+}
+
+/// Two nodes, each with the same number of programs, which all map one file.
+pub(super) async fn set_the_stage(programs_per_node: Range<u64>) -> (Stage, Vec<Actor>) {
     let world = world();
     let shape = Shape {
         nodes: 2,
@@ -40,26 +49,27 @@ pub async fn simulate() {
     must(&host, Call::Open(FILE.into(), O_CREAT | O_RDWR, 0o644)).await;
     must(&host, Call::Truncate(16 << 12)).await;
     let mut actors = Vec::new();
-    for node in [0, 1].repeat(world.dice.within(2..12) as usize) {
+    for node in [0, 1].repeat(world.dice.within(programs_per_node) as usize) {
         let actor = stage.cast(node, 0, Temper { starved: None, computes: world.dice.one_in(3) });
         must(&actor, Call::Open(FILE.into(), O_RDWR, 0)).await;
         must(&actor, Call::Map).await;
         actors.push(actor);
     }
+    (stage, actors)
+}
 
-    beside_a_hostile_user(&stage, &actors[..2]).await;
-    through_an_outage(&stage, &actors).await;
+pub(super) async fn clear_the_stage(stage: Stage) {
     for actor in stage.actors.take() {
         let _may_report_a_loss = call(&actor, Call::Close).await;
     }
-    simulation.stop().await;
+    stage.simulation.stop().await;
 }
 
-async fn call(actor: &Actor, call: Call) -> kernel::Result<Answer> {
+pub(super) async fn call(actor: &Actor, call: Call) -> kernel::Result<Answer> {
     in_time((actor.number, &call), actor.program.call(call.clone())).await
 }
 
-async fn must(actor: &Actor, wanted: Call) {
+pub(super) async fn must(actor: &Actor, wanted: Call) {
     let answer = call(actor, wanted.clone()).await;
     assert!(answer.is_ok(), "{wanted:?} failed with no fault: {answer:?}");
 }
@@ -115,7 +125,7 @@ async fn through_an_outage(stage: &Stage, actors: &[Actor]) {
     join(join_all(faults.into_iter().map(suffer)), join_all(actors.iter().map(work))).await;
 }
 
-fn any_call() -> Call {
+pub(super) fn any_call() -> Call {
     let world = world();
     let dice = &world.dice;
     let name = || format!("{}/{}", dice.pick(&FOLDERS), dice.below(3));
