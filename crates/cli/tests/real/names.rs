@@ -12,8 +12,9 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::thread::{scope, sleep};
 use std::time::{Duration, Instant};
 
-use nix::fcntl::{AT_FDCWD, FallocateFlags, RenameFlags, fallocate, renameat2};
+use nix::fcntl::{AT_FDCWD, FallocateFlags, OFlag, RenameFlags, fallocate, renameat2};
 use nix::sys::signal::{Signal, kill};
+use nix::sys::stat::Mode;
 use nix::sys::statvfs::statvfs;
 use nix::unistd::Pid;
 
@@ -84,6 +85,7 @@ fn a_rename_that_keeps_meeting_others_gets_the_right_answer() {
     side_by_side(&[
         a_forbidden_exchange_never_succeeds,
         opposite_exchanges_of_directories_all_succeed,
+        the_sticky_bit_is_judged_before_the_types,
     ]);
 }
 
@@ -183,6 +185,29 @@ fn opposite_exchanges_of_directories_all_succeed(on: &[PathBuf]) {
             let race = move |_| exchange(&on[racer / 2], one, other).unwrap();
             scope.spawn(move || rounds(seconds(5)).for_each(race));
         }
+    });
+}
+
+/// The kernel finds the new name free, so the verdict on the directory that appears there is ours.
+fn the_sticky_bit_is_judged_before_the_types(on: &[PathBuf]) {
+    fs::set_permissions(&on[0], Permissions::from_mode(0o1777)).unwrap();
+    let (home, taken) = (File::open(&on[0]).unwrap(), on[1].join("taken"));
+    let rename = |from: &str, to: &str| renameat2(&home, from, &home, to, RenameFlags::empty());
+    scope(|scope| {
+        scope.spawn(|| {
+            for _ in rounds(seconds(5)) {
+                _ = fs::create_dir(&taken).and_then(|()| fs::remove_dir(&taken));
+            }
+        });
+        as_user(|| {
+            nix::fcntl::openat(&home, "mine", OFlag::O_CREAT, Mode::S_IRWXU).unwrap();
+            for _ in rounds(seconds(5)) {
+                match rename("mine", "taken") {
+                    Ok(()) => rename("taken", "mine").unwrap(),
+                    Err(error) => assert_eq!(error, nix::errno::Errno::EPERM),
+                }
+            }
+        });
     });
 }
 

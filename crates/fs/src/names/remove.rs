@@ -79,12 +79,13 @@ impl Node {
         self.lock_more(&mut locks, [(parent, Deferral::Accept)]).await?;
         self.check(caller, locks.get(parent), Credentials::may_search).await?;
         let child = self.find(locks.get(parent), name).await?.ok_or(Error::NotFound)?;
-        check_type(child, directory_expected)?;
-        check_expected(Some(child), expected)?;
         self.lock_more(&mut locks, [(child.inode, Deferral::Refuse)]).await?;
         let directory = locks.get(parent);
         self.confirm_name(directory, name, child).await?;
         self.check_removal(caller, directory, locks.get(child.inode)).await?;
+        // Where several errors apply, Linux gives those about permissions first.
+        check_type(child, directory_expected)?;
+        check_expected(Some(child), expected)?;
         let unlinked = self.once_unlinked(child).await?;
         let _changing = self.changing_names(&locks, [child.inode]);
 

@@ -60,8 +60,7 @@ impl Rename<'_> {
                 return Err(if exchange { Error::Invalid } else { Error::NotEmpty });
             }
         }
-        let replaced = self.other.filter(|_| !exchange);
-        replaced.map_or(Ok(()), |replaced| check_type(replaced, self.child.is_directory()))
+        Ok(())
     }
 
     fn apply(&self, change: &mut Transaction) -> Step<()> {
@@ -99,6 +98,8 @@ fn note_moved(change: &mut Transaction, child: Child, parent: InodeId) -> Step<(
 }
 
 impl Node {
+    /// The checks come in the order of Linux's, which decides the error where several apply.
+    ///
     /// Whoever carries the rename out confirms that its names still stand for these inodes.
     async fn check_rename(
         self: &Rc<Self>,
@@ -115,6 +116,9 @@ impl Node {
                 self.check_removal(caller, locks.get(to.0), locks.get(other.inode)).await?
             }
             None => self.check(caller, locks.get(to.0), Credentials::may_change_names).await?,
+        }
+        if let Some(replaced) = other.filter(|_| mode != RenameMode::Exchange) {
+            check_type(replaced, child.is_directory())?;
         }
         let moved = [Some(child), other.filter(|_| mode == RenameMode::Exchange)];
         for child in moved.into_iter().flatten().filter(|_| from.0 != to.0) {
@@ -171,9 +175,9 @@ impl Node {
                 .await?;
             let judge = async {
                 rename.check(ancestry.as_ref())?;
+                self.check_rename(caller, &locks, &rename).await?;
                 check_expected(Some(child), expected.from)?;
                 check_expected(other, expected.to)?;
-                self.check_rename(caller, &locks, &rename).await?;
                 self.once_renamed(&rename).await
             };
             let renamed = match judge.await {
