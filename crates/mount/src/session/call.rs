@@ -75,6 +75,22 @@ impl Call {
         self.machine.start(async move |worker| Stack::of(worker, thread).await).await
     }
 
+    /// As [`Self::system_call`], but `Other` for a thread that is seen to be still on its way along
+    /// a path. Such a lookup is none of those that the call is about.
+    pub async fn system_call_past_walks(&self) -> SystemCall {
+        let system_call = self.system_call().await;
+        let matters = matches!(system_call, SystemCall::Rename | SystemCall::Make);
+        if matters && self.stack().await.is_some_and(|stack| stack.is_walking) {
+            return SystemCall::Other;
+        }
+        system_call
+    }
+
+    /// Whether this seems to be from the second pass of a call that removes or renames.
+    pub fn has_names_frozen(&self) -> bool {
+        self.second_pass.as_ref().is_some_and(|pass| pass.relies_on_names())
+    }
+
     /// Call before anything has been taken from the request.
     pub fn errand(&self) -> Errand {
         let InHeader { unique, thread, opcode: operation, .. } = self.request.header;

@@ -128,9 +128,12 @@ impl<F: Operations> Session<F> {
             if let Some(child) = child.filter(|child| self.may_need_stand_in(call, &name, child)) {
                 match system_call {
                     Some(SystemCall::Make) => return self.give_stand_in(call, place, child.inode),
+                    Some(SystemCall::Rename) if !call.has_names_frozen() => {
+                        return Err(self.refuse_moved(call, place, child.inode).into());
+                    }
                     Some(_) => {}
                     None => {
-                        system_call = Some(Box::pin(call.system_call()).await);
+                        system_call = Some(Box::pin(call.system_call_past_walks()).await);
                         continue;
                     }
                 }
@@ -167,8 +170,7 @@ impl<F: Operations> Session<F> {
             let keep_for = if may_keep { found.keep_for } else { Duration::ZERO };
             let name_timeout = self.cache.give_name(place, Some(inode), keep_for, caller);
             // A second pass that walks on through this name must show that by asking again.
-            let may_keep = self.admit_unseen(&mut attributes.value)
-                && !call.second_pass.as_ref().is_some_and(|pass| pass.relies_on_names());
+            let may_keep = self.admit_unseen(&mut attributes.value) && !call.has_names_frozen();
             if self.would_drop_pages(&attributes) {
                 attributes.value.modified = self.cache.unchanging_time(&attributes.value);
             }

@@ -16,8 +16,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
-use glockworks_fs::interface::{InodeId, Operations};
+use glockworks_fs::interface::{InodeId, MovedDirectory, Operations};
 use glockworks_runtime::{Instant, now};
+use nix::errno::Errno;
 use rustc_hash::FxHashMap;
 
 use super::Session;
@@ -202,7 +203,7 @@ impl<F: Operations> Session<F> {
         });
         // A second pass has its names frozen, and cannot start over. It is failed only where it
         // would otherwise be told of a success that it has not had.
-        let is_second_pass = call.second_pass.as_ref().is_some_and(|it| it.relies_on_names());
+        let is_second_pass = call.has_names_frozen();
         let matters = |(name, child): &(Name, InodeId)| match is_at(name, place) {
             true => found != Some(*child) && !is_second_pass,
             false => found == Some(*child) || found.is_some() && !is_second_pass,
@@ -218,7 +219,7 @@ impl<F: Operations> Session<F> {
         found: Option<InodeId>,
         names: Vec<(Name, InodeId)>,
     ) -> Outcome {
-        let system_call = call.system_call().await;
+        let system_call = call.system_call_past_walks().await;
         if !system_call.may_be(SystemCall::Rename) {
             return Ok(());
         }
@@ -239,21 +240,38 @@ impl<F: Operations> Session<F> {
         let is_one_name = changed.iter().all(|name| is_at(name, place));
         // To fail the lookup would detach the mounts beneath a directory that the kernel has here.
         let is_familiar = found.is_some_and(|found| self.cache.tree.borrow().is_at(found, place));
-        let here = (place.0, place.1.clone());
-        let names = changed.into_iter().chain([here.clone()]).collect();
-        let (refusal, outcome) = if is_one_inode || !(is_one_name || is_familiar) {
-            let errno = self.start_over(call.thread(), Race::Change(names));
-            (Refusal::Given(here), Err(errno.into()))
-        } else if system_call == SystemCall::Rename {
-            (Refusal::Due(names), Ok(()))
-        } else {
-            return Ok(());
-        };
+        let mut names = changed;
+        names.push((place.0, place.1.clone()));
+        if is_one_inode || !(is_one_name || is_familiar) {
+            return Err(self.refuse(call, place, names).into());
+        }
+        if system_call == SystemCall::Rename {
+            self.note_refusal(call, Refusal::Due(names));
+        }
+        Ok(())
+    }
+
+    /// For a rename whose lookup has found a directory that the kernel has under another parent. It
+    /// could not move that while it holds the rename's locks, and would start over without telling us.
+    pub(super) fn refuse_moved(&self, call: &Call, place: Place, directory: InodeId) -> Errno {
+        let (parent, name) = (place.0, place.1.clone());
+        drop(self.cache.follow(MovedDirectory { directory, parent, name: name.clone() }));
+        let first = self.trails.borrow().first_of_pair(call.thread(), place);
+        self.refuse(call, place, first.into_iter().chain([(parent, name)]).collect())
+    }
+
+    fn refuse(&self, call: &Call, place: Place, names: Vec<Name>) -> Errno {
+        self.note_discards(call, place, None);
+        let errno = self.start_over(call.thread(), Race::Change(names));
+        self.note_refusal(call, Refusal::Given((place.0, place.1.clone())));
+        errno
+    }
+
+    fn note_refusal(&self, call: &Call, refusal: Refusal) {
         let mut trails = self.trails.borrow_mut();
         let trail = trails.by_thread.entry(call.thread()).or_default();
-        trail.refusal = Some((refusal, self.cache.withhold_attributes(place.0)));
+        trail.refusal = Some((refusal, self.cache.withhold_attributes(call.inode)));
         trail.last_seen = now();
-        outcome
     }
 
     /// Call for every request for attributes. Fails if that is where a rename must start over.
