@@ -15,7 +15,7 @@ use glockworks_fs::interface::InodeId;
 use glockworks_runtime::{now, sleep, spawn};
 use rustc_hash::FxHashMap;
 
-use super::callers::{Caller, Watch};
+use super::callers::{Caller, USUAL_RECEIPT, Watch};
 use super::metadata::Given;
 use super::{KernelCache, Purpose};
 use crate::machine::OwnFile;
@@ -56,6 +56,10 @@ pub(super) struct Answer {
 impl Answer {
     pub fn has_name_in(&self, directory: InodeId) -> bool {
         self.name.as_ref().is_some_and(|(of, ..)| *of == directory)
+    }
+
+    fn puts_elsewhere(&self, directory: InodeId, parent: InodeId) -> bool {
+        self.describes == Some(directory) && ![parent, directory].contains(&self.watch.caller.inode)
     }
 
     pub fn has_attributes_of(&self, inode: InodeId) -> bool {
@@ -127,6 +131,25 @@ impl KernelCache {
             let (cache, locked, entry) = (self.shared(), caller.inode, (self.number(), inode));
             self.receipts.unwatched.borrow_mut().insert(locked, entry);
             spawn(async move { cache.see_unlocked(locked, entry).await });
+        }
+    }
+
+    /// Whether a reply that puts `directory` under another parent may not have been taken in yet.
+    pub fn may_arrive_elsewhere(&self, directory: InodeId, parent: InodeId) -> bool {
+        let is_made_there = |(at, (_, of)): (&InodeId, &(u64, InodeId))| {
+            *of == directory && ![parent, directory].contains(at)
+        };
+        self.receipts.awaited.borrow().values().any(|it| it.puts_elsewhere(directory, parent))
+            || self.receipts.unwatched.borrow().iter().any(is_made_there)
+    }
+
+    /// The caller may hold the lock by which we would see that an unwatched thread has run. That
+    /// thread has then run, so it is waited for only briefly.
+    pub async fn outwait_arrivals_elsewhere(&self, directory: InodeId, parent: InodeId) {
+        self.outwait(|answer| answer.puts_elsewhere(directory, parent)).await;
+        let began = now();
+        while self.may_arrive_elsewhere(directory, parent) && began.elapsed() < USUAL_RECEIPT {
+            sleep(URGENT_INTERVAL).await;
         }
     }
 

@@ -10,6 +10,7 @@ use zerocopy::IntoBytes;
 use super::Session;
 use super::attributes::has_type;
 use super::call::{Call, Outcome};
+use super::deadlines::in_time;
 use crate::cache::{Caller, Place, SystemCall};
 use crate::kernel::abi::{
     DirectoryEntryOut, EntryOut, MakeDirectoryIn, MakeNodeIn, TransferIn, opcode,
@@ -86,7 +87,7 @@ impl<F: Operations> Session<F> {
             return Err(Errno::ESTALE.into());
         }
         let (mut may_spare, mut may_recount, mut checked) = (true, true, None);
-        let (mut system_call, mut outwaited) = (None, None);
+        let (mut system_call, mut outwaited, mut arrived) = (None, None, None);
         let mut freezes_left = MOST_FREEZES;
         // An answer must be given in the poll in which it was read, so each wait is followed by
         // another look.
@@ -137,6 +138,16 @@ impl<F: Operations> Session<F> {
                         continue;
                     }
                 }
+            }
+            // A late reply would move the directory back unknown to us. If the kernel could not do
+            // that, its call would start over, and a `mkdir` would then make a second directory.
+            if let Some(child) = child.filter(|it| self.is_misplaced(it) && arrived != inode)
+                && self.cache.may_arrive_elsewhere(child.inode, place.0)
+            {
+                let arrivals = self.cache.outwait_arrivals_elsewhere(child.inode, place.0);
+                Box::pin(in_time(arrivals)).await?;
+                arrived = inode;
+                continue;
             }
             if child.is_none() && self.recounts.are_due() && std::mem::take(&mut may_recount) {
                 Box::pin(self.recounts.wait()).await;

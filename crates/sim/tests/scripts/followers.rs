@@ -18,7 +18,7 @@ use crate::stage::ROOMY;
 const WORD: u64 = 8;
 const WORDS: u64 = 200;
 
-fn play(seeds: u64, script: impl AsyncFn(&Stage, u64) + Copy + 'static) {
+pub fn play(seeds: u64, script: impl AsyncFn(&Stage, u64) + Copy + 'static) {
     for seed in 0..seeds {
         let replay = format!("run this test again; it failed with seed {seed}");
         world::run(seed, replay, Detail::OnFailure, async move {
@@ -38,7 +38,7 @@ async fn open(stage: &Stage, node: usize, flags: i32, temper: Temper) -> Actor {
     actor
 }
 
-async fn pause(longest_milliseconds: u64) {
+pub async fn pause(longest_milliseconds: u64) {
     let longest = Duration::from_millis(longest_milliseconds);
     world().sleep(world().dice.duration(Duration::ZERO..longest)).await;
 }

@@ -3,6 +3,7 @@
 //! After each, everything is deleted, the space must come back, and fsck must find nothing.
 
 mod bad_links;
+mod births;
 mod contention;
 mod crashes;
 mod crowds;
