@@ -84,11 +84,14 @@ So none of them was kept. These three changes were, later.
 | All three | 0.8, 0.9, 1.0, 1.0, 1.1, 1.1, 1.1, 1.1, 1.6, 1.7 |
 
 After the first six runs with two changes I took the matter to be closed. The two long waits came only when I ran one seed again to keep its record.
+Two later runs of the whole `hostile` scenario, beside two other clusters and a build, gave 2.2 and 4.5 s. In the first of those the longest waits were for the directory. One run under `bounce` gave 3.0 s.
 So the queue did also move too slowly, and the first four tries had failed because there were two causes.
 
 ## What is left
 
 - Limits are for each user number. Somebody who may use a range of them, in a user namespace, has the limits that many times over.
 - A user can slow the node for others. Each new starved thread can hold a directory's kernel lock for about half a second before it is noticed.
+- An overloaded machine starves honest threads too, and helping them is work. With 12 nodes and 500 render processes on four busy cores, the daemons' other threads
+  went from 7% to 16% of their main threads' time. Tasks a second went from 167 to 157, and with 48 processes from 165 to 177, in one run each.
 - Loans to a page's queue run side by side, so a user with many threads could be ahead of other programs on several processors. Pauses keep that to half of the time.
 - A thread that is starved by a frozen control group, or by real-time programs, is not helped. Both need privileges.

@@ -46,6 +46,9 @@ allowed until it sees it, or until its next tick.
 One person can have thousands of user ids, so no rule can both bound the total and spare everybody else. Once half the budget is spent, which takes
 three users at their limit, each user gets about 20 files. At two thirds, which takes some 6,000 more ids, nobody gets any.
 
+On real mounts, with a master of 48 MiB, one user split a lock on each of three nodes. That grew the master by 39 MiB before, when the script stopped at 90,000 ranges, and now by 5 MiB.
+Locks on separate files grew it by 8 MiB, which is the sixth. Another user could lock in both cases.
+
 **What is left.** A rebuild takes in all that was granted, so a master that inherits other masters' shards can be over its budget until those locks go.
 One read lock across many gaps between its owner's write locks fills them all, and so can take a user to twice their share.
 

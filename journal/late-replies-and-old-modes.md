@@ -59,9 +59,13 @@ The daemon now lists such replies in the memory that it shares with its supervis
 
 ## What is left
 
+- **A `chown` is not one step for the owners on other nodes.** Each kernel has one owner and refuses the other without asking, and no two kernels can be changed at once.
+  So until the call returns, the old owner can be refused on one node and then the new one on another. Seed 2372 of `verdicts` showed the same within one node. There a refusal
+  now waits, for up to 3 s, until the kernel has the new owner. For two nodes I know no way.
 - A thread outside the daemon's process namespace is followed only by its lock. A call that has taken that lock next, and meets a new mode, can
   therefore wait for itself until it gets `EIO`. That is by reading: the simulator has not hit it. For the same reason such a thread's own `chmod`
   can be seen on another node before it is seen on its own, until the call returns.
 - A node that has been fenced catches up just after it serves again, and not before. It does not catch up on `O_PATH` descriptors until they are used for a `stat`.
   Either can only refuse a new owner, and never lets an old one through.
+- A node that hangs, but keeps its lease and holds up no lock, is never fenced. A `chown` of an inode that its kernel has then takes effect, and gives `EIO` after 25 s.
 - If a whole machine is frozen past its lease, supervisor included, a reply that was on its way is still believed when the machine wakes.

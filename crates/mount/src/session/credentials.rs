@@ -4,15 +4,20 @@
 //! in `/proc`, which is read only for a call that cannot be decided without them.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use glockworks_fs::access::{Capabilities, Credentials, Details, Namespace};
 use glockworks_fs::interface::{Error, InodeId, Operations, Result};
+use glockworks_runtime::timeout;
 
 use super::Session;
 use super::call::Call;
 use crate::cache::History;
 use crate::kernel::abi::InHeader;
 use crate::machine::Worker;
+
+/// A refused call may hold a kernel lock that the install of a new owner is waiting for.
+const PATIENCE: Duration = Duration::from_secs(3);
 
 impl<F: Operations> Session<F> {
     /// Runs `operation` for the caller, and once more if it needs the caller's details. `judged` are
@@ -35,6 +40,11 @@ impl<F: Operations> Session<F> {
         loop {
             match operation(&caller).await {
                 Err(Error::Undecided) if caller.details.is_none() => {}
+                Err(refusal @ (Error::NotPermitted | Error::Denied)) => {
+                    let _refused_either_way =
+                        timeout(PATIENCE, Box::pin(self.learn_owners(judged))).await;
+                    return Err(refusal);
+                }
                 outcome => return outcome,
             }
             let found = call.machine.start(async move |worker| find_details(worker, header).await);
@@ -43,6 +53,21 @@ impl<F: Operations> Session<F> {
                 caller.passed = with_history(History::ChangedHere);
             }
             caller.details = Some(found.unwrap_or(Details::assumed(header.user)));
+        }
+    }
+
+    /// A refusal can show that a `chown` has taken effect before its announcement has come. The kernel
+    /// must not go on to refuse the new owner as well.
+    async fn learn_owners(&self, judged: &[InodeId]) {
+        for &inode in judged {
+            let Ok(current) = self.filesystem.protection(inode).await else { continue };
+            let shown = self.cache.protections.borrow().get(inode);
+            if shown.is_some_and(|(shown, _)| shown.user != current.user) {
+                self.cache.protections.borrow_mut().show(current, History::ChangedElsewhere);
+            }
+            if self.cache.protections.borrow().is_in_doubt(inode) {
+                self.cache.install_protection(inode).await;
+            }
         }
     }
 }
