@@ -51,6 +51,27 @@ So the undertaker only keeps away from what kills processes together. It has no 
 group of its own, and the supervisor replaces it if it dies. Whoever kills all three within the same moment, as the end of a
 container does, can still leave a mount that needs `umount -f`.
 
+### A second look
+
+With all three killed at once, 2 of 20 rounds still left programs that could not be killed. Both times the daemon was raising a file's size, and
+waited for a page that a read had locked. The kernel ends a connection in four ways only: at the last close of the device, at a forced unmount,
+at a write to its `abort` file, and when a request times out. The stuck thread prevents the first, and the next two need a living process.
+
+| Option | Why not |
+|---|---|
+| Read through one clone, and notify through another from threads with a file table of their own | It would end the reads that we hold, and so probably most cases. But a notification also writes dirty pages back, and waits for a request that nobody is left to read. It adds a hand-over between threads to every recall, and the undertaker would have to stay. |
+| Keep the timeout from counting a wait for a record lock | Sending a request again does not make it younger, and no answer makes the kernel repeat the call. A machine that was paused for longer than the timeout would also lose its mount. |
+| Drop pages and names by ordinary calls, which do not hold the device | Each takes the inode's lock, or cannot be limited to a range. |
+
+These were reasoned from the kernel's source, and not built.
+
+### A killed daemon that looked alive
+
+`down_does_not_hang_on_mounts_that_are_stuck` had failed once, and later failed five times in five. A daemon that is killed while it unmounts can hold the
+last reference to the mount. Its main thread then sends `DESTROY` from the middle of its own exit, and waits. The undertaker would have answered, but took
+any main thread that was not yet a zombie for a living one, and its own copy of the device kept the wait going. The test passed only when the supervisor
+happened to answer first. The undertaker now takes a process for dead as soon as its main thread has given up its memory.
+
 ## An append done twice
 
 To fail the calls that a frozen daemon has read, the supervisor has the kernel send them again. If the daemon asked for its mount back

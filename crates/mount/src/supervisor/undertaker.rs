@@ -39,7 +39,8 @@ pub struct Charge {
 #[derive(PartialEq, Eq)]
 enum Life {
     Running,
-    /// It has been killed, but some of its threads have not ended.
+    /// It has been killed, but some of its threads have not ended. Even the main one can be stuck, if
+    /// it is the last to let go of the mount: the kernel then waits for an answer to `DESTROY`.
     Stuck,
     Gone,
 }
@@ -129,9 +130,11 @@ async fn refuse(machine: &Rc<dyn Machine>, cover: &mut Cover, is_done: fn(&Cover
 }
 
 fn life_of(process: u32) -> Life {
-    match status_of(process, ["State:", "Threads:"]) {
-        Some([state, _]) if !state.starts_with(['Z', 'X']) => Life::Running,
-        Some([_, threads]) if threads.parse().is_ok_and(|threads: u32| threads > 1) => Life::Stuck,
+    match status_of(process, ["VmSize:", "State:", "Threads:"]) {
+        // A thread gives up its memory as soon as it begins to exit.
+        Some([memory, ..]) if !memory.is_empty() => Life::Running,
+        Some([_, state, _]) if !state.starts_with(['Z', 'X']) => Life::Stuck,
+        Some([.., threads]) if threads.parse().is_ok_and(|threads: u32| threads > 1) => Life::Stuck,
         _ => Life::Gone,
     }
 }
