@@ -359,3 +359,9 @@ A second reader found that these, and those of the next section, only add.
 | `a_thread_that_poses_as_overdue_cannot_fail_a_call_that_has_just_come` is gone, and the thread in `a_thread_that_is_blocked_for_reasons_of_its_own_costs_nobody_anything` no longer asks anything first. | A thread that has asked is now stopped outside `ages`, by the lack of a jam. The first test allowed a poser to fail a call after 1 s. The new case `a_thread_that_poses_as_an_old_call_fails_nobody`, on a real mount, allows nothing in 8 s. |
 | `time_in_a_kernel_queue_counts_and_time_spent_otherwise_does_not` asks `oldest_queued` in place of `oldest`. | The same values. |
 | `waits` shares its setting up with the new `queues`. | It draws the same numbers in the same order. |
+
+## A late report of a loss
+
+| Change | As strict? |
+|---|---|
+| The audit's judge allows `EIO` from a sync after a fault's 3 s are over, through a descriptor that was opened after them (`reports_a_loss`). The record now says which syncs were `syncfs`. | **It allows what it used to blame**, but only what `docs/semantics.md` already demanded. The store's trace must show that the node was fenced. An `fsync` must be of an object that the same client had changed and not synced, and must be its first of that object since the node worked again. A `syncfs` must be its first. `a_late_sync_may_report_a_real_loss_once` breaks each condition. |

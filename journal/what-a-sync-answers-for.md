@@ -49,3 +49,12 @@ succeeds.
 Reading the old code turned up three more ways to miss a loss, which the same record closes. A refusal of mapped pages was
 forgotten when the file's last handle closed, and also when its lock left the node. And a handle that was opened
 after the refusal never heard of it.
+
+## A late report
+
+A soak blamed an `fsync` for giving `EIO` 4.7 s after its node had rejoined. The judge excused a late error only through a descriptor that was
+open during the fault. But a loss also waits for the thread that made the change, and the audit's probes open everything afresh after each error.
+In one run with 11 fencings, 32 syncs failed through such new descriptors, the latest of them opened 1.8 s after the rejoin, against an allowance of 3 s.
+One probe heard of the mount and of five lost objects, one after another. So the judge had been passing these by luck.
+
+It now asks the record. The node must really have been fenced, the client must have changed that object and not synced it, and it may be told only once.

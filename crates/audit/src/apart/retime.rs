@@ -13,13 +13,15 @@ use crate::time::Nanos;
 
 /// A call that was still open when its machine lost power ends at `last_alive`.
 pub fn calls(mut lines: Vec<Line>, last_alive: Nanos, bounds: &Bounds) -> Vec<Line> {
-    if let Some(&(Line::Begin(at, _) | Line::Lap(at))) = lines.last() {
+    let last = lines.iter().rfind(|line| !matches!(line, Line::WholeMount));
+    if let Some(&(Line::Begin(at, _) | Line::Lap(at))) = last {
         lines.push(Line::End(at.max(last_alive), Reply::Signal(libc::SIGKILL)));
     }
     for line in &mut lines {
         match line {
             Line::Begin(at, _) => *at = bounds.at(*at).from,
             Line::Lap(at) | Line::End(at, _) => *at = bounds.at(*at).to,
+            Line::WholeMount => {}
         }
     }
     lines

@@ -130,6 +130,7 @@ fn judge_failure(record: &Record, call: &Call, verdict: &mut Verdict) {
     let expected = match call.reply {
         Reply::Hung => return verdict.blame(Promise::Timeliness, "a call never returned", &[call]),
         Reply::Error(libc::ENOSPC) => record.faults_during(attached).any(|it| it.fills_volume),
+        Reply::Error(libc::EIO) if !reached && !struck && reports_a_loss(record, call) => true,
         Reply::Error(libc::EIO) | Reply::Signal(libc::SIGBUS) => {
             record.header.overloaded || reached || struck
         }
@@ -142,6 +143,36 @@ fn judge_failure(record: &Record, call: &Call, verdict: &mut Verdict) {
     if !expected {
         verdict.blame(Promise::Containment, "a call failed on a node that nothing struck", &[call]);
     }
+}
+
+/// A loss waits for the next sync, however late that comes and whenever its descriptor was opened.
+/// But the node must really have been fenced, an `fsync` must be of something that its client had
+/// changed and not synced by then, and each is told only once.
+fn reports_a_loss(record: &Record, sync: &Call) -> bool {
+    let Request::Sync(object) = sync.request else { return false };
+    let earlier =
+        record.calls.iter().filter(|it| it.client == sync.client && it.span.from < sync.span.from);
+    let is_alike = |other: &Call| match sync.syncs_whole_mount {
+        true => other.syncs_whole_mount,
+        false => other.request == sync.request && !other.syncs_whole_mount,
+    };
+    record.faults.iter().filter(|fault| fault.recovered < sync.span.to).any(|fault| {
+        let during = |at| fault.aftermath().overlaps(Span::new(at, at));
+        let mut fences =
+            record.fences.iter().filter(|&&(node, at)| node == sync.node && during(at));
+        let Some(&(_, fenced)) = fences.next() else { return false };
+        let changes = earlier.clone().filter(|it| it.request.changed() == Some(object));
+        let changed = changes.map(|it| it.span.from).filter(|&at| at < fault.recovered).max();
+        let confirms = |it: &Call, changed| {
+            it.request == sync.request
+                && it.reply == Reply::Done
+                && it.span.from > changed
+                && it.span.to < fenced
+        };
+        let was_at_risk = changed.is_some_and(|at| !earlier.clone().any(|it| confirms(it, at)));
+        let was_told = earlier.clone().any(|it| is_alike(it) && it.span.from > fault.recovered);
+        (was_at_risk || sync.syncs_whole_mount) && !was_told
+    })
 }
 
 #[cfg(test)]
@@ -212,6 +243,24 @@ mod tests {
         let stall = || Story::new().stall(1.0, 15.0, 16.0);
         stall().slow(0, 1.0, 15.5, SYNC).passes();
         stall().call(0, 2.0, SYNC, Reply::Error(libc::EIO)).breaks(Promise::Containment);
+    }
+
+    #[test]
+    fn a_late_sync_may_report_a_real_loss_once() {
+        let append = Request::Append(Object::Log(0), 1);
+        let changed = || Story::new().join(1, 0.1).done(1, 0.5, append).crash(1, 1.0);
+        let fails = |story: Story, at| story.call(1, at, SYNC, Reply::Error(libc::EIO)).afresh();
+        let told = || fails(changed().fence(1, 1.5), 9.0);
+        told().passes();
+        fails(told(), 10.0).of_the_whole_mount().passes();
+
+        fails(told(), 10.0).breaks(Promise::Containment);
+        let told_twice = fails(fails(told(), 10.0).of_the_whole_mount(), 11.0);
+        told_twice.of_the_whole_mount().breaks(Promise::Containment);
+        fails(changed(), 9.0).breaks(Promise::Containment);
+        fails(changed().done(1, 0.7, SYNC).fence(1, 1.5), 9.0).breaks(Promise::Containment);
+        fails(Story::new().join(1, 0.1).crash(1, 1.0).fence(1, 1.5), 9.0)
+            .breaks(Promise::Containment);
     }
 
     #[test]

@@ -27,7 +27,16 @@ impl Story {
     /// A call of 10 ms, by the node's only client.
     pub fn call(mut self, node: Node, at: f64, request: Request, reply: Reply) -> Self {
         let (span, laps) = (Span::new(time(at), time(at + 0.01)), Vec::new());
-        let call = Call { client: node.into(), node, request, reply, span, laps, attached: 0 };
+        let call = Call {
+            client: node.into(),
+            node,
+            request,
+            reply,
+            span,
+            laps,
+            attached: 0,
+            syncs_whole_mount: false,
+        };
         self.record.calls.push(call);
         self
     }
@@ -43,6 +52,19 @@ impl Story {
     /// Makes the last call end then.
     pub fn until(mut self, to: f64) -> Self {
         self.record.calls.last_mut().unwrap().span.to = time(to);
+        self
+    }
+
+    /// The last call was made through descriptors that were all opened just before it.
+    pub fn afresh(mut self) -> Self {
+        let call = self.record.calls.last_mut().unwrap();
+        call.attached = call.span.from;
+        self
+    }
+
+    /// The last call was a `syncfs`.
+    pub fn of_the_whole_mount(mut self) -> Self {
+        self.record.calls.last_mut().unwrap().syncs_whole_mount = true;
         self
     }
 

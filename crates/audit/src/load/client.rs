@@ -138,6 +138,12 @@ impl Client {
         })
     }
 
+    /// For use within a request to sync.
+    pub fn sync_whole_mount(&self, file: &File) -> io::Result<()> {
+        self.recorder.append(&Line::WholeMount);
+        Ok(nix::unistd::syncfs(file)?)
+    }
+
     /// Marks the gap between two system calls of one request. Only slow ones are worth a line.
     pub fn lap(&self) {
         if now() - self.last_line.get() > 50 * MILLISECOND {

@@ -129,8 +129,8 @@ pub fn run(client: &Client) -> Step<()> {
             client.act(Request::Sync(objects[place]), || match client.below(ways_to_sync) {
                 0 => handles[place].sync_all(),
                 1 => open_afterwards(&layout::path(objects[place]))?.sync_all(),
-                2 => Ok(nix::unistd::syncfs(&handles[place])?),
-                _ => Ok(nix::unistd::syncfs(open_afterwards(".")?)?),
+                2 => client.sync_whole_mount(&handles[place]),
+                _ => client.sync_whole_mount(&open_afterwards(".")?),
             })?;
             // Now, because the next change would hide the loss of this one.
             values[place] = look(objects[place])?;

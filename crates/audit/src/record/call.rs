@@ -222,6 +222,8 @@ pub enum Line {
     Begin(Nanos, Request),
     /// One of the request's several system calls has returned.
     Lap(Nanos),
+    /// The sync that has begun is a `syncfs`.
+    WholeMount,
     End(Nanos, Reply),
 }
 
@@ -236,6 +238,8 @@ pub struct Call {
     pub laps: Vec<Nanos>,
     /// When the client last attached. None of its descriptors is older.
     pub attached: Nanos,
+    /// For a sync: it was a `syncfs`, which reports losses apart from `fsync`.
+    pub syncs_whole_mount: bool,
 }
 
 impl Call {

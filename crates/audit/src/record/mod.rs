@@ -129,9 +129,19 @@ impl Record {
                         attached = at;
                     }
                     let (reply, span, laps) = (Reply::Hung, Span::new(at, at), Vec::new());
-                    open = Some(Call { client, node, request, reply, span, laps, attached });
+                    open = Some(Call {
+                        client,
+                        node,
+                        request,
+                        reply,
+                        span,
+                        laps,
+                        attached,
+                        syncs_whole_mount: false,
+                    });
                 }
                 (Line::Lap(at), Some(call)) => call.laps.push(at),
+                (Line::WholeMount, Some(call)) => call.syncs_whole_mount = true,
                 (Line::End(at, reply), Some(call)) => {
                     (call.span.to, call.reply) = (at, reply);
                     self.calls.extend(open.take());
