@@ -60,7 +60,7 @@ One entry for each decision that mattered: the problem, what was tried, and what
 - [A short queue in the kernel](a-short-queue-in-the-kernel.md)
 - [Changes that land twice, late, or in the wrong place](changes-that-land-twice-or-late.md)
 - [What a request leaves out](what-a-request-leaves-out.md): `RWF_APPEND`, and reads into mappings
-- [Locks on directories](locks-on-directories.md)
+- [Locks that end with a close](locks-that-end-with-a-close.md), with `ETXTBSY`; and [locks on directories](locks-on-directories.md)
 - [Looking into a stuck farm](looking-into-a-stuck-farm.md)
 
 **Speed**

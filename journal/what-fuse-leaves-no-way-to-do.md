@@ -34,8 +34,8 @@ excerpts. Those marked † were not read at all, and the verdict there rests on 
 | The new owner can get `EPERM`, if its node took over 3 s to answer the `chown` | `fuse_do_setattr` judges by the cached owner before it sends anything. | The 3 s are ours. The `chown` could wait until that node has answered or has been fenced, as a recall does. [Ended so](late-replies-and-old-modes.md). |
 | `access`, `chdir`, opening a FIFO and a walk through a cached name can go by an old mode. This is known [by reading](checking-permissions-again.md#what-is-left) only, and was in no list | `fuse_do_setattr` installs its reply however late, and `fuse_permission` then asks nobody. | Hold back the attributes until the late caller has provably run, as is done for sizes. [Ended so](late-replies-and-old-modes.md). |
 | `fstat` can be out of date just after `open(O_PATH)` or `chdir`, if the caller was starved in the lookup | `fuse_reverse_inval_inode` does nothing for an inode that the kernel does not have yet. | Give no timeout to the attributes of an inode that is new to the kernel. That costs one more request for each. [Ended so](late-replies-and-old-modes.md). |
-| A `flock` or open file description lock can be refused just after its holder's `close` has returned | `fuse_file_release` queues its request, and does not wait for the answer. | The request is queued before `close` returns. So before refusing a lock, have the holder's node deal with all that its kernel has queued. |
-| A program that runs on one node can be written to from another, with no `ETXTBSY` | The document said that no request is sent. One is: `fuse_send_open` passes on the flag that marks an open for execution. | Take a shared cluster lock for such an open, which an open for writing must try for. |
+| A `flock` or open file description lock can be refused just after its holder's `close` has returned | `fuse_file_release` queues its request, and does not wait for the answer. | [Since ended](locks-that-end-with-a-close.md). Before a lock is refused, the holder's node deals with all that its kernel has queued. |
+| A program that runs on one node can be written to from another, with no `ETXTBSY` | The document said that no request is sent. One is: `fuse_send_open` passes on the flag that marks an open for execution. | [Since ended](locks-that-end-with-a-close.md#etxtbsy) for files with an execute bit, by a cluster lock for such an open. |
 | A call that runs out of time can fail others that only seemed to be in its way | Nothing tells us which kernel lock a thread waits for. | We know no exact way: see [one deadline](one-deadline.md#what-is-left). It is a bug because the aim was to fail only those that really waited. |
 
 Three more had nothing to do with FUSE. Two of them were listed as choices.

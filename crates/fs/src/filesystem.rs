@@ -7,6 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, join_all};
+use glockworks_cluster::Incarnation;
+use glockworks_cluster::records::Target;
 use glockworks_cluster::{Holder, Kind, LockId, Member, Mode, Recovery};
 use glockworks_disk::Disk;
 use glockworks_format::journal::Ring;
@@ -214,6 +216,10 @@ impl Operations for Filesystem {
 
     async fn keep_tree(&self) -> Result<Kept> {
         call!(self.keep_tree())
+    }
+
+    async fn await_closes(&self, holder: Incarnation, target: Target) {
+        self.node().await_closes(holder, target).await;
     }
 
     fn outline(&self, directory: InodeId) -> Option<Attributes> {

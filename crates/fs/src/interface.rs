@@ -11,6 +11,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::LocalBoxFuture;
 pub use glockworks_cluster::Deadline;
+use glockworks_cluster::Incarnation;
+use glockworks_cluster::records::Target;
 use serde::{Deserialize, Serialize};
 
 use crate::access::{Credentials, Protection, Rights};
@@ -316,6 +318,11 @@ pub trait UpperCache {
         false
     }
 
+    /// Ends when the unlocks have begun for every close of `inode` that has returned to its program.
+    fn hear_closes(&self, _inode: InodeId) -> LocalBoxFuture<'static, ()> {
+        Box::pin(async {})
+    }
+
     /// Whether it ends some reads of `inode` at a size of its own, without asking. That may become true
     /// only just before an [`Operations::open`], or as an [`Operations::create`] returns.
     fn is_watching(&self, _inode: InodeId) -> bool {
@@ -441,6 +448,10 @@ pub trait Operations: 'static {
     async fn open(&self, caller: &Credentials, inode: InodeId, wanted: Rights) -> Result<Opened>;
 
     fn close(&self, inode: InodeId);
+
+    /// Ends when `holder` has freed the record locks that went with closes which have returned there,
+    /// or has failed to say so in time.
+    async fn await_closes(&self, holder: Incarnation, target: Target);
 
     /// Reads bytes that the caller will not cache. Short only at the end of the file. The caller
     /// first writes back its own dirty pages among them.

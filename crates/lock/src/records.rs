@@ -26,6 +26,8 @@ pub enum Family {
     Fcntl,
     /// Always on [`Range::WHOLE`].
     Flock,
+    /// The mount's own, which keep a running program from being written to.
+    Execution,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

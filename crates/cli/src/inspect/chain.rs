@@ -92,6 +92,7 @@ pub fn family_name(family: Family) -> &'static str {
     match family {
         Family::Fcntl => "fcntl",
         Family::Flock => "flock",
+        Family::Execution => "execution",
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod bystanders;
+mod closes;
 mod commands;
 mod deployment;
 mod device;

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use glockworks_cluster::Tenure;
+use glockworks_cluster::records::Target;
 use serde::{Deserialize, Serialize};
 
 use crate::data::{Growth, Layout};
@@ -20,7 +21,7 @@ pub(crate) enum Message<W> {
     ProtectionChanged(InodeId),
     /// For a watcher, which answers whether it still is one.
     Grown(Growth),
-    /// The last three are from `names::announce`. This one's answer may hold a receipt.
+    /// The next three are from `names::announce`. This one's answer may hold a receipt.
     Moving {
         from: (InodeId, Bytes),
         to: MovedDirectory,
@@ -30,6 +31,8 @@ pub(crate) enum Message<W> {
         receipt: u64,
     },
     Removed(InodeId),
+    /// For the holder of a record lock that is in the way. Its answer is empty.
+    ReportCloses(Target),
 }
 
 impl<W: Serialize> Message<W> {

@@ -1,6 +1,7 @@
 //! Taking the locks of inodes and their pages, and giving them up when another node asks.
 
 mod cacheable;
+mod closes;
 mod demote;
 mod in_use;
 mod name_timeouts;

@@ -29,7 +29,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, join_all};
 use glockworks_fs::interface::{Attributes, InodeId, MovedDirectory, Timestamp, UpperCache};
-use glockworks_runtime::{Instant, now};
+use glockworks_runtime::{Instant, now, sleep};
 use nix::errno::Errno;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -57,11 +57,13 @@ pub use self::truncates::Notice;
 use self::truncates::Truncates;
 use crate::kernel::handshake::Kernel;
 use crate::kernel::{BackgroundLimit, abi};
-use crate::machine::Machine;
+use crate::machine::{Machine, OwnFile};
 use crate::supervisor::Link;
 
 /// How long the record of an inode outlives its last use.
 const LINGER: Duration = Duration::from_secs(4);
+/// A file that others are reading may never be without an unanswered read.
+const USUAL_READ: Duration = Duration::from_millis(250);
 
 /// One mount's record of the kernel's caches. It outlives the node's incarnations.
 ///
@@ -257,6 +259,19 @@ impl UpperCache for KernelCache {
 
     fn follow_growth(&self, inode: InodeId, size: u64) -> LocalBoxFuture<'static, ()> {
         self.follow_size(inode, size)
+    }
+
+    /// The kernel queues a release before `close` returns, or else once the file's reads ahead have
+    /// been answered. It has one queue, so a request of our own comes after that.
+    fn hear_closes(&self, inode: InodeId) -> LocalBoxFuture<'static, ()> {
+        let (cache, began) = (self.shared(), now());
+        Box::pin(async move {
+            while cache.has_unanswered_reads(inode) && began.elapsed() < USUAL_READ {
+                sleep(Duration::from_millis(1)).await;
+            }
+            let nothing = async |_: &dyn OwnFile| Ok(());
+            let _passed = cache.through_own_mount(cache.root.get(), Purpose::Probe, nothing).await;
+        })
     }
 
     fn recall_pages(

@@ -15,6 +15,7 @@ use nix::errno::Errno;
 use super::Session;
 use super::call::{Call, Outcome};
 use super::deadlines::in_time;
+use super::programs::{Claim, EXECUTE_BITS};
 use crate::cache::{History, Lapsed, Notice, Purpose, SystemCall};
 use crate::kernel::abi::{AttributesOut, GetAttributesIn, SetAttributesIn, Stat, UsageOut, change};
 
@@ -223,10 +224,16 @@ impl<F: Operations> Session<F> {
         };
         if has(change::HANDLE) {
             self.handles.borrow().check(wanted.handle)?;
+        } else if has(change::SIZE) {
+            self.check_not_running(call.inode).await?;
         }
         let change = async |caller: &_| self.change_attributes(caller, call.inode, changes).await;
         let mut attributes = self.on_behalf_of(call, &[call.inode], change).await?;
         self.note_changed_here(call, (&attributes).into());
+        if has(change::MODE) && attributes.mode & EXECUTE_BITS != 0 {
+            let _runs_already =
+                self.claim(call.inode, Claim::Write, call.request.header.user).await;
+        }
         self.admit_imposed(&mut attributes, call.thread()).await?;
         self.cache.await_description(call.inode, call.caller(), true);
         // When it has removed a file's capabilities, an allocation goes on with a change of nothing.

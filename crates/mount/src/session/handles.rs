@@ -7,6 +7,7 @@ use smallvec::SmallVec;
 
 use super::lockers::{Locker, Lockers};
 use super::losses::Losses;
+use super::programs::Claim;
 use crate::cache::SizeWatch;
 
 /// For each user but root. An open file keeps about 2 KiB of the daemon's memory in use.
@@ -48,6 +49,7 @@ pub struct Handles {
 struct Handle {
     inode: InodeId,
     access: Access,
+    claim: Option<Claim>,
     user: u32,
     _watch: Option<SizeWatch>,
     /// Not open in this incarnation, and never will be.
@@ -61,6 +63,8 @@ struct Handle {
 struct OpenFile {
     handles: usize,
     mappable: usize,
+    /// How many handles have each [`Claim`].
+    claims: [usize; 2],
     lockers: Lockers,
     last_write_back: u64,
 }
@@ -70,21 +74,25 @@ impl Handles {
         user == 0 || self.count_by_user.get(&user).is_none_or(|&count| count < MOST_HANDLES)
     }
 
-    pub fn add(
-        &mut self,
-        inode: InodeId,
-        access: Access,
-        user: u32,
-        watch: Option<SizeWatch>,
-    ) -> u64 {
+    pub fn add(&mut self, inode: InodeId, flags: u32, user: u32, watch: Option<SizeWatch>) -> u64 {
+        let (access, claim) = (Access::of(flags), Claim::of(flags));
         *self.count_by_user.entry(user).or_default() += 1;
         let file = self.files.entry(inode).or_default();
         file.handles += 1;
         file.mappable += usize::from(access == Access::Both);
+        claim.into_iter().for_each(|claim| file.claims[claim as usize] += 1);
         let number = self.next_number();
         let (opened_at, last_reads) = (self.write_backs, SmallVec::new());
-        let handle =
-            Handle { inode, access, user, _watch: watch, broken: false, opened_at, last_reads };
+        let handle = Handle {
+            inode,
+            access,
+            claim,
+            user,
+            _watch: watch,
+            broken: false,
+            opened_at,
+            last_reads,
+        };
         self.handles.insert(number, handle);
         number
     }
@@ -97,7 +105,7 @@ impl Handles {
 
     /// Returns the inode to close.
     pub fn remove(&mut self, handle: u64) -> Option<InodeId> {
-        let Handle { inode, access, user, broken, .. } = self.handles.remove(&handle)?;
+        let Handle { inode, access, claim, user, broken, .. } = self.handles.remove(&handle)?;
         self.losses.note_close(handle);
         let count = self.count_by_user.get_mut(&user).expect("every handle is counted");
         *count -= 1;
@@ -107,6 +115,7 @@ impl Handles {
         let file = self.files.get_mut(&inode).expect("every handle is counted");
         file.handles -= 1;
         file.mappable -= usize::from(access == Access::Both);
+        claim.into_iter().for_each(|claim| file.claims[claim as usize] -= 1);
         if file.handles == 0 {
             self.files.remove(&inode);
         }
@@ -175,6 +184,16 @@ impl Handles {
 
     pub fn is_open(&self, inode: InodeId) -> bool {
         self.files.contains_key(&inode)
+    }
+
+    pub fn has_claim(&self, inode: InodeId, claim: Claim) -> bool {
+        self.files.get(&inode).is_some_and(|file| file.claims[claim as usize] > 0)
+    }
+
+    /// With the user who opened it.
+    pub fn claim_of(&self, handle: u64) -> Option<(InodeId, Claim, u32)> {
+        let handle = self.handles.get(&handle)?;
+        Some((handle.inode, handle.claim?, handle.user))
     }
 
     /// A mapping keeps its handle open, even after `close`.

@@ -2,14 +2,15 @@
 //!
 //! The kernel names each lock's owner, but sends no unlock when a file is closed. A process's locks
 //! go with its flush, which comes for every `close` of every descriptor. Those of an open file
-//! description go with the release of its handle.
+//! description go with the release of its handle. That comes after `close` has returned, so nobody is
+//! refused a lock until its holder's node has dealt with the releases that are waiting there.
 
 use std::time::Duration;
 
 use futures::future::join_all;
 use glockworks_cluster::RecordCall;
 use glockworks_cluster::records::{
-    Family, Owner, Range, RecordError, RecordMode, RecordResult, Target,
+    Conflict, Family, Owner, Range, RecordError, RecordMode, RecordResult, Target,
 };
 use glockworks_fs::interface::{InodeId, Operations};
 use glockworks_runtime::sleep;
@@ -19,14 +20,15 @@ use tokio::sync::oneshot;
 use super::Session;
 use super::call::{Call, Outcome};
 use super::lockers::Locker;
-use crate::kernel::abi::{self, FileLock, LockIn, opcode};
+use crate::kernel::abi::{self, FileLock, InHeader, LockIn, opcode};
 
-struct Wanted {
-    target: Target,
-    owner: Owner,
+#[derive(Clone, Copy)]
+pub struct Wanted {
+    pub target: Target,
+    pub owner: Owner,
     /// `None` unlocks.
-    mode: Option<RecordMode>,
-    range: Range,
+    pub mode: Option<RecordMode>,
+    pub range: Range,
 }
 
 impl Wanted {
@@ -58,14 +60,40 @@ fn errno(error: RecordError) -> Errno {
 
 impl<F: Operations> Session<F> {
     pub(super) async fn test_lock(&self, call: &mut Call) -> Outcome {
-        let Wanted { target, owner, mode, range } = Wanted::new(call.inode, call.request.take()?);
-        let test = self.records.test(target, owner, mode.ok_or(Errno::EINVAL)?, range);
-        let Some(conflict) = test.await.map_err(errno)? else {
+        let wanted = Wanted::new(call.inode, call.request.take()?);
+        let Some(conflict) = self.find_conflict(&wanted).await.map_err(errno)? else {
             return call.reply(&FileLock { kind: libc::F_UNLCK as u32, ..FileLock::default() });
         };
         let kind = if conflict.mode == RecordMode::Read { libc::F_RDLCK } else { libc::F_WRLCK };
         let Range { first, last } = conflict.range;
         call.reply(&FileLock { first, last, kind: kind as u32, process: conflict.pid })
+    }
+
+    /// A lock in the way whose holder had not closed its file when this was called.
+    pub(super) async fn find_conflict(&self, wanted: &Wanted) -> RecordResult {
+        let &Wanted { target, owner, mode: Some(mode), range } = wanted else { return Ok(None) };
+        let mut asked = Vec::new();
+        loop {
+            match self.records.test(target, owner, mode, range).await? {
+                Some(Conflict { member, .. }) if !asked.contains(&member) => {
+                    self.filesystem.await_closes(member, target).await;
+                    asked.push(member);
+                }
+                found => return Ok(found),
+            }
+        }
+    }
+
+    /// One more try is enough, since whatever is in its way then was taken during this call.
+    pub(super) async fn try_lock(&self, wanted: &Wanted, user: u32) -> RecordResult {
+        let &Wanted { target, owner, mode: Some(mode), range } = wanted else { return Ok(None) };
+        let set = || self.records.set(target, owner, mode, range, false, user);
+        match set().await {
+            Err(RecordError::WouldBlock) if self.find_conflict(wanted).await?.is_none() => {
+                set().await
+            }
+            outcome => outcome,
+        }
     }
 
     pub(super) async fn set_lock(&self, call: &mut Call) -> Outcome {
@@ -77,19 +105,18 @@ impl<F: Operations> Session<F> {
 
     async fn change_lock(&self, call: &mut Call) -> Outcome {
         let request: LockIn = call.request.take()?;
-        let Wanted { target, owner, mode, range } = Wanted::new(call.inode, request);
+        let wanted @ Wanted { target, owner, mode, range } = Wanted::new(call.inode, request);
         let held_before = self.records.holds_any(target, owner.id);
         let outcome = match mode {
             None => self.records.unlock(target, owner, range).await,
             Some(mode) => {
                 self.handles.borrow().check(request.handle)?;
-                let waits = call.request.header.opcode == opcode::SETLKW;
-                let set =
-                    self.records.set(target, owner, mode, range, waits, call.request.header.user);
-                if waits {
-                    self.interruptibly(call.request.header.unique, set).await
+                let InHeader { opcode, unique, user, .. } = call.request.header;
+                if opcode == opcode::SETLKW {
+                    let set = self.records.set(target, owner, mode, range, true, user);
+                    self.interruptibly(unique, set).await
                 } else {
-                    set.await
+                    self.try_lock(&wanted, user).await
                 }
             }
         };

@@ -23,6 +23,7 @@ mod outages;
 mod own_calls;
 mod pairs;
 mod placing;
+mod programs;
 mod reads;
 mod removals;
 mod retries;

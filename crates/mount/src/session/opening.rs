@@ -20,6 +20,7 @@ use super::deadlines::in_time;
 use super::handles::Access;
 use super::lockers::Locker;
 use super::names::new_inode;
+use super::programs::EXECUTE_BITS;
 use super::retries::Race;
 use crate::cache::SizeWatch;
 use crate::kernel::abi::{self, CreateIn, EntryOut, FlushIn, OpenIn, OpenOut, opened};
@@ -53,13 +54,14 @@ impl<F: Operations> Session<F> {
             return Err(errno.into());
         }
         let handle = self.make_handle(call, call.inode, flags, opened, watch).await?;
+        self.claim_for(handle.handle).await.inspect_err(|_| self.drop_handle(handle.handle))?;
         if !call.deliver(handle.as_bytes(), &[]) {
             self.drop_handle(handle.handle);
         }
         Ok(())
     }
 
-    pub(super) async fn create(&self, call: &mut Call) -> Outcome {
+    pub(super) async fn create(self: &Rc<Self>, call: &mut Call) -> Outcome {
         let CreateIn { flags, mode, .. } = call.request.take()?;
         let name = call.request.take_name()?;
         let (entry, opened, watch) = loop {
@@ -82,6 +84,8 @@ impl<F: Operations> Session<F> {
         };
         let handle =
             self.make_handle(call, InodeId(entry.stat.inode), flags, opened, watch).await?;
+        // The entry must not wait, and a file that is still empty cannot be run.
+        self.claim_in_background(handle.handle);
         if !call.deliver(entry.as_bytes(), handle.as_bytes()) {
             self.drop_handle(handle.handle);
         }
@@ -105,7 +109,8 @@ impl<F: Operations> Session<F> {
         let is_hard = !has_type(&file, libc::S_IFREG) || self.handles.borrow().is_open(file.inode);
         // It may also become such a case while we empty it, and a second pass would empty it again.
         let may_empty_twice = has_flag(flags, libc::O_TRUNC) && call.second_pass.is_none();
-        if is_hard || may_empty_twice {
+        let may_be_running = file.mode & EXECUTE_BITS != 0;
+        if is_hard || may_empty_twice || may_be_running {
             return Err(self
                 .start_over(call.thread(), Race::Creation((call.inode, name.clone())))
                 .into());
@@ -177,7 +182,7 @@ impl<F: Operations> Session<F> {
         watch: Option<SizeWatch>,
     ) -> Outcome<OpenOut> {
         let access = Access::of(flags);
-        let handle = self.handles.borrow_mut().add(inode, access, call.request.header.user, watch);
+        let handle = self.handles.borrow_mut().add(inode, flags, call.request.header.user, watch);
         let is_hidden = !call.caller().can_be_watched();
         if is_hidden {
             self.handles.borrow_mut().losses.note_hidden_open(handle);
@@ -257,7 +262,11 @@ impl<F: Operations> Session<F> {
 
     fn drop_handle(&self, handle: u64) {
         self.cache.readers.borrow_mut().note_close(handle);
+        let claim = self.handles.borrow().claim_of(handle);
         let inode = self.handles.borrow_mut().remove(handle);
+        if let Some((inode, claim, _)) = claim {
+            self.drop_unused_claim(inode, claim);
+        }
         if let Some(inode) = inode {
             self.filesystem.close(inode);
         }
@@ -276,6 +285,7 @@ impl<F: Operations> Session<F> {
             };
             join_all(some.iter().map(reopen)).await;
         }
+        survivors.iter().for_each(|&(handle, _)| self.claim_in_background(handle));
         let mut open = Vec::from_iter(survivors.into_iter().map(|(_, inode)| inode));
         open.extend(self.cache.protections.borrow().open_without_a_handle());
         let session = Rc::clone(self);

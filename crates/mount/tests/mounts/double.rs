@@ -14,6 +14,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use glockworks_cluster::Incarnation;
+use glockworks_cluster::records::Target;
 use glockworks_cluster::{Member, RecordLocks};
 use glockworks_fs::access::{Credentials, Protection, Rights};
 use glockworks_fs::interface::*;
@@ -392,6 +394,9 @@ impl Operations for Node {
         self.0.volume.with(inode, |it| it.opens += 1);
         Ok(Opened { contended: false, size: 0 })
     }
+
+    /// These nodes make no calls to each other.
+    async fn await_closes(&self, _: Incarnation, _: Target) {}
 
     fn close(&self, inode: InodeId) {
         self.0.volume.with(inode, |it| it.opens -= 1);

@@ -1,0 +1,44 @@
+# Locks that end with a close
+
+**No node is refused a lock until the holder's node has dealt with the closes that are waiting there. `ETXTBSY` now holds across the cluster, as one more
+such lock.** Neither costs the main job anything, since it takes no record locks and writes no executable files.
+
+## A lock outlived its `close`
+
+A `flock` or an open file description lock ends with the last reference to its description. The kernel reports that with a `RELEASE`, and does not wait for
+the answer. So a program could close a file, tell another node to go ahead, and have that node refused. The audit's races never close a file that has such a lock, and the mount tests waited for the lock to come free.
+
+| Option | Verdict |
+|---|---|
+| Unlock at the flush, which `close` does wait for | A flush comes for every duplicate, and does not say which is the last. The end of a mapping sends none. |
+| Wait a little before refusing | It slows every refusal, and is still wrong when the holder's node is slow. |
+| Ask the holder's node before refusing | Built. |
+
+The master names the node that is in the way. That node makes one request through its own mount, which comes after every `RELEASE` in the kernel's one
+queue, and then one to the master, which comes after its unlocks. The asker then tries again. `F_GETLK` does the same. A refusal now takes five round trips and not one.
+A lock that is granted, or waited for, costs what it did.
+
+The asker waits for at most 2 s, and then believes the master. A program that asked not to wait should not have to sit out a dead node's fencing.
+So a lock can still outlive its `close` on a node that is stuck, or whose kernel holds the `RELEASE` back behind slow or very many reads ahead.
+
+`a_lock_is_free_once_its_file_has_been_closed` stops the holder's daemon for 100 ms, just as the lock's last reference goes.
+
+## `ETXTBSY`
+
+The kernel marks the open that `execve` makes, and keeps that handle for as long as the program runs. `session::programs` takes a record lock for it, and one that
+conflicts with it for each file that is open for writing. The section above is what makes this usable: without it, a program that one node has just built would often be busy on the next.
+
+| Option | Verdict |
+|---|---|
+| Every open for writing asks a master | That adds about four round trips to each task of the main job. |
+| A node that runs a file tells all the others | Each `execve` would wait for the slowest of 96 nodes. |
+| Only files with an execute bit are claimed for writing | Built. |
+
+So an `execve` from the volume costs one round trip to a master, unless the program is running on that node already. The same goes for opening an executable file for writing.
+A fencing takes the locks, and the node takes them again when it is back. It does not break the handles, as it does for a program's own locks, since that would kill every running program.
+
+## What is left
+
+- A running program can be written to from another node once all of its execute bits have been cleared.
+- A file that is open for writing can be run if some *other* node than the writer's has made it executable since.
+- A dynamic loader that lies on the volume is protected for as long as it is mapped. Linux itself protects it only during the `execve`.
