@@ -47,7 +47,7 @@ One entry for each decision that mattered: the problem, what was tried, and what
 - [Names that change during a call](names-that-change-during-a-call.md), [directories that move](directories-that-move.md), and [exact times in a hot one](exact-times-in-a-hot-directory.md)
 - [Sizes that come late](sizes-that-come-late.md), and [one gate for them](one-gate-for-sizes.md)
 - [Notice of a truncate](notice-of-a-truncate.md), and [the kernel's own truncate](the-kernels-own-truncate.md)
-- [Readers of a growing file](readers-of-a-growing-file.md)
+- [Readers of a growing file](readers-of-a-growing-file.md), and [telling them of growth](telling-readers-of-growth.md)
 - [Checking permissions again](checking-permissions-again.md), and [late replies that brought old modes back](late-replies-and-old-modes.md)
 - [What FUSE leaves no way to do](what-fuse-leaves-no-way-to-do.md), and what only seemed so
 - [The supervisor](the-supervisor.md)

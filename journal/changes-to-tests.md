@@ -314,6 +314,7 @@ A second reader found that these, and those of the next section, only add.
 | The simulator's judge and the audit's races no longer excuse `SIGBUS`, or an early end of file, in what another node has added. | Stricter. |
 | `an_old_end_is_set_aside_only_until_its_node_calls_stat` became `an_old_end_is_never_set_aside`. | It tested the excuse, and now tests that there is none. |
 | `a_run_that_meets_a_known_bug_is_not_clean` takes another known bug for its example. | The same check. Its old example is now a plain failure. |
+| `a_reader_whose_node_fails_holds_appends_up_for_under_ten_seconds` also reads on the fenced node. | This only adds. |
 | `racing_system_calls_give_the_answers_of_one_machine` also runs `growth`, and `no_size_that_comes_late_costs_a_byte` has two more cases. | This only adds. `sizes` draws the same calls as before. |
 
 ## Notice of a truncate

@@ -74,18 +74,13 @@ A stress of mappers, readers, appenders and truncaters on three nodes found each
 
 ## What stays, and why
 
-- **A page that another node has just grown the file by** gives `SIGBUS`, and `sendfile` and `copy_file_range` stop at the old end, until the
-  next `stat` or open. The kernel decides those by its size, and sends no request. Keeping that size huge whenever the last page is not cached
-  would bring them to us, but `SEEK_END` and a reader that already has the last page read the size at moments that we cannot see, and would get
-  it wrong silently. What would work is for every growth to wait while each node that has the file open raises its size. That is a round
-  to all readers for each append. It was not built, so this one is a cost and not an impossibility.
-  [A cheaper design](readers-of-a-growing-file.md#not-built-telling-other-nodes-of-growth) is written down.
+- **A page that another node had just grown the file by** gave `SIGBUS` until the next `stat`. That has [since been ended](telling-readers-of-growth.md).
 - **A store that this node makes into a range while it is punching that range** can be wiped, even after a load has shown the zeros. Local
   file systems block faults meanwhile. We can only leave a fault's read unanswered, and the wipe waits for that read.
 - **A direct read into a mapping** pins the page. A recall drops it all the same, and reports success. If the read is from another file
   system, we never hear of it. A read from our own has [since been made exact](what-a-request-leaves-out.md#reads-into-mappings).
-- **A write that is answered just before another node shortens the file** extends the kernel's size afterwards, when its caller runs. Until
-  we have lowered it again, `sendfile`, or a cached `read` that already holds the last page, can show zeros past the end. The simulator found
+- **A write that is answered just before another node shortens the file** extends the kernel's size afterwards, when its caller runs. A
+  `sendfile` or a cached `read` that [already holds the last page](readers-of-a-growing-file.md#zeros-past-the-end) can then show zeros past the end. The simulator found
   that once in 600 seeds. The fill cannot wait for that caller, which may be waiting to drop the same page. Nothing that is stored is affected.
 - **A cached `read` can show zeros in place of an append that it races.** The size now waits for the readers that we know of, so this
   needs [one that we do not](readers-of-a-growing-file.md#what-is-left). Nothing that is stored is affected.

@@ -3,7 +3,7 @@
 **Conclusion.** Before the kernel's size of a file rises, we wait until each thread that reads it through the page cache has run or
 sleeps (`cache/sizes/readers.rs`). That ends the zeros which a log's reader could see in place of an append, for every reader that we
 know of. `SEEK_END` also no longer gives a size from before a truncate, and nor does `fstat`.
-Telling other nodes of growth is designed here, and not built.
+[Other nodes are told of growth](telling-readers-of-growth.md) by the same raise.
 
 ## Zeros in place of an append
 
@@ -25,14 +25,25 @@ Only the last of these options was built.
 | Wait for the readers within the recall | One starved reader would hold up appenders on every node |
 | **Wait for the known readers before the size rises** | A look at `/proc` on another thread, once for each last page that was handed out |
 
-A reader that sleeps costs one look. One that computes costs about 20 ms, until its processor time shows that it has run. Only `stat`,
-fills and extending writes on the reader's own node wait, and only while the file has a cached handle open there.
+A reader that sleeps costs one look. One that computes costs two ticks of the scheduler, until its processor time shows that it has run for a millisecond.
+Whoever grows the file waits for that, on any node, so a reader that takes over 20 ms is lent a processor. Otherwise any user who can read a log could hold
+up each append for seconds.
 
 ### What is left
 
 We know the thread that opened a cached handle, and those that have sent a request through one: the latest 64 for each file. A reader that
 has inherited or shares a descriptor, and so far has been served wholly from the kernel's caches, is unknown. So is any outside the daemon's
-process namespace. And the wait ends after 3 s, because any user who can read a log could otherwise stop its writers.
+process namespace. And the wait ends after 3 s, which matters only to a daemon that may not lend a processor.
+
+## Zeros past the end
+
+A write extends the kernel's size when its caller next runs. That size is too great if another node has shortened the file meanwhile, or did so before an append.
+A fill waits for such a write, unless the write waits for the fill, as it does to drop the pages that it has written. We used to answer the whole read then.
+Its last page could lie outside the write, and stay cached under the wrong size until we had recalled it. Now a read of several pages is refused, the kernel
+asks for them one by one, and only a page that the writer is about to drop is handed out.
+
+What is left needs a reader that loses its processor between taking that page and looking at the size, or a writer that we cannot see. Refusing that page too
+would give `EIO` to a program that follows a log as it is rotated, far more often than it now sees zeros.
 
 ## `SEEK_END` after a truncate
 
@@ -50,24 +61,3 @@ than the kernel thinks.
 That this caused the audit's finding is an inference: 1,700 races of appends and truncating opens on real mounts did not show it again,
 and nor did 1,563 rounds of a program written for it. The model shows it, once a writer can be delayed at those two points. My first
 scripts passed without the fix. The one that fails has a writable handle beside the appender, as the audit's race had.
-
-## Not built: telling other nodes of growth
-
-The kernel decides `SIGBUS`, and the end of a `sendfile`, by its own size, and sends no request. `mmap` sends none either. So the size
-must be right in advance, on each node that has the file open for reading.
-
-1. A node with a readable handle holds a new cluster lock on the file, shared, which makes it a *watcher*. Write-only handles need none,
-   so a log with 96 appenders and no reader costs nothing more.
-2. Whoever applies growth, the exclusive holder or the host, first sends the new size to the watchers and waits for their answers.
-   It has already recalled the old last page. A host sends one message for a whole batch of appends.
-3. A watcher raises its kernel's size at once, without any lock. That is safe before the growth is applied: faults and reads come to
-   us for their pages, and `stat` and `SEEK_END` for attributes, and all of those wait for the grower. If the growth fails, they lower
-   the size again, as they do after a truncate.
-4. Mappings need this only when the size enters a new page, which for 100-byte records is one append in 40. `sendfile` needs it for
-   every append, and could stay inexact within the last page.
-
-Telling the watchers afterwards would be simpler, but a third node could see the growth first, and signal a program that then faults.
-Fetching the size after each recall, unasked, would only make the failure rarer.
-
-The hard part is step 3, since a raise can wait for a starved caller on the watcher, and the grower would then wait too. It needs the
-same limit as a hold. The design changes the lock protocol and the host, and there was no time to test that well.

@@ -20,7 +20,7 @@ excerpts. Those marked † were not read at all, and the verdict there rests on 
 | A shrink or a punch whose caller gets no processor for 2.5 s loses its hold. A fault can then fail, or a later write be zeroed | `fuse_do_setattr` and `fuse_file_fallocate` change the cache whenever their caller next runs. | The 2.5 s are ours. Past them, give the lock up, but hand out none of the affected pages on this node until the caller has run. A fault would get an error, and nothing would be zeroed. |
 | Zeros can be read past the end, after another node has shortened a file that this node is extending | `fuse_write_update_attr` raises the size whenever the writer next runs. | Treat an extending write like a shrink: keep another node's truncate waiting until the writer has run. |
 | A cached `read` can show zeros in place of an append that it races | `filemap_read`† takes the page first and the size afterwards. A recall does not wait for a reader that has the page. | Give direct handles to the readers of a file that may grow. Or have the recall of a last page fill in the new bytes first, with the true size. Since [mostly ended another way](readers-of-a-growing-file.md). |
-| What another node has added to a file gives `SIGBUS`, or a false end of file, until a `stat` | `filemap_fault`, `filemap_splice_read`†, `generic_copy_file_checks`† and `fuse_direct_IO` go by the kernel's size, and send no request. | `fuse_notify_store` raises that size. Growth could wait while each node that has the file open does so. That costs a round to all of them for each append that starts a page, and for `sendfile` to be exact, for every append. |
+| What another node has added to a file gives `SIGBUS`, or a false end of file, until a `stat` | `filemap_fault`, `filemap_splice_read`†, `generic_copy_file_checks`† and `fuse_direct_IO` go by the kernel's size, and send no request. | `fuse_notify_store` raises that size. Growth could wait while each node that has the file open does so. That costs a round to all of them for each append that starts a page, and for `sendfile` to be exact, for every append. [Since built](telling-readers-of-growth.md). |
 | Two nodes can both hold a lock on a directory | `fuse_dir_operations` has no entry for locks, so the kernel grants them by itself. | We know [no acceptable way](locks-on-directories.md), not even to give an error. It needs a change to Linux. It is listed as a bug because it is two winners. |
 
 ## Bugs that give a wrong error, or a late answer

@@ -329,6 +329,15 @@ pub trait UpperCache {
         false
     }
 
+    /// Whether it asks about every read of a watched file, however long that gets. That ends only
+    /// under [`Operations::hold_size`], or once the file is closed.
+    fn hides_end(&self, _inode: InodeId) -> bool {
+        false
+    }
+
+    /// A watched file keeps growing elsewhere, and this node has not had its lock meanwhile.
+    fn note_idle(&self, _inode: InodeId, _is_still_idle: Box<dyn Fn() -> bool>) {}
+
     /// A watched file has grown, or is about to, and its old last page has been recalled. Ends when
     /// no read can stop short of `size` without asking. That takes seconds at most, and needs no lock.
     fn follow_growth(&self, _inode: InodeId, _size: u64) -> LocalBoxFuture<'static, ()> {

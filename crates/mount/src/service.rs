@@ -143,6 +143,7 @@ impl Service {
             never = when_woken(keep_house(&session, &link, membership)) => match never {},
             never = when_woken(session.keep_deadlines(&silences)) => match never {},
             never = when_woken(session.follow_moves()) => match never {},
+            never = when_woken(session.hide_idle_ends()) => match never {},
             outcome = self.serve_until(&session, membership, stop, detach) => outcome,
         };
         session.abandon();
@@ -224,6 +225,7 @@ async fn serve_requests<F: Operations>(
         }
         link.publish_lease(|| membership.lease_left());
         link.take_back().await;
+        session.note_hidden_ends();
         session.drop_refused_calls();
         session.store_kept_pages().await;
         if link.take_refusal() {

@@ -58,7 +58,7 @@ use self::truncates::Truncates;
 use crate::kernel::handshake::Kernel;
 use crate::kernel::{BackgroundLimit, abi};
 use crate::machine::{Machine, OwnFile};
-use crate::supervisor::Link;
+use crate::supervisor::{HIDDEN_END, Link};
 
 /// How long the record of an inode outlives its last use.
 const LINGER: Duration = Duration::from_secs(4);
@@ -255,6 +255,14 @@ impl UpperCache for KernelCache {
 
     fn is_watching(&self, inode: InodeId) -> bool {
         self.is_size_watched(inode)
+    }
+
+    fn hides_end(&self, inode: InodeId) -> bool {
+        self.size_bounds(inode).floor >= HIDDEN_END
+    }
+
+    fn note_idle(&self, inode: InodeId, is_still_idle: Box<dyn Fn() -> bool>) {
+        self.note_idle_file(inode, is_still_idle);
     }
 
     fn follow_growth(&self, inode: InodeId, size: u64) -> LocalBoxFuture<'static, ()> {

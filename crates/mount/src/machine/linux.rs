@@ -115,6 +115,10 @@ impl Worker for Linux {
         Box::pin(async move { self.device.raise_size(node, size) })
     }
 
+    fn lend_a_processor(&self, thread: u32) -> Blocking<'_, ()> {
+        Box::pin(async move { super::starvation::lend_once(thread) })
+    }
+
     fn read_about_thread(&self, thread: u32, file: &'static str) -> Blocking<'_, Option<Vec<u8>>> {
         Box::pin(async move { read_about_thread(thread, file) })
     }
@@ -137,6 +141,12 @@ impl Worker for Linux {
             state.starts_with('D').then_some((thread, sleeps.parse().ok()?))
         };
         Box::pin(async move { all_threads().filter_map(sight).collect() })
+    }
+
+    fn runnable_threads(&self) -> Blocking<'_, Vec<u32>> {
+        let can_run =
+            |&thread: &u32| status_of(thread, ["State:"]).is_some_and(|[it]| it.starts_with('R'));
+        Box::pin(async move { all_threads().filter(can_run).collect() })
     }
 
     fn processes(&self) -> Blocking<'_, Vec<u32>> {

@@ -109,6 +109,9 @@ pub trait Worker {
     /// Blocks while the last page has an unanswered read.
     fn raise_size(&self, node: u64, size: u64) -> Blocking<'_, Result<(), Errno>>;
 
+    /// Puts the thread ahead of all programs for an instant, if the daemon may. Ends after that.
+    fn lend_a_processor(&self, thread: u32) -> Blocking<'_, ()>;
+
     /// One of the thread's files in `/proc`, such as `stat`. `None` if it has ended.
     fn read_about_thread(&self, thread: u32, file: &'static str) -> Blocking<'_, Option<Vec<u8>>>;
 
@@ -121,6 +124,9 @@ pub trait Worker {
     /// Each thread of the machine that is in an uninterruptible sleep, as it is in a queue for a
     /// kernel lock, with how often it has ever gone to sleep.
     fn blocked_threads(&self) -> Blocking<'_, Vec<(u32, u64)>>;
+
+    /// Each thread of the machine that has a processor, or waits for one.
+    fn runnable_threads(&self) -> Blocking<'_, Vec<u32>>;
 
     /// The ids of all the machine's processes.
     fn processes(&self) -> Blocking<'_, Vec<u32>>;

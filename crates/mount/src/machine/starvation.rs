@@ -140,6 +140,13 @@ impl Relief {
     }
 }
 
+/// For a thread that is known to be awaited. Takes as long as the loan, whether or not it is given.
+pub fn lend_once(thread: u32) {
+    let lender = Precedence::give(0, 2);
+    let _loan = lender.as_ref().and_then(|_| Precedence::give(thread, 1));
+    sleep(LOAN);
+}
+
 /// A real-time priority, for as long as this lives. The thread's children do not inherit it.
 struct Precedence {
     thread: u32,

@@ -41,7 +41,7 @@ impl<F: Operations> Session<F> {
             let given = (parts[0].len() + parts[1].len()).min(length as usize) as u64;
             let end = offset + given;
             if given < length.into() && end < self.cache.ceiling_without(inode, &passed) {
-                Box::pin(self.lower_for_fill(inode, &mut passed)).await?;
+                Box::pin(self.lower_for_fill(inode, &pages, &mut passed)).await?;
                 continue;
             }
             if given == u64::from(length) && end > self.cache.size_bounds(inode).floor {

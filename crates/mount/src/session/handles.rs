@@ -62,6 +62,7 @@ struct Handle {
 #[derive(Default)]
 struct OpenFile {
     handles: usize,
+    writable: usize,
     mappable: usize,
     /// How many handles have each [`Claim`].
     claims: [usize; 2],
@@ -79,6 +80,7 @@ impl Handles {
         *self.count_by_user.entry(user).or_default() += 1;
         let file = self.files.entry(inode).or_default();
         file.handles += 1;
+        file.writable += usize::from(access != Access::Read);
         file.mappable += usize::from(access == Access::Both);
         claim.into_iter().for_each(|claim| file.claims[claim as usize] += 1);
         let number = self.next_number();
@@ -114,6 +116,7 @@ impl Handles {
         }
         let file = self.files.get_mut(&inode).expect("every handle is counted");
         file.handles -= 1;
+        file.writable -= usize::from(access != Access::Read);
         file.mappable -= usize::from(access == Access::Both);
         claim.into_iter().for_each(|claim| file.claims[claim as usize] -= 1);
         if file.handles == 0 {
@@ -194,6 +197,10 @@ impl Handles {
     pub fn claim_of(&self, handle: u64) -> Option<(InodeId, Claim, u32)> {
         let handle = self.handles.get(&handle)?;
         Some((handle.inode, handle.claim?, handle.user))
+    }
+
+    pub fn is_writable(&self, inode: InodeId) -> bool {
+        self.files.get(&inode).is_some_and(|file| file.writable > 0)
     }
 
     /// A mapping keeps its handle open, even after `close`.

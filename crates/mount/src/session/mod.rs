@@ -11,6 +11,7 @@ mod deadlines;
 mod entries;
 mod extended;
 mod handles;
+mod idle_files;
 mod intents;
 mod jams;
 mod lockers;

@@ -48,10 +48,10 @@ impl<F: Operations> Session<F> {
         let watch = self.watch_if_readable(call.inode, flags);
         let open = async |caller: &_| self.filesystem.open(caller, call.inode, rights).await;
         let opened = self.on_behalf_of(call, &[call.inode], open).await?;
-        if let Err(errno) = self.admit_open(call.inode, Access::of(flags), opened.size).await {
+        if let Err(failure) = self.admit_open(call.inode, Access::of(flags), opened.size).await {
             drop(watch);
             self.filesystem.close(call.inode);
-            return Err(errno.into());
+            return Err(failure);
         }
         let handle = self.make_handle(call, call.inode, flags, opened, watch).await?;
         self.claim_for(handle.handle).await.inspect_err(|_| self.drop_handle(handle.handle))?;

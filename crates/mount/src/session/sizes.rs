@@ -13,10 +13,13 @@
 //! The file system does the rest. It recalls a page in which a file ends before that file grows, and
 //! has us raise the size of a file that is open for reading before anybody can see it grow.
 
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use glockworks_fs::interface::{Attributes, InodeId, Operations, PAGE_BYTES, SizeHold, UpperCache};
+use glockworks_fs::interface::{
+    Attributes, Error, InodeId, Operations, PAGE_BYTES, SizeHold, UpperCache,
+};
 use glockworks_runtime::{sleep, timeout};
 use nix::errno::Errno;
 
@@ -66,20 +69,20 @@ impl<F: Operations> Session<F> {
     /// Ends when the file may be given another handle. A write through it must not overtake the
     /// file's creation, and a hold that was taken for read-only fills could not serve writable ones.
     /// A handle that can read must find the kernel's size no less than the file's, which is `size`.
-    pub(super) async fn admit_open(
-        &self,
-        inode: InodeId,
-        access: Access,
-        size: u64,
-    ) -> Result<(), Errno> {
+    pub(super) async fn admit_open(&self, inode: InodeId, access: Access, size: u64) -> Outcome {
         if access != Access::Write {
             self.raise_size(inode, size).await?;
+        }
+        // The kernel would place an append at a hidden end.
+        if access != Access::Read && self.cache.may_hide_end(inode, size) {
+            let attributes = Box::pin(self.filesystem.attributes(inode)).await?.value;
+            Box::pin(self.admit_shown(&attributes)).await?;
         }
         let is_in_the_way = |it: &Pending| {
             it.effect == Effect::Create
                 || it.effect.cuts() && access == Access::Both && !self.fills_writable(inode)
         };
-        in_time(self.cache.see_landed(inode, is_in_the_way)).await
+        Ok(in_time(self.cache.see_landed(inode, is_in_the_way)).await?)
     }
 
     /// For the reply to a create that has opened another node's file instead. The kernel installs
@@ -125,18 +128,25 @@ impl<F: Operations> Session<F> {
     /// whether the attributes may be kept.
     pub(super) async fn admit_shown(&self, attributes: &Attributes) -> Outcome<bool> {
         let (inode, mut size) = (attributes.inode, attributes.size);
-        if !is_regular(attributes) || self.may_install(attributes) {
+        let is_hidden = |size| self.cache.may_hide_end(inode, size);
+        if !is_regular(attributes) || self.may_install(attributes) && !is_hidden(size) {
             return Ok(true);
         }
         // `SEEK_END` goes by the kernel's size, which must follow the file if that changes meanwhile.
-        for _ in 0..ROUNDS_TO_FOLLOW {
-            if self.cache.size_bounds(inode).ceiling <= size {
-                break;
+        let mut rounds = 0;
+        loop {
+            if is_hidden(size) {
+                in_time(self.cache.link.caught_up()).await?;
+            } else if rounds >= ROUNDS_TO_FOLLOW || self.cache.size_bounds(inode).ceiling <= size {
+                self.raise_size(inode, size).await?;
+                if !is_hidden(size) {
+                    break;
+                }
             }
+            rounds += 1;
             in_time(Box::pin(self.lower_size(inode, size))).await??;
             size = self.filesystem.attributes(inode).await?.value.size;
         }
-        self.raise_size(inode, size).await?;
         self.drop_unless_exact(attributes);
         Ok(false)
     }
@@ -230,9 +240,15 @@ impl<F: Operations> Session<F> {
     /// For a fill that has found the file to end short of the kernel's size. The pages must be read
     /// again afterwards.
     ///
-    /// A write may have to drop those very pages before it extends the kernel's size. The fill cannot
-    /// wait for such a one, so it is added to `passed`, and the last page is recalled once it is done.
-    pub(super) async fn lower_for_fill(&self, inode: InodeId, passed: &mut Vec<u64>) -> Outcome {
+    /// A write may have to drop one of those very pages before it extends the kernel's size. The fill
+    /// cannot wait for such a one, so it is added to `passed`. No other page may be handed out with
+    /// that one, since it would stay cached under too great a size.
+    pub(super) async fn lower_for_fill(
+        &self,
+        inode: InodeId,
+        pages: &Range<u64>,
+        passed: &mut Vec<u64>,
+    ) -> Outcome {
         let size = self.filesystem.attributes(inode).await?.value.size;
         if self.cache.ceiling_without(inode, passed) <= size {
             return Ok(());
@@ -243,7 +259,10 @@ impl<F: Operations> Session<F> {
         while let Some(write) = self.cache.find_pending(inode, |it| {
             it.effect.extends() && it.size > size && !passed.contains(&it.number)
         }) {
-            if !in_time(self.lands_by_itself(inode, write)).await? {
+            if !in_time(self.lands_by_itself(inode, pages, write)).await? {
+                if pages.end - pages.start > 1 {
+                    return Err(Error::OnePageAtATime.into());
+                }
                 passed.push(write.number);
                 let cache = Rc::clone(&self.cache);
                 self.parked.spawn(async move {
@@ -255,18 +274,14 @@ impl<F: Operations> Session<F> {
         in_time(self.lower_size(inode, size)).await?
     }
 
-    /// False as soon as its caller seems to be waiting for a page.
-    async fn lands_by_itself(
-        &self,
-        inode: InodeId,
-        Pending { number, thread, .. }: Pending,
-    ) -> bool {
-        let interval = if thread == 0 { DEADLOCK_INTERVAL } else { LOOK_INTERVAL };
-        while timeout(interval, self.cache.see_landed(inode, |it| it.number == number))
-            .await
-            .is_err()
-        {
-            if thread == 0 || self.cache.is_blocked_on_a_page(thread).await {
+    /// False as soon as its caller seems to be waiting for one of `pages`. It certainly drops the page
+    /// in which it ends, but we do not know where it began.
+    async fn lands_by_itself(&self, inode: InodeId, pages: &Range<u64>, write: Pending) -> bool {
+        let is_in_its_way = pages.contains(&((write.size - 1) / PAGE_BYTES)) && write.thread != 0;
+        let interval = if is_in_its_way { LOOK_INTERVAL } else { DEADLOCK_INTERVAL };
+        let landed = || self.cache.see_landed(inode, |it| it.number == write.number);
+        while timeout(interval, landed()).await.is_err() {
+            if write.thread == 0 || self.cache.is_blocked_on_a_page(write.thread).await {
                 return false;
             }
         }
@@ -299,7 +314,7 @@ impl<F: Operations> Session<F> {
                         inode = inode.0,
                         "refused a page that a late truncate would spoil"
                     );
-                    return;
+                    return self.cache.overtake_again(inode).await;
                 }
             }
         };
@@ -308,6 +323,12 @@ impl<F: Operations> Session<F> {
             raised = in_time(raise) => Ok(raised.map(drop)?),
             () = deadlock => Err(Errno::EIO.into()),
         }
+    }
+
+    /// Call when the supervisor has handed the mount back, before any call goes on.
+    pub fn note_hidden_ends(&self) {
+        let hidden = self.cache.link.take_hidden();
+        hidden.into_iter().for_each(|node| self.cache.note_hidden_end(self.cache.inode_of(node)));
     }
 
     /// For a direct read that has shown the file to reach `end`. A write on this node may have put

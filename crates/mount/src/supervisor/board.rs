@@ -29,6 +29,7 @@ const ROWS: usize = 1 << 26;
 const WORDS: usize = HEADER_WORDS + ROWS * ROW_WORDS;
 const WHOLE_FILE: u64 = u64::MAX;
 const ATTRIBUTES: u64 = u64::MAX - 1;
+const WATCHED: u64 = u64::MAX - 2;
 const WRITE_BACK: u64 = 1 << 63;
 
 pub struct Board {
@@ -42,6 +43,8 @@ pub enum Row {
     File { end: u64 },
     /// A thread may not have taken in the inode's attributes, so their timeout may not have begun.
     Attributes,
+    /// The file is open for reading, so the kernel's size of it must not fall behind.
+    Watched,
     /// The daemon has yet to answer a read of these pages.
     Read(Range<u64>),
     /// The daemon has these dirty pages, but has yet to say so.
@@ -99,6 +102,7 @@ impl Board {
         let (start, end) = match row {
             Row::File { end } => (WHOLE_FILE, *end),
             Row::Attributes => (ATTRIBUTES, 0),
+            Row::Watched => (WATCHED, 0),
             Row::Read(pages) => (pages.start, pages.end),
             Row::WriteBack { unique, length } => (WRITE_BACK | u64::from(*length), *unique),
         };
@@ -125,6 +129,7 @@ impl Board {
                 [0, ..] => None,
                 [node, WHOLE_FILE, end] => Some((node, Row::File { end })),
                 [node, ATTRIBUTES, _] => Some((node, Row::Attributes)),
+                [node, WATCHED, _] => Some((node, Row::Watched)),
                 [node, length, unique] if length >= WRITE_BACK => {
                     Some((node, Row::WriteBack { unique, length: length as u32 }))
                 }

@@ -38,6 +38,8 @@ pub enum Report {
     Purged,
     /// Every call that the daemon had in progress has been failed.
     Refused,
+    /// The kernel's size of this file is being raised to [`super::HIDDEN_END`].
+    Hidden(u64),
     /// A request that has not been answered.
     Held(Passed),
     /// A write of dirty pages that the kernel believes to be done.

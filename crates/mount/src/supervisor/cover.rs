@@ -9,6 +9,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::board::Board;
 use super::channel::{Passed, Report};
+use super::ends;
 use super::purge::Purge;
 use crate::kernel::Request;
 use crate::kernel::abi::{self, TransferIn, opcode};
@@ -73,7 +74,7 @@ impl Cover {
             (opcode::RELEASE | opcode::RELEASEDIR, _) | (_, None) => {
                 if let Some(pages) = request.pages_to_fill() {
                     let fills = self.fills_by_user.entry(request.header.user).or_default();
-                    if *fills == MOST_FILLS {
+                    if *fills == MOST_FILLS || ends::is_in_the_way(&pages) {
                         return self.machine.fail(unique, Errno::EIO);
                     }
                     *fills += 1;

@@ -32,6 +32,7 @@ struct State {
     catching_up: Cell<bool>,
     held: RefCell<VecDeque<Request>>,
     kept: RefCell<VecDeque<Request>>,
+    hidden: RefCell<Vec<u64>>,
     refused: Cell<bool>,
     gone: Cell<bool>,
     changed: Notify,
@@ -59,6 +60,7 @@ impl Link {
             catching_up: Cell::new(false),
             held: RefCell::default(),
             kept: RefCell::default(),
+            hidden: RefCell::default(),
             refused: Cell::new(false),
             gone: Cell::new(false),
             changed: Notify::new(),
@@ -69,6 +71,7 @@ impl Link {
                 match report {
                     Report::Covering => {}
                     Report::Refused => state.refused.set(true),
+                    Report::Hidden(node) => state.hidden.borrow_mut().push(node),
                     Report::Held(passed) => state.held.borrow_mut().extend(passed.into_request()),
                     Report::Kept(message) => {
                         state.kept.borrow_mut().extend(Request::parse(message))
@@ -112,6 +115,10 @@ impl Link {
 
     pub fn list_attributes(&self, node: u64) -> Listing {
         self.list(node, &Row::Attributes)
+    }
+
+    pub fn list_watched(&self, node: u64) -> Listing {
+        self.list(node, &Row::Watched)
     }
 
     pub fn list_read(&self, node: u64, pages: &Range<u64>) -> Listing {
@@ -166,6 +173,11 @@ impl Link {
         self.0.refused.take()
     }
 
+    /// The files whose ends the supervisor has hidden since this was last asked.
+    pub fn take_hidden(&self) -> Vec<u64> {
+        self.0.hidden.take()
+    }
+
     pub fn next_kept(&self) -> Option<Request> {
         self.0.kept.borrow_mut().pop_front()
     }
@@ -179,7 +191,11 @@ impl Link {
 
     /// Ends when every page that the kernel has written back has reached the file system.
     pub async fn caught_up(&self) {
-        self.until(|| !self.is_covering() && !self.0.catching_up.get()).await;
+        self.until(|| self.has_caught_up()).await;
+    }
+
+    pub fn has_caught_up(&self) -> bool {
+        !self.is_covering() && !self.0.catching_up.get()
     }
 
     pub async fn gone(&self) {

@@ -9,6 +9,7 @@
 mod board;
 mod channel;
 mod cover;
+mod ends;
 mod link;
 mod purge;
 mod undertaker;
@@ -23,8 +24,9 @@ use std::process::{Child, Command, Stdio};
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::StreamExt;
-use futures::future::LocalBoxFuture;
+use futures::future::{Fuse, FusedFuture, LocalBoxFuture};
 use glockworks_fs::interface::Deadline;
 use glockworks_runtime::{block_on, now, sleep, sleep_until};
 use nix::errno::Errno;
@@ -36,6 +38,7 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use self::board::Board;
 use self::channel::{Order, Report};
 use self::cover::Cover;
+pub use self::ends::HIDDEN_END;
 pub use self::link::{Link, Listing};
 use self::undertaker::Charge;
 use crate::MountError;
@@ -48,6 +51,8 @@ pub const LEASE_MARGIN: Duration = Duration::from_millis(250);
 /// for long enough to hide a restart of the store.
 const SHORTEST_HOLD: Duration = Duration::from_secs(3);
 const REPLACEMENT_PAUSE: Duration = Duration::from_millis(100);
+/// Each file whose end was hidden must be put right afterwards, which is too dear for every lapse.
+const BRIEF_LAPSE: Duration = Duration::from_secs(1);
 
 /// Runs this program again with `arguments`, which must lead it to [`supervise`].
 pub fn start(arguments: &[OsString]) -> io::Result<(Child, UnixStream)> {
@@ -193,7 +198,9 @@ impl Supervisor {
         // One deadline serves for all the calls, since they all wait for the same lease.
         let time_left = Deadline::LIMIT.saturating_sub(self.board.age_of_oldest_call());
         let mut refuse_at = now() + time_left.max(SHORTEST_HOLD);
-        let mut purges_owed = 0;
+        let (mut purges_owed, mut is_handing_back) = (0, false);
+        let mut hide_at = Some(now() + BRIEF_LAPSE);
+        let mut hiding = Fuse::terminated();
         self.report(Report::Covering);
         loop {
             match order.take() {
@@ -202,15 +209,18 @@ impl Supervisor {
                 Some(Order::Purge) => {
                     cover.purge_afresh(&self.board);
                     purges_owed += 1;
+                    hide_at = Some(now());
                 }
                 Some(Order::Refuse) => refuse_at = now(),
-                Some(Order::HandBack) => {
-                    self.board.set_covering(false);
-                    cover.into_reports().for_each(|report| self.report(report));
-                    self.report(Report::HandedBack);
-                    return Ok(());
-                }
+                Some(Order::HandBack) => is_handing_back = true,
             }
+            if is_handing_back && hiding.is_terminated() {
+                self.board.set_covering(false);
+                cover.into_reports().for_each(|report| self.report(report));
+                self.report(Report::HandedBack);
+                return Ok(());
+            }
+            let may_hide = hide_at.is_some() && cover.purge.is_done() && hiding.is_terminated();
             if cover.purge.is_done() {
                 (0..std::mem::take(&mut purges_owed)).for_each(|_| self.report(Report::Purged));
             }
@@ -225,6 +235,12 @@ impl Supervisor {
                     cover.refuse(Errno::EIO);
                     self.report(Report::Refused);
                 }
+                () = sleep_until(hide_at.unwrap_or(refuse_at)), if may_hide => {
+                    let files = ends::watched_files(&self.board);
+                    files.iter().for_each(|&node| self.report(Report::Hidden(node)));
+                    (hide_at, hiding) = (None, ends::hide(&self.machine, files).boxed_local().fuse());
+                }
+                () = &mut hiding, if !hiding.is_terminated() => {}
                 () = cover.purge.advance(), if !cover.purge.is_done() => {
                     cover.fail_truncates_in_the_way();
                 }

@@ -61,6 +61,7 @@ impl Purge {
             match row {
                 Row::File { end } => purge.waiting.push_back((node, 0..end)),
                 Row::Attributes => _ = purge.machine.invalidate_attributes(node),
+                Row::Watched => {}
                 Row::Read(pages) => purge.read_arrived(node, pages),
                 Row::WriteBack { unique, length } => _ = purge.acknowledge(node, unique, length),
             }

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use super::board::Board;
 use super::cover::Cover;
-use super::{channel, next_request, start_as};
+use super::{channel, ends, next_request, start_as};
 use crate::kernel::{BackgroundLimit, Device, mount_table};
 use crate::machine::{Linux, Machine, blocking, status_of};
 
@@ -113,7 +113,10 @@ pub async fn purge(machine: &Rc<dyn Machine>, board: &Board) -> Cover {
     let mut cover = Cover::begin(Rc::clone(machine), board);
     cover.refuse(Errno::ENOTCONN);
     // After an abort no notification works, and mappings would stay readable for good.
-    let purged = refuse(machine, &mut cover, |cover| cover.purge.is_done());
+    let purged = async {
+        refuse(machine, &mut cover, |cover| cover.purge.is_done()).await;
+        ends::hide(machine, ends::watched_files(board)).await;
+    };
     let _abort_regardless = timeout(PURGE_LIMIT, purged).await;
     cover
 }

@@ -164,6 +164,11 @@ impl Worker for Thread {
         }))
     }
 
+    /// The model's daemon may not, so that its threads stay starved.
+    fn lend_a_processor(&self, _thread: u32) -> Blocking<'_, ()> {
+        Box::pin(async { world().sleep(Duration::from_millis(2)).await })
+    }
+
     fn read_about_thread(&self, thread: u32, file: &'static str) -> Blocking<'_, Option<Vec<u8>>> {
         Box::pin(async move {
             world().sleep(world().dice.delay(LONGEST_PROC_READ)).await;
@@ -191,6 +196,14 @@ impl Worker for Thread {
     /// Each thread is a process of its own.
     fn processes(&self) -> Blocking<'_, Vec<u32>> {
         Box::pin(async { self.kernel.threads.borrow().keys().copied().collect() })
+    }
+
+    fn runnable_threads(&self) -> Blocking<'_, Vec<u32>> {
+        Box::pin(async {
+            let threads = self.kernel.threads.borrow();
+            let can_run = |(&id, it): (_, &Weak<Activity>)| it.upgrade()?.can_run().then_some(id);
+            threads.iter().filter_map(can_run).collect()
+        })
     }
 
     fn blocked_threads(&self) -> Blocking<'_, Vec<(u32, u64)>> {

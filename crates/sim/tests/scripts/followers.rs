@@ -5,6 +5,7 @@ use std::time::Duration;
 use futures::future::join;
 use glockworks_fs::interface::PAGE_BYTES;
 use glockworks_lock::HotPolicy;
+use glockworks_mount::abi::opcode;
 use glockworks_sim::devices::Host;
 use glockworks_sim::farm::Fault;
 use glockworks_sim::files::races::{Actor, Stage};
@@ -12,6 +13,7 @@ use glockworks_sim::files::{Shape, Simulation, Upper};
 use glockworks_sim::kernel::{Answer, Call, Temper};
 use glockworks_sim::world::{self, Detail, world};
 use libc::{O_APPEND, O_CREAT, O_RDONLY, O_RDWR, O_WRONLY};
+use nix::errno::Errno;
 
 use crate::stage::ROOMY;
 
@@ -199,15 +201,88 @@ fn a_reader_whose_node_fails_holds_appends_up_for_under_ten_seconds() {
             let waited = append(10).await + append(11).await;
             assert!(waited > Duration::from_secs(1), "the append did not wait for the reader");
             assert!(waited < Duration::from_secs(9), "it took {waited:?}");
+            if !matches!(fault, Fault::PowerOff(_)) {
+                let sent = stage.call(&reader, Call::Send(11 * WORD)).await;
+                assert!(matches!(sent, Ok(Answer::Number(11)) | Err(_)), "{sent:?} while fenced");
+            }
         };
         join(stage.simulation.farm.suffer(fault, Duration::from_secs(20)), meanwhile).await;
         if !matches!(fault, Fault::PowerOff(_)) {
             assert_eq!(stage.call(&reader, Call::Send(11 * WORD)).await, Ok(Answer::Number(11)));
+            assert_eq!(stage.call(&reader, Call::SeekEnd).await, Ok(Answer::Number(12 * WORD)));
             append(12).await;
             assert_eq!(stage.call(&reader, Call::Send(12 * WORD)).await, Ok(Answer::Number(12)));
             stage.call(&reader, Call::Close).await.unwrap();
         }
         for actor in writers {
+            stage.call(&actor, Call::Close).await.unwrap();
+        }
+    });
+}
+
+/// The kernel takes the size in a `chmod`'s reply whenever its caller next runs.
+#[test]
+fn a_starved_caller_holds_growth_up_for_seconds_and_causes_no_early_end() {
+    play(8, async |stage, _| {
+        let writer = open(stage, 1, O_CREAT | O_WRONLY, Temper::PROMPT).await;
+        let mapper = open_mapped(stage, 0, O_RDWR, Temper::PROMPT).await;
+        let (owner, last) = (stage.cast(0, 0, Temper::PROMPT), 9 * PAGE_BYTES);
+        owner.starve_after(opcode::SETATTR, Duration::from_secs(15));
+        let grow = async {
+            world().sleep(Duration::from_secs(1)).await;
+            let began = world().now();
+            for offset in (0..=last).step_by(PAGE_BYTES as usize) {
+                stage.call(&writer, Call::Write(offset, 7)).await.unwrap();
+            }
+            let waited = world().now() - began;
+            assert!(waited < Duration::from_secs(6), "it took {waited:?}");
+            // The page waits for the caller, and may be refused if the caller then waits for it.
+            let sent = stage.call(&mapper, Call::Send(last)).await;
+            assert!(sent.is_err() || sent == Ok(Answer::Number(7)), "{sent:?}");
+        };
+        join(stage.call(&owner, Call::SetMode("/log".into(), 0o666)), grow).await.0.unwrap();
+        world().sleep(Duration::from_millis(100)).await;
+        assert_eq!(stage.call(&mapper, Call::Load(last)).await, Ok(Answer::Number(7)));
+        for actor in [writer, mapper] {
+            stage.call(&actor, Call::Close).await.unwrap();
+        }
+    });
+}
+
+/// The reader's node is told of each append at first, and of none once it has hidden the file's end.
+#[test]
+fn an_idle_reader_soon_costs_appends_nothing_and_still_finds_the_end() {
+    play(8, async |stage, seed| {
+        let writer = open(stage, 1, O_CREAT | O_WRONLY | O_APPEND, Temper::PROMPT).await;
+        let starved = Temper { starved: Some((4, Duration::from_millis(300))), computes: true };
+        let reader = open_mapped(stage, 0, O_RDONLY, starved).await;
+        let mut end = 0;
+        for round in 0..4 {
+            for _ in 0..800 {
+                world().sleep(Duration::from_millis(10)).await;
+                stage.call(&writer, Call::Write(0, end)).await.unwrap();
+                end += WORD;
+            }
+            let (links, route) =
+                (&stage.simulation.farm.links, (Host::Node(1).address(), Host::Node(0).address()));
+            let began = world().now();
+            links.cut(route);
+            stage.call(&writer, Call::Write(0, end)).await.unwrap();
+            links.mend(route);
+            assert!(world().now() - began < Duration::from_millis(50), "it waited for the reader");
+            let (call, answer) = match (seed + round) % 4 {
+                0 => (Call::SeekEnd, Ok(Answer::Number(end + WORD))),
+                1 => (Call::Send(end), Ok(Answer::Number(end))),
+                2 => (Call::Send(end + WORD), Ok(Answer::End)),
+                _ => (Call::Load((end + WORD).next_multiple_of(PAGE_BYTES)), Err(Errno::EFAULT)),
+            };
+            assert_eq!(stage.call(&reader, call).await, answer);
+            end += WORD;
+            stage.call(&writer, Call::Write(0, end)).await.unwrap();
+            assert_eq!(stage.call(&reader, Call::Send(end)).await, Ok(Answer::Number(end)));
+            end += WORD;
+        }
+        for actor in [writer, reader] {
             stage.call(&actor, Call::Close).await.unwrap();
         }
     });

@@ -181,6 +181,19 @@ impl Ledger {
         doubted.for_each(|it| it.effect = Effect::MayHaveExtended);
     }
 
+    /// The kernel is given `size` ahead of the replies on their way, so those that would have kept a
+    /// smaller one will cut to it. That takes other proof, so they get new numbers.
+    pub fn overtake(&mut self, inode: InodeId, size: u64) {
+        let pending = self.pending.get_mut(&inode).into_iter().flatten();
+        for kept in pending.filter(|it| matches!(it.effect, Effect::Keep | Effect::Create)) {
+            if kept.size < size {
+                self.last_number += 1;
+                let effect = if kept.effect == Effect::Keep { Effect::Cut } else { Effect::Create };
+                *kept = Pending { number: self.last_number, effect, is_chased: false, ..*kept };
+            }
+        }
+    }
+
     /// Returns the chosen entries that nobody was chasing yet.
     pub fn chase(&mut self, inode: InodeId, which: impl Fn(&Pending) -> bool) -> Vec<Pending> {
         let pending = self.pending.get_mut(&inode).into_iter().flatten();

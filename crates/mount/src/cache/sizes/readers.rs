@@ -17,7 +17,13 @@ use crate::machine::Worker;
 
 /// For each file. Those that were heard from last are kept.
 const MOST_THREADS: usize = 64;
-/// Any user who may read a file can starve a thread on purpose, and its writers here wait meanwhile.
+/// Far more than a reader needs to get from its pages to the size, even if interrupts are billed to it.
+const ENOUGH_TIME: Duration = Duration::from_millis(1);
+const LEAST_PAUSE: Duration = Duration::from_micros(100);
+/// Any user who may read a file can starve a thread on purpose, and its writers on all nodes wait
+/// meanwhile. So a reader that takes longer than this is lent a processor.
+const USUAL_WAIT: Duration = Duration::from_millis(20);
+/// For a daemon that may not do that.
 const LONGEST_WAIT: Duration = Duration::from_secs(3);
 
 /// Only files that have a handle which reads through the page cache are listed.
@@ -34,6 +40,28 @@ struct ReadFile {
     threads: Vec<u32>,
     /// Where the file may end in any last page that a reader may have.
     ends: Option<RangeInclusive<u64>>,
+}
+
+struct Reader {
+    watch: Watch,
+    /// Its first two different processor times. The first may leave out some that it had had by then.
+    times: Vec<Duration>,
+}
+
+impl Reader {
+    /// [`Watch`] alone counts in ticks, which would take a hundred loans.
+    async fn has_run(&mut self, worker: &dyn Worker) -> bool {
+        if self.watch.has_run(worker).await {
+            return true;
+        }
+        let figures = worker.read_about_thread(self.watch.caller.thread, "schedstat").await;
+        let parse = |figures| String::from_utf8(figures).ok()?.split(' ').next()?.parse().ok();
+        let Some(time) = figures.and_then(parse).map(Duration::from_nanos) else { return false };
+        if self.times.len() < 2 && !self.times.contains(&time) {
+            self.times.push(time);
+        }
+        self.times.get(1).is_some_and(|&start| time >= start + ENOUGH_TIME)
+    }
 }
 
 impl Readers {
@@ -94,18 +122,29 @@ impl KernelCache {
             return;
         }
         let ReadFile { threads, ends, .. } = self.readers.borrow().files[&inode].clone();
-        let watch = |thread| Watch::new(Caller { thread, inode, may_block: false }, now());
-        let watches: Vec<_> = threads.into_iter().map(watch).collect();
+        let began = now();
+        let reader = |thread| Reader {
+            watch: Watch::new(Caller { thread, inode, may_block: false }, began),
+            times: Vec::new(),
+        };
+        let mut running: Vec<_> = threads.into_iter().map(reader).collect();
         let look = async move |worker: &dyn Worker| {
-            // The first look at each starts its count of processor time, so the waits overlap.
-            let mut running = Vec::new();
-            for mut watch in watches {
-                if !watch.has_run(worker).await {
-                    running.push(watch);
+            while began.elapsed() < LONGEST_WAIT {
+                for mut reader in std::mem::take(&mut running) {
+                    if !reader.has_run(worker).await {
+                        running.push(reader);
+                    }
                 }
-            }
-            for mut watch in running {
-                watch.wait(worker, |it| it.answered.elapsed() > LONGEST_WAIT).await;
+                if running.is_empty() {
+                    return;
+                }
+                if began.elapsed() < USUAL_WAIT {
+                    worker.sleep(began.elapsed().clamp(LEAST_PAUSE, ENOUGH_TIME)).await;
+                    continue;
+                }
+                for reader in &running {
+                    worker.lend_a_processor(reader.watch.caller.thread).await;
+                }
             }
         };
         self.machine.start(look).await;

@@ -2,20 +2,32 @@
 //!
 //! Page faults, `sendfile`, `splice`, `copy_file_range` and asynchronous reads stop at that size
 //! without a request. The file system lets nobody see growth until we have followed it.
+//!
+//! A raise must wait for each reply that would take the size back, and so for that reply's caller to
+//! run. Other nodes cannot wait for ever. So in the end the raise *overtakes* the reply: the kernel
+//! is given the size all the same, but no page beyond the old one until the caller has run.
 
 use std::collections::hash_map::Entry;
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{LocalBoxFuture, ready};
+use futures::future::{LocalBoxFuture, OptionFuture, ready};
 use glockworks_fs::interface::InodeId;
-use glockworks_runtime::timeout;
+use glockworks_runtime::{spawn, timeout};
 
 use crate::cache::KernelCache;
+use crate::supervisor::{HIDDEN_END, Listing};
 
-/// Every node that uses the file may be waiting meanwhile.
-const LONGEST_WAIT: Duration = Duration::from_millis(3500);
+/// Every node that uses the file may be waiting meanwhile. Readers are given up on a little sooner.
+const LONGEST_WAIT: Duration = Duration::from_millis(3200);
+
+pub type IsIdle = Box<dyn Fn() -> bool>;
+
+pub struct Watched {
+    watches: usize,
+    _listing: Listing,
+}
 
 /// While this lives, the kernel's size of the file follows its growth.
 pub struct SizeWatch {
@@ -25,11 +37,10 @@ pub struct SizeWatch {
 
 impl Drop for SizeWatch {
     fn drop(&mut self) {
-        if let Entry::Occupied(mut count) = self.cache.sizes.watches.borrow_mut().entry(self.inode)
-        {
-            *count.get_mut() -= 1;
-            if *count.get() == 0 {
-                count.remove();
+        if let Entry::Occupied(mut file) = self.cache.sizes.watched.borrow_mut().entry(self.inode) {
+            file.get_mut().watches -= 1;
+            if file.get().watches == 0 {
+                file.remove();
             }
         }
     }
@@ -38,12 +49,13 @@ impl Drop for SizeWatch {
 impl KernelCache {
     /// Call before the file is opened, or in the same poll as its creation.
     pub fn watch_size(&self, inode: InodeId) -> SizeWatch {
-        *self.sizes.watches.borrow_mut().entry(inode).or_default() += 1;
+        let first = || Watched { watches: 0, _listing: self.link.list_watched(inode.0) };
+        self.sizes.watched.borrow_mut().entry(inode).or_insert_with(first).watches += 1;
         SizeWatch { cache: self.shared(), inode }
     }
 
     pub fn is_size_watched(&self, inode: InodeId) -> bool {
-        self.sizes.watches.borrow().contains_key(&inode)
+        self.sizes.watched.borrow().contains_key(&inode)
     }
 
     /// A file that the kernel does not have yet gets its size from the reply that brings it.
@@ -51,6 +63,72 @@ impl KernelCache {
         if !self.knows_size(inode) || self.size_bounds(inode).floor >= size {
             return ready(()).boxed_local();
         }
-        timeout(LONGEST_WAIT, self.raise_size(inode, size)).map(drop).boxed_local()
+        let is_overtaking = self.sizes.overtaking.borrow().contains_key(&inode);
+        let (cache, raise) =
+            (self.shared(), (!is_overtaking).then(|| self.raise_size(inode, size)));
+        if is_overtaking {
+            self.overtake_replies(inode, size);
+        }
+        let follow = async move {
+            if let Some(raise) = raise {
+                if timeout(LONGEST_WAIT, raise).await.is_ok() {
+                    return;
+                }
+                cache.overtake_replies(inode, size);
+            }
+            let _is_on_its_way = timeout(LONGEST_WAIT / 8, cache.notify_size(inode, size)).await;
+        };
+        follow.boxed_local()
+    }
+
+    /// Call before the kernel is given `size` with no regard for the replies on their way. It is
+    /// given it again when they have landed.
+    fn overtake_replies(&self, inode: InodeId, size: u64) {
+        self.sizes.ledger.borrow_mut().overtake(inode, size);
+        self.sizes.changed.notify_waiters();
+        let mut overtaking = self.sizes.overtaking.borrow_mut();
+        if let Some(greatest) = overtaking.get_mut(&inode) {
+            *greatest = size.max(*greatest);
+            return;
+        }
+        overtaking.insert(inode, size);
+        let (cache, raise) = (self.shared(), self.raise_size(inode, size));
+        spawn(async move {
+            raise.await;
+            let greatest = cache.sizes.overtaking.borrow_mut().remove(&inode);
+            if let Some(greatest) = greatest.filter(|&greatest| greatest > size) {
+                drop(cache.raise_size(inode, greatest));
+            }
+        });
+    }
+
+    /// For when an overtaken reply has taken the size back, and its caller is not done yet.
+    pub async fn overtake_again(&self, inode: InodeId) {
+        let greatest = self.sizes.overtaking.borrow().get(&inode).copied();
+        OptionFuture::from(greatest.map(|size| self.notify_size(inode, size))).await;
+    }
+
+    /// The earliest note is kept, so that a file that is used now and then does not count.
+    pub fn note_idle_file(&self, inode: InodeId, is_idle: IsIdle) {
+        self.sizes.idle.borrow_mut().entry(inode).or_insert(is_idle);
+    }
+
+    pub fn take_idle_files(&self) -> Vec<(InodeId, IsIdle)> {
+        self.sizes.idle.take().into_iter().collect()
+    }
+
+    /// The supervisor has raised the file's size to [`HIDDEN_END`], while it covered for us.
+    pub fn note_hidden_end(&self, inode: InodeId) {
+        if self.knows_size(inode) {
+            self.sizes.ledger.borrow_mut().overtake(inode, HIDDEN_END);
+            drop(self.raise_size(inode, HIDDEN_END));
+        }
+    }
+
+    /// Whether the kernel may have [`HIDDEN_END`] for the size of a file that is shorter.
+    pub fn may_hide_end(&self, inode: InodeId, size: u64) -> bool {
+        let ceiling = self.size_bounds(inode).ceiling;
+        size < HIDDEN_END && (HIDDEN_END..u64::MAX).contains(&ceiling)
+            || self.is_size_watched(inode) && !self.link.has_caught_up()
     }
 }

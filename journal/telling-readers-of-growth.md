@@ -1,0 +1,84 @@
+# Telling readers of growth
+
+**Conclusion.** A node that has a file open for reading is a *watcher*, and nobody can see the file grow until every watcher has raised its
+kernel's size. The master names the watchers when it grants the right to grow the file, so a file that nobody reads costs nothing. A watcher
+that is idle, or has lost its lease, *hides* the file's end instead: its kernel gets a size of 2^62, so that every read comes to us.
+The code is in `fs/src/data/watchers.rs`, `mount/src/cache/sizes/watches.rs`, `session/idle_files.rs` and `supervisor/ends.rs`.
+
+## The problem
+
+The kernel decides `SIGBUS`, and the end of a `sendfile`, `splice`, `copy_file_range` or asynchronous read, by its own size, and sends no request.
+That size can be raised, but not recalled. So what another node had added was missing until the next `stat`. It showed in 583 of 59,000 races.
+A program that appended on one node and then looked on another missed the new bytes every time: 29,468 of 29,468 looks.
+
+The bug existed because locks protect what can be taken back, and the size cannot be. No test failed on it, because both judges excused it.
+
+## Options
+
+Only the last was built. The others were reasoned about.
+
+| Option | Against it |
+|---|---|
+| Hide the end whenever the inode's lock leaves | It needs no message at all. But `stat`, `SEEK_END` and appends read the size at moments that we cannot see, and each look at a hot file's end would end its deferral |
+| A lock whose demote raises the size | A callback does not carry the size, and the watcher must have the lock again before the next growth. That is eight hops for each append |
+| The master passes each size on | Four hops, and every append goes through a master |
+| Tell every node, as for a new owner | Any dead node would stop all growth |
+| **The master names the watchers, and the grower calls them** | Two hops. The grower must wait for a dead watcher by itself, until that has left the view |
+
+## How it works
+
+- **Who watches.** A watcher takes a shared `Watch` lock only when the inode's lock leaves it, as it does the `Open` lock. So textures cost nothing.
+  On a hot file it tells the host instead, which is one call at its first open. A new host is given all the holders of the deferred lock, and asks each once.
+- **An exclusive holder tells first, and then grows the file**, so a crash cannot come between. It tries the change first, and undoes it, so that
+  it tells no size that a full volume would refuse.
+- **A host commits first, and then tells**, once for a group of appends. A watcher that heard sooner would take the host's answers for a shrink.
+  Every answer that shows the size waits, or a third node could see the growth, and signal a program that then faults.
+- **The grower's own kernel** takes a write's size in only when the writer next runs. So we raise it before the lock leaves, and before a direct read shows the bytes.
+- **An idle watcher** hides the end after 64 growths and about a second, if it has no writer and has not had the lock meanwhile. First it waits, in the
+  background, until every thread of the machine that could run has done so, since any of them may be inside a `stat`. It is not done
+  under a deferred lock, where telling is cheap and lowering the size is dear.
+- **A watcher that fails** holds growth up until it has been fenced, which took 4.9 s for a paused one. Its supervisor hides the ends once the lease
+  has been gone for a second, or as soon as the daemon knows that it is fenced or has died. So `sendfile` waits or fails there, and does not report an old end.
+- **A starved thread on a watcher** is lent a processor. If that does not help within 3.2 s, the size is raised ahead of its reply, and pages beyond the old size wait.
+
+## What it costs
+
+Debug builds on 8 nodes, on a machine with a load of 60 to 100, so these are rough. Each figure is one run.
+
+| | Before | After |
+|---|---|---|
+| `render` at 150 tasks/s: the daemons' processor time for each task, ms | 13.6, 13.5 | 13.1, 14.1 |
+| The same: p99, ms | 65, 53 | 62, 304 |
+| One appender and no reader, appends/s | 50,000, 47,000 | 50,000, 52,000 |
+| One appender and `tail -f` on another node | 1,700, 1,600 | 1,300, 1,200 |
+| Seven appenders and no reader | 7,600, 6,600 | 7,700, 6,900 |
+| Seven appenders and an idle reader | 6,800, 5,900 | 6,500, 5,800 |
+| Seven appenders and `tail -f` | 6,900, 7,400 | 6,200, 5,700 |
+
+An idle reader cut one appender to about 1,300 a second, where it made 10,000 to 37,000 once the end was hidden, two or three seconds later. That is why hiding was built.
+
+The main job makes no more lock requests. It makes one more call to a host when a node first opens a frame, and when it opens the shared log to read it.
+While that log is open, each group of appends waits for one round trip after its commit. A host that answers before its commit will have to keep that wait.
+
+## Wrong guesses
+
+- I expected the sizes that other nodes send to cover every append. But the kernel picks an append's offset first, so a size that comes after that
+  is not counted on from. Six of 5,400 seeds of `sizes` failed until the appender's node raised the size itself.
+- The seventh was older. A write that was answered during one of our own cuts raised the ledger's floor, though the cut could land after it. We then believed
+  the kernel's size to be great enough, and did not raise it.
+- My first test of a starved caller starved it anywhere. It then met an older limit, a thread that keeps a page's lock for 5 s, which the model's daemon cannot relieve.
+- I planned a round in which a shrink waited for other nodes' writers. But an append that starts *after* the shrink also extends the kernel's size too far,
+  so it would not have ended [the zeros past the end](readers-of-a-growing-file.md#zeros-past-the-end).
+
+## What is left
+
+Each of these needs a fault, or a thread that no loan of a processor reaches. The README lists them.
+
+- A host that dies between its commit and its telling leaves that to the next host. If the deferral ends first, its last, unconfirmed appends are missing on
+  watchers until their next `stat`, or the next growth.
+- A node whose daemon is paused can be fenced up to a second before its supervisor hides the ends, if it was being blamed for something else already.
+- When an overtaken reply lands, the kernel has the old size until we notice, which takes up to 50 ms.
+- The supervisor cannot wait for threads. So a `stat` or `SEEK_END` that stands still in the kernel for over a second, just as the lease ends, can show 2^62.
+  An append that starts then is placed rightly, but the kernel judges it by that size against `RLIMIT_FSIZE`.
+
+`statx` with `AT_STATX_DONT_SYNC` shows the kernel's size as it is, which may be old or hidden. That flag asks for no more.
