@@ -1,6 +1,7 @@
 //! A node that is out of the cluster: how soon it is back, and what it leaves behind if it is not.
 
 use std::fs::{self, File};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::thread;
 use std::time::Instant;
@@ -73,5 +74,27 @@ fn a_node_that_is_stopped_while_it_waits_to_join_leaves_no_key() {
     eventually("it ends", seconds(10), || !is_running(node));
     // Keys count only while the store runs.
     assert_eq!(farm.run("fsck --json").json()["in_use_by"], 0);
+    farm.stop_and_check();
+}
+
+#[test]
+fn a_node_that_was_fenced_learns_what_became_of_the_directories_in_use() {
+    let farm = Farm::start("--nodes 2");
+    let in_use = ["draft", "scratch"].map(|name| {
+        fs::create_dir(farm.on(1, name)).unwrap();
+        File::open(farm.on(0, name)).unwrap()
+    });
+    // This node has the root's lock, so a change there has to wait until it is fenced.
+    fs::write(farm.on(0, "before"), "").unwrap();
+    farm.signal("node-0", Signal::SIGSTOP);
+    fs::rename(farm.on(1, "draft"), farm.on(1, "final")).unwrap();
+    fs::remove_dir(farm.on(1, "scratch")).unwrap();
+    farm.signal("node-0", Signal::SIGCONT);
+
+    // Like `getcwd`, this asks the file system nothing.
+    let path_of = |it: &File| fs::read_link(format!("/proc/self/fd/{}", it.as_raw_fd())).unwrap();
+    let paths = ["final", "scratch (deleted)"].map(|name| farm.on(0, name));
+    eventually("the paths are right", seconds(60), || in_use.each_ref().map(path_of) == paths);
+    drop(in_use);
     farm.stop_and_check();
 }
