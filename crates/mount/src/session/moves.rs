@@ -126,6 +126,7 @@ impl<F: Operations> Session<F> {
         let Some(pass) = call.second_pass.as_ref().filter(|it| it.is_at_first_stop()) else {
             return Ok(());
         };
+        self.freeze_names_of_directories(pass).await?;
         if pass.relies_on_names() || self.cache.tree.borrow().is_changing() {
             pass.keep_tree(self.filesystem.keep_tree().await?);
             let all = self.cache.moves.borrow_mut().wait_for_all();

@@ -27,7 +27,7 @@ use crate::kernel::abi::{EntryOut, opcode};
 const MOST_TRIES: u32 = 200;
 const PAUSE: Duration = Duration::from_millis(2);
 /// A longer chain of entries, each in the way of the one before, is taken for a ring.
-const MOST_IN_THE_WAY: usize = 8;
+const MOST_IN_THE_WAY: usize = 32;
 /// For an entry that has no name: one that was discarded, or a removed directory's. It is too long
 /// for the volume, so no user can have put a file, or its absence, into the kernel's cache under it.
 const PASSING_NAME: Bytes = Bytes::from_static(&[b'~'; 256]);
@@ -211,7 +211,7 @@ impl<F: Operations> Session<F> {
         }
     }
 
-    /// Returns whether the kernel now has the directory under the name `to`.
+    /// Returns whether the kernel now has the directory under the name `to`, or under a later one.
     async fn place_one(
         &self,
         step: Step,
@@ -230,9 +230,15 @@ impl<F: Operations> Session<F> {
             && self.find_entry(other).await.as_ref() == Some(&to)
         {
             let exchanged = Some((other, self.cache.tree.borrow().version(other)));
-            if let Some(from) = from
-                && self.filesystem.resolve(from.0, &from.1).await? == Some(other)
-            {
+            let holder = match &from {
+                Some((parent, name)) => self.filesystem.resolve(*parent, name).await?,
+                None => None,
+            };
+            // It has gone back meanwhile. A round that chased it might never end.
+            if holder == Some(step.directory) && from.as_ref().is_some_and(|from| from.0 == to.0) {
+                return Ok(true);
+            }
+            if let Some(from) = from.filter(|_| holder == Some(other)) {
                 self.cache.set_course(other, from.0);
                 sleep(LAST_CHECKS).await;
                 if self.rename_entry(Plan { step, from, to: to.clone(), exchanged }).await {

@@ -262,13 +262,29 @@ impl<F: Operations> Session<F> {
         if !matters || pass.has_frozen(place.0) {
             return Ok(false);
         }
+        self.freeze(pass, place.0).await.map(|()| true)
+    }
+
+    /// Call at a pass's first stop. If a directory left one of its names any later, the lookup of
+    /// that name would make the kernel discard the directory's entry.
+    pub(super) async fn freeze_names_of_directories(&self, pass: &SecondPass) -> Outcome {
+        for (parent, name) in pass.names.iter().filter(|_| pass.relies_on_names()) {
+            let has_borne_one = !self.cache.tree.borrow().bearers_of((*parent, name)).is_empty();
+            if has_borne_one && !pass.has_frozen(*parent) {
+                self.freeze(pass, *parent).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn freeze(&self, pass: &SecondPass, directory: InodeId) -> Outcome {
         if pass.kept.borrow().has_ended() {
             pass.keep_tree(self.filesystem.keep_tree().await?);
         }
         let kept = pass.kept.borrow().clone();
-        self.filesystem.keep_names(&kept, place.0).await?;
-        pass.frozen.borrow_mut().push(place.0);
-        Ok(true)
+        self.filesystem.keep_names(&kept, directory).await?;
+        pass.frozen.borrow_mut().push(directory);
+        Ok(())
     }
 
     /// Call when a request has been answered. Stops the keeping unless the thread sends another.
