@@ -366,3 +366,10 @@ A second reader found that these, and those of the next section, only add.
 | Change | As strict? |
 |---|---|
 | The audit's judge allows `EIO` from a sync after a fault's 3 s are over, through a descriptor that was opened after them (`reports_a_loss`). The record now says which syncs were `syncfs`. | **It allows what it used to blame**, but only what `docs/semantics.md` already demanded. The store's trace must show that the node was fenced. An `fsync` must be of an object that the same client had changed and not synced, and must be its first of that object since the node worked again. A `syncfs` must be its first. `a_late_sync_may_report_a_real_loss_once` breaks each condition. |
+
+## Directories that move or are removed
+
+| Change | As strict? |
+|---|---|
+| The races no longer count `getcwd` after another node's `rmdir`, or `ESTALE` through `O_PATH`, as known bugs. None is left, so their status 3 has gone. `a_run_that_meets_a_known_bug_is_not_clean` became `nothing_excuses_a_path_from_getcwd_after_a_removal`. | Stricter: both now fail a race. |
+| `while_examining` is written with the new `while_repeating`. | The same calls and pauses. |

@@ -72,7 +72,7 @@ Wrong guesses, each found by six processes on three nodes renaming the same two 
 - **`link` gave `ENOENT` beside a writer.** A write that ends makes the kernel drop the attributes that are on their way, so its count stayed at zero.
   We now ask again while it shows zero, up to 32 times. The new test failed in 2 of 2 runs before.
 - **`getcwd` gave `ENOENT` after a rename on the same node.** A walk's check of the old name failed, and the kernel discarded the entry that the rename had just
-  moved. `session/departures.rs` looks the new name up once the walker has run. The moment between remains, and so does a walker starved for over 2 s.
+  moved. We looked the new name up once the walker had run. Now [the entry is kept](directories-that-move.md#keeping-the-entry).
 - **A leaving node could be fenced**, in 1 of 2,000 seeds of `moves`. An errand on a hot directory went on while the node gave up each lock as soon as it was idle,
   and took the host lock again and again for 20 s. Errands now end with the last call. Only that seed has shown it.
 - **A rename of a name to itself gave `EPERM`.** It now starts over if two lookups of one name differ. Doing that in every directory raised `ESTALE` in
@@ -102,6 +102,3 @@ and a `mkdir` or `link` onto a name that another node has just renamed something
 
 Two waits remain in `docs/semantics.md`, and FUSE leaves no way round either. A name is expired only under the kernel's lock on its directory, and
 the one notification that takes no lock, a new epoch, detaches mounts. A reply is installed when its thread next runs, and nothing can withdraw it.
-
-`stat` on a freed inode, through an `O_PATH` descriptor or a working directory, is answered from the kernel's own copy of the attributes. To keep
-the inode instead we would need an open lock for every inode in every kernel's cache, since no request says which are in use.

@@ -29,8 +29,8 @@ excerpts. Those marked † were not read at all, and the verdict there rests on 
 |---|---|---|
 | A truncate of a mapped file can give `EBUSY`, and the next `EIO` | `fuse_set_nowrite` stops writeback for the whole request, so dirty pages cannot be recalled then. | `fuse_retrieve` copies cached pages out with no writeback, so stores made before the call could be saved. Or answer `ESTALE` to a truncate by path, and clean the file before its second pass. Neither covers every case. Since [ended another way](notice-of-a-truncate.md). |
 | A call on a path can give `ESTALE` | `retry_estale` allows one more pass. `__d_unalias` gives that error if it cannot get the rename lock at once. | The second's limit on keeping names is ours. A second pass could keep all of its names until the call's own deadline. A third loss would then be `EIO`. |
-| A removed inode that only a working directory or an `O_PATH` descriptor refers to gives `ESTALE` | No request says that it is in use, but `fuse_evict_inode`† says when it no longer is. | Free a removed inode only when every kernel that had it has forgotten it, as other FUSE file systems do. `fuse_notify_prune` hurries that up. |
-| `getcwd` can keep the path of a directory that another node has removed. The races saw that after 2.2 s | It sends no request, but `fuse_notify_delete` can mark the directory as gone. | Tell every node of the removal, as is done for a move. Only the moment that this takes cannot be avoided. |
+| A removed inode that only a working directory or an `O_PATH` descriptor refers to gives `ESTALE` | No request says that it is in use, but `fuse_evict_inode`† says when it no longer is. | Free a removed inode only when every kernel that had it has forgotten it, as other FUSE file systems do. `fuse_notify_prune` hurries that up. Since [ended](removed-but-still-held.md). |
+| `getcwd` can keep the path of a directory that another node has removed. The races saw that after 2.2 s | It sends no request, but `fuse_notify_delete` can mark the directory as gone. | Tell every node of the removal, as is done for a move. Only the moment that this takes cannot be avoided. Since [done](removed-but-still-held.md#directories), without that notification. |
 | The new owner can get `EPERM`, if its node took over 3 s to answer the `chown` | `fuse_do_setattr` judges by the cached owner before it sends anything. | The 3 s are ours. The `chown` could wait until that node has answered or has been fenced, as a recall does. [Ended so](late-replies-and-old-modes.md). |
 | `access`, `chdir`, opening a FIFO and a walk through a cached name can go by an old mode. This is known [by reading](checking-permissions-again.md#what-is-left) only, and was in no list | `fuse_do_setattr` installs its reply however late, and `fuse_permission` then asks nobody. | Hold back the attributes until the late caller has provably run, as is done for sizes. [Ended so](late-replies-and-old-modes.md). |
 | `fstat` can be out of date just after `open(O_PATH)` or `chdir`, if the caller was starved in the lookup | `fuse_reverse_inval_inode` does nothing for an inode that the kernel does not have yet. | Give no timeout to the attributes of an inode that is new to the kernel. That costs one more request for each. [Ended so](late-replies-and-old-modes.md). |

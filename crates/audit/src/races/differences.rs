@@ -1,8 +1,7 @@
-//! The wrong answers that we already know of: some of the README's known bugs, and one difference
-//! that `docs/semantics.md` lists because FUSE leaves no way round it.
+//! The differences from a local file system that `docs/semantics.md` lists, and that a race can meet.
 //!
 //! Each is a call that changed nothing. It is counted and set aside, so that it cannot hide a new
-//! bug, and the rest of the history must then be legal. A run that meets a known bug is not clean.
+//! bug, and the rest of the history must then be legal.
 
 use super::call::{Call, Entry, Reply};
 use crate::time::{Nanos, SECOND};
@@ -16,10 +15,6 @@ pub enum Difference {
 }
 
 impl Difference {
-    pub fn is_a_bug(self) -> bool {
-        self != Self::OldWorkingDirectory
-    }
-
     pub fn describe(self) -> &'static str {
         match self {
             Self::OldWorkingDirectory => "getcwd was wrong just after another node's rename",

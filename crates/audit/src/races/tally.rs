@@ -26,8 +26,6 @@ struct Symptom {
 pub enum Outcome {
     Clean = 0,
     Failed = 1,
-    /// The only wrong answers were those of bugs that the README lists.
-    KnownBugs = 3,
 }
 
 pub struct Tally {
@@ -64,8 +62,6 @@ impl Tally {
     pub fn outcome(&self) -> Outcome {
         if self.races == 0 || self.failed_races > 0 || !self.troubles.is_empty() {
             Outcome::Failed
-        } else if self.differences.keys().any(|it| it.is_a_bug()) {
-            Outcome::KnownBugs
         } else {
             Outcome::Clean
         }
@@ -134,8 +130,7 @@ impl fmt::Display for Tally {
             )?;
         }
         for (difference, races) in &self.differences {
-            let kind = if difference.is_a_bug() { "a known bug" } else { "as documented" };
-            writeln!(out, "{races:6} races, {kind}: {}", difference.describe())?;
+            writeln!(out, "{races:6} races, as documented: {}", difference.describe())?;
         }
         self.troubles.iter().try_for_each(|trouble| writeln!(out, "WRONG: {trouble}"))?;
         let Self { races, failed_races, calls, .. } = self;
@@ -146,7 +141,6 @@ impl fmt::Display for Tally {
             match self.outcome() {
                 Outcome::Clean => "PASSED",
                 Outcome::Failed => "FAILED",
-                Outcome::KnownBugs => "NOT CLEAN, because of known bugs; apart from those",
             },
             seconds(now() - self.began),
             self.pairs.len(),

@@ -15,7 +15,6 @@ use super::moves::MOVES;
 use super::plan::{Menu, Plan};
 use super::search::{Judgement, judge};
 use super::stamps::find_unchanged;
-use super::tally::{Outcome, Tally};
 use crate::time::{Nanos, Span};
 
 const USER: User = 1000;
@@ -188,17 +187,12 @@ fn an_old_end_is_never_set_aside() {
 }
 
 #[test]
-fn a_run_that_meets_a_known_bug_is_not_clean() {
-    let outcome = |history: History| {
-        let (_, differences) = set_aside(&history.0, Protections::default());
-        let plan = Plan::new(0, &Menu { pair: Vec::new(), without: Vec::new() });
-        let mut tally = Tally::new("unused".into());
-        tally.count(&plan, &history.0, &[], &differences);
-        tally.outcome()
-    };
+fn nothing_excuses_a_path_from_getcwd_after_a_removal() {
     let removed = History::new().then(0, Chdir(path("/a/d")), OK).then(1, Rmdir(path("/a/d")), OK);
-    assert_eq!(outcome(removed.then(0, Getcwd, Reply::Error(ENOENT))), Outcome::Clean);
-    assert_eq!(outcome(removed.then(0, Getcwd, Reply::Text("/a/d".into()))), Outcome::KnownBugs);
+    let rest =
+        |reply| History(set_aside(&removed.then(0, Getcwd, reply).0, Protections::default()).0);
+    rest(Reply::Error(ENOENT)).is_legal();
+    rest(Reply::Text("/a/d".into())).is_illegal();
 }
 
 #[test]

@@ -24,8 +24,8 @@ use super::call::{Call, Outcome};
 use crate::cache::{DISCARDED, Place, Purpose, Watch, Withheld};
 use crate::kernel::abi::{EntryOut, Stat};
 
-/// Nearly the only error that fails the check of an entry without discarding it. It is passed on to
-/// the caller, so only our own threads are given it.
+/// On every kernel, this fails the check of an entry without discarding it. It is passed on to the
+/// caller, so only our own threads are given it.
 pub const LEAVES_THE_ENTRY: Errno = Errno::ENOMEM;
 /// After an exchange, a lookup does not show which of the two entries it is checking. So an exchange
 /// waits this long, with its parents closed, for the lookups of walks that are already inside.
@@ -104,7 +104,7 @@ impl<F: Operations> Session<F> {
         }
     }
 
-    /// A lookup that fails discards an entry too.
+    /// A lookup that fails can discard an entry too. Which errors do that depends on the kernel.
     pub(super) async fn look_up_with_care(&self, call: &mut Call) -> Outcome {
         let name = call.request.clone().take_name()?;
         let outcome = self.look_up(call).await;

@@ -122,8 +122,8 @@ impl Thread {
                     return Ok(Some(dentry));
                 }
                 Ok(entry) if entry.node != 0 => kernel.forget(entry.node, 1),
-                Err(error @ (Errno::ENOMEM | Errno::EINTR)) => return Err(error),
-                Ok(_) | Err(_) => {}
+                Ok(_) | Err(Errno::ENOENT | Errno::ESTALE) => {}
+                Err(error) => return Err(error),
             }
         }
         kernel.dentries.invalidate(&dentry);
