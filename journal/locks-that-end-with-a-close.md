@@ -6,7 +6,7 @@ such lock.** Neither costs the main job anything, since it takes no record locks
 ## A lock outlived its `close`
 
 A `flock` or an open file description lock ends with the last reference to its description. The kernel reports that with a `RELEASE`, and does not wait for
-the answer. So a program could close a file, tell another node to go ahead, and have that node refused. The audit's races never close a file that has such a lock, and the mount tests waited for the lock to come free.
+the answer. So a program could close a file, tell another node to go ahead, and have that node refused. The one test of such a close waited for the lock to come free.
 
 | Option | Verdict |
 |---|---|

@@ -132,9 +132,7 @@ fn rounds() -> impl Iterator<Item = u64> {
     (0..).take_while(move |&round| round < 10 || Instant::now() < end)
 }
 
-#[test]
-fn a_write_appends_if_it_asked_to_and_never_overwrites_by_mistake() {
-    let farm = Farm::start("--nodes 2 --size 4G");
+fn a_write_appends_if_it_asked_to_and_never_overwrites_by_mistake(farm: &Farm) {
     let apart = farm.mount_apart();
     let seen = |name: &str| [0, 1].map(|node| farm.on(node, name));
     let unseen = |name: &str| [apart.root.join(name), farm.on(1, name)];
@@ -151,7 +149,6 @@ fn a_write_appends_if_it_asked_to_and_never_overwrites_by_mistake() {
     appends_that_race_are_all_kept_or_refused(unseen("unseen-race"), Way::Plain, true);
     a_caller_that_cannot_be_seen_is_refused_only_where_it_could_overwrite(unseen("unseen"));
     apart.stop();
-    farm.stop_and_check();
 }
 
 /// More than one request's worth, and not a whole number of pages.
@@ -238,24 +235,29 @@ fn a_read_into_a_mapping_is_kept(paths: Paths, way: Option<Way>, disturb: fn(&[F
     });
 }
 
-#[test]
-fn a_read_into_a_mapping_survives_whatever_drops_its_pages() {
-    let farm = Farm::start("--nodes 2 --size 4G");
+fn a_read_into_a_mapping_survives_whatever_drops_its_pages(farm: &Farm, way: Option<Way>) {
     type Disturbance = (&'static str, fn(&[File; 2]));
     let disturbances: [Disturbance; 3] = [
         ("map", |[here, _]| drop(Mapping::of(here))),
         ("read", |[_, there]| there.read_exact_at(&mut [0; 9000], 0).unwrap()),
         ("own", |[here, _]| std::os::unix::fs::fchown(here, Some(0), None).unwrap()),
     ];
+    for (name, disturb) in disturbances {
+        let paths = [0, 1].map(|node| farm.on(node, &format!("{name}-{way:?}")));
+        a_read_into_a_mapping_is_kept(paths, way, disturb);
+    }
+}
+
+#[test]
+fn reads_and_writes_do_what_was_asked_in_every_way_of_asking() {
+    let farm = &Farm::start("--nodes 2 --size 4G");
     let mut ways = Way::visible();
     ways.extend(ways.contains(&Way::Ring).then_some(Way::ForgetfulRing));
-    for way in ways.into_iter().map(Some).chain([None]) {
-        scope(|scope| {
-            for (name, disturb) in disturbances {
-                let paths = [0, 1].map(|node| farm.on(node, &format!("{name}-{way:?}")));
-                scope.spawn(move || a_read_into_a_mapping_is_kept(paths, way, disturb));
-            }
-        });
-    }
+    scope(|scope| {
+        for way in ways.into_iter().map(Some).chain([None]) {
+            scope.spawn(move || a_read_into_a_mapping_survives_whatever_drops_its_pages(farm, way));
+        }
+        a_write_appends_if_it_asked_to_and_never_overwrites_by_mistake(farm);
+    });
     farm.stop_and_check();
 }

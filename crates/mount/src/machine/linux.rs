@@ -1,7 +1,7 @@
 //! The real machine: `/dev/fuse`, `/proc`, threads, and calls through our own mount.
 
 use std::fs::{File, read_link};
-use std::io;
+use std::io::{self, Read};
 use std::ops::Range;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
@@ -25,6 +25,10 @@ use rustix::fs::{
 use super::{Blocking, Job, Machine, OwnFile, Requests, Worker, blocking};
 use crate::kernel::abi::Stat;
 use crate::kernel::{Device, Reader, handshake};
+
+/// For a file of `/proc`. A program can make the list of its mappings as long as it likes.
+const LONGEST_TEXT_BYTES: u64 = 16 << 20;
+const USUAL_TEXT_BYTES: usize = 2048;
 
 #[derive(Clone)]
 pub struct Linux {
@@ -292,7 +296,10 @@ fn size_of_file(file: &OwnedFd, how: AtFlags) -> io::Result<u64> {
 }
 
 pub(super) fn read_about_thread(thread: u32, file: &str) -> Option<Vec<u8>> {
-    std::fs::read(format!("/proc/{thread}/task/{thread}/{file}")).ok()
+    let file = File::open(format!("/proc/{thread}/task/{thread}/{file}")).ok()?;
+    let mut text = Vec::with_capacity(USUAL_TEXT_BYTES);
+    let length = file.take(LONGEST_TEXT_BYTES).read_to_end(&mut text).ok()?;
+    ((length as u64) < LONGEST_TEXT_BYTES).then_some(text)
 }
 
 pub(super) fn all_threads() -> impl Iterator<Item = u32> {

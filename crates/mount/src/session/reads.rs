@@ -33,10 +33,13 @@ enum Destination {
     Unknown(Vec<InodeId>),
 }
 
+/// The mappings are in the order of their addresses.
 fn parts_in(mappings: &[Region], buffers: &[Range<u64>]) -> Vec<Part> {
     let (mut parts, mut passed) = (Vec::new(), 0);
     for buffer in buffers {
-        for Region { addresses, inode, offset, .. } in mappings {
+        let first = mappings.partition_point(|it| it.addresses.end <= buffer.start);
+        let touched = mappings[first..].iter().take_while(|it| it.addresses.start < buffer.end);
+        for Region { addresses, inode, offset, .. } in touched {
             let (start, end) = (buffer.start.max(addresses.start), buffer.end.min(addresses.end));
             if start < end {
                 let place = |address| (passed + (address - buffer.start)) as usize;
@@ -56,8 +59,11 @@ async fn find_destination(look: &Look<'_>, device: u64) -> Option<Destination> {
     let mut candidates = Vec::new();
     for intent in intents {
         candidates.push(look.addresses(&intent).await.map(|it| parts_in(&mappings, &it)));
+        candidates.dedup();
+        if candidates.len() > 1 {
+            break;
+        }
     }
-    candidates.dedup();
     Some(match <[_; 1]>::try_from(candidates) {
         Ok([Some(parts)]) => Destination::Known(parts),
         _ => Destination::Unknown(mappings.iter().map(|region| region.inode).collect()),

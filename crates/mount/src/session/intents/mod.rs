@@ -16,12 +16,14 @@
 mod decode;
 mod memory;
 
+use std::collections::hash_map::Entry;
 use std::ops::Range;
 use std::time::Duration;
 
 use glockworks_fs::interface::{Deadline, InodeId, Operations};
 use glockworks_runtime::now;
 use nix::errno::Errno;
+use rustc_hash::FxHashMap;
 
 use self::decode::{Arguments, Shape};
 use self::memory::Process;
@@ -31,8 +33,9 @@ use super::call::Call;
 use super::deadlines::in_time;
 use crate::machine::Worker;
 
-/// The intents of a longer batch count as unknown.
+/// A program decides how much there is to look through. Beyond these, its intents count as unknown.
 const LONGEST_BATCH: u64 = 4096;
+const MOST_QUEUES: usize = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Direction {
@@ -119,11 +122,7 @@ impl Look<'_> {
             // An `io_uring` can also have a thread do its work at the end of any other call.
             Shape::Other { is_plain } => {
                 let Some(regions) = self.regions().await else { return Vec::new() };
-                let mut queued = Vec::new();
-                for queue in regions.iter().filter(|region| region.is_submission_queue) {
-                    let entries = self.process.read(queue.addresses.clone()).await;
-                    queued.extend(decode::queue(&entries.unwrap_or_default(), direction));
-                }
+                let Some(queued) = self.queued(&regions).await else { return Vec::new() };
                 let intents = self.those_that_fit(queued).await;
                 // A thread of the kernel's own, such as a loop device's, has no memory.
                 let is_the_kernels = intents.is_empty() && (is_plain || regions.is_empty());
@@ -162,6 +161,19 @@ impl Look<'_> {
         }
     }
 
+    async fn queued(&self, regions: &[Region]) -> Option<Vec<Intent>> {
+        let mut queued = Vec::new();
+        for (number, queue) in regions.iter().filter(|it| it.is_submission_queue).enumerate() {
+            let entries = self.process.read(queue.addresses.clone()).await.unwrap_or_default();
+            let intents = decode::queue(&entries, self.piece.direction);
+            queued.extend(intents.filter(|intent| intent.fits(&self.piece)));
+            if number == MOST_QUEUES || queued.len() as u64 > LONGEST_BATCH {
+                return None;
+            }
+        }
+        Some(queued)
+    }
+
     async fn batch(&self, address: u64, count: u64, word: usize) -> Option<Vec<Intent>> {
         let mut intents = Vec::new();
         for at in self.process.words(address, count, word).await? {
@@ -179,17 +191,24 @@ impl Look<'_> {
     async fn those_that_fit(&self, mut intents: Vec<Intent>) -> Vec<Intent> {
         intents.retain(|intent| intent.fits(&self.piece));
         intents.dedup();
-        let mut fitting = Vec::new();
+        let (mut fitting, mut inodes) = (Vec::new(), FxHashMap::default());
         for mut intent in intents {
-            let inode = match intent.descriptor {
-                Some(descriptor) => self.process.about_descriptor(descriptor, "ino:").await,
-                None => None,
-            };
+            if let Some(descriptor) = intent.descriptor
+                && let Entry::Vacant(unknown) = inodes.entry(descriptor)
+            {
+                unknown.insert(self.process.about_descriptor(descriptor, "ino:").await);
+            }
+            let inode = intent.descriptor.and_then(|descriptor| inodes[&descriptor]);
             // It may be another file's, so nothing must be put into its buffers.
             if inode.is_none() {
                 intent.buffers = Buffers::Unknown;
             }
             fitting.extend(inode.is_none_or(|inode| inode == self.inode.0).then_some(intent));
+        }
+        // A queue is full of old entries for files that have been closed since.
+        if inodes.values().any(|&inode| inode == Some(self.inode.0)) {
+            fitting
+                .retain(|it| it.descriptor.is_none_or(|descriptor| inodes[&descriptor].is_some()));
         }
         fitting
     }
