@@ -287,3 +287,29 @@ fn an_idle_reader_soon_costs_appends_nothing_and_still_finds_the_end() {
         }
     });
 }
+
+/// The append extends the kernel's size from the old end, but first waits for the reader's pages.
+#[test]
+fn an_append_after_a_truncate_shows_no_zeros_past_the_end() {
+    play(4, async |stage, _| {
+        let writer = open(stage, 0, O_CREAT | O_WRONLY | O_APPEND, Temper::PROMPT).await;
+        let cutter = open(stage, 1, O_WRONLY, Temper::PROMPT).await;
+        let reader = open(stage, 0, O_RDONLY, Temper::PROMPT).await;
+        for _ in 0..10 {
+            stage.call(&writer, Call::Truncate(2 * PAGE_BYTES + WORD)).await.unwrap();
+            stage.call(&cutter, Call::Truncate(0)).await.unwrap();
+            writer.starve_after(opcode::WRITE, Duration::from_millis(200));
+            let follow = async {
+                world().sleep(Duration::from_millis(100)).await;
+                for _ in 0..200 {
+                    assert_eq!(stage.call(&reader, Call::Send(WORD)).await, Ok(Answer::End));
+                    world().sleep(Duration::from_micros(20)).await;
+                }
+            };
+            join(stage.call(&writer, Call::Write(0, 1)), follow).await.0.unwrap();
+        }
+        for actor in [writer, cutter, reader] {
+            stage.call(&actor, Call::Close).await.unwrap();
+        }
+    });
+}
