@@ -85,7 +85,7 @@ impl<F: Operations> Session<F> {
         }
         self.check_for_due_refusal(call).await?;
         if let Some(pass) = &call.second_pass {
-            Box::pin(self.outwait_cached_names(pass)).await;
+            Box::pin(self.outwait_cached_names(call, pass)).await;
         }
         if let Some(guard) = self.cache.guard_of(call.inode, call.thread()) {
             in_time(guard).await?;

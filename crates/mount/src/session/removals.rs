@@ -125,10 +125,16 @@ impl<F: Operations> Session<F> {
     fn beliefs(&self, call: &Call, trail: Option<&Trail>, place: Place) -> Vec<InodeId> {
         let looked_up = trail.and_then(|trail| trail.child_at(place));
         let mut beliefs = self.cache.cached_children(place);
-        beliefs.extend(looked_up.flatten());
-        // Threads that we cannot see into all look alike, so the trail may be another's.
-        if looked_up.is_none() || !call.caller().can_be_watched() {
-            beliefs.extend(self.cache.tree.borrow().bearers_of(place));
+        let tree = self.cache.tree.borrow();
+        let bearers = tree.bearers_of(place).iter().copied();
+        if !call.caller().can_be_watched() {
+            // Such threads all look alike, so the trail may be another's.
+            let found = looked_up.flatten().into_iter().chain(bearers);
+            beliefs.extend(found.filter(|&it| self.sightings.has(place, it)));
+        } else if let Some(found) = looked_up {
+            beliefs.extend(found);
+        } else {
+            beliefs.extend(bearers);
         }
         beliefs.sort_unstable();
         beliefs.dedup();

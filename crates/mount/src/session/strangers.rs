@@ -15,15 +15,16 @@ use bytes::Bytes;
 use futures::future::join_all;
 use glockworks_fs::interface::{Attributes, InodeId, Operations};
 use glockworks_runtime::{now, sleep, spawn};
-use nix::errno::Errno;
 use rustc_hash::FxHashMap;
 
 use super::Session;
 use super::call::Outcome;
+use super::retries::Race;
 use crate::cache::{Name, Place};
 
 /// How long a lookup waits for old names to be out of use. It may itself hold the lock in question.
-const PATIENCE: Duration = Duration::from_millis(100);
+pub const PATIENCE: Duration = Duration::from_millis(100);
+const STRANGER: u32 = 0;
 const PAUSE: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
@@ -38,6 +39,11 @@ impl Sightings {
         // A copy, so that the record does not keep the whole request alive.
         let name = (parent, Bytes::copy_from_slice(name));
         self.names.borrow_mut().entry(inode).or_default().insert(name, number);
+    }
+
+    /// Whether a stranger's call may be relying on having found `inode` under this name.
+    pub fn has(&self, (parent, name): Place, inode: InodeId) -> bool {
+        self.names.borrow().get(&inode).is_some_and(|it| it.contains_key(&(parent, name.clone())))
     }
 
     /// For a name that a call here has changed. It had the directory locked, so no other is using it.
@@ -81,7 +87,8 @@ impl<F: Operations> Session<F> {
         let began = now();
         while in_use().iter().any(|name| old.contains(name)) {
             if began.elapsed() > PATIENCE {
-                return Err(Errno::ESTALE.into());
+                old.push((place.0, place.1.clone()));
+                return Err(self.start_over(STRANGER, Race::Change(old)).into());
             }
             sleep(PAUSE).await;
         }
@@ -103,7 +110,7 @@ impl<F: Operations> Session<F> {
     }
 
     /// Forgets what has been found in these directories so far, once the lock of each has been free.
-    fn retire_sightings(
+    pub(super) fn retire_sightings(
         &self,
         directories: BTreeSet<InodeId>,
     ) -> impl Future<Output = ()> + use<F> {
