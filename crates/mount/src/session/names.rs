@@ -118,7 +118,8 @@ impl<F: Operations> Session<F> {
                 outwaited = Some(child.inode);
                 continue;
             }
-            if checked != Some(inode) {
+            // One stranger's trail would make another start over for nothing, which it can do only once.
+            if checked != Some(inode) && call.caller().can_be_watched() {
                 let names = self.names_in_question(call, place, inode);
                 if !names.is_empty() {
                     Box::pin(self.check_pair(call, place, inode, names)).await?;
