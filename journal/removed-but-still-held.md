@@ -24,6 +24,9 @@ only because the judge had by then taken one directory for the other.
 `FUSE_NOTIFY_PRUNE` drops an inode that nobody uses, and a second notification then says whether it is still there. Its pages and attributes were being recalled
 anyway. A node that holds an open lock for this reason asks again ten times a second, and so does one whose last handle has just closed (`fs/src/locking/in_use.rs`).
 
+An inotify watch holds an inode too, and at first kept a deleted file's space for as long as it lasted. But it holds no entry. So after a second we
+look for the inode's name, and let it go if the kernel has none.
+
 In the main job on 6 nodes, about 3,500 tasks made us ask at most 4,038 times. In 21 of those the file was held, which cost one lock request each.
 
 ## Directories
@@ -45,4 +48,3 @@ Removing 311 directories that two other nodes had seen took 2.2 s, where it had 
 - Before Linux 6.18 the kernel cannot be asked, so such inodes are freed as before. So are those of a fenced node, and any past 65,536 on one node.
   `stat` is then answered from the kernel's copy of the attributes.
 - A node is not told if the remover crashes just after its commit. It learns when the directory is next used.
-- An inotify watch holds a file too, so a watched file that is deleted from another node keeps its space until the watch ends.

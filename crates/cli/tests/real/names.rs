@@ -17,6 +17,7 @@ use nix::sys::signal::{Signal, kill};
 use nix::sys::stat::Mode;
 use nix::sys::statvfs::statvfs;
 use nix::unistd::Pid;
+use rustix::fs::inotify;
 
 use crate::farm::{Farm, Job, eventually, seconds, shell};
 use crate::permissions::as_user;
@@ -418,8 +419,9 @@ fn what_is_held_without_being_open_outlives_its_removal(on: &[PathBuf]) {
     fs::write(on[0].join("own"), "frame").unwrap();
     fs::create_dir(on[1].join("directory")).unwrap();
     let all = ["file", "own", "directory"].map(|name| hold(on[0].join(name)));
-    // This kernel has it only in its cache, which must not keep it from being freed.
-    fs::metadata(on[2].join("file")).unwrap();
+    // This kernel only caches and watches it, which must not keep it from being freed.
+    let watcher = inotify::init(inotify::CreateFlags::CLOEXEC).unwrap();
+    inotify::add_watch(&watcher, on[2].join("file"), inotify::WatchFlags::MODIFY).unwrap();
     for name in ["file", "own", "directory"] {
         let path = on[usize::from(name != "own")].join(name);
         fs::set_permissions(&path, Permissions::from_mode(0o700)).unwrap();

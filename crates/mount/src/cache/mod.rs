@@ -46,6 +46,7 @@ use self::pages::Pages;
 pub use self::protections::History;
 use self::protections::Protections;
 use self::receipts::Receipts;
+use self::removed::Holds;
 pub use self::sizes::{Bounds, Effect, Pending, SizeWatch};
 use self::sizes::{Readers, Sizes};
 pub use self::stacks::Stack;
@@ -98,6 +99,7 @@ pub struct KernelCache {
     installs: RefCell<FxHashMap<InodeId, Install>>,
     familiarity: RefCell<Familiarity>,
     receipts: Receipts,
+    holds: Holds,
     next_number: Cell<u64>,
 }
 
@@ -129,6 +131,7 @@ impl KernelCache {
             readers: RefCell::default(),
             protections: RefCell::default(),
             receipts: Receipts::default(),
+            holds: Holds::default(),
             streams: Streams::new(stream_bytes).into(),
             tree: RefCell::default(),
             moves: RefCell::default(),
@@ -157,6 +160,7 @@ impl KernelCache {
         if self.protections.borrow().get(inode).is_none() {
             self.forget_size(inode);
             self.tree.borrow_mut().forget(inode);
+            self.holds.forget(inode);
         }
         if self.has_pages(inode)
             && self.machine.invalidate_attributes(self.node_of(inode)) == Err(Errno::ENOENT)

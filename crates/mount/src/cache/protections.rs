@@ -99,6 +99,11 @@ impl Protections {
         }
     }
 
+    /// How many replies have named the inode. `None` if the kernel does not have it.
+    pub fn lookups(&self, inode: InodeId) -> Option<u32> {
+        self.records.get(&inode).map(|record| record.lookups)
+    }
+
     pub fn forget(&mut self, inode: InodeId, lookups: u64) {
         let Some(record) = self.records.get_mut(&inode).filter(|it| it.lookups < u32::MAX) else {
             return;

@@ -1,25 +1,83 @@
 //! Inodes that lose their last name while a program here may be holding them.
 
+use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use futures::FutureExt;
 use glockworks_fs::interface::InodeId;
-use glockworks_runtime::{now, spawn, timeout};
+use glockworks_runtime::{Instant, now, spawn, timeout};
+use rustc_hash::FxHashMap;
 
 use super::{KernelCache, Purpose, Watch};
 
 const LOOK_AGAIN: Duration = Duration::from_millis(1);
+/// Nearly every hold is that of a call in progress, and has ended long before this.
+const LONG_HOLD: Duration = Duration::from_secs(1);
+
+/// The inodes that the kernel has refused to drop.
+#[derive(Default)]
+pub(super) struct Holds {
+    all: RefCell<FxHashMap<InodeId, Hold>>,
+    is_examining: Cell<bool>,
+}
+
+enum Hold {
+    Since(Instant),
+    /// It had no entry when it had been looked up this often, so only an inotify watch holds it.
+    WatchOnly {
+        lookups: u32,
+    },
+}
+
+impl Holds {
+    pub fn forget(&self, inode: InodeId) {
+        self.all.borrow_mut().remove(&inode);
+    }
+}
 
 impl KernelCache {
     /// Whether the kernel keeps the inode even when it is asked to drop it. One that is too old to
     /// be asked would keep every inode that it has seen.
     pub(super) fn is_held(&self, inode: InodeId) -> bool {
         let node = self.node_of(inode);
+        let Some(lookups) = self.protections.borrow().lookups(inode) else { return false };
         // A live directory is held by each name that is cached in it. Its removal is announced.
-        self.protections.borrow().get(inode).is_some()
-            && !self.tree.borrow().is_alive(inode)
-            && self.machine.prune(node).is_ok()
-            && self.machine.invalidate_attributes(node).is_ok()
+        if self.tree.borrow().is_alive(inode)
+            || self.machine.prune(node).is_err()
+            || self.machine.invalidate_attributes(node).is_err()
+        {
+            return false;
+        }
+        let mut holds = self.holds.all.borrow_mut();
+        let hold = holds.entry(inode).or_insert(Hold::Since(now()));
+        match *hold {
+            Hold::WatchOnly { lookups: then } if then == lookups => return false,
+            Hold::Since(since) if since.elapsed() < LONG_HOLD || self.holds.is_examining.get() => {}
+            _ => {
+                *hold = Hold::Since(now());
+                self.examine_hold(inode, lookups);
+            }
+        }
+        true
+    }
+
+    /// A local removal ends the watches on a file, so a watch must not keep its space from coming back.
+    fn examine_hold(&self, inode: InodeId, lookups: u32) {
+        let (cache, own, node) = (self.shared(), self.own_calls.clone(), self.node_of(inode));
+        self.holds.is_examining.set(true);
+        let has_no_entry = self.machine.start(async move |worker| {
+            let _own = own.enter(worker, inode, Purpose::Probe);
+            // A file with no entry is shown with no name, and such a directory cannot be reached.
+            let shown = worker.shown_name(node).await;
+            shown.map_or_else(|it| it.raw_os_error() == Some(libc::ESTALE), |it| it.is_empty())
+        });
+        spawn(async move {
+            if has_no_entry.await {
+                let mut holds = cache.holds.all.borrow_mut();
+                holds.entry(inode).and_modify(|hold| *hold = Hold::WatchOnly { lookups });
+            }
+            cache.holds.is_examining.set(false);
+        });
     }
 
     /// Call on learning that an inode has no name left, other than from another node's message.

@@ -140,7 +140,7 @@ pub trait Worker {
     /// lock, but the check of the directory's permissions may cause a GETATTR.
     fn parent_of(&self, directory: u64) -> Blocking<'_, io::Result<u64>>;
 
-    /// The last part of the path that `/proc` shows for a cached directory, with the word that it adds
+    /// The last part of the path that `/proc` shows for a cached inode, with the word that it adds
     /// for a deleted one. Fails for a very long path.
     fn shown_name(&self, directory: u64) -> Blocking<'_, io::Result<Vec<u8>>>;
 
