@@ -333,6 +333,7 @@ A second reader found that these, and those of the next section, only add.
 | `a_create_that_meets_a_rival_empties_it_only_once` has a second case, in which the creating node does not know the rival beforehand. | Stricter. The first case is unchanged, and the second failed before the fix. |
 | The mount tests' volume knows `WriteAt::Unused` and `WriteAt::Within`. The simulator's writers show `pwrite64` in `/proc`, and no longer `ioctl`. | No check has changed. |
 | The two tests of `cli/tests/real/transfers.rs` run side by side on one farm, to save time. | Every case, count and check is the same. |
+| They have one more way of asking, `LinkedRing`. The first case of appends creates its file from the other node. | Stricter. The new way failed before its fix. |
 
 ## Network faults that could pass too easily
 

@@ -16,7 +16,7 @@ A direct request has an offset and a length. Two things are missing from it.
   `read` into a mapping lost its data in 35 of 36 tries beside a second `mmap`, on one node.
 
 No test saw either, because every test, the races and the simulator made their reads and writes in one way, with private buffers.
-`cli/tests/real/ways.rs` now makes each in five ways. Before the fix, appends were lost in all but the plain one, and reads in all.
+`cli/tests/real/ways.rs` now makes each in six ways. Before the fix, appends were lost in all but the plain one, and reads in all.
 
 ## Finding the caller's intent
 
@@ -27,6 +27,9 @@ We do not ask for `FUSE_ASYNC_DIO`, so the thread that sends a request always wa
 - **A batch** can hold several intents that fit a request. They are used only if they agree.
 - **A submission queue** is weaker evidence, since a program may use an entry again once it is submitted. If no entry fits, the intent is unknown.
   We would be misled only if the true entry has gone or its descriptor has been closed, and another for the same file fits the request but asks for something else.
+- **The call that `/proc` shows may be over.** An `io_uring` does linked work in its submitter's thread, at the end of whatever call that is in. The first version took that
+  for too rare to matter. A reviewer then made an append overwrite another node's, and made us write a ring's data into the buffer of a `read` from a pipe.
+  The kernel's stack for the thread now tells the two apart. A kernel that is built to show no stacks still has this fault.
 - **Nothing that is read there gives any right.** A false flag moves a write within a file that the caller may write anyway. A false
   address leads only to a file that the caller has mapped shared and writable.
 - **A program decides how much there is to read**, and can make a read of its memory block. So each list has a limit, and one user gets eight such looks at a time.

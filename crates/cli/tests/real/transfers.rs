@@ -5,7 +5,7 @@
 use std::fs::{self, File};
 use std::io::{Seek, SeekFrom, Write};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::scope;
@@ -33,7 +33,10 @@ fn text(path: &Path) -> String {
 }
 
 fn appends_and_overwrites_at_an_old_end_are_told_apart(paths: Paths, way: Way) {
-    let (here, mut there) = (open(&paths[0]), open_log(&paths[1]));
+    // Without this flag, a ring leaves all its writes to other threads.
+    let flags = if way == Way::LinkedRing { libc::O_DIRECT } else { 0 };
+    let mut there = open_log(&paths[1]);
+    let here = File::options().read(true).write(true).custom_flags(flags).open(&paths[0]).unwrap();
     let mut expected = String::new();
     // The file turns hot on the way.
     for _ in 0..10 {

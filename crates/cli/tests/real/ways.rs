@@ -3,6 +3,7 @@
 #![expect(unsafe_code, reason = "there are no safe wrappers for these calls")]
 
 use std::fs::File;
+use std::io::Write;
 use std::ops::Range;
 use std::os::fd::{AsRawFd, FromRawFd};
 
@@ -21,6 +22,8 @@ pub enum Way {
     Ring,
     /// The entry is wiped as soon as it has been submitted, as if it had been used again.
     ForgetfulRing,
+    /// The entry is linked to a read from a pipe, and so runs at the end of our `write` to that.
+    LinkedRing,
 }
 
 pub struct Transfer<'a> {
@@ -35,7 +38,7 @@ impl Way {
     /// Those that this machine allows, and that leave the daemon something to see.
     pub fn visible() -> Vec<Self> {
         let mut ways = vec![Self::Plain, Self::Submit];
-        ways.extend(Ring::new().map(|_| Self::Ring));
+        ways.extend(Ring::new().into_iter().flat_map(|_| [Self::Ring, Self::LinkedRing]));
         #[cfg(target_arch = "x86_64")]
         ways.extend(std::fs::metadata("/proc/sys/abi/vsyscall32").map(|_| Self::Narrow));
         ways
@@ -67,10 +70,10 @@ impl Way {
                     let command = u64::from(writes) | descriptor << 32;
                     submit([0, (flags as u64) << 32, command, buffer.start, length, offset, 0, 0])?
                 }
-                Self::Ring | Self::ForgetfulRing => {
+                Self::Ring | Self::ForgetfulRing | Self::LinkedRing => {
                     let command = (22 + u64::from(writes)) | descriptor << 32;
                     let entry = [command, offset, buffer.start, length | (flags as u64) << 32];
-                    Ring::new()?.run(entry, self == Self::ForgetfulRing)?
+                    Ring::new()?.run(entry, self)?
                 }
             }
         };
@@ -139,7 +142,7 @@ unsafe fn submit(request: [u64; 8]) -> Result<i64, Errno> {
     Ok(event[2])
 }
 
-/// An `io_uring` for a single entry.
+/// An `io_uring` for a single transfer.
 struct Ring {
     file: File,
     /// An `io_uring_params`.
@@ -153,33 +156,44 @@ impl Ring {
         let mut layout = [0; 30];
         // SAFETY: `layout` has the kernel's size, and nothing else owns the new descriptor.
         let file = unsafe {
-            let ring = Errno::result(syscall(libc::SYS_io_uring_setup, 1_usize, &raw mut layout))?;
+            let ring = Errno::result(syscall(libc::SYS_io_uring_setup, 2_usize, &raw mut layout))?;
             File::from_raw_fd(ring as i32)
         };
         let map = |offset| MmapOptions::new().offset(offset).len(4096).map_raw(&file).unwrap();
         Ok(Self { layout, queues: map(0), entries: map(0x1000_0000), file })
     }
 
-    unsafe fn run(self, entry: [u64; 4], forgets: bool) -> Result<i64, Errno> {
+    unsafe fn run(self, entry: [u64; 4], way: Way) -> Result<i64, Errno> {
         let (tail, results) = (self.layout[11] as usize, self.layout[25] as usize);
+        let (pipe, mut byte) = (std::io::pipe().unwrap(), 0_u8);
+        let linked_read = 22 | 4 << 8 | (pipe.0.as_raw_fd() as u64) << 32;
+        let wait_for_pipe = [linked_read, 0, (&raw mut byte).expose_provenance() as u64, 1];
+        let entries = if way == Way::LinkedRing { &[wait_for_pipe, entry][..] } else { &[entry] };
+        let (count, order) = (entries.len(), self.layout[16] as usize);
         let enter = |submit: usize, wait: usize| {
             let (ring, none) = (self.file.as_raw_fd(), 0_usize);
             // SAFETY: the call takes no pointer, and the caller answers for the entry.
-            let entered =
-                unsafe { syscall(libc::SYS_io_uring_enter, ring, submit, wait, wait, none, none) };
+            let entered = unsafe {
+                syscall(libc::SYS_io_uring_enter, ring, submit, wait, 1_usize, none, none)
+            };
             Errno::result(entered)
         };
         // SAFETY: the kernel gave these offsets, and looks at the queues only once we have entered.
         unsafe {
-            let slot = self.entries.as_mut_ptr().cast::<[u64; 4]>();
-            slot.write_volatile(entry);
-            self.queues.as_mut_ptr().add(tail).cast::<u32>().write_volatile(1);
-            enter(1, 0)?;
-            if forgets {
-                slot.write_volatile([0; 4]);
+            let slot = |index| self.entries.as_mut_ptr().add(64 * index).cast::<[u64; 4]>();
+            let word = |offset| self.queues.as_mut_ptr().add(offset).cast::<u32>();
+            for (index, entry) in entries.iter().enumerate() {
+                slot(index).write_volatile(*entry);
+                word(order + 4 * index).write_volatile(index as u32);
             }
-            while enter(0, 1) == Err(Errno::EINTR) {}
-            Ok(self.queues.as_ptr().add(results + 8).cast::<i32>().read_volatile().into())
+            word(tail).write_volatile(count as u32);
+            enter(count, 0)?;
+            if way == Way::ForgetfulRing {
+                slot(0).write_volatile([0; 4]);
+            }
+            (&pipe.1).write_all(b"!").unwrap();
+            while enter(0, count) == Err(Errno::EINTR) {}
+            Ok((word(results + 16 * (count - 1) + 8).read_volatile() as i32).into())
         }
     }
 }

@@ -19,6 +19,7 @@ use nix::errno::Errno;
 use super::Session;
 use super::call::{Call, Outcome};
 use super::intents::{Direction, Piece};
+use crate::supervisor::HIDDEN_END;
 
 pub struct Write {
     pub offset: u64,
@@ -36,7 +37,7 @@ pub struct Placed {
 impl<F: Operations> Session<F> {
     pub(super) async fn place_write(&self, call: &Call, write: &Write) -> Outcome<Placed> {
         let (inode, offset) = (call.inode, write.offset);
-        let may_be_the_end = self.cache.ends().contains(inode, offset);
+        let may_be_the_end = offset >= HIDDEN_END || self.cache.ends().contains(inode, offset);
         let at = match (may_be_the_end, write.handle_appends) {
             (true, _) => WriteAt::ExpectedEnd(offset),
             (false, false) => WriteAt::Offset(offset),
@@ -73,7 +74,12 @@ impl<F: Operations> Session<F> {
 
     /// The kernel is given the true size too, so that the caller's next try is no longer in doubt.
     async fn place_harmlessly(&self, inode: InodeId, write: &Write) -> Outcome<Placed> {
-        self.admit_shown(&self.filesystem.attributes(inode).await?.value).await?;
+        let file = self.filesystem.attributes(inode).await?.value;
+        // We have made that size up, so the offset has come from the kernel and not from the program.
+        if file.size < HIDDEN_END && write.offset >= HIDDEN_END {
+            return Ok(self.write_at(inode, WriteAt::End, write).await?);
+        }
+        self.admit_shown(&file).await?;
         match self.write_at(inode, WriteAt::Unused(write.offset), write).await {
             Err(Error::Misplaced) => {
                 self.cache.forget_old_ends(inode);

@@ -71,6 +71,8 @@ pub enum Shape {
 }
 
 impl Arguments {
+    pub const OF_A_WORKER: Self = Self { number: -1, values: [0; 6], stack: 0 };
+
     /// A thread that is in no call has the number -1, and no arguments.
     pub fn parse(text: &str) -> Option<Self> {
         let mut fields = text.split_ascii_whitespace();

@@ -8,7 +8,8 @@
 //! |---|---|
 //! | `read`, `pwritev2` or the like | The call's arguments |
 //! | `io_submit` | In the list that it passed |
-//! | Anything else | Perhaps in the submission queue of an `io_uring` |
+//! | Work for an `io_uring` | Perhaps still in its submission queue |
+//! | `sendfile` or any other call | Free of flags, and of the program's memory |
 //!
 //! A batch or a queue can hold several intents that fit a request, and a queue's entry may have been
 //! used again. So the result is a list of candidates, and it is empty if nothing is known.
@@ -119,14 +120,14 @@ impl Look<'_> {
                     .await
             }
             Shape::Batch { .. } => Vec::new(),
-            // An `io_uring` can also have a thread do its work at the end of any other call.
-            Shape::Other { is_plain } => {
+            Shape::Other { is_plain: true } => vec![Intent::OF_THE_KERNEL],
+            Shape::Other { is_plain: false } => {
                 let Some(regions) = self.regions().await else { return Vec::new() };
-                let Some(queued) = self.queued(&regions).await else { return Vec::new() };
-                let intents = self.those_that_fit(queued).await;
                 // A thread of the kernel's own, such as a loop device's, has no memory.
-                let is_the_kernels = intents.is_empty() && (is_plain || regions.is_empty());
-                if is_the_kernels { vec![Intent::OF_THE_KERNEL] } else { intents }
+                if regions.is_empty() {
+                    return vec![Intent::OF_THE_KERNEL];
+                }
+                self.those_that_fit(self.queued(&regions).await.unwrap_or_default()).await
             }
         }
     }
@@ -227,7 +228,7 @@ fn part_of(buffers: &[Range<u64>], wanted: Range<u64>) -> Option<Vec<Range<u64>>
 }
 
 /// A thread that has lost its processor on the way to sleep shows nothing yet.
-async fn arguments_of(process: Process<'_>) -> Option<Arguments> {
+async fn arguments_of(process: &Process<'_>) -> Option<Arguments> {
     let (began, mut pause) = (now(), Duration::from_micros(20));
     loop {
         let text = process.about("syscall").await?;
@@ -239,13 +240,27 @@ async fn arguments_of(process: Process<'_>) -> Option<Arguments> {
     }
 }
 
+/// An `io_uring` can have a thread do its work at the end of any call, even a `read` or a `write`.
+/// `/proc` still shows that call, and only the kernel's stack shows that the request is not from it.
+async fn own_arguments_of(process: Process<'_>, direction: Direction) -> Option<Arguments> {
+    let arguments = arguments_of(&process).await?;
+    // This spares the appends to a log a second look, and a mistake here overwrites nothing.
+    let is_an_ordinary_append = direction == Direction::Write { handle_appends: true }
+        && matches!(arguments.shape(direction), Shape::Transfer(it) if it.appends(direction));
+    let is_on_loan = !is_an_ordinary_append
+        && process.about("stack").await.is_some_and(|stack| stack.contains("task_work_run"));
+    Some(if is_on_loan { Arguments::OF_A_WORKER } else { arguments })
+}
+
 impl<F: Operations> Session<F> {
     pub(super) async fn intents_behind(
         &self,
         call: &Call,
         piece: Piece,
     ) -> Result<Vec<Intent>, Errno> {
-        let Some(arguments) = self.callers_arguments(call).await? else { return Ok(Vec::new()) };
+        let Some(arguments) = self.callers_arguments(call, piece.direction).await? else {
+            return Ok(Vec::new());
+        };
         if let Shape::Transfer(intent) = arguments.shape(piece.direction) {
             return Ok(vec![intent]);
         }
@@ -254,12 +269,18 @@ impl<F: Operations> Session<F> {
     }
 
     /// `None` for a caller that `/proc` does not show.
-    pub(super) async fn callers_arguments(&self, call: &Call) -> Result<Option<Arguments>, Errno> {
+    pub(super) async fn callers_arguments(
+        &self,
+        call: &Call,
+        direction: Direction,
+    ) -> Result<Option<Arguments>, Errno> {
         if !call.caller().can_be_watched() {
             return Ok(None);
         }
         let thread = call.thread();
-        let look = async move |worker: &dyn Worker| arguments_of(Process { worker, thread }).await;
+        let look = async move |worker: &dyn Worker| {
+            own_arguments_of(Process { worker, thread }, direction).await
+        };
         in_time(self.cache.machine.start(look)).await
     }
 
