@@ -375,3 +375,9 @@ A second reader found that these, and those of the next section, only add.
 |---|---|
 | The races no longer count `getcwd` after another node's `rmdir`, or `ESTALE` through `O_PATH`, as known bugs. None is left, so their status 3 has gone. `a_run_that_meets_a_known_bug_is_not_clean` became `nothing_excuses_a_path_from_getcwd_after_a_removal`. | Stricter: both now fail a race. |
 | `while_examining` is written with the new `while_repeating`. | The same calls and pauses. |
+
+## A loan that outlived its thread
+
+| Change | As strict? |
+|---|---|
+| `a_thread_cannot_keep_a_loan_by_starting_another_program` lends to the first thread too. | Stricter. It fails without the fix. |

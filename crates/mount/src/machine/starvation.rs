@@ -114,8 +114,7 @@ impl Relief {
     /// Helps the needy, and `others`, for `length`.
     fn lend(&self, others: &[u32], length: Duration) {
         let began = Instant::now();
-        // This thread must be able to end a loan on its own processor.
-        let Some(_lender) = Precedence::give(0, 2) else { return sleep(length) };
+        let Some(_lender) = Precedence::give(0, LENDER) else { return sleep(length) };
         while began.elapsed() < length {
             let pass_began = Instant::now();
             let (mut runnable, mut blocked) = (Vec::new(), Vec::new());
@@ -129,8 +128,9 @@ impl Relief {
             // A page's waiters wake each other one by one, and a recall can take the page away in any
             // gap. So the whole queue has a loan while its head runs.
             blocked.retain(|&thread| !runnable.is_empty() && waits_for_a_page(thread));
-            let queue = Vec::from_iter(blocked.iter().map(|&thread| Precedence::give(thread, 1)));
-            for _loan in runnable.iter().filter_map(|&thread| Precedence::give(thread, 1)) {
+            let queue =
+                Vec::from_iter(blocked.iter().map(|&thread| Precedence::give(thread, BORROWER)));
+            for _loan in runnable.iter().filter_map(|&thread| Precedence::give(thread, BORROWER)) {
                 sleep(LOAN);
             }
             drop(queue);
@@ -142,8 +142,8 @@ impl Relief {
 
 /// For a thread that is known to be awaited. Takes as long as the loan, whether or not it is given.
 pub fn lend_once(thread: u32) {
-    let lender = Precedence::give(0, 2);
-    let _loan = lender.as_ref().and_then(|_| Precedence::give(thread, 1));
+    let lender = Precedence::give(0, LENDER);
+    let _loan = lender.as_ref().and_then(|_| Precedence::give(thread, BORROWER));
     sleep(LOAN);
 }
 
@@ -152,11 +152,14 @@ struct Precedence {
     thread: u32,
     usual_policy: i32,
     /// A thread that starts another program takes over the number of its process, and must not
-    /// keep the loan that way. `None` if the thread with that number has this policy by right.
+    /// keep the loan that way.
     process: Option<u32>,
 }
 
 const LENT_POLICY: i32 = libc::SCHED_FIFO | libc::SCHED_RESET_ON_FORK;
+const BORROWER: i32 = 1;
+/// A lender must be able to end a loan on its own processor.
+const LENDER: i32 = BORROWER + 1;
 
 impl Precedence {
     /// Zero is the calling thread. A program that is in real time already is left alone.
@@ -165,7 +168,6 @@ impl Precedence {
         let ordinary = [libc::SCHED_OTHER, libc::SCHED_BATCH, libc::SCHED_IDLE];
         let is_eligible = ordinary.contains(&(usual_policy & !libc::SCHED_RESET_ON_FORK));
         let process = status_of(thread, ["Tgid:"]).and_then(|[process]| process.parse().ok());
-        let process = process.filter(|&process| policy_of(process) != LENT_POLICY);
         ((is_eligible || thread == 0) && set_policy(thread, LENT_POLICY, priority)).then(|| Self {
             thread,
             usual_policy,
@@ -176,14 +178,31 @@ impl Precedence {
 
 impl Drop for Precedence {
     fn drop(&mut self) {
-        for thread in [self.thread].into_iter().chain(self.process) {
+        let take_back_from = |thread| {
             // It may have chosen another policy meanwhile.
             if policy_of(thread) == LENT_POLICY {
                 let is_real_time = [libc::SCHED_RR, libc::SCHED_FIFO].contains(&self.usual_policy);
                 set_policy(thread, self.usual_policy, is_real_time.into());
             }
+        };
+        take_back_from(self.thread);
+        // A thread that is still there has not taken over its process's number. Whatever has that
+        // number then has a loan of its own, or is in real time by right.
+        if let Some(process) = self.process
+            && matches!(state_of(self.thread), None | Some('Z' | 'X'))
+            && priority_of(process) == BORROWER
+        {
+            take_back_from(process);
         }
     }
+}
+
+#[expect(unsafe_code, reason = "there is no safe wrapper for this call")]
+fn priority_of(thread: u32) -> i32 {
+    let mut parameters = libc::sched_param { sched_priority: 0 };
+    // SAFETY: the call only writes `parameters`, which outlives it.
+    unsafe { libc::sched_getparam(thread as i32, &mut parameters) };
+    parameters.sched_priority
 }
 
 #[expect(unsafe_code, reason = "there is no safe wrapper for this call")]
@@ -230,7 +249,11 @@ mod tests {
             .spawn()
             .unwrap();
         let mut lines = BufReader::new(borrower.stderr.take().unwrap()).lines().map(Result::unwrap);
-        let loan = Precedence::give(lines.next().unwrap().parse().unwrap(), 1).unwrap();
+        let thread = lines.next().unwrap().parse().unwrap();
+        // The first thread's own loan must not be taken for a right that it has.
+        let first_threads_loan = Precedence::give(borrower.id(), BORROWER).unwrap();
+        let loan = Precedence::give(thread, BORROWER).unwrap();
+        drop(first_threads_loan);
         borrower.stdin.as_ref().unwrap().write_all(b"!").unwrap();
         assert_eq!(lines.next().unwrap(), "started");
         assert_eq!(policy_of(borrower.id()), LENT_POLICY);
