@@ -66,6 +66,8 @@ While that log is open, each group of appends waits for one round trip after its
   is not counted on from. Six of 5,400 seeds of `sizes` failed until the appender's node raised the size itself.
 - The seventh was older. A write that was answered during one of our own cuts raised the ledger's floor, though the cut could land after it. We then believed
   the kernel's size to be great enough, and did not raise it.
+- One seed of `growth` in 3,000 gave `EIO`. A silent writer's size from before a truncate stayed in the ledger, so every reply was dropped, and a new mode could not get in.
+  Lowering the size now finds out that such writes have landed.
 - My first test of a starved caller starved it anywhere. It then met an older limit, a thread that keeps a page's lock for 5 s, which the model's daemon cannot relieve.
 - I planned a round in which a shrink waited for other nodes' writers. But an append that starts *after* the shrink also extends the kernel's size too far,
   so it would not have ended [the zeros past the end](readers-of-a-growing-file.md#zeros-past-the-end).

@@ -362,6 +362,8 @@ impl<F: Operations> Session<F> {
             })?;
             let is_over = |cut| !self.cache.is_pending(inode, |it| it.number == cut);
             if kept <= size || awaited.is_some_and(is_over) {
+                // A writer that has fallen silent would keep the ceiling up, and every reply dropped.
+                self.cache.chase(inode, |it| it.effect.extends() && it.size > size);
                 return Ok(());
             }
             // An earlier write can raise the size again, while our cut waits for our caller's page.

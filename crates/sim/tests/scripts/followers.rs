@@ -313,3 +313,24 @@ fn an_append_after_a_truncate_shows_no_zeros_past_the_end() {
         }
     });
 }
+
+/// The kernel takes a new mode only with a size that we are sure it has.
+#[test]
+fn a_write_from_before_a_truncate_does_not_keep_a_new_mode_out() {
+    play(4, async |stage, _| {
+        let writer = open(stage, 0, O_CREAT | O_WRONLY | O_APPEND, Temper::PROMPT).await;
+        let cutter = open(stage, 1, O_WRONLY, Temper::PROMPT).await;
+        let reader = open(stage, 0, O_RDONLY, Temper::PROMPT).await;
+        stage.call(&writer, Call::Write(0, 1)).await.unwrap();
+        stage.call(&cutter, Call::Truncate(0)).await.unwrap();
+        stage.call(&reader, Call::StatFile).await.unwrap();
+        stage.call(&cutter, Call::SetMode("/log".into(), 0o600)).await.unwrap();
+        let began = world().now();
+        let answer = stage.call(&reader, Call::StatFile).await;
+        assert!(world().now() - began < Duration::from_secs(1), "the mode did not get in");
+        assert!(matches!(answer, Ok(Answer::Status(it)) if it.mode & 0o777 == 0o600), "{answer:?}");
+        for actor in [writer, cutter, reader] {
+            stage.call(&actor, Call::Close).await.unwrap();
+        }
+    });
+}

@@ -64,7 +64,8 @@ impl KernelCache {
         }
     }
 
-    pub(super) fn chase(&self, inode: InodeId, which: impl Fn(&Pending) -> bool) {
+    /// Starts finding out when the chosen sizes land.
+    pub fn chase(&self, inode: InodeId, which: impl Fn(&Pending) -> bool) {
         let is_a_callers = |it: &Pending| it.effect.holds_lock() || it.effect == Effect::Create;
         let chased =
             self.sizes.ledger.borrow_mut().chase(inode, |it| is_a_callers(it) && which(it));
