@@ -105,7 +105,7 @@ impl<F: Operations> Session<F> {
                 continue;
             }
             if let Some(pass) = call.second_pass.as_ref().filter(|_| freezes_left > 0)
-                && Box::pin(self.keep_answer(pass, place, inode)).await?
+                && Box::pin(self.keep_answer(call, pass, place, inode)).await?
             {
                 freezes_left -= 1;
                 continue;

@@ -31,7 +31,7 @@ const RETRY_WINDOW: Duration = Duration::from_secs(3);
 const MOST_PINS: u32 = 8;
 const MOST_STEPS: u32 = 128;
 /// A thread that has run, and has sent nothing for this long, has left its call.
-const NEXT_STEP: Duration = Duration::from_millis(3);
+const NEXT_STEP: Duration = Duration::from_millis(10);
 
 /// The threads that were told `ESTALE` lately.
 #[derive(Default)]
@@ -253,6 +253,7 @@ impl<F: Operations> Session<F> {
     /// Call after a lookup has found `child`, and look again if this returns true.
     pub(super) async fn keep_answer(
         &self,
+        call: &Call,
         pass: &SecondPass,
         place: Place<'_>,
         child: Option<InodeId>,
@@ -267,7 +268,11 @@ impl<F: Operations> Session<F> {
             Reliance::OnNames => child.is_some_and(|child| !is_on_the_way(child)),
             Reliance::OnAbsence => child.is_none() && pass.was_stopped_at(place),
         };
-        if !matters || pass.has_frozen(place.0) {
+        // Nobody is held up in a directory that the path only leads through.
+        if !matters
+            || pass.has_frozen(place.0)
+            || call.stack().await.is_some_and(|stack| stack.is_walking)
+        {
             return Ok(false);
         }
         self.freeze(pass, place.0).await.map(|()| true)
@@ -308,12 +313,16 @@ impl<F: Operations> Session<F> {
         }
         let (silence, mut broken) = oneshot::channel();
         pass.silence.set(Some(silence));
-        // It may be queueing for the kernel's locks.
-        let (caller, thread) = (Caller { may_block: true, ..call.caller() }, call.thread());
-        let mut watch = Watch::new(caller, now());
+        let (caller, answered) = (call.caller(), now());
         let has_left = call.machine.start(async move |worker| {
-            watch.wait(worker, |_| broken.try_recv().is_err()).await
-                && SystemCall::of(worker, thread).await != SystemCall::Rename
+            let mut is_heard = |_: &Watch| broken.try_recv().is_err();
+            // A rename may be queueing for the kernel's locks. No other sleep is worth waiting for,
+            // since a program can choose to sleep in any call for as long as it likes.
+            Watch::new(caller, answered).wait(worker, &mut is_heard).await
+                && (SystemCall::of(worker, caller.thread).await != SystemCall::Rename
+                    || Watch::new(Caller { may_block: true, ..caller }, answered)
+                        .wait(worker, &mut is_heard)
+                        .await)
         });
         let (steps, pass) = (pass.steps_taken.get(), Rc::downgrade(&pass));
         spawn(async move {
