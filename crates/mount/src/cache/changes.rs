@@ -63,7 +63,9 @@ impl KernelCache {
 
     /// Call before failing a change that may have taken effect.
     pub fn names_in_doubt(&self, places: &[Place]) {
-        for (directory, names) in self.cached_names(places) {
+        // A directory's entry has no timeout to end the wait, and the expiry can queue behind a call
+        // that is being held back. So only the names that were given one count here.
+        for (directory, names) in self.names_at(places, |place| self.given_name(place)) {
             names
                 .values()
                 .filter_map(|given| given.child)
@@ -114,11 +116,19 @@ impl KernelCache {
     }
 
     fn cached_names(&self, places: &[Place]) -> Vec<(InodeId, Names)> {
+        self.names_at(places, |place| {
+            let entry = self.tree.borrow().occupant(place).map(Given::for_entry_of);
+            entry.or_else(|| self.given_name(place))
+        })
+    }
+
+    fn names_at(
+        &self,
+        places: &[Place],
+        find: impl Fn(Place) -> Option<Given>,
+    ) -> Vec<(InodeId, Names)> {
         let in_directory = |same: &[Place]| {
-            let given = |&place: &Place| {
-                let entry = self.tree.borrow().occupant(place).map(Given::for_entry_of);
-                Some((place.1.clone(), entry.or_else(|| self.given_name(place))?))
-            };
+            let given = |&place: &Place| Some((place.1.clone(), find(place)?));
             let names: Names = same.iter().filter_map(given).collect();
             (!names.is_empty()).then_some((same[0].0, names))
         };
