@@ -85,7 +85,7 @@ The `EPERM` and the `ENOENT` below have [since been mended](names-that-change-du
 
 A rename can also give `ESTALE` with no race at all, if the lock cache is so full that the directory's lock is evicted between its two
 lookups. With a cache of 4 locks that failed 7 of 120 seeds of `mounts`. No real node has fewer than 64, so `mounts` now has that floor.
-With 64 it was seen once in 250 seeds, at `f65361b`.
+With 64 it was seen once in 250 seeds, at `f65361b`. That and the other wrong answers from renames have [since been mended](a-second-pass-that-cannot-lose.md), and the floor has gone.
 
 ## What is left
 

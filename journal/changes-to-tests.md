@@ -381,3 +381,11 @@ A second reader found that these, and those of the next section, only add.
 | Change | As strict? |
 |---|---|
 | `a_thread_cannot_keep_a_loan_by_starting_another_program` lends to the first thread too. | Stricter. It fails without the fix. |
+
+## Racing renames
+
+| Change | As strict? |
+|---|---|
+| `mounts` no longer raises a drawn lock cache of 4 to 64. | Stricter. It restores what 3dc0566 had eased. |
+| The mount tests' double has the new signature of `keep_names`, and still does nothing in it. | No check changes. |
+| `as_user`, `Mapping`, `play` and `pause` are visible to neighbouring test files. | No check changes. |

@@ -2,7 +2,8 @@
 
 **Conclusion.** A rename or a removal acts on what its names really stand for. If the kernel was wrong about a *file*, the call goes
 ahead and the kernel is put right afterwards. It starts over only if the kernel was wrong about a *directory*, or if a rename's two
-lookups may never have been true together. For that second pass the names' locks are kept on the node, for a second at most.
+lookups may never have been true together. How that second pass is kept from losing has [since been redesigned](a-second-pass-that-cannot-lose.md),
+so "The hold" below is history.
 
 ## The problem
 
@@ -82,20 +83,9 @@ Wrong guesses, each found by six processes on three nodes renaming the same two 
 
 ## What is left
 
-**An exchange can succeed without doing anything.** `audit races --seed 312530904 --repeat --pair exchange,exchange --hot-policy defer` showed it in 28 of 233 races
-before the repairs above, and in 9 of 174 after them. A user whom the sticky bit forbids was told of success while another node exchanged the same names. By reasoning, the kernel found
-one inode under both, since it refuses any other pair by itself. How that gets past `session/pairs.rs` is not known. One guess was that a second pass which ended unheard made the next call's
-cached name look kept. Mending that changed nothing (12 of 89 races), so it was taken back.
-
-A call that loses twice gives `ESTALE`, having done nothing. With six processes moving the same two directories between parents for four seconds,
-that was up to 9 calls in 1,500; a later run with starved callers had none. The simulator's `names` and `moves` each show it in
-about 1 seed in 700, and `audit races --pair rename` did once in 313 races. In 1,500 seeds of the simulator's `moves`, two renames also got `EISDIR` or `ENOTDIR` from two
-lookups that were never true together. One renamed a name to itself. In the other the second lookup seems to have found a directory where the kernel already had it,
-which is never refused, since that would detach the mounts beneath it.
-
-`audit races` also saw `ESTALE` from three renames, in 2,000 races, whose names no other node was changing. Two likely causes were mended: a name stayed listed as
-overtaken after this node had changed it, and a second pass took the end of its walk for the rename's first name. Those races could not be made to fail again, before or
-after, so it is not shown that these were the causes.
+An exchange could still succeed without doing anything, a call that lost twice gave `ESTALE`, and two lookups that were never true together gave wrong errors.
+[A second pass that cannot lose](a-second-pass-that-cannot-lose.md) has their causes and cures. One guess at the first was that a pass which ended unheard made the next
+call's cached name look kept. Mending that changed nothing (12 of 89 races).
 
 Outside the daemon's process namespace, only a pair of lookups that finds one inode twice is sure to be caught. Other pairs can still give a wrong error,
 and a `mkdir` or `link` onto a name that another node has just renamed something to can give `ESTALE` for `EEXIST`.

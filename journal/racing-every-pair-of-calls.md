@@ -115,4 +115,4 @@ The old end of a grown file showed in 583 more, and `getcwd` after another node'
 
 Both renames raced another node that was moving one file between the same two names. By their stories they changed nothing, which is what
 the kernel does when its two lookups find one inode. So `session::pairs` still misses some such pairs. The one `fstat` whose story was read was of a
-directory that another node had removed, and the one listing was beside such a removal. None of these has been traced.
+directory that another node had removed, and the one listing was beside such a removal. None of these had been traced then. The renames [have been since](a-second-pass-that-cannot-lose.md).

@@ -28,7 +28,7 @@ excerpts. Those marked † were not read at all, and the verdict there rests on 
 | Bug | What decides it in the kernel | How it could be ended |
 |---|---|---|
 | A truncate of a mapped file can give `EBUSY`, and the next `EIO` | `fuse_set_nowrite` stops writeback for the whole request, so dirty pages cannot be recalled then. | `fuse_retrieve` copies cached pages out with no writeback, so stores made before the call could be saved. Or answer `ESTALE` to a truncate by path, and clean the file before its second pass. Neither covers every case. Since [ended another way](notice-of-a-truncate.md). |
-| A call on a path can give `ESTALE` | `retry_estale` allows one more pass. `__d_unalias` gives that error if it cannot get the rename lock at once. | The second's limit on keeping names is ours. A second pass could keep all of its names until the call's own deadline. A third loss would then be `EIO`. |
+| A call on a path can give `ESTALE` | `retry_estale` allows one more pass. `__d_unalias` gives that error if it cannot get the rename lock at once. | [Ended](a-second-pass-that-cannot-lose.md) by freezing what the second pass looks into, except for callers outside the daemon's process namespace. |
 | A removed inode that only a working directory or an `O_PATH` descriptor refers to gives `ESTALE` | No request says that it is in use, but `fuse_evict_inode`† says when it no longer is. | Free a removed inode only when every kernel that had it has forgotten it, as other FUSE file systems do. `fuse_notify_prune` hurries that up. Since [ended](removed-but-still-held.md). |
 | `getcwd` can keep the path of a directory that another node has removed. The races saw that after 2.2 s | It sends no request, but `fuse_notify_delete` can mark the directory as gone. | Tell every node of the removal, as is done for a move. Only the moment that this takes cannot be avoided. Since [done](removed-but-still-held.md#directories), without that notification. |
 | The new owner can get `EPERM`, if its node took over 3 s to answer the `chown` | `fuse_do_setattr` judges by the cached owner before it sends anything. | The 3 s are ours. The `chown` could wait until that node has answered or has been fenced, as a recall does. [Ended so](late-replies-and-old-modes.md). |
