@@ -44,7 +44,7 @@ Removing 311 directories that two other nodes had seen took 2.2 s, where it had 
 
 - **Two kernels cannot discard their entries at one instant**, and `getcwd` can be neither held up nor asked about. So while the `rmdir` runs, one node can
   give `ENOENT` and another the path just afterwards. The races do not excuse that. Aimed at it, 2 of 335 showed it while the remover's own kernel came last.
-  It now goes with the others.
+  It now goes with the others, and none of 740 has shown it since.
 - Before Linux 6.18 the kernel cannot be asked, so such inodes are freed as before. So are those of a fenced node, and any past 65,536 on one node.
   `stat` is then answered from the kernel's copy of the attributes.
 - A node is not told if the remover crashes just after its commit. It learns when the directory is next used.
