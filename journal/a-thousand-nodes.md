@@ -115,7 +115,8 @@ The aim for a master's death is 3 s, and the limit 10. Two more such runs of the
 the cores' time. Their longest waits were 9.0 and 7.6 s, nothing timed out, and no living master lost its shards. But **21 and 33 clients were fenced
 as all left**. Leaving took 26 s there, which is longer than the benchmark waits for it; I did not trace it further. A member also stopped
 waiting for the masters after 20 s, which a test with one member and a narrow link has since shown to get it fenced. It now waits for a minute
-while they are in touch, and the benchmark waits for it. That has not been run with a thousand.
+while they are in touch, and the benchmark waits for it. In two later runs with a thousand, nobody was fenced: with 3 million locks on 4 cores,
+and with 15 million on 3, on a machine that was busy with other work. How long the leaving took was not measured.
 
 ## Only simulated
 

@@ -52,9 +52,19 @@ sees the queued threads of every other mount on its machine. A thread must have 
 
 My first wrong guess was that rule 1 would do alone. It covers outages, but a slow farm has no silence to measure.
 
+## What fresh seeds then found
+
+After other work on names had been merged, 2 of 2,500 new seeds failed.
+
+- A walk waited 2 s at each step for a directory to be moved, with no regard for its deadline. Such waits now end with the call.
+- After an `rmdir` had failed in an outage, walks were held back until its name had been expired, for up to 25 s. The expiry was queued behind a rename
+  that was itself held back, so that rename got `EIO` 22 s after the masters were back. Walks are now held back only for the name's own timeout.
+
 ## What is left
 
 - On a farm that is slow with no outage, the 30 s still rest on ages. The simulator finds no miss, but that is no proof.
 - A user who is in a jam can lose a slow call that was not really in the way, since FUSE does not tell what a thread is queued for.
   Whoever can keep another user's requests waiting for a second, again and again for 11 s, can bring that about.
-- Writeback is never hurried, since it would lose data. A call that waits for it in the kernel waits for up to 25 s more.
+- Writeback is never hurried, since it would lose data. But if it needs a master, it fails after 25 s, and the next sync reports the loss (1 of 2,500 seeds
+  of `waits`). By reading, a call that waits for it in the kernel can also outlast the 30 s. The cure for both would be to answer the kernel and keep the pages
+  in memory, as is done for a hot file. That is not built.

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use futures::future::join_all;
 use glockworks_fs::access::{Credentials, Protection};
 use glockworks_fs::interface::{
-    AttributeChanges, Attributes, Cacheable, Error, InodeId, NewTime, Operations, PAGE_BYTES,
-    Result, Timestamp, UpperCache,
+    AttributeChanges, Attributes, Cacheable, Deadline, Error, InodeId, NewTime, Operations,
+    PAGE_BYTES, Result, Timestamp, UpperCache,
 };
 use glockworks_runtime::timeout;
 use nix::errno::Errno;
@@ -85,7 +85,7 @@ impl<F: Operations> Session<F> {
         }
         self.check_for_due_refusal(call).await?;
         if let Some(pass) = &call.second_pass {
-            Box::pin(self.outwait_cached_names(call, pass)).await;
+            in_time(Box::pin(self.outwait_cached_names(call, pass))).await?;
         }
         if let Some(guard) = self.cache.guard_of(call.inode, call.thread()) {
             in_time(guard).await?;
@@ -155,7 +155,7 @@ impl<F: Operations> Session<F> {
         {
             return Ok(attributes);
         }
-        Box::pin(self.await_moves(call, &attributes.value)).await;
+        Deadline::current().limit(Box::pin(self.await_moves(call, &attributes.value))).await?;
         let attributes = read().await?;
         let keep_for =
             if self.is_misplaced(&attributes.value) { Duration::ZERO } else { attributes.keep_for };

@@ -18,6 +18,7 @@ use rustc_hash::FxHashMap;
 
 use super::Session;
 use super::call::{Call, Outcome};
+use super::deadlines::in_time;
 use super::retries::Race;
 use crate::cache::{Name, Place, SystemCall, Withheld};
 
@@ -130,7 +131,7 @@ impl<F: Operations> Session<F> {
         if pass.relies_on_names() || self.cache.tree.borrow().is_changing() {
             pass.keep_tree(self.filesystem.keep_tree().await?);
             let all = self.cache.moves.borrow_mut().wait_for_all();
-            let _moved_or_too_long = timeout(patience, join_all(all)).await;
+            let _moved_or_too_long = in_time(timeout(patience, join_all(all))).await?;
         }
         Ok(())
     }

@@ -10,7 +10,7 @@ use futures::future::{join_all, join3};
 use libc::{O_CREAT, O_RDWR};
 use nix::errno::Errno;
 
-use super::waits::{any_call, call, clear_the_stage, must, set_the_stage};
+use super::waits::{FOLDERS, any_call, call, clear_the_stage, must, set_the_stage};
 use super::{Actor, Stage};
 use crate::devices::Host;
 use crate::farm::Fault;
@@ -64,7 +64,7 @@ pub async fn simulate() {
         join_all(faults.iter().map(|fault| fault.inflict(farm, length))).await;
         world.sleep(RECOVERY).await;
         if !is_slow_at_first {
-            join_all(actors.iter().map(works_again)).await;
+            join_all([0, 1].map(|node| works_again(stage.cast(node, 0, Temper::PROMPT)))).await;
         }
     };
     let stand_by = async {
@@ -95,7 +95,11 @@ async fn work_until(stage: &Stage, actor: &Actor, end: Duration) {
     }
 }
 
-async fn works_again(actor: &Actor) {
-    let answer = call(actor, Call::OpenAndClose("/c/after".into(), O_CREAT | O_RDWR, 0o644)).await;
-    assert_ne!(answer, Err(Errno::EIO), "an error has outlasted its cause");
+async fn works_again(actor: Actor) {
+    let began = world().now();
+    for folder in FOLDERS {
+        let open = Call::OpenAndClose(format!("{folder}/after"), O_CREAT | O_RDWR, 0o644);
+        assert_ne!(call(&actor, open).await, Err(Errno::EIO), "an error has outlasted its cause");
+    }
+    assert!(world().now() - began < RECOVERY, "a wait has outlasted its cause");
 }

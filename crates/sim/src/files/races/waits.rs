@@ -17,7 +17,7 @@ use crate::kernel::{self, Answer, Call, Temper};
 use crate::world::world;
 
 const HOSTILE_USER: u32 = 54321;
-const FOLDERS: [&str; 3] = ["/a", "/a/b", "/c"];
+pub(super) const FOLDERS: [&str; 3] = ["/a", "/a/b", "/c"];
 const FILE: &str = "/a/shared";
 /// What one failure may cost others. A hostile user may cost no more.
 const LONGEST_BESIDE_A_HOSTILE_USER: Duration = Duration::from_secs(10);
