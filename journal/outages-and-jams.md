@@ -62,7 +62,8 @@ After other work on names had been merged, 2 of 2,500 new seeds failed.
 
 ## What is left
 
-- On a farm that is slow with no outage, the 30 s still rest on ages. The simulator finds no miss, but that is no proof.
+- On a farm that is slow with no outage, the 30 s still rest on ages. In the last 2,500 seeds there was one miss (31496, with the disk 195 ms away).
+  A fault was given its page seven times and lost it each time before it could use it. After four alike, `ages` takes such reads for a loop, and starts the call afresh.
 - A user who is in a jam can lose a slow call that was not really in the way, since FUSE does not tell what a thread is queued for.
   Whoever can keep another user's requests waiting for a second, again and again for 11 s, can bring that about.
 - Writeback is never hurried, since it would lose data. But if it needs a master, it fails after 25 s, and the next sync reports the loss (1 of 2,500 seeds
