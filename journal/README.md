@@ -46,6 +46,7 @@ One entry for each decision that mattered: the problem, what was tried, and what
 - Recalling [pages](recalling-pages.md) and [names](recalling-names.md)
 - [Names that change during a call](names-that-change-during-a-call.md), [a second pass that cannot lose](a-second-pass-that-cannot-lose.md), [directories that move](directories-that-move.md), [inodes that are removed but still held](removed-but-still-held.md), and [exact times in a hot one](exact-times-in-a-hot-directory.md)
 - [Sizes that come late](sizes-that-come-late.md), and [one gate for them](one-gate-for-sizes.md)
+- [Punching beside stores](punching-beside-stores.md)
 - [Notice of a truncate](notice-of-a-truncate.md), and [the kernel's own truncate](the-kernels-own-truncate.md)
 - [Readers of a growing file](readers-of-a-growing-file.md), and [telling them of growth](telling-readers-of-growth.md)
 - [Checking permissions again](checking-permissions-again.md), and [late replies that brought old modes back](late-replies-and-old-modes.md)

@@ -389,3 +389,11 @@ A second reader found that these, and those of the next section, only add.
 | `mounts` no longer raises a drawn lock cache of 4 to 64. | Stricter. It restores what 3dc0566 had eased. |
 | The mount tests' double has the new signature of `keep_names`, and still does nothing in it. | No check changes. |
 | `as_user`, `Mapping`, `play` and `pause` are visible to neighbouring test files. | No check changes. |
+
+## Punching beside stores
+
+| Change | As strict? |
+|---|---|
+| The model's wipe locks the range's first and last pages, can be preempted between its steps, and follows Linux 6.18 or 7.3 by the seed. | It allows more orders than before. The agreement test is unchanged. |
+| The stand-in kernel makes a punch in two calls, as the mount does, and drops its own pages. | The same checks. `fs` no longer recalls them. |
+| `no_size_that_comes_late_costs_a_byte` has one more case. | This only adds. |

@@ -36,6 +36,7 @@ asks for the length and then for the value, even if the program offered no room,
 
 - **A notice needs no timer.** It ends with the next request that needs the kernel's lock, which is nearly always the truncate. If the
   caller was killed, a request of our own ends it. A starved caller holds up this node's faults on that file, and no other node.
+  That goes on until it has run after our answer, since the kernel resumes writeback only then.
 - **It outlives a fencing**, since it belongs to the record of the kernel's caches and not to an incarnation.
 - **A truncate with no notice is [the kernel's own](the-kernels-own-truncate.md)**, so the separate record of questions has gone too.
 - **A `chown` and a `fallocate` give notice as well**, and so recall the writable pages, as they did before. The kernel follows the

@@ -77,6 +77,7 @@ A stress of mappers, readers, appenders and truncaters on three nodes found each
 - **A page that another node had just grown the file by** gave `SIGBUS` until the next `stat`. That has [since been ended](telling-readers-of-growth.md).
 - **A store that this node makes into a range while it is punching that range** can be wiped, even after a load has shown the zeros. Local
   file systems block faults meanwhile. We can only leave a fault's read unanswered, and the wipe waits for that read.
+  Such a read is [now given the old page](punching-beside-stores.md).
 - **A direct read into a mapping** pins the page. A recall drops it all the same, and reports success. If the read is from another file
   system, we never hear of it. A read from our own has [since been made exact](what-a-request-leaves-out.md#reads-into-mappings).
 - **A write that is answered just before another node shortens the file** extends the kernel's size afterwards, when its caller runs. A

@@ -16,8 +16,8 @@ excerpts. Those marked † were not read at all, and the verdict there rests on 
 |---|---|---|
 | `RWF_APPEND` can overwrite another node's appends, and `RWF_NOAPPEND` is ignored, even on one node | `fuse_write_flags` sends the descriptor's flags and not the call's. The offset is the kernel's own idea of the end. | [Since ended](what-a-request-leaves-out.md), by looking up what the caller asked for. |
 | A direct read into a shared mapping can lose its data | `fuse_get_user_pages` pins the page, and `fuse_reverse_inval_inode` drops it all the same. Every read through a writable handle is direct. | [Since ended](what-a-request-leaves-out.md#reads-into-mappings) for reads from our own volume. For those from another, experiments found no way. |
-| A punch wipes a store that the same node makes during it | `fuse_file_fallocate` clears the cached range after the reply, and keeps faults out only for DAX files. | Refuse to punch while this node can have writable pages of the file, and fail the writable fills that come during a punch. A clear error is allowed; a lost store is not. |
-| A shrink or a punch whose caller gets no processor for 2.5 s loses its hold. A fault can then fail, or a later write be zeroed | `fuse_do_setattr` and `fuse_file_fallocate` change the cache whenever their caller next runs. | The 2.5 s are ours. Past them, give the lock up, but hand out none of the affected pages on this node until the caller has run. A fault would get an error, and nothing would be zeroed. |
+| A punch wipes a store that the same node makes during it | `fuse_file_fallocate` clears the cached range after the reply, and keeps faults out only for DAX files. | Refuse to punch while this node can have writable pages of the file, and fail the writable fills that come during a punch. A clear error is allowed; a lost store is not. Since [mostly ended another way](punching-beside-stores.md). |
+| A shrink or a punch whose caller gets no processor for 2.5 s loses its hold. A fault can then fail, or a later write be zeroed | `fuse_do_setattr` and `fuse_file_fallocate` change the cache whenever their caller next runs. | The 2.5 s are ours. Past them, give the lock up, but hand out none of the affected pages on this node until the caller has run. A fault would get an error, and nothing would be zeroed. That has [been built](punching-beside-stores.md#a-caller-that-is-starved). |
 | Zeros can be read past the end, after another node has shortened a file that this node is extending | `fuse_write_update_attr` raises the size whenever the writer next runs. | Treat an extending write like a shrink: keep another node's truncate waiting until the writer has run. |
 | A cached `read` can show zeros in place of an append that it races | `filemap_read`† takes the page first and the size afterwards. A recall does not wait for a reader that has the page. | Give direct handles to the readers of a file that may grow. Or have the recall of a last page fill in the new bytes first, with the true size. Since [mostly ended another way](readers-of-a-growing-file.md). |
 | What another node has added to a file gives `SIGBUS`, or a false end of file, until a `stat` | `filemap_fault`, `filemap_splice_read`†, `generic_copy_file_checks`† and `fuse_direct_IO` go by the kernel's size, and send no request. | `fuse_notify_store` raises that size. Growth could wait while each node that has the file open does so. That costs a round to all of them for each append that starts a page, and for `sendfile` to be exact, for every append. [Since built](telling-readers-of-growth.md). |

@@ -372,6 +372,11 @@ impl Operations for Filesystem {
         call!(self.change_space(inode, bytes.clone(), change))
     }
 
+    async fn clear(&self, hold: &SizeHold, bytes: Range<u64>, change: SpaceChange) -> Result<()> {
+        let node = self.node();
+        node.call_patiently(async || node.clear(hold.attributes.inode, &bytes, change).await).await
+    }
+
     async fn seek(&self, inode: InodeId, offset: u64, to: Seek) -> Result<u64> {
         call!(self.seek(inode, offset, to))
     }

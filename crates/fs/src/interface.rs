@@ -498,13 +498,17 @@ pub trait Operations: 'static {
     /// reported. Once the incarnation has ended, that includes all that are not durable.
     fn take_losses(&self) -> Vec<(InodeId, Error)>;
 
-    /// A punch or a zeroing ends in a writable hold, as [`Operations::hold_size`] gives.
+    /// A punch or a zeroing only begins here: the file has its new size and times, and its old bytes.
+    /// It returns a writable hold, as [`Operations::hold_size`] does, for [`Operations::clear`].
     async fn change_space(
         &self,
         inode: InodeId,
         bytes: Range<u64>,
         change: SpaceChange,
     ) -> Result<Option<SizeHold>>;
+
+    /// Ends a punch or a zeroing. It recalls no pages, and has a deadline of its own.
+    async fn clear(&self, hold: &SizeHold, bytes: Range<u64>, change: SpaceChange) -> Result<()>;
 
     async fn seek(&self, inode: InodeId, offset: u64, to: Seek) -> Result<u64>;
 

@@ -57,8 +57,6 @@ fn zero_part(change: &mut Transaction, inode: InodeId, bytes: Range<u64>) -> Ste
 }
 
 fn punch(change: &mut Transaction, inode: InodeId, bytes: &Range<u64>) -> Step<()> {
-    regular_file(change, inode)?;
-    touch(change.inode_mut(inode)?);
     let whole = bytes.start.div_ceil(PAGE_BYTES)..bytes.end / PAGE_BYTES;
     let head_end = (whole.start * PAGE_BYTES).min(bytes.end);
     zero_part(change, inode, bytes.start..head_end)?;
@@ -100,7 +98,7 @@ fn allocate_ahead(change: &mut Transaction, inode: InodeId, pages: Range<u64>) -
 
 impl Node {
     /// An allocation lets go of the lock between steps, since there may be very many. A punch keeps
-    /// the lock, and returns it as a hold.
+    /// the lock, and returns it as a hold. A zeroing allocates here, so that it learns of a lack of space.
     pub(crate) async fn change_space(
         self: &Rc<Self>,
         inode: InodeId,
@@ -115,9 +113,12 @@ impl Node {
             || self.member.note_progress(lock_of(Kind::Inode, inode), self.next_number());
         let mut kept = None;
         if !matches!(kind, SpaceChange::Allocate { .. }) {
-            let held = kept.insert(self.lock_exactly(inode, Mode::Exclusive).await?);
-            self.recall_pages(held, pages.clone(), false).await;
-            self.transact(|change| punch(change, inode, &bytes)).await?;
+            kept = Some(self.lock_exactly(inode, Mode::Exclusive).await?);
+            let stamp = |change: &mut Transaction| {
+                regular_file(change, inode)?;
+                change.inode_mut(inode).map(touch)
+            };
+            self.transact(stamp).await?;
         }
         while let SpaceChange::Allocate { keep_size } | SpaceChange::Zero { keep_size } = kind
             && !pages.is_empty()
@@ -147,5 +148,22 @@ impl Node {
             Some(held) => self.lend(Rc::new(held), Mode::Exclusive).await.map(Some),
             None => Ok(None),
         }
+    }
+
+    /// The caller has the hold that [`Self::change_space`] returned.
+    pub(crate) async fn clear(
+        self: &Rc<Self>,
+        inode: InodeId,
+        bytes: &Range<u64>,
+        kind: SpaceChange,
+    ) -> Attempt<()> {
+        self.transact(|change| punch(change, inode, bytes)).await?;
+        let mut pages = bytes.start / PAGE_BYTES..bytes.end.div_ceil(PAGE_BYTES);
+        while matches!(kind, SpaceChange::Zero { .. }) && !pages.is_empty() {
+            pages.start =
+                self.transact(|change| allocate_ahead(change, inode, pages.clone())).await?;
+            self.member.note_progress(lock_of(Kind::Inode, inode), self.next_number());
+        }
+        Ok(())
     }
 }

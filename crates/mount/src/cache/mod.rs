@@ -12,6 +12,7 @@ mod metadata;
 mod own_calls;
 mod pages;
 mod protections;
+mod punches;
 mod receipts;
 mod removed;
 mod sizes;
@@ -45,6 +46,8 @@ pub use self::own_calls::Purpose;
 use self::pages::Pages;
 pub use self::protections::History;
 use self::protections::Protections;
+use self::punches::Punches;
+pub use self::punches::{Loan, Phase, Punch};
 use self::receipts::Receipts;
 use self::removed::Holds;
 pub use self::sizes::{Bounds, Effect, Pending, SizeWatch};
@@ -82,6 +85,7 @@ pub struct KernelCache {
     pub own_calls: OwnCalls,
     sizes: Sizes,
     truncates: Truncates,
+    punches: Punches,
     pub readers: RefCell<Readers>,
     pub protections: RefCell<Protections>,
     pub streams: RefCell<Streams>,
@@ -128,6 +132,7 @@ impl KernelCache {
             own_calls: OwnCalls::default(),
             sizes: Sizes::default(),
             truncates: Truncates::default(),
+            punches: Punches::default(),
             readers: RefCell::default(),
             protections: RefCell::default(),
             receipts: Receipts::default(),
@@ -181,7 +186,7 @@ impl KernelCache {
     /// Drops the records that have run out.
     pub fn sweep(&self) {
         self.streams.borrow_mut().drop_idle();
-        self.truncates.sweep();
+        self.sweep_truncates();
         let now = now();
         let (mut inodes, mut reviews) = (self.inodes.borrow_mut(), self.reviews.borrow_mut());
         while let Some((_, inode)) = reviews.pop_front_if(|(due, _)| *due <= now) {

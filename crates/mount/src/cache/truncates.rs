@@ -15,12 +15,12 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use glockworks_fs::interface::{InodeId, UpperCache};
-use glockworks_runtime::{sleep, spawn};
+use glockworks_runtime::{now, sleep, spawn};
 use rustc_hash::FxHashMap;
-use tokio::sync::{OwnedRwLockReadGuard, OwnedRwLockWriteGuard, RwLock, oneshot};
+use tokio::sync::{OwnedRwLockReadGuard, OwnedRwLockWriteGuard, RwLock, oneshot, watch};
 
 use super::callers::is_at_rest;
-use super::{Effect, KernelCache, Purpose};
+use super::{Caller, Effect, KernelCache, Purpose, Watch};
 use crate::kernel::Request;
 use crate::kernel::abi::opcode;
 use crate::machine::OwnFile;
@@ -41,13 +41,11 @@ pub struct Truncates {
     /// A notice is given under the kernel's lock, so a file has one at most. Dropping the sender
     /// ends the watch on it.
     notices: RefCell<FxHashMap<InodeId, (Notice, oneshot::Sender<()>)>>,
+    /// The thread of each file's latest truncate, which may not have run since its answer.
+    answered: RefCell<FxHashMap<InodeId, u32>>,
 }
 
 impl Truncates {
-    pub(super) fn sweep(&self) {
-        self.turns.borrow_mut().retain(|_, turn| turn.strong_count() > 0);
-    }
-
     fn turn(&self, inode: InodeId) -> Arc<RwLock<()>> {
         let mut turns = self.turns.borrow_mut();
         let known = turns.entry(inode).or_default();
@@ -60,7 +58,36 @@ impl Truncates {
 impl KernelCache {
     /// Keep the result until the writable pages have been handed out.
     pub async fn turn_to_fill(&self, inode: InodeId) -> OwnedRwLockReadGuard<()> {
-        self.truncates.turn(inode).read_owned().await
+        let turn = self.truncates.turn(inode).read_owned().await;
+        // Writeback goes on only when the truncate's caller has run. A page that was dirtied before
+        // would keep a recall waiting for it, and this node would be fenced.
+        let thread = self.truncates.answered.borrow().get(&inode).copied();
+        if let Some(thread) = thread.filter(|&thread| self.may_be_truncating(inode, thread)) {
+            let mut watch = Watch::new(Caller { thread, inode, may_block: false }, now());
+            let (_still_wanted, wanted) = watch::channel(());
+            let gives_up = move |_: &Watch| wanted.has_changed().is_err();
+            self.machine.start(async move |worker| watch.wait(worker, gives_up).await).await;
+            self.truncates.answered.borrow_mut().remove(&inode);
+        }
+        turn
+    }
+
+    /// Call with the reply to a truncate.
+    pub fn end_notice(&self, inode: InodeId, Notice { thread, .. }: Notice) {
+        if thread != 0 {
+            self.truncates.answered.borrow_mut().insert(inode, thread);
+        }
+    }
+
+    pub(super) fn sweep_truncates(&self) {
+        let Truncates { turns, answered, .. } = &self.truncates;
+        turns.borrow_mut().retain(|_, turn| turn.strong_count() > 0);
+        answered.borrow_mut().retain(|&inode, &mut thread| self.may_be_truncating(inode, thread));
+    }
+
+    /// The thread's next request ends this, so its own faults never wait.
+    fn may_be_truncating(&self, inode: InodeId, thread: u32) -> bool {
+        self.is_pending(inode, |it| it.thread == thread && it.effect.sets_size())
     }
 
     /// For a request to remove the file's capabilities, which must be answered only after this.

@@ -32,6 +32,8 @@ pub struct Kernel {
     pub expires_names: bool,
     /// Since Linux 6.16: invalidating a page waits for writeback that is already under way.
     pub invalidation_awaits_writeback: bool,
+    /// Seen on Linux 7.3: the wipe of a punched range starts over even after dropping its last page.
+    pub wipe_always_starts_over: bool,
 }
 
 /// Answers the first request of a mount.
@@ -63,6 +65,7 @@ pub fn answer(machine: &dyn Machine, mut request: Request) -> Result<Kernel, Err
         maps_direct_handles: offered & capability::MAP_DIRECT_HANDLES != 0,
         expires_names: offered & capability::EXPIRE_ONLY != 0,
         invalidation_awaits_writeback: machine.release().is_some_and(|release| release >= (6, 16)),
+        wipe_always_starts_over: machine.release().is_some_and(|release| release >= (7, 3)),
     })
 }
 

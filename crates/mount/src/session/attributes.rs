@@ -90,6 +90,7 @@ impl<F: Operations> Session<F> {
         if let Some(guard) = self.cache.guard_of(call.inode, call.thread()) {
             in_time(guard).await?;
         }
+        self.await_punches(Some(call.inode)).await?;
         if let Some(lapsed) = self.cache.lapsed_in(call.inode) {
             Box::pin(self.see_past(call.inode, lapsed)).await?;
         }
@@ -236,6 +237,9 @@ impl<F: Operations> Session<F> {
         }
         self.admit_imposed(&mut attributes, call.thread()).await?;
         self.cache.await_description(call.inode, call.caller(), true);
+        if let Some(notice) = notice {
+            self.cache.end_notice(call.inode, notice);
+        }
         // When it has removed a file's capabilities, an allocation goes on with a change of nothing.
         if wanted.valid == 0 {
             self.deadlines.will_go_on(call.thread());

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::OptionFuture;
-use glockworks_fs::interface::{Error, InodeId, Operations, PAGE_BYTES, Seek, SpaceChange};
+use glockworks_fs::interface::{Error, InodeId, Operations, PAGE_BYTES, Seek};
 use glockworks_runtime::{sleep, timeout};
 use nix::errno::Errno;
 use rustc_hash::FxHashSet;
@@ -19,7 +19,7 @@ use super::call::{Call, Outcome};
 use super::deadlines::in_time;
 use crate::cache::Found;
 use crate::kernel::Request;
-use crate::kernel::abi::{self, AllocateIn, LengthOut, SeekIn, TransferIn};
+use crate::kernel::abi::{self, LengthOut, SeekIn, TransferIn};
 
 /// A raise of the kernel's size that takes longer is waiting for a caller that has no processor.
 const USUAL_RAISE: Duration = Duration::from_millis(50);
@@ -36,13 +36,26 @@ impl<F: Operations> Session<F> {
             self.read_ahead(inode, &pages);
         }
         let mut passed = Vec::new();
+        let (reader, mut loan) = ((call.thread(), self.cache.number()), None);
         let [data, more] = loop {
+            self.pass_punches((inode, &pages), reader, &mut loan).await?;
             let (parts, writable) = self.fetch_pages(inode, &pages).await?;
+            if self.cache.punch_in_the_way((inode, &pages), writable, loan.as_ref()).is_some() {
+                continue;
+            }
             let given = (parts[0].len() + parts[1].len()).min(length as usize) as u64;
             let end = offset + given;
             if given < length.into() && end < self.cache.ceiling_without(inode, &passed) {
-                Box::pin(self.lower_for_fill(inode, &pages, &mut passed)).await?;
-                continue;
+                // The kernel takes no smaller size during a zeroing, which may be waiting for this
+                // page. But the file reaches into each page of the range, and those are recalled.
+                let is_punched = self.cache.punch_over(inode, &pages).is_some();
+                if is_punched && pages.end - pages.start > 1 {
+                    return Err(Error::OnePageAtATime.into());
+                }
+                if !is_punched || given == 0 {
+                    Box::pin(self.lower_for_fill(inode, &pages, &mut passed)).await?;
+                    continue;
+                }
             }
             if given == u64::from(length) && end > self.cache.size_bounds(inode).floor {
                 Box::pin(self.raise_for_fill(inode)).await?;
@@ -150,7 +163,7 @@ impl<F: Operations> Session<F> {
     /// Applies a write from the page cache. A failure also shows at the next sync or close.
     async fn store_pages(&self, mut request: Request) -> Result<(), Errno> {
         let inode = self.cache.inode_of(request.header.node);
-        let TransferIn { offset, .. } = request.take()?;
+        let TransferIn { offset, length, .. } = request.take()?;
         self.handles.borrow_mut().note_write_back(inode);
         // The supervisor may have told the kernel that these are written. So they count as lost
         // however this ends short of success, even if a fencing drops it.
@@ -161,6 +174,8 @@ impl<F: Operations> Session<F> {
             let fencing = scopeguard::guard((), |()| {
                 self.handles.borrow_mut().note_fenced_with_changes(inode);
             });
+            let pages = offset / PAGE_BYTES..(offset + u64::from(length)).div_ceil(PAGE_BYTES);
+            self.order_among_punches(inode, &pages).await;
             let stored = self.filesystem.write_back(inode, offset, request.body).await;
             if stored != Err(Error::Fenced) {
                 ScopeGuard::into_inner(fencing);
@@ -227,28 +242,6 @@ impl<F: Operations> Session<F> {
             self.cache.ends().add(call.inode, 0..=end);
         }
         Ok(())
-    }
-
-    pub(super) async fn change_space(&self, call: &mut Call) -> Outcome {
-        let AllocateIn { handle, offset, length, mode, .. } = call.request.take()?;
-        self.handles.borrow().check(handle)?;
-        let keep_size = mode as i32 & libc::FALLOC_FL_KEEP_SIZE != 0;
-        let change = match mode as i32 & !libc::FALLOC_FL_KEEP_SIZE {
-            0 => SpaceChange::Allocate { keep_size },
-            libc::FALLOC_FL_PUNCH_HOLE => SpaceChange::PunchHole,
-            libc::FALLOC_FL_ZERO_RANGE => SpaceChange::Zero { keep_size },
-            _ => return Err(Errno::EOPNOTSUPP.into()),
-        };
-        self.drop_privileges(call).await?;
-        let inode = call.inode;
-        let hold = self.filesystem.change_space(inode, offset..offset + length, change).await?;
-        if !keep_size {
-            self.admit_allocation(inode, offset + length, call.thread()).await?;
-        }
-        if let Some(hold) = hold {
-            self.admit_wipe(hold, call.thread());
-        }
-        call.reply(&())
     }
 
     pub(super) async fn seek(&self, call: &mut Call) -> Outcome {

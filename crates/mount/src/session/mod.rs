@@ -25,6 +25,7 @@ mod own_calls;
 mod pairs;
 mod placing;
 mod programs;
+mod punches;
 mod reads;
 mod removals;
 mod retries;

@@ -33,7 +33,7 @@ use crate::machine::OwnFile;
 
 /// Other nodes wait meanwhile, and would have this one fenced after twice as long. If the cut takes
 /// longer, the file may grow under it. Pages that it would spoil are then refused.
-const LONGEST_HOLD: Duration = Duration::from_millis(2500);
+pub(super) const LONGEST_HOLD: Duration = Duration::from_millis(2500);
 const LOOK_INTERVAL: Duration = Duration::from_millis(1);
 const LOOKS_FOR_A_CUT: u32 = 5;
 /// Steady writes can keep the ceiling above the file's size for as long as they go on.
@@ -80,7 +80,9 @@ impl<F: Operations> Session<F> {
         }
         let is_in_the_way = |it: &Pending| {
             it.effect == Effect::Create
-                || it.effect.cuts() && access == Access::Both && !self.fills_writable(inode)
+                || (it.effect.cuts() || it.effect == Effect::Wipe)
+                    && access == Access::Both
+                    && !self.fills_writable(inode)
         };
         Ok(in_time(self.cache.see_landed(inode, is_in_the_way)).await?)
     }
@@ -205,14 +207,6 @@ impl<F: Operations> Session<F> {
         self.raise_size(inode, end).await?;
         self.admit_extension(inode, end, thread);
         Ok(())
-    }
-
-    /// The kernel *wipes* a punched or zeroed range from its pages as late as it cuts them. Nobody
-    /// else may write there until then, or their bytes could be filled in and wiped too.
-    pub(super) fn admit_wipe(&self, hold: SizeHold, thread: u32) {
-        let inode = hold.attributes.inode;
-        let wipe = self.cache.send_size(inode, thread, 0, Effect::Wipe);
-        self.keep_through_cut(inode, hold, wipe);
     }
 
     /// For the reply to a write, after which the kernel's size is at least `end`.

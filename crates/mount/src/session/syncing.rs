@@ -28,6 +28,7 @@ impl<F: Operations> Session<F> {
     pub(super) async fn sync_all(&self, call: &mut Call) -> Outcome {
         // Newer kernels only start their own writeback of a FUSE mount, and may skip pages.
         in_time(self.cache.write_dirty_pages()).await?;
+        self.await_punches(None).await?;
         let synced = self.filesystem.sync_all().await;
         self.collect_losses();
         let (thread, mut owed_to_process) = (call.thread(), Ok(()));
@@ -47,6 +48,7 @@ impl<F: Operations> Session<F> {
     }
 
     pub(super) async fn make_durable(&self, inode: InodeId) -> Outcome {
+        self.await_punches(Some(inode)).await?;
         let synced = self.filesystem.sync(inode).await;
         // A host's refusal of mapped pages is told to one sync, but they may be any handle's.
         if let Err(error) = &synced

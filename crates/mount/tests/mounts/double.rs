@@ -524,6 +524,9 @@ impl Operations for Node {
         }
         matches!(change, SpaceChange::Allocate { .. }).then_some(None).ok_or(Error::NotPermitted)
     }
+    async fn clear(&self, _: &SizeHold, _: Range<u64>, _: SpaceChange) -> Result<()> {
+        Err(Error::NotPermitted)
+    }
     async fn seek(&self, _: InodeId, _: u64, _: Seek) -> Result<u64> {
         Err(Error::NotPermitted)
     }

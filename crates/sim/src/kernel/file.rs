@@ -321,7 +321,7 @@ impl Thread {
                 inode.extend_to(bytes.end);
             }
             if zeroes {
-                self.cut_pages(inode, bytes).await;
+                self.within("fuse_file_fallocate", self.cut_pages(inode, bytes)).await;
             }
             inode.mark_stale(part::SIZE | part::TIMES);
         }

@@ -104,7 +104,7 @@ impl Machine for Access {
     }
 
     fn release(&self) -> Option<(u32, u32)> {
-        Some(super::RELEASE)
+        Some(self.kernel.release)
     }
 
     fn start_job(&self, job: Job) {

@@ -49,6 +49,8 @@ use crate::world::{ProcessId, world};
 
 /// The version of Linux that the model follows.
 pub const RELEASE: (u32, u32) = (7, 3);
+/// Half of its kernels wipe a punched range as this one does, and call themselves so.
+const OLDER_RELEASE: (u32, u32) = (6, 18);
 
 pub type Result<T = ()> = std::result::Result<T, Errno>;
 
@@ -68,6 +70,7 @@ pub struct Kernel {
     last_number: Cell<u32>,
     /// How many pages a fault reads, around the one that it needs.
     read_around: u64,
+    release: (u32, u32),
     /// Woken whenever the daemon has failed a write of dirty pages.
     pub(crate) stores_lost: Notify,
 }
@@ -96,6 +99,7 @@ impl Kernel {
             threads: RefCell::default(),
             last_number: Cell::new(100),
             read_around,
+            release: world().dice.pick(&[OLDER_RELEASE, RELEASE]),
             stores_lost: Notify::new(),
         });
         let root = Stat { inode: abi::ROOT_NODE, mode: libc::S_IFDIR, links: 1, ..Stat::default() };

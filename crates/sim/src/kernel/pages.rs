@@ -274,6 +274,11 @@ impl Thread {
     /// Throws away the pages within `bytes`, dirty or not, and zeroes their part of those at its ends.
     pub(super) async fn cut_pages(&self, inode: &Inode, bytes: Range<u64>) {
         self.may_be_preempted().await;
+        self.within("truncate_inode_pages_range", self.go_over_pages(inode, bytes)).await;
+        self.may_be_preempted().await;
+    }
+
+    async fn go_over_pages(&self, inode: &Inode, bytes: Range<u64>) {
         let whole = bytes.start.div_ceil(PAGE_BYTES)..bytes.end / PAGE_BYTES;
         for page in inode.pages.within(whole.clone()) {
             page.mapped_by.take();
@@ -281,18 +286,38 @@ impl Thread {
                 inode.pages.remove(&page);
             }
         }
-        for page in inode.pages.within(pages_under(&bytes)) {
-            if !whole.contains(&page.index)
-                && let Some(_locked) = self.lock_page(&page).await
-            {
-                self.wait_for_write(&page).await;
-                page.zero(&bytes);
+        let touched = pages_under(&bytes);
+        let mut ends = vec![touched.start, touched.end.saturating_sub(1)];
+        ends.dedup();
+        for index in ends.into_iter().filter(|it| touched.contains(it)) {
+            self.may_be_preempted().await;
+            while let Some(page) = inode.pages.get(index) {
+                if let Some(_locked) =
+                    self.within("__filemap_get_folio", self.lock_page(&page)).await
+                {
+                    self.within("truncate_inode_partial_folio", self.wait_for_write(&page)).await;
+                    match whole.contains(&index) {
+                        true => inode.pages.remove(&page),
+                        false => page.zero(&bytes),
+                    }
+                    break;
+                }
             }
         }
-        while let Some(page) = inode.pages.within(whole.clone()).first() {
-            if let Some(_locked) = self.lock_page(page).await {
-                self.wait_for_write(page).await;
-                inode.pages.remove(page);
+        // It starts over until it finds nothing. Older kernels also stop at the range's last page.
+        let mut next = whole.start;
+        while next < whole.end || self.kernel.release >= (7, 3) {
+            self.may_be_preempted().await;
+            let batch = inode.pages.within(next..whole.end);
+            if batch.is_empty() && next == whole.start {
+                break;
+            }
+            next = batch.last().map_or(whole.start, |last| last.index + 1);
+            for page in batch {
+                if let Some(_locked) = self.lock_page(&page).await {
+                    self.wait_for_write(&page).await;
+                    inode.pages.remove(&page);
+                }
             }
         }
     }

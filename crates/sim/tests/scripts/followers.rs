@@ -34,7 +34,7 @@ pub fn play(seeds: u64, script: impl AsyncFn(&Stage, u64) + Copy + 'static) {
     }
 }
 
-async fn open(stage: &Stage, node: usize, flags: i32, temper: Temper) -> Actor {
+pub async fn open(stage: &Stage, node: usize, flags: i32, temper: Temper) -> Actor {
     let actor = stage.cast(node, 0, temper);
     stage.call(&actor, Call::Open("/log".into(), flags, 0o666)).await.unwrap();
     actor

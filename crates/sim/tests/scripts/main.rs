@@ -24,3 +24,4 @@ mod reaping;
 mod regressions;
 mod stage;
 mod stalls;
+mod stores;

@@ -36,7 +36,11 @@ impl KernelCache {
             if matches!(code, opcode::READ | opcode::WRITE) {
                 self.sizes.ledger.borrow_mut().doubt_extension(file, |it| it.thread == thread);
             }
-            self.land(file, |it| it.thread == thread);
+            // A read ahead can be from before the call. A punch takes effect on this proof.
+            let may_be_early = request.may_be_in_background();
+            self.land(file, |it| {
+                it.thread == thread && !(may_be_early && it.effect == Effect::Wipe)
+            });
         }
         if code == opcode::SETATTR {
             self.note_earlier_holders_gone(inode);
@@ -129,7 +133,10 @@ impl KernelCache {
         if thread == 0 {
             return pending().await;
         }
-        if matches!(effect, Effect::Cut | Effect::Wipe) {
+        if effect == Effect::Wipe {
+            return self.see_wipe_end(inode, thread).await;
+        }
+        if effect == Effect::Cut {
             // It can be busy or blocked long before it is done, but it will not rest.
             while !self.machine.start(async move |worker| is_at_rest(worker, thread).await).await {
                 sleep(USUAL_SILENCE).await;

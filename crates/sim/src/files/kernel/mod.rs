@@ -168,11 +168,9 @@ impl Kernel {
                 self.clean_pages(inode, 0..u64::MAX).await?;
                 self.ask(call, files.sync(inode)).await.map(done)
             }
-            Call::ChangeSpace(inode, bytes, change) => self
-                .change(call, inode, files.change_space(inode, bytes, change))
-                .await
-                .map(drop)
-                .map(done),
+            Call::ChangeSpace(inode, bytes, change) => {
+                self.change_space(call, inode, bytes, change).await.map(done)
+            }
             Call::Seek(inode, offset, to) => {
                 let cached = self.inode(inode);
                 let _locked = cached.lock.write().await;

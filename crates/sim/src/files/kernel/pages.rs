@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use glockworks_fs::access::Credentials;
 use glockworks_fs::interface::{
-    AttributeChanges, Error, InodeId, Operations, PAGE_BYTES, Result, WriteAt,
+    AttributeChanges, Error, InodeId, Operations, PAGE_BYTES, Result, SpaceChange, WriteAt,
 };
 use tokio::sync::{Notify, RwLock};
 
@@ -233,6 +233,34 @@ impl Kernel {
             self.drop_pages(id, vec![index]).await;
         }
         Ok(())
+    }
+
+    pub(super) async fn change_space(
+        &self,
+        call: &Call,
+        id: InodeId,
+        bytes: Range<u64>,
+        change: SpaceChange,
+    ) -> Result<()> {
+        let (inode, files) = (self.inode(id), self.filesystem());
+        let _locked = inode.lock.write().await;
+        let changed = async {
+            let Some(hold) = self.ask(call, files.change_space(id, bytes.clone(), change)).await?
+            else {
+                return Ok(());
+            };
+            let turn = inode.pages.turn.write().await;
+            let pages = bytes.start / PAGE_BYTES..bytes.end.div_ceil(PAGE_BYTES);
+            self.drop_pages(id, inode.pages.cached(pages.clone(), true)).await;
+            let cleared = in_time(call, files.clear(&hold, bytes, change)).await;
+            drop(turn);
+            inode.pages.until(|it| it.filling.borrow().range(pages.clone()).next().is_none()).await;
+            self.drop_pages(id, inode.pages.cached(pages, false)).await;
+            cleared
+        };
+        let changed = changed.await;
+        self.forget_attributes(id);
+        changed
     }
 
     pub(super) async fn clean_pages(&self, id: InodeId, pages: Range<u64>) -> Result<()> {

@@ -1,0 +1,168 @@
+//! Truncates and punches beside stores to a mapping, through real mounts on the kernel's model.
+
+use std::time::Duration;
+
+use futures::future::{join, join_all, join3};
+use glockworks_fs::interface::PAGE_BYTES as PAGE;
+use glockworks_mount::abi::opcode;
+use glockworks_sim::files::races::{Actor, Stage};
+use glockworks_sim::kernel::{Answer, Call, Temper};
+use glockworks_sim::world::world;
+use libc::{FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, FALLOC_FL_ZERO_RANGE, O_CREAT, O_RDWR};
+use nix::errno::Errno;
+
+use crate::followers::{open, pause, play};
+
+const PUNCH: i32 = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE;
+const OLD: u64 = 1;
+const NEW: u64 = 2;
+
+fn starved(odds: u64, milliseconds: u64) -> Temper {
+    Temper { starved: Some((odds, Duration::from_millis(milliseconds))), computes: false }
+}
+
+async fn map(stage: &Stage, node: usize, temper: Temper) -> Actor {
+    let actor = open(stage, node, O_CREAT | O_RDWR, temper).await;
+    stage.call(&actor, Call::Map).await.unwrap();
+    actor
+}
+
+async fn sync_and_close(stage: &Stage, actors: impl IntoIterator<Item = Actor>) {
+    for actor in actors {
+        stage.call(&actor, Call::Sync).await.unwrap();
+        stage.call(&actor, Call::Close).await.unwrap();
+    }
+}
+
+#[test]
+fn a_store_that_follows_the_zeros_of_a_punch_is_kept() {
+    play(12, async |stage, _| {
+        let puncher = map(stage, 0, starved(3, 10)).await;
+        let far = map(stage, 1, Temper::PROMPT).await;
+        let mut storers = Vec::new();
+        for page in 0..4 {
+            storers.push((page * PAGE + 64, map(stage, 0, starved(8, 2)).await));
+        }
+        stage.call(&puncher, Call::Truncate(4 * PAGE)).await.unwrap();
+        for _ in 0..40 {
+            let world = world();
+            let first = world.dice.below(4);
+            let start = first * PAGE + world.dice.pick(&[0, 8]);
+            let end = world.dice.within(first..4) * PAGE + world.dice.pick(&[128, PAGE]);
+            let ways = [(PUNCH, end), (PUNCH, 9 * PAGE), (FALLOC_FL_ZERO_RANGE, end)];
+            let (mode, end) = world.dice.pick(&ways);
+            let storers = storers.iter().filter(|(place, _)| (start..end).contains(place));
+            for &(place, _) in storers.clone() {
+                stage.call(&far, Call::Write(place, OLD)).await.unwrap();
+                stage.call(&far, Call::Write(place + 8, OLD)).await.unwrap();
+            }
+            let store = async |(place, storer): &(u64, Actor)| {
+                while stage.call(storer, Call::Load(*place)).await.unwrap() != Answer::Number(0) {
+                    // These may come before the punch, and make its pages dirty.
+                    stage.call(storer, Call::Store(place + 16, OLD)).await.unwrap();
+                    pause(1).await;
+                }
+                stage.call(storer, Call::Store(*place, NEW)).await.unwrap();
+            };
+            let punch = async {
+                stage.call(&puncher, Call::Allocate(mode, start, end - start)).await.unwrap();
+                for &(place, _) in storers.clone() {
+                    let word = stage.call(&puncher, Call::Load(place + 8)).await;
+                    assert_eq!(word, Ok(Answer::Number(0)), "old bytes outlast the punch");
+                }
+            };
+            join(punch, join_all(storers.clone().map(store))).await;
+            for &(place, _) in storers {
+                for (place, word) in [(place, NEW), (place + 8, 0)] {
+                    assert_eq!(stage.call(&far, Call::Read(place)).await, Ok(Answer::Number(word)));
+                }
+            }
+        }
+        sync_and_close(stage, storers.into_iter().map(|it| it.1).chain([puncher, far])).await;
+    });
+}
+
+/// The puncher loses its hold. A fault may then fail, but may not show or spread the wipe's zeros.
+#[test]
+fn a_punch_whose_caller_is_starved_for_seconds_spares_a_later_write() {
+    play(8, async |stage, _| {
+        let puncher = map(stage, 0, starved(3, 6000)).await;
+        let [near, far] =
+            [map(stage, 0, Temper::PROMPT).await, map(stage, 1, Temper::PROMPT).await];
+        for (start, length) in [(56, 32), (0, PAGE)].repeat(8) {
+            stage.call(&far, Call::Write(PAGE, 0)).await.unwrap();
+            stage.call(&far, Call::Write(64, OLD)).await.unwrap();
+            let write = async {
+                while stage.call(&far, Call::Read(64)).await.unwrap() != Answer::Number(0) {
+                    pause(200).await;
+                }
+                stage.call(&far, Call::Write(64, NEW)).await.unwrap();
+                let stored = stage.call(&near, Call::Store(0, OLD)).await;
+                assert!(matches!(stored, Ok(_) | Err(Errno::EFAULT)), "{stored:?}");
+                stored.is_ok()
+            };
+            let (punched, is_stored) =
+                join(stage.call(&puncher, Call::Allocate(PUNCH, start, length)), write).await;
+            punched.unwrap();
+            assert_eq!(stage.call(&near, Call::Load(64)).await, Ok(Answer::Number(NEW)));
+            assert_eq!(stage.call(&far, Call::Read(64)).await, Ok(Answer::Number(NEW)));
+            if is_stored {
+                assert_eq!(stage.call(&far, Call::Read(0)).await, Ok(Answer::Number(OLD)));
+            }
+        }
+        sync_and_close(stage, [puncher, near, far]).await;
+    });
+}
+
+/// The kernel takes no smaller size during a zeroing, so a fault that the wipe waits for cannot have one.
+#[test]
+fn a_zeroing_does_not_wait_for_a_fault_that_waits_for_a_smaller_size() {
+    play(8, async |stage, _| {
+        let [zeroer, storer] =
+            [map(stage, 0, starved(2, 3)).await, map(stage, 0, Temper::PROMPT).await];
+        let cutter = map(stage, 1, Temper::PROMPT).await;
+        for _ in 0..50 {
+            stage.call(&zeroer, Call::Truncate(PAGE)).await.unwrap();
+            let (began, zero) = (world().now(), Call::Allocate(FALLOC_FL_ZERO_RANGE, 0, 8));
+            let cut = async {
+                pause(6).await;
+                stage.call(&cutter, Call::Truncate(96)).await.unwrap();
+            };
+            let store = async {
+                for _ in 0..10 {
+                    stage.call(&storer, Call::Store(88, OLD)).await.unwrap();
+                    pause(2).await;
+                }
+            };
+            join3(stage.call(&zeroer, zero), cut, store).await.0.unwrap();
+            assert!(world().now() - began < Duration::from_secs(2));
+        }
+        sync_and_close(stage, [zeroer, storer, cutter]).await;
+    });
+}
+
+/// Both nodes store throughout, so the file is hot, and each has dirty pages.
+#[test]
+fn a_truncate_whose_caller_is_starved_for_long_finds_no_dirty_page() {
+    play(4, async |stage, _| {
+        let cutter = map(stage, 0, Temper::PROMPT).await;
+        let storers = [map(stage, 0, Temper::PROMPT).await, map(stage, 1, Temper::PROMPT).await];
+        let steps = [opcode::GETXATTR, opcode::REMOVEXATTR, opcode::SETATTR];
+        for (step, size) in steps.map(|step| [(step, 3 * PAGE - 8), (step, 5 * PAGE)]).concat() {
+            stage.call(&storers[0], Call::Truncate(4 * PAGE)).await.unwrap();
+            let cut = async {
+                world().sleep(Duration::from_secs(2)).await;
+                cutter.starve_after(step, Duration::from_secs(12));
+                stage.call(&cutter, Call::Truncate(size)).await.unwrap();
+            };
+            let store = async |storer| {
+                for _ in 0..100 {
+                    stage.call(storer, Call::Store(0, size)).await.unwrap();
+                    pause(200).await;
+                }
+            };
+            join(cut, join_all(storers.iter().map(store))).await;
+        }
+        sync_and_close(stage, storers.into_iter().chain([cutter])).await;
+    });
+}
