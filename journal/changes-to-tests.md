@@ -395,5 +395,6 @@ A second reader found that these, and those of the next section, only add.
 | Change | As strict? |
 |---|---|
 | The model's wipe locks the range's first and last pages, can be preempted between its steps, and follows Linux 6.18 or 7.3 by the seed. | It allows more orders than before. The agreement test is unchanged. |
+| In `queues`, the bystander is no longer judged once the simulator has ended its node for a lost store. The new model moved seed 29 onto that case. | **It allows what it used to blame**, but the failure was the simulator's own doing. A store into a hole needed a master, none came for 25 s, and the simulator ends any node that loses a store. Until then every call must succeed, as before. |
 | The stand-in kernel makes a punch in two calls, as the mount does, and drops its own pages. | The same checks. `fs` no longer recalls them. |
 | `no_size_that_comes_late_costs_a_byte` has one more case. | This only adds. |

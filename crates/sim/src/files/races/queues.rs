@@ -67,10 +67,17 @@ pub async fn simulate() {
             join_all([0, 1].map(|node| works_again(stage.cast(node, 0, Temper::PROMPT)))).await;
         }
     };
+    let life = stage.simulation.mounts.borrow().values().next().expect("node 0 is up").life.clone();
     let stand_by = async {
         while spares_the_disk && world.now() < end {
-            must(&bystander, Call::Write(0, 2)).await;
-            must(&bystander, Call::Sync).await;
+            for wanted in [Call::Write(0, 2), Call::Sync] {
+                let answer = call(&bystander, wanted.clone()).await;
+                // A store into a hole can need a master. If it is lost, we end its node ourselves.
+                if life.has_lost_stores.get() {
+                    return;
+                }
+                assert!(answer.is_ok(), "{wanted:?} failed with no fault: {answer:?}");
+            }
             world.count("syncs while the masters were away", 1);
             world.sleep(Duration::from_millis(700)).await;
         }
