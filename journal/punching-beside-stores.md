@@ -55,6 +55,7 @@ Threads spin on a word until it is zero, storing beside it, and then store to it
 The races found a zeroing that took 25 s beside stores and another node's shrink. Seed 3358514272 repeated it in 3 races of 100. A trace showed
 a fault lowering the kernel's size thousands of times a second. The kernel drops every such reply while a `fallocate` that may extend the file is
 under way, and that call was waiting for the fault's page. A page of the range is now handed out without that step, and recalled after the wipe.
+The seed then passed 300 races, of which the longest call took 0.1 s.
 
 ## A caller that is starved
 
@@ -67,6 +68,8 @@ the simulator: until it has run, writeback stays suspended, so a page that was d
 - I took the wipe to stop at an end only if that is an edge. It locks the first and last pages in any case, and the first trial hung.
 - I took the sweep to stop at the last page, as the source that I could read says, and left an empty page there. On 7.3 three threads kept it
   going for good. Lending one page at a time can never end such a sweep, since the last thread is back before the next has gone.
+- I took the kernel's lock to prove that a wipe is over. The next call to have it can be waiting for a page that we hold back, so the caller is
+  watched too. At first that mistook its next `fallocate` for the wipe, and 5 races of 196 waited 2.5 s and then failed a sync.
 - At first a fault on the first edge was refused whenever the last edge had been asked for. That gave `SIGBUS` 5 times in 38 rounds.
 
 ## What is left

@@ -113,9 +113,10 @@ async fn sleeps_in_a_wipe(worker: &dyn Worker, thread: u32) -> Option<bool> {
     let place = read("wchan").await.filter(|place| place != b"0")?;
     let stack = read("stack").await.filter(|stack| !stack.is_empty())?;
     (read("wchan").await? == place).then_some(())?;
-    // The function itself sleeps only before its request, so that is a later call.
-    let is_within = String::from_utf8_lossy(&stack).contains("fuse_file_fallocate");
-    Some(is_within && place != b"fuse_file_fallocate")
+    // A later `fallocate` sleeps elsewhere before its request, and may be waiting for a write that we hold.
+    let stack = String::from_utf8_lossy(&stack);
+    let is_clearing = ["truncate_", "unmap_", "isize"].iter().any(|part| stack.contains(part));
+    Some(is_clearing && stack.contains("fuse_file_fallocate"))
 }
 
 impl Punch {
