@@ -87,6 +87,23 @@ A rename can also give `ESTALE` with no race at all, if the lock cache is so ful
 lookups. With a cache of 4 locks that failed 7 of 120 seeds of `mounts`. No real node has fewer than 64, so `mounts` now has that floor.
 With 64 it was seen once in 250 seeds, at `f65361b`. That and the other wrong answers from renames have [since been mended](a-second-pass-that-cannot-lose.md), and the floor has gone.
 
+## A call that outlives a fencing
+
+**The fault is in the simulator, and is not mended.** At `b051587`, `mounts` failed seeds 197, 981 and 1021 of the first 1,200. The seeds have
+shifted since, so they now pass. In each, `GETATTR` succeeded and the `OPEN` after it gave `ESTALE`, which looked like an inode freed too early.
+
+But in each, the node was fenced while that `GETATTR` waited, and its next incarnation answered. By then the file had gone, in a way that
+[the semantics](../docs/semantics.md) allow. In 197 and 1021 the node had just made it, and had not synced it. In 981 another node had deleted it, and freed it
+after the fencing. `GETATTR` still answers for such an inode, and `OPEN` gives `ESTALE`, which makes the kernel walk the path again.
+That walk gave `ENOENT`, which is right, and is what a program that opens by name would see.
+
+The `ESTALE` that was judged is the translator's own, for an inode to which it finds no path (`sim/src/files/translator/places.rs`).
+The workloads take a program to end with its incarnation, so `Translator::perform` turns a success that comes later into `EIO`. But it passes a late refusal on,
+and that is judged as if the node had never been fenced.
+
+As a trial we turned a late `ESTALE` into `EIO` too, and all three seeds then passed to their ends. We did not keep that, since it would also hide a wrong
+`ESTALE` just after a fencing. A strict cure is to check the refusal against what the recovery left, and to accept it only if the inode has really gone.
+
 ## What is left
 
 - **Seven of the first 4,000 scripts differ** between the model and Linux 7.3 (871, 1826, 2510, 2820, 3095, 3724 and 3978). In five, one of
