@@ -65,7 +65,10 @@ After other work on names had been merged, 2 of 2,500 new seeds failed.
 - On a farm that is slow with no outage, the 30 s still rest on ages. In the last 2,500 seeds there was one miss (31496, with the disk 195 ms away).
   A fault was given its page seven times and lost it each time before it could use it. After four alike, `ages` takes such reads for a loop, and starts the call afresh.
 - A user who is in a jam can lose a slow call that was not really in the way, since FUSE does not tell what a thread is queued for.
-  Whoever can keep another user's requests waiting for a second, again and again for 11 s, can bring that about.
+  Whoever can keep another user's requests waiting for a second, again and again for 11 s, can bring that about. An independent attack did, with read access alone:
+  a starved reader slowed a shared log, and threads asleep in `vfork` posed as overdue calls. Each of 13 victims on three nodes got about 96 errors.
+  The next step is to fail a call only for one of the same user, or for one whose kernel stack shows that it is queued.
+- `docs/semantics.md` was at first reworded to allow these errors. A second reader objected, and the promise is as it was. They are known bugs.
 - Writeback is never hurried, since it would lose data. But if it needs a master, it fails after 25 s, and the next sync reports the loss (1 of 2,500 seeds
   of `waits`). By reading, a call that waits for it in the kernel can also outlast the 30 s. The cure for both would be to answer the kernel and keep the pages
   in memory, as is done for a hot file. That is not built.

@@ -170,8 +170,14 @@ fn reports_a_loss(record: &Record, sync: &Call) -> bool {
                 && it.span.to < fenced
         };
         let was_at_risk = changed.is_some_and(|at| !earlier.clone().any(|it| confirms(it, at)));
-        let was_told = earlier.clone().any(|it| is_alike(it) && it.span.from > fault.recovered);
-        (was_at_risk || sync.syncs_whole_mount) && !was_told
+        let node_had_changes = record.calls.iter().any(|it| {
+            it.node == sync.node && it.request.changed().is_some() && it.span.from < fault.recovered
+        });
+        let last_fenced = fences.next_back().map_or(fenced, |&(_, at)| at);
+        let was_told = earlier.clone().filter(|it| is_alike(it)).any(|it| {
+            it.span.from > fault.recovered || it.reply == Reply::Done && it.span.from > last_fenced
+        });
+        (was_at_risk || sync.syncs_whole_mount && node_had_changes) && !was_told
     })
 }
 
@@ -258,6 +264,9 @@ mod tests {
         let told_twice = fails(fails(told(), 10.0).of_the_whole_mount(), 11.0);
         told_twice.of_the_whole_mount().breaks(Promise::Containment);
         fails(changed(), 9.0).breaks(Promise::Containment);
+        fails(changed().fence(1, 1.5).done(1, 1.6, SYNC), 9.0).breaks(Promise::Containment);
+        let unchanged = Story::new().join(1, 0.1).crash(1, 1.0).fence(1, 1.5);
+        fails(unchanged, 9.0).of_the_whole_mount().breaks(Promise::Containment);
         fails(changed().done(1, 0.7, SYNC).fence(1, 1.5), 9.0).breaks(Promise::Containment);
         fails(Story::new().join(1, 0.1).crash(1, 1.0).fence(1, 1.5), 9.0)
             .breaks(Promise::Containment);

@@ -36,8 +36,9 @@ pub fn of(entry: &Entry, history: &[Entry]) -> Option<Difference> {
         // Only an old path is documented. The mount can move a directory by way of a name of tildes.
         (Call::Getcwd, Reply::Text(path)) if !path.contains('~') => {
             let since = entry.span.from.saturating_sub(A_MOMENT);
-            happened_since(since, |call| matches!(call, Call::Rename(..)))
-                .then_some(Difference::OldWorkingDirectory)
+            (happened_since(since, |call| matches!(call, Call::Rename(..)))
+                && !happened_since(since, |call| matches!(call, Call::Rmdir(_))))
+            .then_some(Difference::OldWorkingDirectory)
         }
         _ => None,
     }

@@ -85,6 +85,9 @@ pub async fn simulate() {
     let suspects = if is_slow_at_first { farm.nodes().collect() } else { vec![] };
     let work = join_all(actors.iter().map(|actor| work_until(&stage, actor, end)));
     join3(farm.episode(suspects, true, trouble), stand_by, work).await;
+    if !is_slow_at_first {
+        join_all(actors.iter().map(has_no_error_left)).await;
+    }
     clear_the_stage(stage).await;
 }
 
@@ -109,4 +112,10 @@ async fn works_again(actor: Actor) {
         assert_ne!(call(&actor, open).await, Err(Errno::EIO), "an error has outlasted its cause");
     }
     assert!(world().now() - began < RECOVERY, "a wait has outlasted its cause");
+}
+
+/// Ages are kept for each thread, so an error could stick to one that lived through the outage.
+async fn has_no_error_left(actor: &Actor) {
+    let answer = call(actor, Call::OpenAndClose("/c/after".into(), O_CREAT | O_RDWR, 0o644)).await;
+    assert_ne!(answer, Err(Errno::EIO), "an error has outlasted its cause");
 }
