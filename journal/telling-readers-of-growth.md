@@ -72,6 +72,41 @@ While that log is open, each group of appends waits for one round trip after its
 - I planned a round in which a shrink waited for other nodes' writers. But an append that starts *after* the shrink also extends the kernel's size too far,
   so it would not have ended [the zeros past the end](readers-of-a-growing-file.md#zeros-past-the-end).
 
+## Locks counted from the end
+
+A review found that `fcntl` is one more call that reads the kernel's size unasked. The kernel turns a range from `SEEK_END` into offsets, and does not tell us that it did.
+An idle reader's lock on the last 100 bytes landed at 2^62 - 100, and another node then got a write lock on the same bytes.
+
+While an end is hidden, a range that starts near it now gives `ENOLCK`, and the end is shown, so the next try is exact. We do not move the range to the true end,
+because a program may mean such an offset as it stands, and a wrong guess would give two winners again.
+
+**That ends only one of three cases.** The other two are older than hiding, and each gave two winners at the first try:
+
+| The locker's file | True size | Where a lock on the last 100 bytes landed |
+|---|---|---|
+| Open only for writing, and grown by another node | 1,100 | 0 |
+| Shortened by another node | 500 | 1,000 |
+
+By reading, a lock also escapes the check if another call shows the end between the kernel's look at the size and our look at the request.
+The untried cure for all three is to read the caller's `struct flock` through `/proc`, as we do for a write's flags, whenever the kernel's size may be wrong.
+It would end the `ENOLCK` too. It would cost such locks a look at `/proc`, and those from the end the inode's lock.
+
+The same review paused a daemon for 3.5 s. Files that were open for reading and writing kept their hidden ends until the next `stat`, so an append 3 s later
+was killed by `SIGXFSZ` under a limit of 1 TiB. The daemon now shows the end of each file that has a writer as soon as it has caught up.
+`a_hidden_end_misplaces_no_lock_and_does_not_stay_in_a_writers_way` covers both changes.
+
+## A starved reader
+
+A review starved one reader of a log beside four busy threads, with twelve appenders on three other nodes, for 35 s. Each figure is one run, on a busy machine.
+
+| | Appends by each | Longest wait |
+|---|---|---|
+| Nobody starved | about 950 | 0.11 s |
+| Before readers were lent a processor | 7 | 15 s |
+| With loans | 350 | 0.95 s |
+
+A loan comes only after 20 ms, so that much is still added to each growth. A daemon that may not lend should behave as in the second row.
+
 ## What is left
 
 Each of these needs a fault, or a thread that no loan of a processor reaches. The README lists them.
@@ -82,5 +117,6 @@ Each of these needs a fault, or a thread that no loan of a processor reaches. Th
 - When an overtaken reply lands, the kernel has the old size until we notice, which takes up to 50 ms.
 - The supervisor cannot wait for threads. So a `stat` or `SEEK_END` that stands still in the kernel for over a second, just as the lease ends, can show 2^62.
   An append that starts then is placed rightly, but the kernel judges it by that size against `RLIMIT_FSIZE`.
+  The same holds for any append that starts before the daemon is back and has shown the end again.
 
-`statx` with `AT_STATX_DONT_SYNC` shows the kernel's size as it is, which may be old or hidden. That flag asks for no more.
+`FIONREAD` goes by the kernel's size too, and gave 0 for a hidden end, which needs no fault. `statx` with `AT_STATX_DONT_SYNC` shows the kernel's size as it is, which may be old or hidden. That flag asks for no more.

@@ -7,9 +7,12 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
 use memmap2::{MmapOptions, MmapRaw};
-use nix::fcntl::{FallocateFlags, fallocate};
+use nix::errno::Errno;
+use nix::fcntl::{FallocateFlags, FcntlArg, fallocate, fcntl};
+use nix::sys::signal::Signal;
+use rustix::fs::{AtFlags, StatxFlags, statx};
 
-use crate::farm::{Farm, seconds};
+use crate::farm::{Farm, eventually, seconds};
 
 const HEADER: u64 = 8;
 const RECORD: [u8; 37] = [b'x'; 37];
@@ -301,5 +304,40 @@ fn no_size_that_comes_late_costs_a_byte() {
     };
     let failed: Vec<_> = cases.iter().filter(fails).map(|(name, _)| name).collect();
     assert!(failed.is_empty(), "failed: {failed:?}");
+    farm.stop_and_check();
+}
+
+/// The size that the kernel goes by where it sends no request. Looking does not change it.
+fn kernels_size(file: &File) -> u64 {
+    let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+    statx(file, "", flags, StatxFlags::SIZE).unwrap().stx_size
+}
+
+fn lock_last_bytes(file: &File, kind: i32) -> Result<i32, Errno> {
+    let (l_type, l_whence) = (kind as _, libc::SEEK_END as _);
+    let lock = libc::flock { l_type, l_whence, l_start: -10, l_len: 10, l_pid: 0 };
+    fcntl(file, FcntlArg::F_OFD_SETLK(&lock))
+}
+
+/// The supervisor hides the ends of open files while the daemon is away.
+#[test]
+fn a_hidden_end_misplaces_no_lock_and_does_not_stay_in_a_writers_way() {
+    let farm = Farm::start("--nodes 2");
+    for name in ["read", "written"] {
+        fs::write(farm.on(0, name), RECORD).unwrap();
+    }
+    let (reader, writer) = (File::open(farm.on(1, "read")).unwrap(), open(&farm.on(1, "written")));
+    let size = RECORD.len() as u64;
+    farm.signal("node-1", Signal::SIGSTOP);
+    eventually("the ends are hidden", seconds(20), || {
+        kernels_size(&reader) > size && kernels_size(&writer) > size
+    });
+    farm.signal("node-1", Signal::SIGCONT);
+    eventually("the writer has the true end", seconds(30), || kernels_size(&writer) == size);
+
+    assert_eq!(lock_last_bytes(&reader, libc::F_RDLCK), Err(Errno::ENOLCK));
+    assert_eq!(lock_last_bytes(&reader, libc::F_RDLCK), Ok(0));
+    assert_eq!(lock_last_bytes(&open(&farm.on(0, "read")), libc::F_WRLCK), Err(Errno::EAGAIN));
+    drop((reader, writer));
     farm.stop_and_check();
 }

@@ -21,6 +21,7 @@ use super::Session;
 use super::call::{Call, Outcome};
 use super::lockers::Locker;
 use crate::kernel::abi::{self, FileLock, InHeader, LockIn, opcode};
+use crate::supervisor::HIDDEN_END;
 
 #[derive(Clone, Copy)]
 pub struct Wanted {
@@ -61,12 +62,27 @@ fn errno(error: RecordError) -> Errno {
 impl<F: Operations> Session<F> {
     pub(super) async fn test_lock(&self, call: &mut Call) -> Outcome {
         let wanted = Wanted::new(call.inode, call.request.take()?);
+        self.check_range(call.inode, wanted.range).await?;
         let Some(conflict) = self.find_conflict(&wanted).await.map_err(errno)? else {
             return call.reply(&FileLock { kind: libc::F_UNLCK as u32, ..FileLock::default() });
         };
         let kind = if conflict.mode == RecordMode::Read { libc::F_RDLCK } else { libc::F_WRLCK };
         let Range { first, last } = conflict.range;
         call.reply(&FileLock { first, last, kind: kind as u32, process: conflict.pid })
+    }
+
+    /// The kernel counts a range from `SEEK_END` by its own size, and does not tell us that it did.
+    /// A range near a hidden end may thus mean either of two places, and a wrong guess would give
+    /// two winners. So it is refused, and the end is shown, which puts the next try beyond doubt.
+    async fn check_range(&self, inode: InodeId, range: Range) -> Outcome {
+        let is_near = range.first.abs_diff(HIDDEN_END) < HIDDEN_END / 2;
+        if is_near && self.cache.may_hide_end(inode, 0) {
+            let size = Box::pin(self.show_end(inode)).await?;
+            if size < HIDDEN_END {
+                return Err(Errno::ENOLCK.into());
+            }
+        }
+        Ok(())
     }
 
     /// A lock in the way whose holder had not closed its file when this was called.
@@ -106,6 +122,7 @@ impl<F: Operations> Session<F> {
     async fn change_lock(&self, call: &mut Call) -> Outcome {
         let request: LockIn = call.request.take()?;
         let wanted @ Wanted { target, owner, mode, range } = Wanted::new(call.inode, request);
+        self.check_range(call.inode, range).await?;
         let held_before = self.records.holds_any(target, owner.id);
         let outcome = match mode {
             None => self.records.unlock(target, owner, range).await,

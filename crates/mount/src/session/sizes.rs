@@ -320,9 +320,24 @@ impl<F: Operations> Session<F> {
     }
 
     /// Call when the supervisor has handed the mount back, before any call goes on.
-    pub fn note_hidden_ends(&self) {
-        let hidden = self.cache.link.take_hidden();
-        hidden.into_iter().for_each(|node| self.cache.note_hidden_end(self.cache.inode_of(node)));
+    pub fn note_hidden_ends(self: &Rc<Self>) {
+        for node in self.cache.link.take_hidden() {
+            let inode = self.cache.inode_of(node);
+            self.cache.note_hidden_end(inode);
+            if self.handles.borrow().is_writable(inode) {
+                let session = Rc::clone(self);
+                self.start(None, async move { _ = session.show_end(inode).await });
+            }
+        }
+    }
+
+    /// Gives the kernel the file's true size, and returns that. The kernel places appends by its
+    /// own size, and judges them by it against `RLIMIT_FSIZE`, without a request.
+    pub(super) async fn show_end(&self, inode: InodeId) -> Outcome<u64> {
+        in_time(self.cache.link.caught_up()).await?;
+        let attributes = Box::pin(self.filesystem.attributes(inode)).await?.value;
+        Box::pin(self.admit_shown(&attributes)).await?;
+        Ok(attributes.size)
     }
 
     /// For a direct read that has shown the file to reach `end`. A write on this node may have put
