@@ -104,8 +104,19 @@ A review starved one reader of a log beside four busy threads, with twelve appen
 | Nobody starved | about 950 | 0.11 s |
 | Before readers were lent a processor | 7 | 15 s |
 | With loans | 350 | 0.95 s |
+| With loans, and one watch for each thread | 290 | 0.56 s |
 
 A loan comes only after 20 ms, so that much is still added to each growth. A daemon that may not lend should behave as in the second row.
+
+Each such wait also kept one of the threads that we have for blocking calls. One starved thread with 2,000 growing files open took them all, and stalled other users'
+calls on unrelated files. Loans only hid that. Now a growth takes one look at its readers, and all that must wait for a thread share one watch of it, which pauses on a timer.
+
+| Longest `stat` of an unrelated file | A wait for each file | One watch for each thread |
+|---|---|---|
+| With loans | 1.6 s | 1.6 s |
+| Without `CAP_SYS_NICE` | 21 s, and `EIO` | 0.5 s |
+
+No test of the suite covers this, since it took 2,000 threads to show.
 
 ## What is left
 

@@ -8,9 +8,11 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use futures::future::join_all;
 use glockworks_fs::interface::InodeId;
-use glockworks_runtime::now;
+use glockworks_runtime::{now, sleep, spawn, timeout};
 use rustc_hash::FxHashMap;
+use tokio::sync::oneshot;
 
 use crate::cache::{Caller, KernelCache, Watch};
 use crate::machine::Worker;
@@ -19,7 +21,7 @@ use crate::machine::Worker;
 const MOST_THREADS: usize = 64;
 /// Far more than a reader needs to get from its pages to the size, even if interrupts are billed to it.
 const ENOUGH_TIME: Duration = Duration::from_millis(1);
-const LEAST_PAUSE: Duration = Duration::from_micros(100);
+const PAUSE: Duration = Duration::from_millis(1);
 /// Any user who may read a file can starve a thread on purpose, and its writers on all nodes wait
 /// meanwhile. So a reader that takes longer than this is lent a processor.
 const USUAL_WAIT: Duration = Duration::from_millis(20);
@@ -31,6 +33,8 @@ const LONGEST_WAIT: Duration = Duration::from_secs(3);
 pub struct Readers {
     files: FxHashMap<InodeId, ReadFile>,
     handles: FxHashMap<u64, InodeId>,
+    /// The threads that are being watched, each with those who have begun to wait for it since.
+    awaited: FxHashMap<u32, Vec<oneshot::Sender<()>>>,
 }
 
 #[derive(Clone, Default)]
@@ -122,36 +126,68 @@ impl KernelCache {
             return;
         }
         let ReadFile { threads, ends, .. } = self.readers.borrow().files[&inode].clone();
-        let began = now();
-        let reader = |thread| Reader {
-            watch: Watch::new(Caller { thread, inode, may_block: false }, began),
-            times: Vec::new(),
-        };
-        let mut running: Vec<_> = threads.into_iter().map(reader).collect();
+        let watch = |thread| Watch::new(Caller { thread, inode, may_block: false }, now());
+        let watches: Vec<_> = threads.into_iter().map(watch).collect();
         let look = async move |worker: &dyn Worker| {
-            while began.elapsed() < LONGEST_WAIT {
-                for mut reader in std::mem::take(&mut running) {
-                    if !reader.has_run(worker).await {
-                        running.push(reader);
-                    }
-                }
-                if running.is_empty() {
-                    return;
-                }
-                if began.elapsed() < USUAL_WAIT {
-                    worker.sleep(began.elapsed().clamp(LEAST_PAUSE, ENOUGH_TIME)).await;
-                    continue;
-                }
-                for reader in &running {
-                    worker.lend_a_processor(reader.watch.caller.thread).await;
+            let mut running = Vec::new();
+            for mut watch in watches {
+                if !watch.has_run(worker).await {
+                    running.push(watch.caller);
                 }
             }
+            running
         };
-        self.machine.start(look).await;
+        let running = self.machine.start(look).await;
+        let runs = running.into_iter().map(|caller| self.next_run(caller));
+        let _in_time = timeout(LONGEST_WAIT, join_all(runs)).await;
         if let Some(file) =
             self.readers.borrow_mut().files.get_mut(&inode).filter(|it| it.ends == ends)
         {
             file.ends = ends.map(|ends| size..=*ends.end()).filter(|ends| !ends.is_empty());
+        }
+    }
+
+    /// Ends when the thread has run since this call, or has been given up on. A thread may have
+    /// thousands of growing files open, so they all share one watch of it.
+    fn next_run(&self, caller: Caller) -> oneshot::Receiver<()> {
+        let (done, run) = oneshot::channel();
+        let is_watched = self.readers.borrow().awaited.contains_key(&caller.thread);
+        self.readers.borrow_mut().awaited.entry(caller.thread).or_default().push(done);
+        if !is_watched {
+            let cache = self.shared();
+            spawn(async move {
+                while let Some(waiters) = cache.take_waiters(caller.thread) {
+                    cache.watch_reader(caller).await;
+                    drop(waiters);
+                }
+            });
+        }
+        run
+    }
+
+    /// `None` ends the watch.
+    fn take_waiters(&self, thread: u32) -> Option<Vec<oneshot::Sender<()>>> {
+        let awaited = &mut self.readers.borrow_mut().awaited;
+        let waiters = awaited.remove(&thread).filter(|waiters| !waiters.is_empty())?;
+        awaited.insert(thread, Vec::new());
+        Some(waiters)
+    }
+
+    /// It pauses on a timer, since every other user's calls need the threads that can block.
+    async fn watch_reader(&self, caller: Caller) {
+        let began = now();
+        let mut reader = Reader { watch: Watch::new(caller, began), times: Vec::new() };
+        while began.elapsed() < LONGEST_WAIT {
+            let is_starved = began.elapsed() >= USUAL_WAIT;
+            let look = async move |worker: &dyn Worker| {
+                if is_starved {
+                    worker.lend_a_processor(caller.thread).await;
+                }
+                (!reader.has_run(worker).await).then_some(reader)
+            };
+            let Some(running) = self.machine.start(look).await else { return };
+            reader = running;
+            sleep(PAUSE).await;
         }
     }
 }
