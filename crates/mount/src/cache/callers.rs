@@ -76,6 +76,10 @@ impl Watch {
     /// The processor time of a thread that may still be inside the call, or `None` if it has ended
     /// or waits for something else.
     async fn busy_ticks(&self, worker: &dyn Worker) -> Option<u64> {
+        // A thread of ours can be given the job of watching itself, and would always see itself running.
+        if worker.thread() == self.caller.thread {
+            return None;
+        }
         let status = worker.read_about_thread(self.caller.thread, "stat").await?;
         let after_name = status.rsplit(|&byte| byte == b')').next()?;
         let mut fields = std::str::from_utf8(after_name).ok()?.split_ascii_whitespace();

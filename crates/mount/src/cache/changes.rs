@@ -56,7 +56,8 @@ impl KernelCache {
         // The kernel lets one change into a directory at a time, so any earlier one has been seen.
         for (directory, names) in self.cached_names(places) {
             let unseen = Unseen { watch: Watch::new(caller, now()), names };
-            self.existing(directory, |cached| cached.metadata.unseen = Some(Box::new(unseen)));
+            // A directory's entry needs no timeout, so its parent may have no record yet.
+            self.record(directory, now(), |cached| cached.metadata.unseen = Some(Box::new(unseen)));
         }
         self.directories_changed(places);
     }
