@@ -217,3 +217,21 @@ pub async fn waits_for_a_page(worker: &dyn Worker, thread: u32) -> bool {
         .await
         .is_some_and(|place| is_a_wait_for_a_page(&place))
 }
+
+#[cfg(test)]
+mod tests {
+    use std::fs::File;
+    use std::os::fd::OwnedFd;
+
+    use super::*;
+    use crate::machine::Linux;
+
+    #[test]
+    fn a_thread_that_watches_itself_knows_that_it_has_run() {
+        let unused = OwnedFd::from(File::open("/dev/null").unwrap());
+        let worker = Linux::new(unused.into(), "/".as_ref());
+        let caller = Caller { thread: worker.thread(), inode: InodeId(1), may_block: false };
+        let mut watch = Watch::new(caller, glockworks_runtime::now());
+        assert!(futures::executor::block_on(watch.has_run(&worker)));
+    }
+}
