@@ -83,16 +83,18 @@ In races of only the 26 moves that concern directories and removals, 12 of 413 h
 - That any error from a check discards the entry, as it does in the source that we read. The comparison of the model with Linux 7.3 showed that most are passed on there.
 - That a round can chase an exchange until it sees both halves. Each lock that it asked for came just after the next exchange.
 
-## Two faults that only a busy machine showed
+## Three faults that only a busy machine showed
 
-With 8 to 14 copies of the test on real mounts side by side, 8 of 96 runs failed. Logging each answer showed two causes.
+With 8 to 14 copies of the test on real mounts side by side, 8 of 96 runs failed. Logging each answer showed three causes.
 
 - **The first rename in a parent held no walk back.** The note that its caller had yet to take the reply in was kept only if the cache had a record of the parent,
   and a parent of which nothing had been given a timeout has none. A new walk then found the old entry, and discarded it just after the kernel had moved it.
   Nothing brought it back, since the walk was thought to have begun too late for that. The record is now made. With this alone, 2 of 84 runs failed.
 - **A thread of ours watched itself.** After a removal is announced, one job discards the entry, and the next waits until that job's thread has run. The pool
   often gave both jobs to one thread, which always saw itself running, and could wait a whole second. The remover then took the node for slow, and stopped waiting for it.
-  So moves went unconfirmed, walks were not spared, and removed directories were freed while they were held. A thread now knows that it has run. With both, none of 98 runs failed.
+  So moves went unconfirmed, walks were not spared, and removed directories were freed while they were held. A thread now knows that it has run. With both, 2 of over 300 runs failed.
+- **A rename overtook the answer to a lookup.** A check of the old name was answered by a hot parent's host just before a rename here, and reached the kernel just after it.
+  We took that for a lookup that moves the entry back, so our record had the wrong name, and the next move spared no walk. Such a lookup now looks again.
 
 The simulator cannot show the second, because it gives each job a new thread.
 

@@ -67,6 +67,13 @@ impl Departures {
         });
     }
 
+    /// Whether the entry of `directory` has left the name since the cache gave out `number`.
+    pub fn has_left_since(&self, (parent, name): Place, directory: InodeId, number: u64) -> bool {
+        let all = self.0.borrow();
+        let departure = all.get(&parent).and_then(|known| known.departures.get(name));
+        departure.is_some_and(|it| it.directory == directory && it.number > number)
+    }
+
     /// That of the entry which the caller may have found under this name before it moved.
     fn of(&self, call: &Call, (parent, name): Place) -> Option<Departure> {
         let all = self.0.borrow();

@@ -93,9 +93,14 @@ impl<F: Operations> Session<F> {
         // another look.
         loop {
             let look = async |caller: &_| self.filesystem.lookup(caller, call.inode, &name).await;
+            let began = self.cache.number();
             let found = self.on_behalf_of(call, &[call.inode], look).await?;
             let child = found.value.as_ref().map(|child| &child.value);
             let inode = child.map(|child| child.inode);
+            // A rename here can overtake a host's answer, which would then seem to move the entry back.
+            if inode.is_some_and(|it| self.departures.has_left_since(place, it, began)) {
+                continue;
+            }
             if self.threatens_entry(call, place, inode)
                 && (std::mem::take(&mut may_spare) || self.is_own(call) && self.is_taken(place))
             {
