@@ -96,7 +96,11 @@ So the queue did also move too slowly, and the first four tries had failed becau
   82,654 of 86,201 such calls did, in a program that made them in a loop beside an attacker. By reading, a daemon that is killed during a loan leaves the borrower in real time.
 - Limits are for each user number. Somebody who may use a range of them, in a user namespace, has the limits that many times over.
 - A user can slow the node for others. Each new starved thread can hold a directory's kernel lock for about half a second before it is noticed.
-- An overloaded machine starves honest threads too, and helping them is work. With 12 nodes and 500 render processes on four busy cores, the daemons' other threads
+- **Helping every starved thread for 10 s made an overloaded machine collapse.** At the main job's peak, with 96 nodes on one machine, one run in three fell to
+  150 tasks/s and gave six `EIO`s (d0324bb). Each daemon found the same thousands of honest threads, and watched them all at real-time priority. So lasting help now goes only
+  to threads under `SCHED_IDLE` or with a niceness of 10 or more. Others are helped only while somebody is held up, as they were before. With a debug build on a busy machine,
+  one run each, tasks a second went from 224 to 1,094, and the helping threads' time from 704 s to 64. A farm of many nodes on one machine whose jobs are all that nice could still collapse.
+- The smaller trial that missed this had shown a cost, and we had taken it to be small. With 12 nodes and 500 render processes on four busy cores, the daemons' other threads
   went from 7% to 16% of their main threads' time. Tasks a second went from 167 to 157, and with 48 processes from 165 to 177, in one run each.
 - Loans to a page's queue run side by side, so a user with many threads could be ahead of other programs on several processors. Pauses keep that to half of the time.
 - A thread that is starved by a frozen control group, or by real-time programs, is not helped. Both need privileges.

@@ -5,6 +5,9 @@
 //! lowest priority on a busy processor. Other users' calls then stand still, and so do recalls, for
 //! which the node would be fenced. The kernel's locks pass on no priority, so we do: each starved
 //! thread is put ahead of all programs for an instant.
+//!
+//! An overloaded machine starves ordinary threads too, and helping thousands of them would take what
+//! is left of it. So they are helped only while somebody is known to be held up.
 
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -23,6 +26,8 @@ const LOAN: Duration = Duration::from_micros(100);
 const PAUSE: Duration = Duration::from_millis(2);
 /// Loans hide starvation, so we learn whether a thread still needs them only by stopping.
 const LENGTH_OF_HELP: Duration = Duration::from_secs(10);
+/// From this niceness on, a thread gets a tenth of an ordinary one's time, or less.
+const HUMBLE_NICENESS: i32 = 10;
 
 /// How long a thread has run and waited, as `/proc` gives it.
 type Progress = Option<Vec<u8>>;
@@ -37,6 +42,17 @@ fn state_of(thread: u32) -> Option<char> {
 
 fn waits_for_a_page(thread: u32) -> bool {
     read_about_thread(thread, "wchan").is_some_and(|place| is_a_wait_for_a_page(&place))
+}
+
+/// Whether its own priority can starve it, on a machine that serves others well.
+fn has_low_priority(thread: u32) -> bool {
+    let niceness = || {
+        let stat = read_about_thread(thread, "stat")?;
+        let after_the_name = stat.rsplit(|&byte| byte == b')').next()?;
+        str::from_utf8(after_the_name).ok()?.split_whitespace().nth(16)?.parse::<i32>().ok()
+    };
+    policy_of(thread) & !libc::SCHED_RESET_ON_FORK == libc::SCHED_IDLE
+        || niceness().is_some_and(|niceness| niceness >= HUMBLE_NICENESS)
 }
 
 #[derive(Default)]
@@ -61,9 +77,9 @@ impl Relief {
     pub fn round(mut self, is_held_up: bool) -> Self {
         self.needy.retain(|_, since| since.elapsed() < LENGTH_OF_HELP);
         let has_found_more = self.find_starved_callers();
-        let queued = if is_held_up || has_found_more { self.search_machine() } else { Vec::new() };
-        if !self.needy.is_empty() {
-            self.lend(&queued, ROUND);
+        let others = if is_held_up || has_found_more { self.search_machine() } else { Vec::new() };
+        if !(self.needy.is_empty() && others.is_empty()) {
+            self.lend(&others, ROUND);
         }
         self
     }
@@ -76,7 +92,9 @@ impl Relief {
                 before.is_some()
             }
             Some('R') if *before == progress_of(thread) => {
-                self.needy.insert(thread, Instant::now());
+                if has_low_priority(thread) {
+                    self.needy.insert(thread, Instant::now());
+                }
                 false
             }
             // It is queued for a lock, and may be starved once it has that.
@@ -91,7 +109,7 @@ impl Relief {
 
     /// We cannot tell who holds a lock, and it need not have made a request. So this finds every
     /// starved thread. Those that are queued for locks may be as starved when their turn comes. It
-    /// keeps those that wait for pages, and returns the others.
+    /// keeps those of low priority and those that wait for pages behind them, and returns the others.
     fn search_machine(&mut self) -> Vec<u32> {
         let (mut runnable, mut blocked) = (Vec::new(), Vec::new());
         for thread in all_threads().filter(|thread| !self.needy.contains_key(thread)) {
@@ -103,12 +121,17 @@ impl Relief {
         }
         self.lend(&[], STARVED_AFTER);
         runnable.retain(|(thread, before)| progress_of(*thread) == *before);
-        self.needy.extend(runnable.into_iter().map(|(thread, _)| (thread, Instant::now())));
+        if runnable.is_empty() && self.needy.is_empty() {
+            return Vec::new();
+        }
+        let mut starved = Vec::from_iter(runnable.into_iter().map(|(thread, _)| thread));
+        let humble = starved.extract_if(.., |thread| has_low_priority(*thread));
+        self.needy.extend(humble.map(|thread| (thread, Instant::now())));
         if !self.needy.is_empty() {
             let for_pages = blocked.extract_if(.., |thread| waits_for_a_page(*thread));
             self.needy.extend(for_pages.map(|thread| (thread, Instant::now())));
         }
-        blocked
+        [starved, blocked].concat()
     }
 
     /// Helps the needy, and `others`, for `length`.
