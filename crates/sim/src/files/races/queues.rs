@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use futures::future::{join_all, join3};
+use glockworks_cluster::Deadline;
 use libc::{O_CREAT, O_RDWR};
 use nix::errno::Errno;
 
@@ -74,6 +75,8 @@ pub async fn simulate() {
                 let answer = call(&bystander, wanted.clone()).await;
                 // A store into a hole can need a master. If it is lost, we end its node ourselves.
                 if life.has_lost_stores.get() {
+                    let outage_so_far = (world.now() + length).saturating_sub(end);
+                    assert!(outage_so_far + lead >= Deadline::LIMIT, "a store was lost too soon");
                     return;
                 }
                 assert!(answer.is_ok(), "{wanted:?} failed with no fault: {answer:?}");
