@@ -398,3 +398,55 @@ A second reader found that these, and those of the next section, only add.
 | In `queues`, the bystander is no longer judged once the simulator has ended its node for a lost store. The new model moved seed 29 onto that case. | **It allows what it used to blame**, but the failure was the simulator's own doing. A store into a hole needed a master, none came for 25 s, and the simulator ends any node that loses a store. Until then every call must succeed, as before. |
 | The stand-in kernel makes a punch in two calls, as the mount does, and drops its own pages. | The same checks. `fs` no longer recalls them. |
 | `no_size_that_comes_late_costs_a_byte` has one more case. | This only adds. |
+
+## A second reading, from 616f029 to 90b8df5
+
+A second reader, who wrote none of it, read every change to an existing test, judge or model, and to `docs/semantics.md` and `docs/promises.md`.
+Nothing was built or run for this. **Three changes are still less strict than before, and two sentences of the semantics excuse waits that are our own.**
+Four other changes were less strict, and 6c468cd has undone them.
+
+### Still less strict
+
+| Change | Why |
+|---|---|
+| a0ddd3d, the bystander in `queues` is not judged once its node has lost a store | The check was eased after the fixed seed 29 had failed. It is true that the simulator ends the node. But it does so because the file system lost a store, which is a bug that the README lists. The excuse also covers a store that is lost at any time and for any reason, and not only after 25 s without a master. It should at least require that the outage is that old, and it should go when the bug does. |
+| 4949af5, the unit tests of `ages` | Three checks have gone, because the new design does not meet them. They were that a younger call is spared, that a blocked thread which has asked once costs nobody anything, and that a poser cannot fail a call which has just come. The new case on a real mount is stricter for a victim who is not in a jam. Nothing checks a victim who is in one, and an attack has failed such a user's calls. That bug is in the README. |
+| 80c5557, the audit accepts a late report of a loss | The old judge was wrong, since the semantics already demanded this error. For `fsync` the new rule is about as narrow as the record allows. For `syncfs` it is wider than a real loss: it needs a fence and, since 6c468cd, some earlier change on that node, even one that was synced. So under load each client of a fenced node may get one late `EIO` from `syncfs`, whether or not anything was lost. The failure that led to the change was never shown to be a real loss. |
+
+### Less strict at first, and since restored
+
+| Change | What was wrong, and what 6c468cd did |
+|---|---|
+| 4949af5, promise 3 | It was reworded to allow `EIO` for a call that only might be ahead of an overdue one, and for a walk after 17 s. The same bug left the README. The promise is now word for word as it was, and the bug is listed again. |
+| 1d6f1c9, the check after an outage in `queues` | It asked two new threads in place of all those that had lived through the outage, and was in no list. Both are now asked. The old threads are asked when the scenario ends, which can be later than the 5 s. |
+| 594b9fa, the races' excuse for `getcwd` | A path after another node's `rmdir` passed as documented if any rename had also succeeded in that second. This was in no list either. It now fails the race, though no unit test has both calls. |
+| The promise about a store that stops flushing | "Nobody is fenced" had been limited to 14 s. That limit now applies only to the new claim that no call fails. |
+
+6c468cd also narrowed the late report: once a sync that began after the fence has succeeded, a later one may not fail.
+
+### Stricter, or as strict
+
+| Changes | Verdict |
+|---|---|
+| The excuses for an old end of file, `ESTALE` through `O_PATH`, `getcwd` after `rmdir` and `EBUSY` from a truncate have gone, with the two tests of those excuses. | Stricter. An earlier section still says that the workloads accept `EBUSY`, which is no longer so. |
+| Recovery gets 5 s and no more, after more kinds of fault. Stalls excuse no error. A fault that had no effect fails the run. | Stricter. Every fault that had the old limit has the new one. |
+| The comparison with Linux has 400 scripts and five tries, `mounts` draws a cache of 4, and a truncate of many fragments gets 0.7 s in place of 2.5. | Stricter. |
+| The existing tests of names, sizes, rivals, loans, hostile trees and shared flaws have more cases, and a truncate after a failed one must work at once. | Stricter. |
+| `bad-links` and the soak draw from three more kinds of fault. | As strict. But an old seed now gives another run, so it cannot show that an old failure has been mended. A delay of 80 ms may now get its node fenced, which `docs/failures.md` says. |
+| The simulated disk answers probes. The kernel's model draws its release, removes capabilities, and wipes in steps. | As strict. All fixed seeds have shifted, but none was swapped or dropped. |
+| The stand-in kernel and the mount tests' volume recall pages before a truncate, and the stand-in drops them for a punch. | As strict. They follow what the mount now does, and the runs through real mounts check the mount. |
+| The orphan's space is judged from a third node, the newer format is 4, the tests of `protections` use new functions, and those of transfers share a farm. | As strict. The limits are the same, and `late_replies.rs` has the case that `protections` lost. |
+
+### The semantics
+
+No exception was removed. None of the new ones allows lost data, a way past permissions or two winners.
+
+| Entry | Verdict |
+|---|---|
+| New promises about `O_PATH`, `getcwd` after a removal, locks that end with a `close`, `ETXTBSY`, and tree nodes that go back | Stricter. The README lists the known misses of the first, second and fourth. |
+| The row for xfstests' 015 says that it has been fixed. | It changes no promise, and says that the test was not run again. |
+| A user's record locks have a share of each master, and then give `ENOLCK`. | A new limit with a clear error, in place of memory without a bound. Several users together can use it up for all. |
+| Two transfers give `EAGAIN`, and `RWF_NOAPPEND` gives `EOPNOTSUPP`, if the daemon cannot see what was asked. | A new exception, in which a clear error replaces lost data. It is not rare for a program outside the daemon's process namespace. The table of [what stays](what-fuse-leaves-no-way-to-do.md#what-stays) has no row for it. |
+| After a loss, `syncfs` keeps failing for programs outside that namespace. | Wider, but a needless error replaces a missed one. |
+| A starved program can hold up other uses of an inode whose mode or owners change, and a `chown`. | Wider, but a wait replaces a verdict by an old mode. |
+| A starved program can hold up another node's growth of a file for 3.6 s, and its changes of names for 3 s. | **Wider.** Each wait replaces a wrong answer, but both lengths are our own timers, and the journal does not show that FUSE leaves no other way. They also bound one wait and not one call: attacks at 80c5557 made appends wait 15 s, which the README lists, and changes of names 10 s. The freezes have since been narrowed, in 720e295. |
