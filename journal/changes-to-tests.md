@@ -451,15 +451,21 @@ No exception was removed. None of the new ones allows lost data, a way past perm
 | A starved program can hold up other uses of an inode whose mode or owners change, and a `chown`. | Wider, but a wait replaces a verdict by an old mode. |
 | A starved program can hold up another node's growth of a file for 3.6 s, and its changes of names for 3 s. | **Wider.** Each wait replaces a wrong answer, but both lengths are our own timers, and the journal does not show that FUSE leaves no other way. They also bound one wait and not one call: attacks at 80c5557 made appends wait 15 s, which the README lists, and changes of names 10 s. The freezes have since been narrowed, in 720e295. |
 
-## A counter that was stored through `/proc`
+## A test that fails on a noisy host, and stays
 
-`no_size_that_comes_late_costs_a_byte` failed at 6c468cd with "a store to the header was lost". Its counter was not stored as a program stores, but written through
-`/proc/self/mem`, so that a failed fault would be an error and no signal. By reasoning, the kernel pins the page for such a write and then copies, and a recall in between
-drops the page. That is the known loss of [a pinned page](what-a-request-leaves-out.md#reads-from-other-file-systems), for which we know no cure.
+**`no_size_that_comes_late_costs_a_byte` can fail with "a store to the header was lost", and it is right to.** It writes its counter through `/proc/self/mem`. By reading, the kernel
+pins the page for such a write and then copies, and a recall in between drops the page. That is the known loss of [a pinned page](what-a-request-leaves-out.md#reads-from-other-file-systems).
+It seems to need the thread to lose its processor just then, as when a virtual machine's host is busy.
 
-**The loss is real, and is now in the README. No test shows it any more.** It is not new: a small program lost 2 such writes in 16 runs at 616f029,
-and 2 in 16 at 6c468cd. With plain stores it lost none in 32 runs, of over 20,000 million.
+| Trial | Through `/proc` | By a page fault |
+|---|---|---|
+| The test at 18e4d50, both forms side by side on ten noisy machines | 28 of 100 runs failed | None of 100 |
+| A small program at 616f029 | 2 of 16 runs lost a write | None of 16 |
+| The same at 6c468cd | 2 of 16 | None of 16 |
 
-| Change | Evidence |
-|---|---|
-| The counter is stored by reading from a pipe into the mapping, which faults as a plain store does. No timing, step or assertion changed. | Side by side on ten noisy machines, with one daemon binary, the old test failed 28 of 100 runs and the new one none of 100. |
+9eb8608 made the test store by a page fault. A second reader found that this broke the rule for tests, since the old test had caught a real loss, and the new one was not shown to be as strict.
+So the change was taken back, and the test is as it was. The loss is in the README.
+
+## The bystander of an outage
+
+`queues` now excuses its bystander only once the outage is 24 s old. A second reader found that stricter, though it still excuses a known bug: stores that are lost in so long an outage.

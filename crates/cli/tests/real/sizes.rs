@@ -2,7 +2,6 @@
 
 use std::fs::{self, File, FileTimes, Permissions};
 use std::io::{Seek, SeekFrom, Write};
-use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
@@ -50,19 +49,7 @@ impl Mapping {
     fn count_in_header(&self, count: &mut u64) {
         assert_eq!(u64::from_ne_bytes(self.load(0)), *count, "a store to the header was lost");
         *count += 1;
-        self.store_by_page_fault(count.to_ne_bytes());
-    }
-
-    /// At the start of the file. A write through `/proc` pins its page first, and is lost if a
-    /// recall comes just then, which is a known bug. Reading from a pipe stores as a program does.
-    #[expect(unsafe_code, reason = "the buffer is a mapping that others change")]
-    fn store_by_page_fault(&self, bytes: [u8; 8]) {
-        let (reader, mut writer) = std::io::pipe().unwrap();
-        writer.write_all(&bytes).unwrap();
-        let (pipe, start) = (reader.as_raw_fd(), self.0.as_mut_ptr());
-        // SAFETY: the mapping is longer than `bytes`, and no reference points into it.
-        let stored = unsafe { libc::read(pipe, start.cast(), bytes.len()) };
-        assert_eq!(Errno::result(stored), Ok(8));
+        self.store(0, &count.to_ne_bytes());
     }
 }
 
