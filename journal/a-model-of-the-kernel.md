@@ -104,6 +104,19 @@ and that is judged as if the node had never been fenced.
 As a trial we turned a late `ESTALE` into `EIO` too, and all three seeds then passed to their ends. We did not keep that, since it would also hide a wrong
 `ESTALE` just after a fencing. A strict cure is to check the refusal against what the recovery left, and to accept it only if the inode has really gone.
 
+## Fresh seeds at 18e4d50
+
+These are the seeds from 70000 on.
+
+| Subject | Fail | Seeds | What |
+|---|---|---|---|
+| `names`, `moves`, `growth`, `verdicts`, `waits` | 0 of 3,000 each | | |
+| `sizes` | 0 of 2,999 | 70965 | The judge's search does not end on this one, so it has no verdict. |
+| `permissions` | 3 of 3,000 | 70689, 72437, 72523 | `EACCES` from a rename, and `EPERM` from a `chmod` and an `unlink`, which no order of the calls explains. Not traced. |
+| `queues` | 3 of 3,000 | 71635, 71794 | A rename and a write outlast the 30 s, with the disk 337 and 123 ms away. Not traced. |
+| | | 71232 | A write to a file whose lock is cached gives `EIO`, 25 s into an outage of all masters. |
+| `mounts` | 5 of 300 | 70054, 70101, 70166, 70223, 70274 | `ENOSPC` from a sync or a close: see [punches](punching-beside-stores.md#what-is-left). |
+
 ## What is left
 
 - **Seven of the first 4,000 scripts differ** between the model and Linux 7.3 (871, 1826, 2510, 2820, 3095, 3724 and 3978). In five, one of

@@ -23,7 +23,7 @@ A function marked † was not read, and the last section says [what was](#what-w
 | A removed inode gave `ESTALE`, and `getcwd` kept its path | [Removed but still held](removed-but-still-held.md) |
 | Old owners, modes and attributes were believed | [Late replies and old modes](late-replies-and-old-modes.md) |
 | A lock outlived its `close`, and `ETXTBSY` was missing | [Locks that end with a close](locks-that-end-with-a-close.md) |
-| One call's deadline failed others | [Outages and jams](outages-and-jams.md) |
+| One call's deadline failed others, which is now rarer but not ended | [Outages and jams](outages-and-jams.md) |
 | A crash left a truncate part way, and `statfs` was late | [Cutting whole branches](cutting-whole-branches.md) |
 
 ## The five that matter most
