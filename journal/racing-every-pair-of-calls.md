@@ -97,6 +97,18 @@ but [a longer run](#the-longest-run-so-far) did.
 Those counts leave out the wrong answers that are counted apart. In the last run, 35 races met the old end of a grown file, 28 a `getcwd` just after
 another node's `rmdir`, and 25 a `getcwd` just after another node's `rename`. The longest call in each pass took 2.5 s; at 49bafaa it took under 1.
 
+## After the second set of fixes
+
+| Commit | Races | Failed | How |
+|---|---|---|---|
+| 616f029 | 44,073 | 117 | And 724 more showed known bugs that were then counted apart |
+| 594b9fa | 19,937 | 1 | A rename gave `EISDIR` |
+| ace0811 | 21,751 | 0 | |
+| 18e4d50, for 21 minutes on each of four machines | 91,580 | 6 | `getcwd` gave a wrong path four times (3030721085, 3030726509, 2700594088, 1838904247), a `link` gave `ENOENT` (631342167), and an exchange of directories gave `ESTALE` (631339714) |
+
+None of the six is traced. The excuse for `getcwd` was narrowed between the last two rows, so those four may have been excused before. None showed lost data or two winners.
+The next section is about the code before these fixes.
+
 ## The longest run so far
 
 At 5e50f21, each policy ran for 22 minutes on a machine of its own. Under `defer` 85 of 23,876 races failed, and under `bounce` 73 of 35,343.

@@ -1,5 +1,14 @@
 # The soak runs
 
+## The fifth round
+
+At 18e4d50, six machines each ran the soak for about 21 minutes, with a debug build and 3 to 8 nodes. **Of 42 runs with 557 faults, one failed.** None lost data or showed old data.
+
+In `any` with seed 2302862438, under `bounce` on 4 nodes, a master's packets were delayed by 80 ms. It was not replaced in the 27 s that this lasted, and calls waited up to 5.1 s
+throughout. A round trip of 70 ms should make a link bad. Why this one did not is not traced.
+
+There has still been no run of an hour, and none on 96 nodes with this code.
+
 ## The fourth round
 
 **There is still no clean soak, and no run has lasted an hour.** No run lost synced data, read stale data or left an unclean volume.
