@@ -1,6 +1,6 @@
 # Each target first installs whatever it needs and the machine lacks (Debian 12, with Rust).
 
-.PHONY: build lint build-tests test soak races fuzz demo deb studio clean
+.PHONY: build lint build-tests test bugs soak races fuzz demo deb studio clean
 
 build:
 	@scripts/install-missing build run
@@ -20,6 +20,12 @@ test:
 	@$(MAKE) --no-print-directory --jobs=2 build build-tests
 	scripts/isolated cargo test --workspace --locked --offline --no-fail-fast
 	scripts/isolated target/release/audit short
+	scripts/isolated tests/bugs/run target/release
+
+# The scripts that show bugs, fixed and open (tests/bugs/README.md). ONLY names folders or scripts.
+bugs: build
+	@scripts/install-missing test
+	scripts/isolated tests/bugs/run target/release $(ONLY)
 
 # Faults from fresh seeds, checked against the promises (docs/promises.md).
 MINUTES ?= 60
