@@ -20,7 +20,7 @@ one that tried had been taken out with a failed cure, and the simulator's progra
 | Fail the fault that the wipe waits for | The faulting thread locks the page again before the wipe wakes, so it uses up its retries and gets `SIGBUS`. |
 | Give it zeros, and keep a reference to the page so as to save its stores | A reference can be taken only after the page is filled, which races with the wipe. An edge is zeroed in place. |
 | Punch first, and keep a copy of the old bytes | The range can be of any size. |
-| **Punch after the wipe, and lend old pages** | An error in the second half comes after the call has succeeded. It is reported as a lost write is, by `fsync` and `close`. |
+| **Punch after the wipe, and lend old pages** | The second half comes after the call has succeeded, so it [must not fail](punch-undone-by-outage.md). |
 
 Only the last was built. All that commonly fails is done before the reply: the lock, the times, the size, and a zeroing's allocation.
 Calls that take the file's lock wait for the second half anyway, and `stat` and the syncs are made to.
@@ -76,9 +76,6 @@ the simulator: until it has run, writeback stays suspended, so a page that was d
 
 - **A range that starts or ends within a page is not zeroed at one instant.** An edge that was lent shows its zeros as soon as the wipe has passed.
   A thread can see them, and then store to another page of the range that is lent later. That store counts as coming before the punch.
-- **The effect comes after the reply, so its failure comes too late.** On a full volume, zeroing a range reports success, and the next sync or close gives `ENOSPC`.
-  That is a wrong answer, and this design brought it in. At 18e4d50, 5 of 300 seeds of `mounts` failed with such an error, and two were traced to a zeroing (70101 and 70223).
-  The space should be set aside before the reply.
 - **A wipe that takes 2.5 s fails the faults that it waits for**, whether its caller is starved or more threads have begun to fault. If an edge is
   dirty then, we cannot tell whether its stores came after the wipe, and the next sync gives `EIO`.
 - **The caller must be visible in `/proc`**, with its stack, if the file is open for reading and writing on that node. Otherwise it gets `EOPNOTSUPP`.

@@ -373,8 +373,7 @@ impl Operations for Filesystem {
     }
 
     async fn clear(&self, hold: &SizeHold, bytes: Range<u64>, change: SpaceChange) -> Result<()> {
-        let node = self.node();
-        node.call_patiently(async || node.clear(hold.attributes.inode, &bytes, change).await).await
+        self.node().clear(hold.attributes.inode, bytes, change).await
     }
 
     async fn seek(&self, inode: InodeId, offset: u64, to: Seek) -> Result<u64> {

@@ -507,7 +507,8 @@ pub trait Operations: 'static {
         change: SpaceChange,
     ) -> Result<Option<SizeHold>>;
 
-    /// Ends a punch or a zeroing. It recalls no pages, and has a deadline of its own.
+    /// Ends a punch or a zeroing. It recalls no pages, and has no deadline. Only a fencing or
+    /// damage makes it fail.
     async fn clear(&self, hold: &SizeHold, bytes: Range<u64>, change: SpaceChange) -> Result<()>;
 
     async fn seek(&self, inode: InodeId, offset: u64, to: Seek) -> Result<u64>;

@@ -213,6 +213,20 @@ pub fn mark_all_written<B: BlocksMut>(
     put(blocks, tree, Extent { unwritten: false, ..extent })
 }
 
+/// Makes the part in `range` of an extent that [`scan`] showed read as zeros. It keeps its blocks.
+///
+/// Allocates only if `range` starts or ends inside the extent.
+pub fn mark_unwritten<B: BlocksMut>(
+    blocks: &mut B,
+    tree: Tree,
+    extent: Extent,
+    range: &Range<u64>,
+) -> Result<(), B::Error> {
+    let within = Extent { unwritten: true, ..extent }.clip(range);
+    let pieces = [extent.clip(&(0..range.start)), within, extent.clip(&(range.end..u64::MAX))];
+    pieces.into_iter().flatten().try_for_each(|piece| put(blocks, tree, piece))
+}
+
 /// Makes the unwritten blocks in `range` read from the disk. Holes stay holes.
 pub fn mark_written<B: BlocksMut>(
     blocks: &mut B,

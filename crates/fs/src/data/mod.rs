@@ -6,6 +6,7 @@
 //! The bytes past a file's size in its last block are garbage, so whatever makes a file longer
 //! clears them first. A tiny file's bytes lie *inline*, in its inode, in place of its first block.
 
+mod clearing;
 mod contents;
 mod fill;
 mod growth;

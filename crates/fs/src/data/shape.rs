@@ -1,4 +1,4 @@
-//! Changing which parts of a file have blocks: truncating, allocating ahead, punching holes.
+//! Changing which parts of a file have blocks: truncating, allocating ahead, beginning a punch.
 
 use std::ops::Range;
 use std::rc::Rc;
@@ -41,30 +41,6 @@ pub(crate) fn resize(change: &mut Transaction, inode: InodeId, size: u64) -> Ste
     }
     change.inode_mut(inode)?.size.set(size);
     Ok(())
-}
-
-/// Zeroes `bytes`, which lie within one page.
-fn zero_part(change: &mut Transaction, inode: InodeId, bytes: Range<u64>) -> Step<()> {
-    let (page, size) = (bytes.start / PAGE_BYTES, change.inode(inode)?.size.get());
-    if bytes.start < bytes.end.min(size)
-        && let Some(mut contents) = page_contents(change, inode, page, size)?
-    {
-        let start = page * PAGE_BYTES;
-        contents[(bytes.start - start) as usize..(bytes.end - start) as usize].fill(0);
-        store_pages(change, inode, page, vec![(contents.freeze(), true)])?;
-    }
-    Ok(())
-}
-
-fn punch(change: &mut Transaction, inode: InodeId, bytes: &Range<u64>) -> Step<()> {
-    let whole = bytes.start.div_ceil(PAGE_BYTES)..bytes.end / PAGE_BYTES;
-    let head_end = (whole.start * PAGE_BYTES).min(bytes.end);
-    zero_part(change, inode, bytes.start..head_end)?;
-    zero_part(change, inode, (whole.end * PAGE_BYTES).max(head_end)..bytes.end)?;
-    if whole.contains(&0) {
-        inline::write(change, change.tree(inode), &[])?;
-    }
-    cut_out(change, inode, whole)
 }
 
 /// Gives blocks to the first hole in `pages`, or part of it. Returns the page to go on from.
@@ -114,11 +90,8 @@ impl Node {
         let mut kept = None;
         if !matches!(kind, SpaceChange::Allocate { .. }) {
             kept = Some(self.lock_exactly(inode, Mode::Exclusive).await?);
-            let stamp = |change: &mut Transaction| {
-                regular_file(change, inode)?;
-                change.inode_mut(inode).map(touch)
-            };
-            self.transact(stamp).await?;
+            self.rehearse_clearing(inode, &bytes, kind).await?;
+            self.transact(|change| change.inode_mut(inode).map(touch)).await?;
         }
         while let SpaceChange::Allocate { keep_size } | SpaceChange::Zero { keep_size } = kind
             && !pages.is_empty()
@@ -148,22 +121,5 @@ impl Node {
             Some(held) => self.lend(Rc::new(held), Mode::Exclusive).await.map(Some),
             None => Ok(None),
         }
-    }
-
-    /// The caller has the hold that [`Self::change_space`] returned.
-    pub(crate) async fn clear(
-        self: &Rc<Self>,
-        inode: InodeId,
-        bytes: &Range<u64>,
-        kind: SpaceChange,
-    ) -> Attempt<()> {
-        self.transact(|change| punch(change, inode, bytes)).await?;
-        let mut pages = bytes.start / PAGE_BYTES..bytes.end.div_ceil(PAGE_BYTES);
-        while matches!(kind, SpaceChange::Zero { .. }) && !pages.is_empty() {
-            pages.start =
-                self.transact(|change| allocate_ahead(change, inode, pages.clone())).await?;
-            self.member.note_progress(lock_of(Kind::Inode, inode), self.next_number());
-        }
-        Ok(())
     }
 }

@@ -18,8 +18,8 @@ use crate::space::{Room, Search};
 use crate::storage::{Step, Stop, Transaction, View, Want};
 
 /// As many as the largest write has.
-const BLOCKS_PER_TRANSACTION: u64 = 256;
-static ZEROS: [u8; PAGE] = [0; PAGE];
+pub(super) const BLOCKS_PER_TRANSACTION: u64 = 256;
+pub(super) static ZEROS: [u8; PAGE] = [0; PAGE];
 
 /// For a `piece` of an unwritten extent that this transaction writes.
 pub(super) fn mark_written(change: &mut Transaction, inode: InodeId, piece: Extent) -> Step<()> {

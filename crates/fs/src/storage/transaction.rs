@@ -84,6 +84,8 @@ pub(crate) struct Transaction<'a> {
     pub(crate) space: &'a Space,
     /// Whether the last few blocks of a full volume may be used, as they may to delete something.
     pub(crate) may_use_reserve: bool,
+    /// Its changes are thrown away even if it succeeds.
+    pub(crate) is_rehearsal: bool,
     pub(crate) search: Search,
     view: View,
     cache: &'a Cache,
@@ -108,6 +110,7 @@ impl<'a> Transaction<'a> {
             geometry,
             space,
             may_use_reserve,
+            is_rehearsal: false,
             search,
             view,
             cache,
@@ -207,9 +210,9 @@ impl<'a> Transaction<'a> {
         Ok(())
     }
 
-    /// Each pending free can change another block of the slot's tree, and a transaction must fit
-    /// in the journal. Any more runs than this wait among the offcuts.
-    fn pending_frees_max(&self) -> usize {
+    /// How many items to change at most, if each may lie in another block, since a transaction must
+    /// fit in the journal. Any more pending frees than this wait among the offcuts.
+    pub(crate) fn scattered_items_max(&self) -> usize {
         let journal = self.geometry.journal(0);
         ((journal.end - journal.start) / BLOCK_BYTES / 8).max(1) as usize
     }
@@ -226,7 +229,7 @@ impl<'a> Transaction<'a> {
         let (slot, mut runs) = (self.slot_tree(), 0);
         for offcut in std::mem::take(&mut self.offcuts) {
             match offcut {
-                Offcut::Run(run) if runs < self.pending_frees_max() => {
+                Offcut::Run(run) if runs < self.scattered_items_max() => {
                     runs += 1;
                     self.to_free.push(run);
                 }
@@ -245,7 +248,7 @@ impl<'a> Transaction<'a> {
             tracing::error!("refused a change that is too large for this volume's journals");
             return Err(Error::NoSpace.into());
         }
-        Ok(self.changes)
+        Ok(if self.is_rehearsal { Changes::default() } else { self.changes })
     }
 }
 

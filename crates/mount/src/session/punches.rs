@@ -57,7 +57,7 @@ impl<F: Operations> Session<F> {
         });
         in_time(self.cache.recall_pages(inode, punch.pages.clone(), false)).await?;
         if !defers {
-            self.filesystem.clear(&hold, bytes.clone(), change).await?;
+            in_time(self.filesystem.clear(&hold, bytes.clone(), change)).await??;
             punch.enter(Phase::Held);
         } else if punch.is_crowded() {
             return Err(Errno::EBUSY.into());
@@ -85,7 +85,7 @@ impl<F: Operations> Session<F> {
             let _in_time = timeout(LONGEST_HOLD, wiped).await;
             return drop(recall());
         }
-        // The call has succeeded, so a failure from here on is reported as that of a write is.
+        // The call has succeeded, so a fencing or damage is reported as it is for a write.
         let mut loss = scopeguard::guard(Error::Fenced, |error| {
             tracing::warn!(inode = inode.0, %error, "a punch is lost");
             let mut handles = self.handles.borrow_mut();

@@ -243,6 +243,16 @@ impl Mount {
         }
     }
 
+    /// Runs `work` in the node's process, beneath its kernel, which must have no pages that it changes.
+    pub async fn beneath_kernel<T: 'static>(
+        &self,
+        work: impl AsyncFnOnce(&Filesystem) -> T + 'static,
+    ) -> T {
+        let kernel = Rc::clone(self.stand_in());
+        let work = async move { work(kernel.filesystem()).await };
+        world().run_in(self.life.process, work).await.expect("the node has died")
+    }
+
     /// Drops `call` after `patience`, as its deadline would, at whatever it is waiting for.
     pub async fn cut_short(self: &Rc<Self>, call: Call, patience: Duration) {
         let mount = Rc::clone(self);

@@ -19,6 +19,7 @@ mod long_scans;
 mod loose_inodes;
 mod moves;
 mod overlaps;
+mod punches;
 mod races;
 mod reaping;
 mod regressions;
