@@ -4,12 +4,11 @@
 //! whatever a program is using or waiting for is in the kernel's cache of names, so we ask that.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
-use std::os::fd::AsRawFd;
-use std::path::{Path, PathBuf};
+use std::os::fd::{AsRawFd, RawFd};
 use std::rc::Rc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
+use std::{fs, io};
 
 use futures::FutureExt;
 use futures::future::join;
@@ -18,7 +17,8 @@ use glockworks_fs::interface::InodeId;
 use glockworks_runtime::timeout;
 
 use crate::cache::KernelCache;
-use crate::machine::{blocking, open_node};
+use crate::kernel::{OwnMount, Root};
+use crate::machine::blocking;
 
 /// Opening the mount is a call like any other, and waits if the root's lock or the disk is stuck.
 const PATIENCE: Duration = Duration::from_millis(600);
@@ -27,11 +27,12 @@ const MOST_ANCESTORS: usize = 6;
 
 static NAMING: AtomicUsize = AtomicUsize::new(0);
 
-pub fn identifier(mount_point: PathBuf, cache: Rc<KernelCache>) -> Identifier {
+pub fn identifier(own_mount: OwnMount, cache: Rc<KernelCache>) -> Identifier {
     Rc::new(move |Unknowns { inodes, threads }| {
-        let nodes = inodes.iter().map(|&inode| (inode, cache.node_of(InodeId(inode)))).collect();
-        let mount_point = mount_point.clone();
-        let paths = blocking::start(move || paths(&mount_point, nodes));
+        let nodes: Vec<_> =
+            inodes.iter().map(|&inode| (inode, cache.node_of(InodeId(inode)))).collect();
+        let own_mount = own_mount.clone();
+        let paths = blocking::start(move || paths(&own_mount, &nodes));
         let processes = blocking::start(move || {
             threads.into_iter().map(|thread| (thread, process_of(thread))).collect()
         });
@@ -45,17 +46,25 @@ pub fn identifier(mount_point: PathBuf, cache: Rc<KernelCache>) -> Identifier {
     })
 }
 
-fn paths(mount_point: &Path, nodes: Vec<(u64, u64)>) -> BTreeMap<u64, String> {
+fn paths(own_mount: &OwnMount, nodes: &[(u64, u64)]) -> BTreeMap<u64, String> {
     let may_open = NAMING.fetch_add(1, Ordering::Relaxed) < MOST_STUCK_THREADS && !nodes.is_empty();
-    let mount = may_open.then(|| File::open(mount_point).ok()).flatten();
+    let paths = may_open.then(|| own_mount.with_root(|root| paths_under(root, nodes)));
     NAMING.fetch_sub(1, Ordering::Relaxed);
-    let path_of = |(inode, node)| {
-        // With this flag the kernel asks the daemon nothing, so the inode's lock does not matter.
-        let file = open_node(mount.as_ref()?, node, libc::O_PATH).ok()?;
-        let path = fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd())).ok()?;
-        Some((inode, format!("/{}", path.strip_prefix(mount_point).ok()?.display())))
+    paths.and_then(Result::ok).unwrap_or_default()
+}
+
+fn paths_under(root: &Root, nodes: &[(u64, u64)]) -> io::Result<BTreeMap<u64, String>> {
+    let shown = |descriptor: RawFd| fs::read_link(format!("/proc/self/fd/{descriptor}"));
+    let top = shown(root.0.as_raw_fd())?;
+    let path_of = |&(inode, node)| {
+        // The kernel asks the daemon nothing, so the inode's lock does not matter.
+        let file = root.reach(node).ok()?;
+        let path = shown(file.as_raw_fd()).ok()?;
+        // A file for which the kernel has no name is shown as the root.
+        let path = path.strip_prefix(&top).ok().filter(|it| !it.as_os_str().is_empty())?;
+        Some((inode, format!("/{}", path.display())))
     };
-    nodes.into_iter().filter_map(path_of).collect()
+    Ok(nodes.iter().filter_map(path_of).collect())
 }
 
 /// Not the command line: reading that waits for a process that is stuck in a page fault.

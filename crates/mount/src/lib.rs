@@ -31,7 +31,7 @@ pub use kernel::abi::opcode::name as operation_name;
 pub use kernel::mount_table::{
     Restrictions, TYPES, connection_at, remount, restrictions_at, type_of, writeback_settings,
 };
-pub use kernel::{Request, abi};
+pub use kernel::{Device, Request, abi};
 pub use mount::{Mount, MountSettings, resolve};
 pub use node::{Incarnation, NodeSettings, run};
 pub use service::{Ended, Membership, Service};

@@ -13,7 +13,7 @@ use glockworks_runtime::{now, sleep, timeout};
 use nix::errno::Errno;
 
 use crate::cache::KernelCache;
-use crate::kernel::{Device, mount_table, tuning};
+use crate::kernel::{Device, OwnMount, mount_table, tuning};
 use crate::machine::{Linux, Machine, blocking};
 use crate::service::{Ended, Membership, Service};
 use crate::supervisor::{self, Link};
@@ -41,6 +41,7 @@ pub struct Mount {
     restrictions: Restrictions,
     on_mounted: fn(),
     device: Device,
+    own_mount: OwnMount,
     supervisor: Child,
     service: Service,
     dirty_bytes: u64,
@@ -65,7 +66,9 @@ impl Mount {
         let device = Device::open().map_err(MountError::Device)?;
         let (supervisor, socket) =
             supervisor::start(&supervisor_arguments).map_err(MountError::Supervisor)?;
-        let machine: Rc<dyn Machine> = Rc::new(Linux::new(device.clone(), &mount_point));
+        let linux = Linux::new(device.clone());
+        let own_mount = linux.own_mount();
+        let machine: Rc<dyn Machine> = Rc::new(linux);
         let link =
             Link::new(Rc::clone(&machine), &device, socket).map_err(MountError::Supervisor)?;
         Ok(Self {
@@ -74,6 +77,7 @@ impl Mount {
             restrictions,
             on_mounted,
             device,
+            own_mount,
             supervisor,
             service: Service::new(machine, link, buffer_bytes),
             dirty_bytes: buffer_bytes,
@@ -84,7 +88,7 @@ impl Mount {
 
     pub fn report_to(&mut self, observer: &Rc<Observer>) {
         observer.identify_with(identify::identifier(
-            self.mount_point.clone(),
+            self.own_mount.clone(),
             self.service.cache.clone(),
         ));
         self.service.observer = Rc::clone(observer);
@@ -149,9 +153,15 @@ impl Mount {
         if let Some(dead) = self.predecessor {
             mount_table::abort(&self.mount_point, dead)?;
         }
-        let served =
+        let mut served =
             mount_table::mount(device, &self.source, &self.mount_point, self.restrictions)?;
         let connection = served.connection;
+        self.own_mount.attach(
+            &self.mount_point,
+            connection,
+            device.clone(),
+            served.loop_device.take(),
+        );
         self.service.connect(membership, &self.mount_point, connection).await?;
         self.service.cache.background.attach(connection);
         tuning::limit_dirty_bytes(connection, self.dirty_bytes);

@@ -229,7 +229,7 @@ mod tests {
     #[test]
     fn a_thread_that_watches_itself_knows_that_it_has_run() {
         let unused = OwnedFd::from(File::open("/dev/null").unwrap());
-        let worker = Linux::new(unused.into(), "/".as_ref());
+        let worker = Linux::new(unused.into());
         let caller = Caller { thread: worker.thread(), inode: InodeId(1), may_block: false };
         let mut watch = Watch::new(caller, glockworks_runtime::now());
         assert!(futures::executor::block_on(watch.has_run(&worker)));

@@ -21,7 +21,7 @@ use tokio::sync::oneshot;
 use super::barrier::await_writeback;
 use super::callers::Sleeper;
 use super::{Cached, KernelCache, Purpose};
-use crate::machine::OwnFile;
+use crate::machine::Worker;
 use crate::runs::{overlap, without};
 use crate::supervisor::Listing;
 
@@ -284,11 +284,14 @@ impl KernelCache {
     }
 
     async fn write_in_place(&self, inode: InodeId) -> io::Result<()> {
-        let (own, file) = (self.own_calls.clone(), (inode, self.node_of(inode)));
-        // It must not wait for a program to give up a lease on the file.
-        let how = (Purpose::Probe, libc::O_RDONLY | libc::O_NONBLOCK);
-        let write = async |file: &dyn OwnFile| file.write_dirty_pages().await;
-        self.machine.start(async move |worker| own.make(worker, file, how, write).await).await
+        let (own, node) = (self.own_calls.clone(), self.node_of(inode));
+        let write = async move |worker: &dyn Worker| {
+            let _own = own.enter(worker, inode, Purpose::Probe);
+            // It must not wait for a program to give up a lease on the file.
+            let file = worker.open_during_syncfs(node, libc::O_RDONLY | libc::O_NONBLOCK).await?;
+            file.write_dirty_pages().await
+        };
+        self.machine.start(write).await
     }
 
     async fn for_every_file<Work: Future>(&self, work: impl Fn(InodeId) -> Work) {

@@ -5,7 +5,7 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
@@ -60,6 +60,12 @@ impl LoopDevice {
             work()
         };
         std::thread::scope(|scope| scope.spawn(in_an_empty_root).join().expect("it does not panic"))
+    }
+}
+
+impl From<LoopDevice> for OwnedFd {
+    fn from(device: LoopDevice) -> Self {
+        device.0.into()
     }
 }
 

@@ -6,9 +6,11 @@ mod device;
 pub mod handshake;
 mod loop_device;
 pub mod mount_table;
+mod own_mount;
 mod request;
 pub mod tuning;
 
 pub use background::BackgroundLimit;
 pub use device::{Device, Reader};
+pub use own_mount::{OwnMount, Root};
 pub use request::Request;

@@ -59,6 +59,7 @@ pub struct Served {
     pub connection: u64,
     /// Keeps a mount that has left the tree in being.
     pub anchor: Option<Anchor>,
+    pub loop_device: Option<OwnedFd>,
     abort_switch: Option<File>,
     _namespace: File,
 }
@@ -88,11 +89,12 @@ pub fn mount(
         }
         let (controls, name) = (mount_privately("fusectl")?, source.trim_end_matches('/'));
         let create = || create(device, "fuseblk", name, restrictions);
-        Ok((LoopDevice::new()?.known_as(name, create)?, Some(controls)))
+        let loop_device = LoopDevice::new()?;
+        Ok((loop_device.known_as(name, create)?, Some(controls), Some(loop_device.into())))
     };
-    let (filesystem, controls) = on_a_block_device().or_else(|error| {
+    let (filesystem, controls, loop_device) = on_a_block_device().or_else(|error| {
         tracing::warn!(%error, "cannot mount on a loop device, so syncfs will confirm nothing");
-        io::Result::Ok((create(device, "fuse", source, restrictions)?, None))
+        io::Result::Ok((create(device, "fuse", source, restrictions)?, None, None))
     })?;
     let root = fsmount(filesystem, FsMountFlags::FSMOUNT_CLOEXEC, restrictions.attributes())?;
     move_mount(root, "", rustix::fs::CWD, path, MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH)?;
@@ -103,7 +105,7 @@ pub fn mount(
         nix::fcntl::openat(controls, name.as_str(), flags, Mode::empty()).map(File::from)
     };
     let abort_switch = controls.map(open_switch).transpose()?;
-    Ok(Served { connection, anchor: None, abort_switch, _namespace: namespace })
+    Ok(Served { connection, anchor: None, loop_device, abort_switch, _namespace: namespace })
 }
 
 /// Makes a file system that is not mounted anywhere yet.

@@ -3,11 +3,9 @@
 use std::fs::{File, read_link};
 use std::io::{self, Read};
 use std::ops::Range;
-use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -24,7 +22,7 @@ use rustix::fs::{
 
 use super::{Blocking, Job, Machine, OwnFile, Requests, Worker, blocking};
 use crate::kernel::abi::Stat;
-use crate::kernel::{Device, Reader, handshake};
+use crate::kernel::{Device, OwnMount, Reader, handshake};
 
 /// For a file of `/proc`. A program can make the list of its mappings as long as it likes.
 const LONGEST_TEXT_BYTES: u64 = 16 << 20;
@@ -33,17 +31,26 @@ const USUAL_TEXT_BYTES: usize = 2048;
 #[derive(Clone)]
 pub struct Linux {
     device: Device,
-    mount_point: Arc<Path>,
+    own_mount: OwnMount,
 }
 
 impl Linux {
-    pub fn new(device: Device, mount_point: &Path) -> Self {
-        Self { device, mount_point: mount_point.into() }
+    pub fn new(device: Device) -> Self {
+        Self { device, own_mount: OwnMount::default() }
+    }
+
+    /// No call can be made through the mount until this has been attached.
+    pub fn own_mount(&self) -> OwnMount {
+        self.own_mount.clone()
     }
 
     /// A descriptor that only refers to a cached inode, and so causes no request about it.
     fn reach(&self, node: u64) -> io::Result<OwnedFd> {
-        open_node(&File::open(&self.mount_point)?, node, libc::O_PATH)
+        self.own_mount.with_root(|root| root.reach(node))
+    }
+
+    fn own_file(&self, node: u64, file: OwnedFd) -> Box<dyn OwnFile> {
+        Box::new(Opened { file, node, own_mount: self.own_mount() })
     }
 }
 
@@ -171,7 +178,20 @@ impl Worker for Linux {
     }
 
     fn parent_of(&self, directory: u64) -> Blocking<'_, io::Result<u64>> {
-        self.look_up((directory, b".."))
+        Box::pin(async move {
+            self.own_mount.with_root(|root| {
+                let directory = root.reach(directory)?;
+                let how = AtFlags::EMPTY_PATH | AtFlags::NO_AUTOMOUNT | AtFlags::STATX_DONT_SYNC;
+                let about =
+                    |name| statx(&directory, name, how, StatxFlags::INO | StatxFlags::MNT_ID);
+                let parent = about("..")?;
+                // The kernel gives whatever has been mounted on the parent.
+                if parent.stx_mnt_id != about("")?.stx_mnt_id {
+                    return Err(Errno::EXDEV.into());
+                }
+                Ok(parent.stx_ino)
+            })
+        })
     }
 
     fn shown_name(&self, directory: u64) -> Blocking<'_, io::Result<Vec<u8>>> {
@@ -197,7 +217,9 @@ impl Worker for Linux {
     ) -> Blocking<'a, io::Result<()>> {
         Box::pin(async move {
             let flags = RenameFlags::from_bits_retain(flags);
-            Ok(renameat_with(self.reach(from.0)?, from.1, self.reach(to.0)?, to.1, flags)?)
+            self.own_mount.with_root(|root| {
+                Ok(renameat_with(root.reach(from.0)?, from.1, root.reach(to.0)?, to.1, flags)?)
+            })
         })
     }
 
@@ -228,13 +250,34 @@ impl Worker for Linux {
 
     fn open(&self, node: u64, flags: i32) -> Blocking<'_, io::Result<Box<dyn OwnFile>>> {
         Box::pin(async move {
-            let file = open_node(&File::open(&self.mount_point)?, node, flags)?;
-            Ok(Box::new(file) as Box<dyn OwnFile>)
+            Ok(self.own_file(node, self.own_mount.with_root(|root| root.open(node, flags))?))
+        })
+    }
+
+    fn open_during_syncfs(
+        &self,
+        node: u64,
+        flags: i32,
+    ) -> Blocking<'_, io::Result<Box<dyn OwnFile>>> {
+        Box::pin(async move {
+            Ok(self.own_file(node, self.own_mount.at_the_mount_point()?.open(node, flags)?))
         })
     }
 }
 
-impl OwnFile for OwnedFd {
+struct Opened {
+    file: OwnedFd,
+    node: u64,
+    own_mount: OwnMount,
+}
+
+impl AsFd for Opened {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.file.as_fd()
+    }
+}
+
+impl OwnFile for Opened {
     fn fresh_size(&self) -> Blocking<'_, io::Result<u64>> {
         Box::pin(async { size_of_file(self, AtFlags::STATX_FORCE_SYNC) })
     }
@@ -261,7 +304,17 @@ impl OwnFile for OwnedFd {
         let time = |tv_nsec| Timespec { tv_sec: 0, tv_nsec };
         let times =
             Timestamps { last_access: time(UTIME_NOW), last_modification: time(UTIME_OMIT) };
-        Box::pin(async move { Ok(utimensat(self, "", &times, AtFlags::EMPTY_PATH)?) })
+        Box::pin(async move {
+            let touch = |file| utimensat(file, "", &times, AtFlags::EMPTY_PATH);
+            match touch(&self.file) {
+                // Programs may still be writing through another mount of the file system.
+                Err(rustix::io::Errno::ROFS) => {
+                    let again = self.own_mount.mounted_again()?.reach(self.node)?;
+                    Ok(touch(&again)?)
+                }
+                touched => Ok(touched?),
+            }
+        })
     }
 
     fn touch_pages(&self, pages: Range<u64>) -> Blocking<'_, io::Result<()>> {
@@ -285,13 +338,13 @@ impl OwnFile for OwnedFd {
             | libc::SYNC_FILE_RANGE_WAIT_AFTER;
         Box::pin(async move {
             // SAFETY: the call takes no pointer, and the descriptor is open.
-            Errno::result(unsafe { libc::sync_file_range(self.as_raw_fd(), 0, 0, how) })?;
+            Errno::result(unsafe { libc::sync_file_range(self.file.as_raw_fd(), 0, 0, how) })?;
             Ok(())
         })
     }
 }
 
-fn size_of_file(file: &OwnedFd, how: AtFlags) -> io::Result<u64> {
+fn size_of_file(file: &Opened, how: AtFlags) -> io::Result<u64> {
     Ok(statx(file, "", AtFlags::EMPTY_PATH | how, StatxFlags::SIZE)?.stx_size)
 }
 
@@ -320,18 +373,4 @@ pub fn status_of<const COUNT: usize>(
     let status = String::from_utf8_lossy(&status);
     let field = |name| status.lines().find_map(|line| line.strip_prefix(name)).unwrap_or_default();
     Some(fields.map(|name| field(name).trim().to_owned()))
-}
-
-/// Opens an inode that the kernel has cached, with no need for a name.
-#[expect(unsafe_code, reason = "there is no safe wrapper for this call")]
-pub fn open_node(mount: &File, node: u64, flags: i32) -> io::Result<OwnedFd> {
-    // A `file_handle`: its length, FUSE's type, then the node's two halves and its generation.
-    let handle: [u32; 5] = [12, 0x81, (node >> 32) as u32, node as u32, 0];
-    let flags = flags | libc::O_CLOEXEC;
-    // SAFETY: the kernel only reads `handle`, and no more of it than its first field says.
-    let descriptor = Errno::result(unsafe {
-        libc::syscall(libc::SYS_open_by_handle_at, mount.as_raw_fd(), handle.as_ptr(), flags)
-    })?;
-    // SAFETY: the descriptor is new, so nothing else owns it.
-    Ok(unsafe { OwnedFd::from_raw_fd(descriptor as i32) })
 }

@@ -18,7 +18,7 @@ use glockworks_fs::access::Protection;
 use nix::errno::Errno;
 use tokio::sync::oneshot;
 
-pub use self::linux::{Linux, open_node, status_of};
+pub use self::linux::{Linux, status_of};
 use crate::kernel::Request;
 use crate::kernel::abi::Stat;
 
@@ -162,6 +162,13 @@ pub trait Worker {
     /// Opens an inode that the kernel has cached, through our own mount and with no need for a
     /// name. The requests that this causes come to the session, from [`Self::thread`].
     fn open(&self, node: u64, flags: i32) -> Blocking<'_, io::Result<Box<dyn OwnFile>>>;
+
+    /// As [`Self::open`], which may have to wait for a `syncfs` to end. This fails instead.
+    fn open_during_syncfs(
+        &self,
+        node: u64,
+        flags: i32,
+    ) -> Blocking<'_, io::Result<Box<dyn OwnFile>>>;
 }
 
 /// A file that a [`Worker`] has opened through our own mount.
@@ -179,7 +186,8 @@ pub trait OwnFile {
     fn cached_access_nanoseconds(&self) -> Blocking<'_, io::Result<u32>>;
 
     /// Sets the access time. This takes the kernel's lock on the inode exclusively, and sends one
-    /// `SETATTR`, whose reply is installed like any other's.
+    /// `SETATTR`, whose reply is installed like any other's. It fails with `EROFS` only if no mount
+    /// of the file system can write.
     fn touch(&self) -> Blocking<'_, io::Result<()>>;
 
     /// Reads each page that lies within the kernel's size into the page cache, one at a time and

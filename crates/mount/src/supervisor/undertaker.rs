@@ -87,7 +87,7 @@ pub fn run(socket: UnixStream) -> io::Result<()> {
         let background = BackgroundLimit::default();
         background.attach(charge.connection);
         background.widen();
-        let machine: Rc<dyn Machine> = Rc::new(Linux::new(device, &charge.mount_point));
+        let machine: Rc<dyn Machine> = Rc::new(Linux::new(device));
         let board = Board::open(&board.into(), Rc::clone(&machine))?;
         let mut cover = lay_to_rest(&machine, &board, &charge).await?;
         // A mount that was being unmounted has no path to be severed by. It ends with the device.

@@ -269,6 +269,14 @@ impl Worker for Thread {
             Ok(Box::new(Opened { thread: thread.clone(), inode, file }) as Box<dyn OwnFile>)
         }))
     }
+
+    fn open_during_syncfs(
+        &self,
+        node: u64,
+        flags: i32,
+    ) -> Blocking<'_, io::Result<Box<dyn OwnFile>>> {
+        Worker::open(self, node, flags)
+    }
 }
 
 impl Thread {

@@ -11,6 +11,7 @@ use std::rc::Rc;
 use std::sync::{Arc, Mutex};
 
 use glockworks_mount::machine::{Linux, blocking};
+use glockworks_mount::{Device, connection_at};
 use glockworks_sim::kernel::{Answer, Call, Status};
 use memmap2::{MmapOptions, MmapRaw};
 use nix::errno::Errno;
@@ -34,8 +35,11 @@ pub fn run(seed: u64) -> Vec<String> {
         "fd={},rootmode=40000,user_id=0,group_id=0,default_permissions,allow_other",
         device.as_raw_fd()
     );
-    mount(Some("puppet"), path, Some("fuse"), MsFlags::MS_NOATIME, Some(&*options)).unwrap();
-    let machine = Rc::new(Linux::new(OwnedFd::from(device).into(), path));
+    mount(Some("puppet"), path, Some("fuse.glockworks"), MsFlags::MS_NOATIME, Some(&*options))
+        .unwrap();
+    let device = Device::from(OwnedFd::from(device));
+    let machine = Rc::new(Linux::new(device.clone()));
+    machine.own_mount().attach(path, connection_at(path).unwrap().unwrap(), device, None);
     let programs = USERS.map(|user| {
         let mut command = Command::new(std::env::current_exe().unwrap());
         command.arg(PROGRAM).arg(path).arg(user.to_string());
