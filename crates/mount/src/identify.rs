@@ -4,11 +4,10 @@
 //! whatever a program is using or waiting for is in the kernel's cache of names, so we ask that.
 
 use std::collections::BTreeMap;
-use std::os::fd::{AsRawFd, RawFd};
+use std::io;
 use std::rc::Rc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
-use std::{fs, io};
 
 use futures::FutureExt;
 use futures::future::join;
@@ -18,7 +17,7 @@ use glockworks_runtime::timeout;
 
 use crate::cache::KernelCache;
 use crate::kernel::{OwnMount, Root};
-use crate::machine::blocking;
+use crate::machine::{blocking, procfs};
 
 /// Opening the mount is a call like any other, and waits if the root's lock or the disk is stuck.
 const PATIENCE: Duration = Duration::from_millis(600);
@@ -54,12 +53,11 @@ fn paths(own_mount: &OwnMount, nodes: &[(u64, u64)]) -> BTreeMap<u64, String> {
 }
 
 fn paths_under(root: &Root, nodes: &[(u64, u64)]) -> io::Result<BTreeMap<u64, String>> {
-    let shown = |descriptor: RawFd| fs::read_link(format!("/proc/self/fd/{descriptor}"));
-    let top = shown(root.0.as_raw_fd())?;
+    let top = procfs::path_of(&root.0)?;
     let path_of = |&(inode, node)| {
         // The kernel asks the daemon nothing, so the inode's lock does not matter.
         let file = root.reach(node).ok()?;
-        let path = shown(file.as_raw_fd()).ok()?;
+        let path = procfs::path_of(&file).ok()?;
         // A file for which the kernel has no name is shown as the root.
         let path = path.strip_prefix(&top).ok().filter(|it| !it.as_os_str().is_empty())?;
         Some((inode, format!("/{}", path.display())))
@@ -70,7 +68,7 @@ fn paths_under(root: &Root, nodes: &[(u64, u64)]) -> io::Result<BTreeMap<u64, St
 /// Not the command line: reading that waits for a process that is stuck in a page fault.
 fn process_of(thread: u32) -> Option<Process> {
     let field = |of: u32, name: &str| {
-        let status = fs::read(format!("/proc/{of}/status")).ok()?;
+        let status = procfs::read_about_thread(of, "status").ok()?;
         let status = String::from_utf8_lossy(&status);
         let value = status.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(":\t"))?;
         Some(value.split('\t').next()?.to_owned())

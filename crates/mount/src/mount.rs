@@ -14,7 +14,7 @@ use nix::errno::Errno;
 
 use crate::cache::KernelCache;
 use crate::kernel::{Device, OwnMount, mount_table, tuning};
-use crate::machine::{Linux, Machine, blocking};
+use crate::machine::{Linux, Machine, blocking, procfs};
 use crate::service::{Ended, Membership, Service};
 use crate::supervisor::{self, Link};
 use crate::{MountError, Restrictions, identify};
@@ -64,6 +64,7 @@ impl Mount {
         let predecessor = dead_predecessor(&mount_point).await.map_err(failed)?;
         tuning::join_the_writeback_path();
         let device = Device::open().map_err(MountError::Device)?;
+        procfs::mount().map_err(failed)?;
         let (supervisor, socket) =
             supervisor::start(&supervisor_arguments).map_err(MountError::Supervisor)?;
         let linux = Linux::new(device.clone());

@@ -7,11 +7,11 @@
 //! It is not done always: a node that pushes its own programs aside at each request batches nothing,
 //! and holds up those that have a lock in the kernel.
 
-use std::fs;
 use std::rc::Rc;
 use std::time::Duration;
 
 use glockworks_cluster::observer::Observer;
+use glockworks_mount::machine::procfs;
 use glockworks_runtime::{now, sleep};
 
 const LOOK_EVERY: Duration = Duration::from_millis(50);
@@ -61,9 +61,8 @@ fn policy() -> i32 {
 #[expect(unsafe_code, reason = "there is no safe wrapper for this call")]
 fn set_policy_of_all_threads(policy: i32) {
     let parameters = libc::sched_param { sched_priority: i32::from(policy == libc::SCHED_RR) };
-    let threads = fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
-    for thread in threads.filter_map(|entry| entry.file_name().to_str()?.parse().ok()) {
+    for thread in procfs::threads_of(std::process::id()) {
         // SAFETY: the call only reads `parameters`, which outlives it.
-        unsafe { libc::sched_setscheduler(thread, policy, &parameters) };
+        unsafe { libc::sched_setscheduler(thread as i32, policy, &parameters) };
     }
 }

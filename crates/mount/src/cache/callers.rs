@@ -9,10 +9,14 @@ use std::time::Duration;
 use glockworks_fs::interface::InodeId;
 use glockworks_runtime::Instant;
 
-use crate::machine::{Machine, Worker, is_a_wait_for_a_page};
+use crate::machine::procfs::field_of;
+use crate::machine::{Machine, Unseen, Worker, is_a_wait_for_a_page};
 
 /// A thread that takes longer than this is a *straggler*, which no recall waits for.
 pub const USUAL_RECEIPT: Duration = Duration::from_secs(1);
+
+/// The kernel adds to a running thread's time at least this often.
+const TICK: Duration = Duration::from_millis(10);
 
 /// Readahead leaves no thread asleep, so the wait for a [`Sleeper`] can be in vain.
 const LONGEST_WAKING: Duration = Duration::from_millis(100);
@@ -33,7 +37,8 @@ impl Caller {
     }
 }
 
-/// Its methods read `/proc`, which can block.
+/// A look reads only files of `/proc` that no program can make it wait for. What cannot be read
+/// proves nothing, so the thread is then taken not to have run.
 #[derive(Clone, Copy)]
 pub struct Watch {
     pub caller: Caller,
@@ -52,8 +57,11 @@ impl Watch {
 
     pub async fn has_run(&mut self, worker: &dyn Worker) -> bool {
         // The count is rounded, so only its second step shows that time was really spent.
-        let ticks = self.busy_ticks(worker).await;
-        ticks.is_none_or(|ticks| ticks >= *self.first_ticks.get_or_insert(ticks) + 2)
+        match self.busy_ticks(worker).await {
+            Ok(Some(ticks)) => ticks >= *self.first_ticks.get_or_insert(ticks) + 2,
+            Ok(None) | Err(Unseen::Ended) => true,
+            Err(Unseen::Unreadable) => false,
+        }
     }
 
     /// Blocks until it has run, or `gives_up` holds. True in the first case.
@@ -73,28 +81,49 @@ impl Watch {
         true
     }
 
-    /// The processor time of a thread that may still be inside the call, or `None` if it has ended
-    /// or waits for something else.
-    async fn busy_ticks(&self, worker: &dyn Worker) -> Option<u64> {
+    /// The processor time of a thread that may still be inside the call, or `None` if it waits for
+    /// something else.
+    async fn busy_ticks(&self, worker: &dyn Worker) -> Result<Option<u64>, Unseen> {
+        let thread = self.caller.thread;
         // A thread of ours can be given the job of watching itself, and would always see itself running.
-        if worker.thread() == self.caller.thread {
-            return None;
+        if worker.thread() == thread {
+            return Ok(None);
         }
-        let status = worker.read_about_thread(self.caller.thread, "stat").await?;
-        let after_name = status.rsplit(|&byte| byte == b')').next()?;
-        let mut fields = std::str::from_utf8(after_name).ok()?.split_ascii_whitespace();
-        let state = fields.next()?;
-        if state != "R" && !(state == "D" && self.may_wait_for_a_page(worker).await) {
-            return None;
+        let state = state_of(worker, thread).await?;
+        if state != 'R' && !(state == 'D' && self.may_wait_for_a_page(worker).await?) {
+            return Ok(None);
         }
-        fields.skip(10).take(2).map(|ticks| ticks.parse::<u64>().ok()).sum()
+        ticks_of(worker, thread).await.map(Some)
     }
 
     /// A straggler holds up its directory, so it must not be one that only waits for that.
-    async fn may_wait_for_a_page(&self, worker: &dyn Worker) -> bool {
-        self.caller.may_block
-            && (!self.is_straggler() || waits_for_a_page(worker, self.caller.thread).await)
+    async fn may_wait_for_a_page(&self, worker: &dyn Worker) -> Result<bool, Unseen> {
+        let place = || worker.read_about_thread(self.caller.thread, "wchan");
+        Ok(self.caller.may_block && (!self.is_straggler() || is_a_wait_for_a_page(&place().await?)))
     }
+}
+
+async fn state_of(worker: &dyn Worker, thread: u32) -> Result<char, Unseen> {
+    let status = worker.read_about_thread(thread, "status").await?;
+    field_of(&status, "State:").and_then(|state| state.chars().next()).ok_or(Unseen::Unreadable)
+}
+
+/// On some kernels `stat` waits for a process that is in an `exec`, which can last as long as its
+/// user likes. So that file serves only a kernel that keeps no statistics of its scheduler.
+async fn ticks_of(worker: &dyn Worker, thread: u32) -> Result<u64, Unseen> {
+    let number = |text: &[u8], position| {
+        str::from_utf8(text).ok()?.split_ascii_whitespace().nth(position)?.parse::<u64>().ok()
+    };
+    let ticks = match worker.read_about_thread(thread, "schedstat").await {
+        Ok(figures) => number(&figures, 0).map(|time| time / TICK.as_nanos() as u64),
+        Err(Unseen::Ended) => {
+            let figures = worker.read_about_thread(thread, "stat").await?;
+            let after_name = figures.rsplit(|&byte| byte == b')').next().unwrap_or_default();
+            [11, 12].into_iter().map(|position| number(after_name, position)).sum()
+        }
+        Err(Unseen::Unreadable) => None,
+    };
+    ticks.ok_or(Unseen::Unreadable)
 }
 
 /// What a thread is doing, where its requests would be the same for calls that need different answers.
@@ -138,8 +167,8 @@ const LOOKS_FOR_SLEEP: u32 = 8;
 pub async fn system_call_of(worker: &dyn Worker, thread: u32) -> Option<Vec<u8>> {
     for look in 0..LOOKS_FOR_SLEEP {
         match worker.read_about_thread(thread, "syscall").await {
-            Some(text) if text.starts_with(b"running") => {}
-            text => return text,
+            Ok(text) if text.starts_with(b"running") => {}
+            text => return text.ok(),
         }
         worker.sleep(Duration::from_micros(20 << look)).await;
     }
@@ -200,28 +229,28 @@ impl Sleeper {
 }
 
 async fn turns_of(worker: &dyn Worker, thread: u32) -> Option<u64> {
-    let figures = worker.read_about_thread(thread, "schedstat").await?;
+    let figures = worker.read_about_thread(thread, "schedstat").await.ok()?;
     std::str::from_utf8(&figures).ok()?.split_ascii_whitespace().nth(2)?.parse().ok()
 }
 
 /// Whether the thread has ended, or sleeps in a way that a signal could end.
 pub async fn is_at_rest(worker: &dyn Worker, thread: u32) -> bool {
-    let Some(status) = worker.read_about_thread(thread, "stat").await else { return true };
-    let after_name = status.rsplit(|&byte| byte == b')').next().unwrap_or_default();
-    !matches!(after_name.trim_ascii_start().first(), Some(b'R' | b'D'))
+    match state_of(worker, thread).await {
+        Ok(state) => !matches!(state, 'R' | 'D'),
+        Err(unseen) => unseen == Unseen::Ended,
+    }
 }
 
 pub async fn waits_for_a_page(worker: &dyn Worker, thread: u32) -> bool {
-    worker
-        .read_about_thread(thread, "wchan")
-        .await
-        .is_some_and(|place| is_a_wait_for_a_page(&place))
+    worker.read_about_thread(thread, "wchan").await.is_ok_and(|place| is_a_wait_for_a_page(&place))
 }
 
 #[cfg(test)]
 mod tests {
     use std::fs::File;
     use std::os::fd::OwnedFd;
+
+    use rustix::process::{Resource, Rlimit, setrlimit};
 
     use super::*;
     use crate::machine::Linux;
@@ -233,5 +262,30 @@ mod tests {
         let caller = Caller { thread: worker.thread(), inode: InodeId(1), may_block: false };
         let mut watch = Watch::new(caller, glockworks_runtime::now());
         assert!(futures::executor::block_on(watch.has_run(&worker)));
+    }
+
+    /// The test program runs again, since the limit on descriptors is for a whole process.
+    #[test]
+    fn a_thread_that_cannot_be_looked_at_is_not_taken_to_have_ended() {
+        const IS_THE_CHILD: &str = "GLOCKWORKS_TEST_WITHOUT_DESCRIPTORS";
+        if std::env::var_os(IS_THE_CHILD).is_none() {
+            let mut child = std::process::Command::new(std::env::current_exe().unwrap());
+            let output = child.arg("cannot_be_looked_at").env(IS_THE_CHILD, "1").output().unwrap();
+            return assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
+        }
+        let unused = OwnedFd::from(File::open("/dev/null").unwrap());
+        let worker = Linux::new(unused.into());
+        let look = |thread| {
+            let caller = Caller { thread, inode: InodeId(1), may_block: false };
+            let mut watch = Watch::new(caller, glockworks_runtime::now());
+            futures::executor::block_on(async {
+                [watch.has_run(&worker).await, is_at_rest(&worker, thread).await]
+            })
+        };
+        let no_such_thread = i32::MAX as u32;
+        assert_eq!(look(no_such_thread), [true; 2]);
+        let none = Rlimit { current: Some(0), maximum: Some(0) };
+        setrlimit(Resource::Nofile, none).unwrap();
+        assert_eq!(look(std::process::id()), [false; 2]);
     }
 }

@@ -101,7 +101,7 @@ impl Drop for Loan {
 /// `None` unless the thread is asleep in a wipe. Only the names of the kernel's functions show that.
 async fn waits_at_an_end(worker: &dyn Worker, thread: u32) -> Option<bool> {
     waits_for_a_page(worker, thread).await.then_some(())?;
-    let stack = worker.read_about_thread(thread, "stack").await?;
+    let stack = worker.read_about_thread(thread, "stack").await.ok()?;
     let stack = String::from_utf8_lossy(&stack);
     (stack.contains("fuse_file_fallocate") && stack.contains("truncate_inode_pages_range"))
         .then(|| stack.contains("get_folio") || stack.contains("partial_folio"))
@@ -109,7 +109,7 @@ async fn waits_at_an_end(worker: &dyn Worker, thread: u32) -> Option<bool> {
 
 /// `None` if the thread is not asleep, or the kernel does not say where.
 async fn sleeps_in_a_wipe(worker: &dyn Worker, thread: u32) -> Option<bool> {
-    let read = async |file| worker.read_about_thread(thread, file).await;
+    let read = async |file| worker.read_about_thread(thread, file).await.ok();
     let place = read("wchan").await.filter(|place| place != b"0")?;
     let stack = read("stack").await.filter(|stack| !stack.is_empty())?;
     (read("wchan").await? == place).then_some(())?;
@@ -178,7 +178,7 @@ impl KernelCache {
         let look = async move |worker: &dyn Worker| worker.read_about_thread(thread, "stack").await;
         thread != 0
             && self.machine.turns_of(thread).is_some_and(|turns| turns > 0)
-            && self.machine.start(look).await.is_some()
+            && self.machine.start(look).await.is_ok()
     }
 
     /// From now until [`Self::end_punch`], fills and writes in the range must go by the result.

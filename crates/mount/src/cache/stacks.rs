@@ -22,7 +22,7 @@ impl Stack {
     /// For a thread that is waiting for our reply.
     pub async fn of(worker: &dyn Worker, thread: u32) -> Option<Self> {
         for look in 0..LOOKS_FOR_SLEEP {
-            let text = worker.read_about_thread(thread, "stack").await?;
+            let text = worker.read_about_thread(thread, "stack").await.ok()?;
             let text = String::from_utf8_lossy(&text);
             if text.contains(" fuse_") {
                 return Some(Self {

@@ -17,6 +17,7 @@ use rustix::mount::{
 
 use super::loop_device::LoopDevice;
 use super::{Device, handshake};
+use crate::machine::procfs;
 
 /// What the mount table calls our mounts: those with a block device, and those without.
 pub const TYPES: [&str; 2] = ["fuseblk.glockworks", "fuse.glockworks"];
@@ -73,7 +74,7 @@ impl Drop for Served {
 /// Every process that has the FUSE device open must keep this. If it is killed as the last in its
 /// mount namespace, the mounts there then go after its files have been closed, and not before.
 pub fn hold_namespace() -> io::Result<File> {
-    File::open("/proc/self/ns/mnt")
+    procfs::open("self/ns/mnt")
 }
 
 pub fn mount(
@@ -182,7 +183,9 @@ pub fn restrictions_at(path: &Path) -> io::Result<Option<Restrictions>> {
 }
 
 fn field_at(path: &Path, position: usize) -> io::Result<Option<String>> {
-    let table = std::fs::read("/proc/self/mountinfo")?;
+    // A command that is run without root's rights must make do with the shared one.
+    let table =
+        procfs::read("self/mountinfo").or_else(|_| std::fs::read("/proc/self/mountinfo"))?;
     let wanted = escape(path);
     let mounts = table.rsplit(|&byte| byte == b'\n');
     let topmost = mounts

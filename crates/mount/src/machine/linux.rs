@@ -1,7 +1,7 @@
 //! The real machine: `/dev/fuse`, `/proc`, threads, and calls through our own mount.
 
-use std::fs::{File, read_link};
-use std::io::{self, Read};
+use std::fs::File;
+use std::io;
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
@@ -20,13 +20,10 @@ use rustix::fs::{
     renameat_with, statx, utimensat,
 };
 
+use super::procfs::{self, Unseen, all_threads, read_about_thread, status_of};
 use super::{Blocking, Job, Machine, OwnFile, Requests, Worker, blocking};
 use crate::kernel::abi::Stat;
 use crate::kernel::{Device, OwnMount, Reader, handshake};
-
-/// For a file of `/proc`. A program can make the list of its mappings as long as it likes.
-const LONGEST_TEXT_BYTES: u64 = 16 << 20;
-const USUAL_TEXT_BYTES: usize = 2048;
 
 #[derive(Clone)]
 pub struct Linux {
@@ -80,9 +77,9 @@ impl Machine for Linux {
         self.device.resend()
     }
 
-    /// This file of `/proc` takes no lock, and so cannot block.
+    /// This file takes no lock, and nobody else can lock the folders above it.
     fn turns_of(&self, thread: u32) -> Option<u64> {
-        let figures = read_about_thread(thread, "schedstat")?;
+        let figures = read_about_thread(thread, "schedstat").ok()?;
         std::str::from_utf8(&figures).ok()?.split_ascii_whitespace().nth(2)?.parse().ok()
     }
 
@@ -130,17 +127,21 @@ impl Worker for Linux {
         Box::pin(async move { super::starvation::lend_once(thread) })
     }
 
-    fn read_about_thread(&self, thread: u32, file: &'static str) -> Blocking<'_, Option<Vec<u8>>> {
+    fn read_about_thread(
+        &self,
+        thread: u32,
+        file: &'static str,
+    ) -> Blocking<'_, Result<Vec<u8>, Unseen>> {
         Box::pin(async move { read_about_thread(thread, file) })
     }
 
     fn read_about_descriptor(&self, thread: u32, descriptor: u32) -> Blocking<'_, Option<Vec<u8>>> {
-        Box::pin(async move { read_about_thread(thread, &format!("fdinfo/{descriptor}")) })
+        Box::pin(async move { read_about_thread(thread, &format!("fdinfo/{descriptor}")).ok() })
     }
 
     fn read_memory(&self, thread: u32, addresses: Range<u64>) -> Blocking<'_, Option<Vec<u8>>> {
         Box::pin(async move {
-            let memory = File::open(format!("/proc/{thread}/task/{thread}/mem")).ok()?;
+            let memory = procfs::open_about_thread(thread, "mem").ok()?;
             let mut bytes = vec![0; (addresses.end - addresses.start) as usize];
             memory.read_exact_at(&mut bytes, addresses.start).ok().map(|()| bytes)
         })
@@ -148,7 +149,7 @@ impl Worker for Linux {
 
     fn blocked_threads(&self) -> Blocking<'_, Vec<(u32, u64)>> {
         let sight = |thread| {
-            let [state, sleeps] = status_of(thread, ["State:", "voluntary_ctxt_switches:"])?;
+            let [state, sleeps] = status_of(thread, ["State:", "voluntary_ctxt_switches:"]).ok()?;
             state.starts_with('D').then_some((thread, sleeps.parse().ok()?))
         };
         Box::pin(async move { all_threads().filter_map(sight).collect() })
@@ -156,24 +157,26 @@ impl Worker for Linux {
 
     fn runnable_threads(&self) -> Blocking<'_, Vec<u32>> {
         let can_run =
-            |&thread: &u32| status_of(thread, ["State:"]).is_some_and(|[it]| it.starts_with('R'));
+            |&thread: &u32| status_of(thread, ["State:"]).is_ok_and(|[it]| it.starts_with('R'));
         Box::pin(async move { all_threads().filter(can_run).collect() })
     }
 
-    fn processes(&self) -> Blocking<'_, Vec<u32>> {
-        Box::pin(async { numbers_in("/proc".into()).collect() })
+    fn processes(&self) -> Blocking<'_, io::Result<Vec<u32>>> {
+        Box::pin(async { procfs::processes() })
     }
 
     fn is_in_our_user_namespace(&self, thread: u32) -> Blocking<'_, bool> {
         Box::pin(async move {
-            let theirs = read_link(format!("/proc/{thread}/ns/user"));
-            theirs.is_ok_and(|theirs| read_link("/proc/self/ns/user").is_ok_and(|it| it == theirs))
+            let theirs = procfs::read_link(&format!("{thread}/ns/user"));
+            theirs
+                .is_ok_and(|theirs| procfs::read_link("self/ns/user").is_ok_and(|it| it == theirs))
         })
     }
 
     fn file_system_setting(&self, name: &'static str) -> Blocking<'_, Option<u32>> {
         Box::pin(async move {
-            std::fs::read_to_string(format!("/proc/sys/fs/{name}")).ok()?.trim().parse().ok()
+            let text = procfs::read(&format!("sys/fs/{name}")).ok()?;
+            str::from_utf8(&text).ok()?.trim().parse().ok()
         })
     }
 
@@ -197,7 +200,7 @@ impl Worker for Linux {
     fn shown_name(&self, directory: u64) -> Blocking<'_, io::Result<Vec<u8>>> {
         Box::pin(async move {
             let directory = self.reach(directory)?;
-            let path = read_link(format!("/proc/self/fd/{}", directory.as_raw_fd()))?;
+            let path = procfs::path_of(&directory)?;
             Ok(path.file_name().unwrap_or_default().as_bytes().to_vec())
         })
     }
@@ -346,31 +349,4 @@ impl OwnFile for Opened {
 
 fn size_of_file(file: &Opened, how: AtFlags) -> io::Result<u64> {
     Ok(statx(file, "", AtFlags::EMPTY_PATH | how, StatxFlags::SIZE)?.stx_size)
-}
-
-pub(super) fn read_about_thread(thread: u32, file: &str) -> Option<Vec<u8>> {
-    let file = File::open(format!("/proc/{thread}/task/{thread}/{file}")).ok()?;
-    let mut text = Vec::with_capacity(USUAL_TEXT_BYTES);
-    let length = file.take(LONGEST_TEXT_BYTES).read_to_end(&mut text).ok()?;
-    ((length as u64) < LONGEST_TEXT_BYTES).then_some(text)
-}
-
-pub(super) fn all_threads() -> impl Iterator<Item = u32> {
-    numbers_in("/proc".into()).flat_map(|process| numbers_in(format!("/proc/{process}/task")))
-}
-
-fn numbers_in(directory: String) -> impl Iterator<Item = u32> {
-    let entries = std::fs::read_dir(directory).into_iter().flatten().flatten();
-    entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok())
-}
-
-/// Unlike `stat`, this file does not wait for a process that is in the middle of an `exec`.
-pub fn status_of<const COUNT: usize>(
-    thread: u32,
-    fields: [&str; COUNT],
-) -> Option<[String; COUNT]> {
-    let status = read_about_thread(thread, "status")?;
-    let status = String::from_utf8_lossy(&status);
-    let field = |name| status.lines().find_map(|line| line.strip_prefix(name)).unwrap_or_default();
-    Some(fields.map(|name| field(name).trim().to_owned()))
 }

@@ -6,6 +6,7 @@
 
 pub mod blocking;
 mod linux;
+pub mod procfs;
 pub mod starvation;
 
 use std::io;
@@ -18,7 +19,8 @@ use glockworks_fs::access::Protection;
 use nix::errno::Errno;
 use tokio::sync::oneshot;
 
-pub use self::linux::{Linux, status_of};
+pub use self::linux::Linux;
+pub use self::procfs::Unseen;
 use crate::kernel::Request;
 use crate::kernel::abi::Stat;
 
@@ -112,8 +114,12 @@ pub trait Worker {
     /// Puts the thread ahead of all programs for an instant, if the daemon may. Ends after that.
     fn lend_a_processor(&self, thread: u32) -> Blocking<'_, ()>;
 
-    /// One of the thread's files in `/proc`, such as `stat`. `None` if it has ended.
-    fn read_about_thread(&self, thread: u32, file: &'static str) -> Blocking<'_, Option<Vec<u8>>>;
+    /// One of the thread's files in `/proc`, such as `status`.
+    fn read_about_thread(
+        &self,
+        thread: u32,
+        file: &'static str,
+    ) -> Blocking<'_, Result<Vec<u8>, Unseen>>;
 
     /// What `fdinfo` says of one of the thread's descriptors.
     fn read_about_descriptor(&self, thread: u32, descriptor: u32) -> Blocking<'_, Option<Vec<u8>>>;
@@ -129,7 +135,7 @@ pub trait Worker {
     fn runnable_threads(&self) -> Blocking<'_, Vec<u32>>;
 
     /// The ids of all the machine's processes.
-    fn processes(&self) -> Blocking<'_, Vec<u32>>;
+    fn processes(&self) -> Blocking<'_, io::Result<Vec<u32>>>;
 
     fn is_in_our_user_namespace(&self, thread: u32) -> Blocking<'_, bool>;
 

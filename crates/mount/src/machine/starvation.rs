@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 use rustc_hash::FxHashMap;
 
 use super::is_a_wait_for_a_page;
-use super::linux::{all_threads, read_about_thread, status_of};
+use super::procfs::{all_threads, read_about_thread, status_of};
 
 /// A caller that can run, and has not from one round to the next, is starved.
 pub const ROUND: Duration = Duration::from_millis(200);
@@ -33,21 +33,21 @@ const HUMBLE_NICENESS: i32 = 10;
 type Progress = Option<Vec<u8>>;
 
 fn progress_of(thread: u32) -> Progress {
-    read_about_thread(thread, "schedstat")
+    read_about_thread(thread, "schedstat").ok()
 }
 
 fn state_of(thread: u32) -> Option<char> {
-    status_of(thread, ["State:"]).and_then(|[state]| state.chars().next())
+    status_of(thread, ["State:"]).ok().and_then(|[state]| state.chars().next())
 }
 
 fn waits_for_a_page(thread: u32) -> bool {
-    read_about_thread(thread, "wchan").is_some_and(|place| is_a_wait_for_a_page(&place))
+    read_about_thread(thread, "wchan").is_ok_and(|place| is_a_wait_for_a_page(&place))
 }
 
 /// Whether its own priority can starve it, on a machine that serves others well.
 fn has_low_priority(thread: u32) -> bool {
     let niceness = || {
-        let stat = read_about_thread(thread, "stat")?;
+        let stat = read_about_thread(thread, "stat").ok()?;
         let after_the_name = stat.rsplit(|&byte| byte == b')').next()?;
         str::from_utf8(after_the_name).ok()?.split_whitespace().nth(16)?.parse::<i32>().ok()
     };
@@ -190,7 +190,7 @@ impl Precedence {
         let usual_policy = policy_of(thread);
         let ordinary = [libc::SCHED_OTHER, libc::SCHED_BATCH, libc::SCHED_IDLE];
         let is_eligible = ordinary.contains(&(usual_policy & !libc::SCHED_RESET_ON_FORK));
-        let process = status_of(thread, ["Tgid:"]).and_then(|[process]| process.parse().ok());
+        let process = status_of(thread, ["Tgid:"]).ok().and_then(|[process]| process.parse().ok());
         ((is_eligible || thread == 0) && set_policy(thread, LENT_POLICY, priority)).then(|| Self {
             thread,
             usual_policy,

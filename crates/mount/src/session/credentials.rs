@@ -78,7 +78,7 @@ impl<F: Operations> Session<F> {
 /// The thread is waiting for our reply, so it can neither end nor change its credentials meanwhile.
 async fn find_details(worker: &dyn Worker, header: InHeader) -> Option<Details> {
     let about = async |file| {
-        let text = worker.read_about_thread(header.thread, file).await?;
+        let text = worker.read_about_thread(header.thread, file).await.ok()?;
         Some(String::from_utf8_lossy(&text).into_owned())
     };
     let mut status = Status::parse(&about("status").await?)?;

@@ -6,12 +6,15 @@ use nix::errno::Errno;
 use super::Session;
 use super::call::{Call, Outcome};
 use super::deadlines::in_time;
-use crate::machine::Worker;
+use crate::machine::procfs::field_of;
+use crate::machine::{Unseen, Worker};
 
+/// A thread that we cannot see stands for itself.
 async fn process_of(worker: &dyn Worker, thread: u32) -> Option<u32> {
-    let status = worker.read_about_thread(thread, "status").await?;
-    let status = String::from_utf8_lossy(&status);
-    status.lines().find_map(|line| line.strip_prefix("Tgid:"))?.trim().parse().ok()
+    match worker.read_about_thread(thread, "status").await {
+        Ok(status) => field_of(&status, "Tgid:")?.parse().ok(),
+        Err(unseen) => (unseen == Unseen::Ended).then_some(thread),
+    }
 }
 
 impl<F: Operations> Session<F> {
@@ -34,9 +37,11 @@ impl<F: Operations> Session<F> {
         let (thread, mut owed_to_process) = (call.thread(), Ok(()));
         if self.handles.borrow().losses.has_any() {
             let look = async move |worker: &dyn Worker| {
-                (process_of(worker, thread).await.unwrap_or(thread), worker.processes().await)
+                process_of(worker, thread).await.zip(worker.processes().await.ok())
             };
-            let (process, running) = in_time(self.cache.machine.start(look)).await?;
+            // Without a look there is no telling whether this process is owed the error.
+            let (process, running) =
+                in_time(self.cache.machine.start(look)).await?.ok_or(Errno::EIO)?;
             owed_to_process = self.handles.borrow_mut().losses.tell_process(process, running);
         }
         if !call.caller().can_be_watched() {

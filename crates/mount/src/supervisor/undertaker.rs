@@ -5,7 +5,7 @@
 //! of those very calls. So somebody must outlive both processes. The undertaker keeps away from
 //! whatever would kill them together: their process tree, session, control group and name.
 
-use std::io;
+use std::io::{self, Write};
 use std::os::fd::RawFd;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
@@ -20,7 +20,8 @@ use super::board::Board;
 use super::cover::Cover;
 use super::{channel, ends, next_request, start_as};
 use crate::kernel::{BackgroundLimit, Device, mount_table};
-use crate::machine::{Linux, Machine, blocking, status_of};
+use crate::machine::procfs::{self, Unseen, status_of};
+use crate::machine::{Linux, Machine, blocking};
 
 /// Its first argument, by which this program knows its part.
 pub const NAME: &str = "undertaker";
@@ -69,7 +70,8 @@ pub fn run(socket: UnixStream) -> io::Result<()> {
     let _namespace = mount_table::hold_namespace()?;
     nix::sys::prctl::set_name(c"undertaker")?;
     leave_the_control_group();
-    let _needs_a_capability = std::fs::write("/proc/self/oom_score_adj", "-1000");
+    let _needs_a_capability =
+        procfs::open_to_write("self/oom_score_adj").and_then(|mut file| file.write_all(b"-1000"));
     let [device, board] = channel::receive_descriptors(&socket)?;
     block_on(async {
         let (reports, mut charges) = channel::open::<(), Charge>(socket)?;
@@ -135,17 +137,19 @@ async fn refuse(machine: &Rc<dyn Machine>, cover: &mut Cover, is_done: fn(&Cover
 fn life_of(process: u32) -> Life {
     match status_of(process, ["VmSize:", "State:", "Threads:"]) {
         // A thread gives up its memory as soon as it begins to exit.
-        Some([memory, ..]) if !memory.is_empty() => Life::Running,
-        Some([_, state, _]) if !state.starts_with(['Z', 'X']) => Life::Stuck,
-        Some([.., threads]) if threads.parse().is_ok_and(|threads: u32| threads > 1) => Life::Stuck,
-        _ => Life::Gone,
+        Ok([memory, ..]) if !memory.is_empty() => Life::Running,
+        Ok([_, state, _]) if !state.starts_with(['Z', 'X']) => Life::Stuck,
+        Ok([.., threads]) if threads.parse().is_ok_and(|threads: u32| threads > 1) => Life::Stuck,
+        Ok(_) | Err(Unseen::Ended) => Life::Gone,
+        Err(Unseen::Unreadable) => Life::Running,
     }
 }
 
 /// Moves to the nearest group above that takes processes. Only groups of the second version can be
 /// killed as a whole, so any of the first are kept.
 fn leave_the_control_group() {
-    let groups = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    let groups = procfs::read("self/cgroup").unwrap_or_default();
+    let groups = String::from_utf8_lossy(&groups);
     let Some(own) = groups.lines().find_map(|line| line.strip_prefix("0::/")) else { return };
     let mounts = ["/sys/fs/cgroup", "/sys/fs/cgroup/unified"].map(Path::new);
     let Some(top) = mounts.into_iter().find(|top| top.join("cgroup.procs").exists()) else {

@@ -10,7 +10,7 @@ use futures::StreamExt;
 use glockworks_fs::access::Protection;
 use glockworks_fs::interface::{InodeId, PAGE_BYTES};
 use glockworks_mount::abi;
-use glockworks_mount::machine::{Blocking, Job, Machine, OwnFile, Requests, Worker};
+use glockworks_mount::machine::{Blocking, Job, Machine, OwnFile, Requests, Unseen, Worker};
 use glockworks_runtime::Instant;
 use nix::errno::Errno;
 
@@ -169,10 +169,14 @@ impl Worker for Thread {
         Box::pin(async { world().sleep(Duration::from_millis(2)).await })
     }
 
-    fn read_about_thread(&self, thread: u32, file: &'static str) -> Blocking<'_, Option<Vec<u8>>> {
+    fn read_about_thread(
+        &self,
+        thread: u32,
+        file: &'static str,
+    ) -> Blocking<'_, std::result::Result<Vec<u8>, Unseen>> {
         Box::pin(async move {
             world().sleep(world().dice.delay(LONGEST_PROC_READ)).await;
-            Some(self.kernel.activity_of(thread)?.describe(thread, file).into())
+            Ok(self.kernel.activity_of(thread).ok_or(Unseen::Ended)?.describe(thread, file).into())
         })
     }
 
@@ -194,8 +198,8 @@ impl Worker for Thread {
     }
 
     /// Each thread is a process of its own.
-    fn processes(&self) -> Blocking<'_, Vec<u32>> {
-        Box::pin(async { self.kernel.threads.borrow().keys().copied().collect() })
+    fn processes(&self) -> Blocking<'_, io::Result<Vec<u32>>> {
+        Box::pin(async { Ok(self.kernel.threads.borrow().keys().copied().collect()) })
     }
 
     fn runnable_threads(&self) -> Blocking<'_, Vec<u32>> {

@@ -60,7 +60,9 @@ impl Reader {
         }
         let figures = worker.read_about_thread(self.watch.caller.thread, "schedstat").await;
         let parse = |figures| String::from_utf8(figures).ok()?.split(' ').next()?.parse().ok();
-        let Some(time) = figures.and_then(parse).map(Duration::from_nanos) else { return false };
+        let Some(time) = figures.ok().and_then(parse).map(Duration::from_nanos) else {
+            return false;
+        };
         if self.times.len() < 2 && !self.times.contains(&time) {
             self.times.push(time);
         }

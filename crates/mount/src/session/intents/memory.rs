@@ -53,7 +53,7 @@ pub(super) struct Process<'a> {
 
 impl Process<'_> {
     pub async fn about(&self, file: &'static str) -> Option<String> {
-        let text = self.worker.read_about_thread(self.thread, file).await?;
+        let text = self.worker.read_about_thread(self.thread, file).await.ok()?;
         Some(String::from_utf8_lossy(&text).into_owned())
     }
 
