@@ -1,0 +1,101 @@
+"""What several scripts need beyond the rig: calls that may fail, a node's processes, an io_uring, and the bytes of the disk."""
+from rig import *
+import glob, re
+
+
+def save(path, data):
+    f = os.open(path, os.O_CREAT | os.O_WRONLY, 0o644); os.write(f, data); os.fsync(f); os.close(f)
+
+
+def attempt(call, *words):
+    """The call's result, or the name of its error."""
+    try:
+        return call(*words)
+    except OSError as error:
+        return errno.errorcode[error.errno]
+
+
+def signal_all(pids, number):
+    for process in pids:
+        with contextlib.suppress(ProcessLookupError): os.kill(process, number)
+
+
+def start_traced(node):
+    """Starts a node that is not running. Returns its daemon, supervisor and undertaker, which are known by a mark in their environment."""
+    mark = f"{node}-{time.time()}"
+    subprocess.run([BIN, "up", DIR], env={**os.environ, "RIG_MARK": mark}, check=True, stdout=subprocess.DEVNULL)
+    environment = lambda path: attempt(lambda: open(path, errors="replace").read())
+    marked = lambda: [int(path.split("/")[2]) for path in glob.glob("/proc/[0-9]*/environ") if mark in environment(path)]
+    until(lambda: len(marked()) == 3)
+    return marked()
+
+
+def stop(node):
+    before = len(logged(" left ", node))
+    os.kill(pid(node), signal.SIGTERM); until(lambda: len(logged(" left ", node)) > before); time.sleep(0.5)
+
+
+class Ring:
+    """An io_uring with one entry."""
+    def __init__(self):
+        settings = ctypes.create_string_buffer(120)
+        self.file = libc.syscall(425, 1, settings); assert self.file >= 0
+        self.tail = struct.unpack_from("I", settings, 44)[0]
+        self.results, self.data = struct.unpack_from("6I", settings, 80)[5], []
+        self.queues, self.entry = mmap.mmap(self.file, 4096), mmap.mmap(self.file, 64, offset=0x10000000)
+
+    def prepare_write(self, file, data, offset, flags):
+        """Fills the entry in, for one of the kernel's workers to carry out."""
+        self.data.append(ctypes.create_string_buffer(data))
+        self.entry[:] = struct.pack("BBHiQQII", 23, 16, 0, file, offset, ctypes.addressof(self.data[-1]), len(data), flags).ljust(64, b"\0")
+
+    def submit(self):
+        struct.pack_into("I", self.queues, self.tail, 1); assert libc.syscall(426, self.file, 1, 0, 0, None, None) == 1
+
+    def result(self):
+        assert libc.syscall(426, self.file, 0, 1, 1, None, None) == 0
+        return struct.unpack_from("Qi", self.queues, self.results)[1]
+
+
+def on_disk(address):
+    """The store's file that holds this byte of the disk, and where in it."""
+    files = sorted(glob.glob(DIR + "/store/stripes-*"))
+    stripe = address >> 20; row = stripe // len(files)
+    turn = row * 0x9e3779b97f4a7c15 % 2**64 >> 40
+    return os.open(files[(stripe + turn) % len(files)], os.O_RDWR), (row << 20) + address % 2**20
+
+
+def peek(address, length=512):
+    f, at = on_disk(address); data = os.pread(f, length, at); os.close(f); return data
+
+
+def poke(address, data):
+    f, at = on_disk(address); os.pwrite(f, data, at); os.close(f)
+
+
+def flip(address):
+    poke(address, bytes([peek(address, 1)[0] ^ 1]))
+
+
+def journal(slot):
+    journal_bytes, slots = struct.unpack_from("<QI", peek(0), 24)
+    return (16 << 20) + (slots * 512 + 4095) // 4096 * 4096 + slot * journal_bytes
+
+
+def records(slot):
+    """The address of each record in a journal that has not wrapped round."""
+    start = journal(slot); at, sequence = struct.unpack_from("<QQ", peek(start), 48); at += start + 512; found = []
+    while (sector := peek(at))[:4] == b"GWjr" and struct.unpack_from("<Q", sector, 24)[0] == sequence:
+        found.append(at); sequence += 1; at += (struct.unpack_from("<I", sector, 36)[0] + 511) // 512 * 512
+    return found
+
+
+def slot_of(node):
+    return int(re.search(r"slot=(\d+)", logged("joined", node)[-1])[1])
+
+
+def leave_only_the_store():
+    """Stops the cluster, and starts the store, which first moves what its log holds to its stripes."""
+    assert gw("down", DIR).returncode == 0
+    before = len(logged("is ready", "store"))
+    assert gw("up", DIR, "--only", "store").returncode == 0; until(lambda: len(logged("is ready", "store")) > before)
