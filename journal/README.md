@@ -1,6 +1,9 @@
 # The journal
 
 One entry for each decision that mattered: the problem, what was tried, and what failed.
+After them come the bugs, [open](#open-bugs) and [fixed](#fixed-bugs).
+
+## Decisions
 
 **Locks**
 - [One exchange for every recovery](one-exchange-for-every-recovery.md)
@@ -90,3 +93,156 @@ One entry for each decision that mattered: the problem, what was tried, and what
 - [xfstests and pjdfstest](outside-suites.md)
 - [Fuzzing without coverage](fuzzing-without-coverage.md)
 - [Changes to tests, checked by someone else](changes-to-tests.md)
+
+## Open bugs
+
+They are in the order of the [known issues](../README.md#known-issues).
+
+**Lost data**
+- [A store to a pinned page of a mapping is lost, though `msync` returns 0 after a direct read from another disk into the mapping, or a write through `/proc/PID/mem`](what-a-request-leaves-out.md)
+- [A replay puts an old page over another node's fsynced one after a punch and a crash](byte-range-journal.md)
+- [A store is lost, and the daemon can spin if a punch races another node's shrink](punching-beside-stores.md)
+- [A punch wipes a later store if it covers no whole page](punching-beside-stores.md)
+- [Frames land on the local disk, and mappings stay old while a crashed node is started again](mounting-from-fstab.md)
+- [A repair is undone if the masters ran throughout it](repairing-a-volume.md)
+- [`umount` succeeds though changes were lost after a fencing](what-a-sync-answers-for.md)
+- [A read into a mapping is lost if a stranger's connections take all of a node's descriptors](what-a-request-leaves-out.md)
+- [A replay silently drops fsynced changes after one bad bit in a record's header](byte-range-journal.md)
+- [A replay is skipped, or nodes end or cannot mount after one bad sector of a slot](when-etcd-forgets.md)
+- [A device that is another farm's, or has gone back, is believed after a wrong path or a failover](fencing-on-a-san.md)
+- [`sync` and `syncfs` return 0 and confirm nothing before Linux 6.18, or without loop devices](syncfs-without-loop-device.md)
+- [An `RWF_APPEND` write overwrites another node's append if its `io_uring` entry is at once used for a write at the old end, or the kernel shows no stacks](reused-ring-entry-overwrites-append.md)
+- [A healthy node loses unsynced stores to a mapping if all masters are away for over 25 s; the next sync reports it](stores-lost-while-masters-away.md)
+- [A fenced node's write can land with `weak-reservations`, if it was paused while the array restarted](weak-reservations-late-write.md)
+- [A file shows or overwrites another file's data if the disk puts its inode back to an older copy](old-inode-shows-other-file.md)
+- [An old copy of the disk is believed if all processes stop at once and the copy is under 5 s older, or over 32 nodes left together](recent-copy-of-disk-believed.md)
+- [Fsynced changes are lost silently if a crashed node's last journal record rots](rot-in-last-record.md)
+- [The volume is lost if its superblock is damaged](superblock-has-no-copy.md)
+- [A repair is refused, or damages the volume if it is interrupted when no block is free](repair-of-full-volume.md)
+- [Stores to mappings may be lost before Linux 6.16, where they rest on a workaround that has never run there](old-kernels-writeback.md)
+- [SQLite in WAL mode loses sight of a committed transaction when its node crashes while another has the database open](sqlite-wal-hides-commit.md)
+
+**Two holders of one lock**
+- [A `flock` or a description's lock has two holders, or outlives its `close` if the file is closed and opened again during a read ahead](locks-that-end-with-a-close.md)
+- [An `fcntl` lock from `SEEK_END` covers the wrong bytes after another node has changed the file's size](telling-readers-of-growth.md)
+- [A lock from `SEEK_CUR`, as `lockf` takes, covers the wrong bytes after an append that followed another node's](telling-readers-of-growth.md)
+- [A `flock` on a directory holds only within one node](directory-lock-two-holders.md)
+- [A lease (`F_SETLEASE`) can have a holder on each node](lease-two-holders.md)
+- [A running program can be written to from another node if its execute bits are cleared, or set while it is open for writing](running-program-opened-for-writing.md)
+
+**Stale or wrong data**
+- [A node ends, or its mappings stay old if its log is full or stalled](the-supervisor.md)
+- [Mappings show old data for good if the supervisor dies while the daemon is paused](the-supervisor.md)
+- [Mappings show old data for good after `umount -f`](the-supervisor.md)
+- [`sendfile` gives an old end, or `fstat` a size of 2^62 after a stop or a fencing](telling-readers-of-growth.md)
+- [Mappings and `sendfile` show old data for seconds if a node with gigabytes mapped crashes or is cut off](the-supervisor.md)
+- [Mappings show old data for good if a node's daemon, supervisor and undertaker are killed together](killed-node-stale-mapping.md)
+- [A machine shows old pages for a second, and believes an old reply when it wakes from a freeze past its lease](frozen-machine-stale-mapping.md)
+- [Reads are stale for 2 s after suspend to RAM](suspend-gives-stale-reads.md)
+- [`sendfile` shows an old page for up to 25 s if the daemon freezes just as it has read that page's writeback](frozen-daemon-keeps-page.md)
+- [An `RWF_APPEND` write lands in a hole at an old end if its `io_uring` entry is used again at once](ring-append-lands-in-hole.md)
+- [An append of over 1 MiB or 256 segments is torn by other nodes' appends](long-append-is-torn.md)
+- [The file position is wrong after an append that followed another node's](append-position-is-wrong.md)
+- [`sendfile` and mappings miss a log's last, unconfirmed appends after its host crashes, until the next `stat` or append](crashed-host-leaves-old-end.md)
+- [A cached read shows zeros in place of an append if its thread gets no processor for 3 s at one point in the kernel](starved-reader-sees-zeros.md)
+- [A cached read shows zeros past the end if this node writes to a file that another has just shortened](zeros-past-the-end.md)
+- [`stat` or `SEEK_END` gives 2^62, or an old size for 50 ms if its thread stands still as the node's lease ends, or a reply is overtaken](hidden-end-is-seen.md)
+- [`FIONREAD` counts from an old size after another node has shortened the file](telling-readers-of-growth.md)
+- [A write to a hot file takes effect after it has given `EIO` when its host can be reached again](failed-write-lands-later.md)
+- [A directory stays dead on one node if a fencing undoes its removal](removed-but-still-held.md)
+- [`getcwd` gives `ENOENT` or tildes, and mounts beneath a directory are detached in some races with another node's move of it](getcwd-fails-beside-moves.md)
+- [`getcwd` keeps a removed or old path if its node was slow or fenced, or the remover crashed](getcwd-keeps-removed-path.md)
+- [`getcwd` gives an old path for up to a second after another node's rename, and during its `rmdir`](getcwd-lags-behind-rename.md)
+- [A new file's times are up to 2 s early if it was made in a hot directory just before its node crashed](young-files-in-a-hot-directory.md)
+- [`statfs` is up to 3 s late, and briefly counts a deleted, open file as free when other nodes make the changes](statfs-is-late.md)
+
+**What one user can do to others**
+- [A node is fenced if a niced program frees a large cached file](a-hostile-user.md)
+- [The daemon aborts if many starved threads look up names in a busy directory](a-hostile-user.md)
+- [A user keeps real-time priority, or sheds niceness after the node has lent a starved thread a processor](a-hostile-user.md)
+- [A node is fenced if a user keeps hundreds of its threads waiting](a-hostile-user.md)
+- [A user reads rescued files if that user made `/lost+found` before a repair](repairing-a-volume.md)
+- [A user can swap the configuration, which names a command that root runs, if that user owns a folder above the configuration's own](configuration-under-users-folder.md)
+- [A user who may only read makes other users' calls give `EIO` by keeping them slow for 11 s while posing as an overdue call](reader-fails-others-calls.md)
+- [Everybody's record locks give `ENOLCK` if somebody with a range of user numbers uses up the masters' memory](many-user-numbers-deny-locks.md)
+- [A user holds up a directory on all nodes, 3 s at a time by starving calls that have had to start over](starved-second-pass-holds-directory.md)
+- [A starved reader slows a log's appends on all nodes by up to 1 s, or 15 s if the daemon may not lend it a processor](starved-reader-holds-up-appends.md)
+- [A starved program's `sched_setscheduler` gives `EPERM`, and it keeps real-time priority if the daemon is killed, while the node is lending it a processor](a-hostile-user.md)
+- [A user slows a node for its other users with many starved threads or a flood of closes](starved-threads-slow-a-node.md)
+- [A flood of reads ahead gets a node fenced if `fusectl` cannot be mounted](flood-without-fusectl.md)
+
+**Hangs, crashes and healthy nodes that are fenced**
+- [Dead masters are never replaced if half of the nodes go silent with them](who-writes-the-view.md)
+- [Other nodes get `EIO` for ten minutes if one node's path to the disk takes 2 s](blame-for-a-late-demote.md)
+- [Writers are fenced, and reads give `EIO`, if the store's link is full](leases-from-the-disk.md)
+- [Every working node is fenced if the store's link loses large packets](health-is-progress.md)
+- [A program deadlocks if one thread maps a file that another is overwriting](a-lock-for-each-page.md)
+- [A node is fenced if dropping one file's mapped pages takes over 5 s](recalling-pages.md)
+- [A node that was once cut off is fenced whenever the masters restart](health-is-progress.md)
+- [A dead process keeps its lock if its `close` failed on a full volume](locks-that-end-with-a-close.md)
+- [An exit takes 25 s for each locked file while the masters are away](locks-that-end-with-a-close.md)
+- [Half of the nodes are fenced if one write on the store's own disk takes 8 s](the-stores-threads.md)
+- [Calls wait 25 s and give `EIO` after a crash of a node that made files in a very large directory](young-files-in-a-hot-directory.md)
+- [The farm hangs if it goes on syncing after the store's own disk has filled](a-store-that-fills.md)
+- [The right disk is marked as an old copy if a node was joining as it replaced a real one](when-etcd-forgets.md)
+- [A master with a slow link is never replaced if two are slow, or the nodes are busy](health-is-progress.md)
+- [A node is fenced if the store is away for ten minutes while another node wants its lock](blame-for-a-late-demote.md)
+- [Every node empties its cache, and a busy farm stalls for 16 s, if the store is away for over a second](store-restart-empties-caches.md)
+- [A crashed node's locks are held until the farm is unmounted for a repair, which discards its journal, if that journal has rotted](rotten-journal-holds-locks.md)
+- [Programs cannot be killed if a node's daemon, supervisor and undertaker are killed together](killed-node-leaves-unkillable-programs.md)
+- [Calls give `EIO` if a master dies, or a holder is stuck, while etcd is out of reach](dead-master-stays-without-etcd.md)
+- [A node aborts if another member sends a well-formed message that breaks the protocol](members-message-aborts-node.md)
+- [Others get `EIO` for up to a minute if a node is stuck on a lock while it also waits for another, or for its disk](stuck-holder-is-excused.md)
+- [An `fcntl` deadlock is never found if it spans two files, or over 8,192 locks](record-locks-only-rise-at-the-master.md)
+- [A rename, write, sync or page fault outlasts 30 s if the disk is over 100 ms away, or behind writeback in an outage](slow-disk-outlasts-deadline.md)
+- [A starved program holds up other nodes for up to 3.6 s, or 25 s for a `chown`](starved-caller-holds-up-other-nodes.md)
+- [A `chown` takes effect, and gives `EIO` after 25 s, if a node hangs but keeps its lease and holds up no lock](hung-node-holds-up-chown.md)
+- [A node stops, and gives `ENOTCONN`, if its supervisor dies](supervisor-is-not-replaced.md)
+- [A poor link slows the farm, and nobody is fenced, if it is a SAN's, is under 70 ms late, or drops only packets over 16 KiB](poor-links-are-not-graded.md)
+- [One failure has cost other nodes 12.6 s, and 22.5 s on a SAN, at the farm's peak or on busy machines](failure-costs-over-ten-seconds.md)
+- [A node is fenced if a thread keeps a page locked for 5 s, and no loan of a processor reaches it](locked-page-fences-node.md)
+- [A healthy node may be fenced when faults overlap, all masters are away, or a thousand members leave together](overlapping-faults-fence-nodes.md)
+- [A healthy node is fenced if it gets no processor for 5 s, writes on a new SAN path, or a starting master finds etcd empty](paused-node-is-fenced.md)
+- [Writeback could wait for good if hundreds of held requests come just before it, and none after](held-writeback-may-wait.md)
+- [An overloaded machine can collapse if it runs many nodes, and all of their jobs have a niceness of 10 or more](a-hostile-user.md)
+- [A node passes its memory budget by 5%, and a rebuilt master can too, when it scans millions of files](scan-exceeds-memory-budget.md)
+- [A call waits until a frozen daemon wakes before Linux 6.9](old-kernels-frozen-call.md)
+- [A wait of 10.9 s, 270 broken connections, an abort of the store and a soak that did not end were each seen once under heavy load](untraced-failures.md)
+
+**False errors**
+- [A program outside the daemon's process namespace gets `EIO`, `ESTALE` or fewer rights](late-replies-and-old-modes.md)
+- [A young call gives `EIO` if a sleeping thread is taken for an old call](outages-and-jams.md)
+- [A rename waits 2.5 s, and many together give `EIO`, beside truncates of the same file](notice-of-a-truncate.md)
+- [A truncate keeps what `fallocate` set aside unless it makes the file shorter](writing-into-space-set-aside.md)
+- [`chown` gives `EIO` while `bench locks` runs](late-replies-and-old-modes.md)
+- [A volume counts as mounted for good if a node dies while it joins](repairing-a-volume.md)
+- [`link` gives `ENOENT`, or `rename` `EISDIR`, in a race with another node](a-second-pass-that-cannot-lose.md)
+- [A call gives `EIO` before its 25 s, or though it needs no master, in an outage, or beside other slow calls](early-eio-in-outage.md)
+- [A call gives `EIO` as the store comes back from a pause of 12 s if another node had just changed its directory's mode](late-replies-and-old-modes.md)
+- [An `exec` gives `ETXTBSY` while an open for writing on its node is being refused](locks-that-end-with-a-close.md)
+- [A rename gives `ESTALE` as its node is fenced](a-second-pass-that-cannot-lose.md)
+- [A healthy node's rename or `stat` gives `ESTALE` after waiting over 3 s for a fencing or a processor, or rarely after a lost race](rename-behind-fencing-gives-estale.md)
+- [`getxattr` gives `ESTALE` and then `ENOENT`, in place of `EIO`, on an open file that was freed while its node was fenced](freed-file-gives-estale-after-fencing.md)
+- [A rename, `unlink` or `chmod` is refused wrongly in a race with other nodes' changes of owners, modes or names](permission-refused-wrongly.md)
+- [Both the old and the new owner are refused during a `chown`, and the new one just after a fencing](chown-refuses-both-owners.md)
+- [A punch gives `EBUSY` or `EOPNOTSUPP`, and a slow punch or shrink fails a fault or the next sync, while threads of its node fault on the range](punch-beside-faults-gives-ebusy.md)
+- [An append under `RLIMIT_FSIZE` gets `SIGXFSZ`, and a lock from `SEEK_END` an error, while its node has no lease](hidden-end-kills-appender.md)
+- [Filling the volume gave other nodes `EIO` and `SIGBUS` on an overloaded farm](full-volume-gives-eio.md)
+- [A write gives `ENOSPC` though it has room in allocated space on a full store, with 0.2% free, or just after another node made room](full-store-refuses-allocated-space.md)
+- [A write at an old end or a direct read gives `EAGAIN`, and `RWF_NOAPPEND` `EOPNOTSUPP`, if its `io_uring` entry is used again at once](ring-write-gives-eagain.md)
+- [`O_CREAT` with `O_TRUNC` empties a file and gives `EIO` if it loses a race for the name twice](create-empties-and-fails.md)
+- [An open file description's lock gives `EDEADLK` if two descriptions wait for each other](description-lock-gives-edeadlk.md)
+- [A dynamic loader on the volume gives writers `ETXTBSY` for as long as it is mapped](mapped-loader-gives-etxtbsy.md)
+- [A removed inode behind `O_PATH` or a working directory gives `ESTALE` before Linux 6.18, or past 65,536 of them](removed-inode-gives-estale.md)
+- [Shared writable mappings are refused before Linux 6.6](old-kernels-refuse-mappings.md)
+- [Calls give `EIO` under `--hot-policy bounce` on 96 nodes](bounce-gives-eio.md)
+
+## Fixed bugs
+
+Earlier ones have no file of their own, and are told in the entries above: see first those found by [the simulator](bugs-found-by-the-simulator.md),
+[the audit](bugs-found-by-the-audit.md) and [the races](racing-every-pair-of-calls.md), and [what FUSE only seemed to forbid](what-fuse-leaves-no-way-to-do.md#since-mended).
+
+- [The daemon reached its own mount by path](old-node-renames-for-real.md)
+- [A user could lock a folder of `/proc`, and the daemon waited for it](proc-read-stops-daemon.md)
+- [A punch that failed after it had returned 0](punch-undone-by-outage.md)
+- [A thread that could not be looked at was taken to have ended](unreadable-thread-taken-for-ended.md)

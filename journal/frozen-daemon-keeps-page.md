@@ -1,0 +1,21 @@
+# `sendfile` shows an old page for up to 25 s
+
+**This bug is open.**
+
+## How it shows
+
+`sendfile` shows an old page for up to 25 s if the daemon freezes just as it has read that page's writeback. Use `read`.
+
+## The cause
+
+The supervisor cannot drop a page whose write is unanswered, and does not know of one that the daemon has read but not yet listed.
+
+The background is in [The supervisor](the-supervisor.md).
+
+## What was tried
+
+Nothing has been tried. The kernel could be made to send the daemon's requests again as soon as the purge is stuck.
+
+## The test
+
+None has been written yet. The daemon must be stopped between reading one request and listing it, as `ptrace` could do.

@@ -1,0 +1,21 @@
+# An append under `RLIMIT_FSIZE` gets `SIGXFSZ`, and a lock from `SEEK_END` an error
+
+**This bug is open.**
+
+## How it shows
+
+An append under `RLIMIT_FSIZE` gets `SIGXFSZ`, and a lock from `SEEK_END` an error, while its node has no lease. Set no limit on file sizes.
+
+## The cause
+
+A node without a lease hides its files' ends behind a size of 2^62. The kernel judges an append, and places a lock, by that size before it asks.
+
+The background is in [Telling readers of growth](telling-readers-of-growth.md).
+
+## What was tried
+
+No cure is known for the append. Not hiding the ends would give old ones in their place.
+
+## The test
+
+[`hidden-end-kills-appender`](../tests/bugs/wrong/hidden-end-kills-appender.py) and [`hidden-end-refuses-lock`](../tests/bugs/wrong/hidden-end-refuses-lock.py) are expected to fail.

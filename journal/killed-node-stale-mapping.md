@@ -1,0 +1,21 @@
+# Mappings show old data for good
+
+**This bug is open.**
+
+## How it shows
+
+Mappings show old data for good if a node's daemon, supervisor and undertaker are killed together. Kill the volume's programs too.
+
+## The cause
+
+A load from a mapped page runs no code, and nobody is left to empty the kernel's cache.
+
+The background is in [The supervisor](the-supervisor.md).
+
+## What was tried
+
+The undertaker keeps away from what kills processes together. Beyond that, only a power fence can help.
+
+## The test
+
+[`killed-node-stale-mapping`](../tests/bugs/lost/killed-node-stale-mapping.py) is expected to fail.

@@ -1,0 +1,21 @@
+# A healthy node may be fenced
+
+**This bug is open.**
+
+## How it shows
+
+A healthy node may be fenced when faults overlap, all masters are away, or a thousand members leave together. Sync what must not be lost.
+
+## The cause
+
+The audit excuses any fencing in the first two cases, so they have never been judged. In the third, up to 33 of 1,000 members were fenced.
+
+The background is in [A thousand nodes](a-thousand-nodes.md).
+
+## What was tried
+
+Leaving members now wait longer, which has not been tried under that load.
+
+## The test
+
+None has been written yet. The audit must first judge such fencings. The third case needs a thousand members.

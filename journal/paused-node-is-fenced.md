@@ -1,0 +1,21 @@
+# A healthy node is fenced
+
+**This bug is open.**
+
+## How it shows
+
+A healthy node is fenced if it gets no processor for 5 s, writes on a new SAN path, or a starting master finds etcd empty. Leave the daemon a processor, and back etcd up.
+
+## The cause
+
+In each case the cluster cannot tell a sound node from a dangerous one, and fences it by design.
+
+The background is in [Detecting failures without fencing the healthy](detecting-failures.md).
+
+## What was tried
+
+No cure is planned.
+
+## The test
+
+None has been written yet. The tests of fencing bring these about and expect the fencing, so none is marked as failing.

@@ -1,0 +1,21 @@
+# A rename, `unlink` or `chmod` is refused wrongly
+
+**This bug is open.**
+
+## How it shows
+
+A rename, `unlink` or `chmod` is refused wrongly in a race with other nodes' changes of owners, modes or names. Try again.
+
+## The cause
+
+It is not traced. The simulator shows it in about 1 of 1,000 seeds of `permissions`.
+
+The background is in [A model of the kernel](a-model-of-the-kernel.md).
+
+## What was tried
+
+Nothing has been tried.
+
+## The test
+
+The simulator has shown it with `permissions` 70689, 72437, 72523. Any change of timing can make a seed pass, and that is no cure.

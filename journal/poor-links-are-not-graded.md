@@ -1,0 +1,21 @@
+# A poor link slows the farm, and nobody is fenced
+
+**This bug is open.**
+
+## How it shows
+
+A poor link slows the farm, and nobody is fenced, if it is a SAN's, is under 70 ms late, or drops only packets over 16 KiB. Watch `glockworks top`, and fence or drain by hand.
+
+## The cause
+
+Links are graded by what TCP sees, against fixed limits.
+
+The background is in [A link's health is its progress](health-is-progress.md).
+
+## What was tried
+
+Nothing has been tried.
+
+## The test
+
+None has been written yet. It needs a measure of slowness that holds on a busy machine, and a SAN for the first case.

@@ -1,0 +1,21 @@
+# A rename, write, sync or page fault outlasts 30 s
+
+**This bug is open.**
+
+## How it shows
+
+A rename, write, sync or page fault outlasts 30 s if the disk is over 100 ms away, or behind writeback in an outage. No way round is known.
+
+## The cause
+
+A call that queues in the kernel behind others cannot be failed there. A rename that is told to start over queues a second time, and a fault that keeps losing its page starts its time afresh.
+
+The background is in [Outages and jams](outages-and-jams.md).
+
+## What was tried
+
+No small cure is known.
+
+## The test
+
+The simulator has shown it with `queues` 1310, 71635, 71794, 821966448, 821971294. Any change of timing can make a seed pass, and that is no cure.

@@ -1,0 +1,21 @@
+# A user slows a node for its other users
+
+**This bug is open.**
+
+## How it shows
+
+A user slows a node for its other users with many starved threads or a flood of closes. Limit each user's threads.
+
+## The cause
+
+Each starved thread can hold a directory's lock in the kernel for half a second before it is noticed, and closes are not made to wait for room in the kernel's queue.
+
+The background is in [A short queue in the kernel](a-short-queue-in-the-kernel.md).
+
+## What was tried
+
+No cure is known. It slows only that node.
+
+## The test
+
+None has been written yet. It needs a measure of slowness that holds on a busy machine.
