@@ -9,6 +9,7 @@ mod helper;
 mod init;
 mod inspect;
 mod local;
+mod logging;
 mod manual;
 mod metrics;
 mod orders;
@@ -91,15 +92,17 @@ pub fn main() -> ExitCode {
     if let Some(status) = helper::run_if_called_as_one() {
         return status;
     }
-    match run(&usage::parse()) {
+    let status = match run(&usage::parse()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) if error.is::<AlreadyReported>() => ExitCode::FAILURE,
         Err(error) if error.is::<inspect::NeedsAttention>() => ExitCode::from(3),
         Err(error) => {
-            eprintln!("glockworks: {}", one_line(&error));
+            logging::say(&format!("glockworks: {}", one_line(&error)));
             ExitCode::FAILURE
         }
-    }
+    };
+    logging::finish();
+    status
 }
 
 fn run(command: &Command) -> Result<()> {

@@ -1,9 +1,9 @@
 //! What a long-running process asks of the machine.
 
 use std::io;
+use std::panic::PanicHookInfo;
 
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
-use tracing_subscriber::EnvFilter;
 
 /// Renderers keep every core busy. A daemon that waited its turn among them would hold up all
 /// other nodes, and could be taken for dead.
@@ -27,20 +27,18 @@ pub fn keep_new_files_private() {
     nix::sys::stat::umask(nix::sys::stat::Mode::from_bits_truncate(0o077));
 }
 
-/// Logs to standard error. `GLOCKWORKS_LOG` overrides `level`.
-pub fn start_logging(level: &str) {
-    // On top of `level`, or a word such as "verbose" would name a module and silence all others.
-    let wanted = std::env::var("GLOCKWORKS_LOG").unwrap_or_default();
-    let filter = EnvFilter::builder().parse_lossy(format!("{level},{wanted}"));
-    tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr).init();
-}
-
 /// `glockworks locks | head` is not a bug, but `println!` panics when its reader has gone. Dying
 /// of `SIGPIPE` instead would also kill the process whenever a peer closed a socket.
 pub fn end_quietly_when_output_closes() {
     let report = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |panic| match panic.payload_as_str() {
-        Some(message) if message.starts_with("failed printing to stdout") => std::process::exit(1),
-        _ => report(panic),
+    std::panic::set_hook(Box::new(move |panic| {
+        end_if_output_has_closed(panic);
+        report(panic);
     }));
+}
+
+pub fn end_if_output_has_closed(panic: &PanicHookInfo) {
+    if panic.payload_as_str().is_some_and(|it| it.starts_with("failed printing to stdout")) {
+        std::process::exit(1);
+    }
 }

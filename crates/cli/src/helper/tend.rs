@@ -54,7 +54,7 @@ fn flags_for(
 }
 
 pub fn run(arguments: &Arguments) -> Result<()> {
-    crate::system::start_logging("info");
+    crate::logging::start("info");
     let Arguments { mount_point, read_only, no_exec, flags } = arguments;
     let mut restrictions = Restrictions { read_only: *read_only, no_exec: *no_exec };
     // Found now: after an upgrade, this path is the new program, and `current_exe` names no file.

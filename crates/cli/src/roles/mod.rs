@@ -10,10 +10,10 @@ use std::net::{SocketAddr, UdpSocket};
 
 use anyhow::{Result, bail, ensure};
 
-use crate::system;
+use crate::{logging, system};
 
 fn become_daemon(name: &str) {
-    system::start_logging("info");
+    logging::start("info");
     system::keep_new_files_private();
     system::raise_priority();
     let (version, pid) = (env!("CARGO_PKG_VERSION"), std::process::id());

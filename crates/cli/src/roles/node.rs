@@ -110,7 +110,7 @@ fn await_route(config: &Config) -> IpAddr {
             Ok(address) => return address,
             Err(_) if has_complained => std::thread::sleep(ROUTE_POLL),
             Err(error) => {
-                eprintln!("Waiting for the network: {error:#}");
+                crate::logging::say(&format!("Waiting for the network: {error:#}"));
                 has_complained = true;
             }
         }
@@ -123,6 +123,6 @@ fn announce() {
 }
 
 pub fn supervise() -> Result<()> {
-    crate::system::start_logging("info");
+    crate::logging::start("info");
     Ok(glockworks_mount::supervise()?)
 }

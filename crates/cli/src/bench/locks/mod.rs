@@ -145,7 +145,7 @@ impl Plan {
 
 pub fn run(arguments: &Arguments) -> Result<()> {
     let config = arguments.config.load()?;
-    crate::system::start_logging("warn");
+    crate::logging::start("warn");
     // These clients stand in for nodes, so they are scheduled as nodes are.
     crate::system::raise_priority();
     if let Some(folder) = &arguments.record {

@@ -1,0 +1,24 @@
+# A full or stalled log ended or froze any process
+
+## How it showed
+
+With a node's log on a full disk, a pause of the store ended the node. With a log whose reader had stalled, the daemon froze
+and was fenced. In both cases the supervisor failed in the same way, just before it would have emptied the kernel's cache, so a
+mapping went on showing old data. The store and the masters died of a full log too.
+
+## The cause
+
+Each line was written on the thread that logged it, and a write that failed was a panic.
+
+## The fix
+
+Lines go through a queue of 4 MiB to a thread of their own (`cli/src/logging.rs`). A line that does not fit or cannot be written is dropped,
+and a later line says how many were. A panic's report and a role's last error take the same way, and the process waits at most a second for them.
+
+## The test
+
+`full-log-disk` and `blocked-log-stale-mapping` in `tests/bugs/lost`, and the unit tests of `logging.rs`.
+
+## The cost
+
+By reading: one more thread in each process, and a process that is killed can lose the lines of its last moment.
