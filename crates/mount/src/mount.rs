@@ -131,7 +131,12 @@ impl Mount {
 
     /// Frees whatever is left of the mount. Calls on files that are still open fail from now on.
     pub async fn close(self) {
+        let covered = self.served.as_ref().map(|served| served.covered.clone());
+        let mount_point = self.mount_point.clone();
         self.end(mount_table::abort).await;
+        for dead in covered.into_iter().flatten() {
+            let _already_gone = mount_table::detach(&mount_point, dead);
+        }
     }
 
     /// As [`Self::close`], for a node that has failed: its paths give errors until the next mount.
@@ -150,12 +155,9 @@ impl Mount {
     }
 
     async fn mount(&mut self, membership: &impl Membership) -> io::Result<mount_table::Served> {
-        let device = &self.device;
-        if let Some(dead) = self.predecessor {
-            mount_table::abort(&self.mount_point, dead)?;
-        }
+        let Self { device, source, mount_point, restrictions, predecessor, .. } = &*self;
         let mut served =
-            mount_table::mount(device, &self.source, &self.mount_point, self.restrictions)?;
+            mount_table::mount(device, source, mount_point, *restrictions, *predecessor)?;
         let connection = served.connection;
         self.own_mount.attach(
             &self.mount_point,

@@ -10,6 +10,7 @@ use nix::fcntl::OFlag;
 use nix::mount::{MntFlags, MsFlags};
 use nix::sys::stat::Mode;
 use nix::unistd::{getegid, geteuid};
+use rustix::fs::{AtFlags, StatxFlags, statx};
 use rustix::mount::{
     FsMountFlags, FsOpenFlags, MountAttrFlags, MoveMountFlags, fsconfig_create, fsconfig_set_flag,
     fsconfig_set_string, fsmount, fsopen, move_mount,
@@ -61,6 +62,8 @@ pub struct Served {
     /// Keeps a mount that has left the tree in being.
     pub anchor: Option<Anchor>,
     pub loop_device: Option<OwnedFd>,
+    /// The dead mounts that had to stay under this one, from the top down.
+    pub covered: Vec<u64>,
     abort_switch: Option<File>,
     _namespace: File,
 }
@@ -77,11 +80,13 @@ pub fn hold_namespace() -> io::Result<File> {
     procfs::open("self/ns/mnt")
 }
 
+/// Takes the place of the dead mount of a `predecessor`, if there is one.
 pub fn mount(
     device: &Device,
     source: &str,
     path: &Path,
     restrictions: Restrictions,
+    predecessor: Option<u64>,
 ) -> io::Result<Served> {
     let namespace = hold_namespace()?;
     let on_a_block_device = || {
@@ -98,15 +103,52 @@ pub fn mount(
         io::Result::Ok((create(device, "fuse", source, restrictions)?, None, None))
     })?;
     let root = fsmount(filesystem, FsMountFlags::FSMOUNT_CLOEXEC, restrictions.attributes())?;
-    move_mount(root, "", rustix::fs::CWD, path, MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH)?;
-    let connection = connection_at(path)?
-        .ok_or_else(|| io::Error::other("the mount is not in the mount table"))?;
+    let connection = number_of(&root)?;
+    attach(&root, path, predecessor)?;
+    let mut covered = connections_at(path)?;
+    covered.retain(|&other| other != connection);
     let open_switch = |controls| {
         let (name, flags) = (format!("{connection}/abort"), OFlag::O_WRONLY | OFlag::O_CLOEXEC);
         nix::fcntl::openat(controls, name.as_str(), flags, Mode::empty()).map(File::from)
     };
     let abort_switch = controls.map(open_switch).transpose()?;
-    Ok(Served { connection, anchor: None, loop_device, abort_switch, _namespace: namespace })
+    Ok(Served {
+        connection,
+        anchor: None,
+        loop_device,
+        covered,
+        abort_switch,
+        _namespace: namespace,
+    })
+}
+
+/// Sends no request, so it works before the handshake.
+fn number_of(root: &OwnedFd) -> io::Result<u64> {
+    let how = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+    let found = statx(root, "", how, StatxFlags::empty())?;
+    Ok(device_number(found.stx_dev_major.into(), found.stx_dev_minor.into()))
+}
+
+/// The folder under a dead mount must not show even for a moment: programs that retry would find it
+/// empty, and write to the local disk. So the new mount goes beneath the dead one, which is then
+/// taken away. It is not aborted, since its supervisor may still be emptying its cache.
+fn attach(root: &OwnedFd, path: &Path, predecessor: Option<u64>) -> io::Result<()> {
+    let attach = |how| {
+        move_mount(root, "", rustix::fs::CWD, path, how | MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH)
+    };
+    // An operator may have unmounted it while we were joining.
+    let Some(dead) = predecessor.map(|it| Anchor::at(path, it)).transpose()?.flatten() else {
+        return Ok(attach(MoveMountFlags::empty())?);
+    };
+    match attach(MoveMountFlags::MOVE_MOUNT_BENEATH) {
+        Ok(()) => nix::mount::umount2(path, MntFlags::MNT_DETACH)?,
+        Err(error) => {
+            tracing::info!(%error, "the dead mount stays under this one until the node stops");
+            attach(MoveMountFlags::empty())?;
+        }
+    }
+    drop(dead);
+    Ok(())
 }
 
 /// Makes a file system that is not mounted anywhere yet.
@@ -154,11 +196,15 @@ pub fn device_number(major: u64, minor: u64) -> u64 {
 
 /// The number of the FUSE connection at `path`, if the topmost mount there is one of ours.
 pub fn connection_at(path: &Path) -> io::Result<Option<u64>> {
+    Ok(connections_at(path)?.first().copied())
+}
+
+fn connections_at(path: &Path) -> io::Result<Vec<u64>> {
     let number = |device: String| {
         let (major, minor) = device.split_once(':')?;
         Some(device_number(major.parse().ok()?, minor.parse().ok()?))
     };
-    Ok(field_at(path, 2)?.and_then(number))
+    Ok(fields_at(path, 2)?.into_iter().filter_map(number).collect())
 }
 
 /// Where the kernel shows a connection's settings for writeback, for as long as it has the mount.
@@ -176,24 +222,30 @@ pub fn type_of(connection: u64) -> &'static str {
 
 /// Those in force at `path`, if the topmost mount there is one of ours.
 pub fn restrictions_at(path: &Path) -> io::Result<Option<Restrictions>> {
-    Ok(field_at(path, 5)?.map(|options| {
+    Ok(fields_at(path, 5)?.first().map(|options| {
         let has = |wanted| options.split(',').any(|option| option == wanted);
         Restrictions { read_only: has("ro"), no_exec: has("noexec") }
     }))
 }
 
-fn field_at(path: &Path, position: usize) -> io::Result<Option<String>> {
+/// A field of each mount at `path`, from the top down to the first that is not ours.
+fn fields_at(path: &Path, position: usize) -> io::Result<Vec<String>> {
     // A command that is run without root's rights must make do with the shared one.
     let table =
         procfs::read("self/mountinfo").or_else(|_| std::fs::read("/proc/self/mountinfo"))?;
     let wanted = escape(path);
-    let mounts = table.rsplit(|&byte| byte == b'\n');
-    let topmost = mounts
+    let mounts: Vec<Vec<_>> = (table.rsplit(|&byte| byte == b'\n'))
         .map(|line| line.split(|&byte| byte == b' ').collect::<Vec<_>>())
-        .find(|fields| fields.get(4) == Some(&wanted.as_slice()));
-    Ok(topmost
-        .filter(|fields| TYPES.iter().any(|name| fields.contains(&name.as_bytes())))
-        .map(|fields| String::from_utf8_lossy(fields[position]).into_owned()))
+        .filter(|fields| fields.get(4) == Some(&wanted.as_slice()))
+        .collect();
+    // The table is in order of age, and a mount can be put beneath an older one.
+    let (own, parent) = (0, 1);
+    let topmost = mounts.iter().find(|it| !mounts.iter().any(|other| other[parent] == it[own]));
+    let stack = std::iter::successors(topmost, |it| mounts.iter().find(|by| by[own] == it[parent]));
+    Ok(stack
+        .take_while(|fields| TYPES.iter().any(|name| fields.contains(&name.as_bytes())))
+        .map(|fields| String::from_utf8_lossy(fields[position]).into_owned())
+        .collect())
 }
 
 /// Keeps a mount in being, in the tree or out of it.
