@@ -37,8 +37,8 @@ Only the last was built. The others were reasoned about.
 - **An idle watcher** hides the end after 64 growths and about a second, if it has no writer and has not had the lock meanwhile. First it waits, in the
   background, until every thread of the machine that could run has done so, since any of them may be inside a `stat`. It is not done
   under a deferred lock, where telling is cheap and lowering the size is dear.
-- **A watcher that fails** holds growth up until it has been fenced, which took 4.9 s for a paused one. Its supervisor hides the ends once the lease
-  has been gone for a second, or as soon as the daemon knows that it is fenced or has died. So `sendfile` waits or fails there, and does not report an old end.
+- **A watcher that fails** holds growth up until it has been fenced, which took 4.9 s for a paused one. Its supervisor hides the ends just before the lease
+  ends, or as soon as the daemon knows that it is fenced or has died. So `sendfile` waits or fails there, and does not report an old end.
 - **A starved thread on a watcher** is lent a processor. If that does not help within 3.2 s, the size is raised ahead of its reply, and pages beyond the old size wait.
 
 ## What it costs
@@ -124,9 +124,8 @@ Each of these needs a fault, or a thread that no loan of a processor reaches. Th
 
 - A host that dies between its commit and its telling leaves that to the next host. If the deferral ends first, its last, unconfirmed appends are missing on
   watchers until their next `stat`, or the next growth.
-- A node whose daemon is paused can be fenced up to a second before its supervisor hides the ends, if it was being blamed for something else already.
 - When an overtaken reply lands, the kernel has the old size until we notice, which takes up to 50 ms.
-- The supervisor cannot wait for threads. So a `stat` or `SEEK_END` that stands still in the kernel for over a second, just as the lease ends, can show 2^62.
+- The supervisor cannot wait for threads. So a `stat` or `SEEK_END` that stands still in the kernel for over 125 ms, just as the lease ends, can show 2^62.
   An append that starts then is placed rightly, but the kernel judges it by that size against `RLIMIT_FSIZE`.
   The same holds for any append that starts before the daemon is back and has shown the end again.
 

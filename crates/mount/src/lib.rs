@@ -29,13 +29,14 @@ use std::path::PathBuf;
 
 pub use kernel::abi::opcode::name as operation_name;
 pub use kernel::mount_table::{
-    Restrictions, TYPES, connection_at, remount, restrictions_at, type_of, writeback_settings,
+    Restrictions, TYPES, abort, connection_at, remount, restrictions_at, sever, type_of,
+    writeback_settings,
 };
 pub use kernel::{Device, Request, abi};
 pub use mount::{Mount, MountSettings, resolve};
 pub use node::{Incarnation, NodeSettings, run};
 pub use service::{Ended, Membership, Service};
-pub use supervisor::supervise;
+pub use supervisor::{empty_and_abort, supervise};
 
 #[derive(Debug, thiserror::Error)]
 pub enum MountError {

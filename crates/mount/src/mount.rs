@@ -145,11 +145,11 @@ impl Mount {
     }
 
     async fn end(mut self, end_mount: fn(&Path, u64) -> io::Result<()>) {
-        let _abort_regardless =
-            timeout(PREDECESSOR_PATIENCE, self.service.dismiss_supervisor()).await;
         if let Some(served) = self.served.take() {
+            self.service.purge_for_good().await;
             let _already_gone = end_mount(&self.mount_point, served.connection);
         }
+        self.service.cache.link.dismiss();
         let _stuck_or_reaped =
             timeout(PREDECESSOR_PATIENCE, blocking::start(move || self.supervisor.wait())).await;
     }

@@ -119,6 +119,12 @@ impl Service {
         self.cache.link.gone().await;
     }
 
+    /// Fails every call until the kernel's cache is empty. Nothing can be served afterwards.
+    pub(crate) async fn purge_for_good(&mut self) {
+        self.reader = None;
+        self.cache.link.purge_for_good(&self.cache.machine).await;
+    }
+
     /// Serves one incarnation, until it is fenced, or `stop` ends, or somebody unmounts. A clean
     /// stop begins with `detach`, which takes the mount out of new programs' reach.
     pub async fn serve(

@@ -35,6 +35,8 @@ const FAILED: u8 = 32;
 const POLL: Duration = Duration::from_millis(20);
 /// A node gives itself 60 seconds to write everything back.
 const LEAVING_TIME: Duration = Duration::from_secs(75);
+/// For the supervisor to empty the kernel's cache. Calls fail meanwhile, and a forced unmount must end.
+const FORCING_TIME: Duration = Duration::from_secs(60);
 /// The kernel counts a file as open until the node has answered its last `close`.
 const BUSY_PATIENCE: Duration = Duration::from_secs(1);
 
@@ -78,7 +80,7 @@ pub struct UnmountArguments {
     /// Detach it now, and do not wait; the node leaves when the last file is closed
     #[arg(short)]
     lazy: bool,
-    /// Fail every call that waits on it; stores to mappings may be lost
+    /// Fail every call on it, and detach it even if it is busy; stores to mappings may be lost
     #[arg(short)]
     force: bool,
     /// If it is busy, make it read-only
@@ -204,6 +206,13 @@ fn unmount(arguments: &UnmountArguments) -> Result<()> {
     let name = mount_point.display();
     let found = connection_at(&mount_point)?.zip(restrictions_at(&mount_point)?);
     let (connection, restrictions) = found.with_context(|| format!("no volume is on {name}"))?;
+    if arguments.force {
+        if !glockworks_mount::empty_and_abort(connection, FORCING_TIME) {
+            eprintln!("glockworks: programs that have mapped files on {name} may see old data");
+        }
+        let outcome = glockworks_mount::abort(&mount_point, connection);
+        return outcome.with_context(|| format!("cannot unmount {name}"));
+    }
     let files = Files::of(&mount_point)?;
     let tender = files.tender();
 
@@ -213,7 +222,6 @@ fn unmount(arguments: &UnmountArguments) -> Result<()> {
 
     let mut flags = MntFlags::UMOUNT_NOFOLLOW;
     flags.set(MntFlags::MNT_DETACH, arguments.lazy);
-    flags.set(MntFlags::MNT_FORCE, arguments.force);
     match unless_busy(|| Ok(umount2(&mount_point, flags)?)) {
         Err(error) if error.kind() == ErrorKind::ResourceBusy => {
             if arguments.read_only {
@@ -225,7 +233,7 @@ fn unmount(arguments: &UnmountArguments) -> Result<()> {
     }
     // A bind, or a copy in another mount namespace, keeps the file system and so the node.
     let lives_on = entry_before.is_some() && entry() == entry_before;
-    if lives_on || arguments.lazy || arguments.force {
+    if lives_on || arguments.lazy {
         return Ok(());
     }
     // A node that was started in another way has its own parent to wait for it.

@@ -137,15 +137,19 @@ impl Folder {
         daemons.for_each(|daemon| daemon.signal(Signal::SIGKILL));
         let mut left = self.processes(services);
         // A supervisor empties the kernel's caches before it ends, which we cannot.
-        wait_until_gone(&mut left, Duration::from_secs(1));
+        left.iter().for_each(|(_, process)| process.signal(Signal::SIGCONT));
+        wait_until_gone(&mut left, PURGE_TIME);
         left.iter().for_each(|(_, process)| process.signal(Signal::SIGKILL));
         let mount = |service: &Service| match service {
             Service::Node(node) => Some(self.mount(*node)),
             _ => None,
         };
-        // The other mounts are dead, and give errors until new ones take their places.
-        let stuck_on: Vec<_> = left.iter().filter_map(|(service, _)| mount(service)).collect();
-        mounts::force_off(&stuck_on)?;
+        // All the mounts stay, and give errors until new ones take their places.
+        for path in left.iter().filter_map(|(service, _)| mount(service)) {
+            if let Some(connection) = glockworks_mount::connection_at(&path)? {
+                let _shown_by_the_wait = glockworks_mount::sever(&path, connection);
+            }
+        }
 
         let stuck = wait_until_gone(&mut left, Duration::from_secs(10));
         for &service in services.iter().filter(|service| !stuck.contains(service)) {
@@ -157,6 +161,8 @@ impl Folder {
     }
 }
 
+/// Enough for about 20 GB that many programs have mapped.
+const PURGE_TIME: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(20);
 
 /// Leaves in `processes` those that are still there, and returns their services.

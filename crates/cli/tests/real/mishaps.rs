@@ -284,7 +284,8 @@ fn a_bad_checksum_fails_only_its_own_file() {
     assert_eq!(fs::read(farm.on(0, "sound")).unwrap(), b"sound");
     write_synced(&farm, 0, "new", b"new").unwrap();
     let names_it = |line: &str| line.contains("checksum") && line.contains(&inode.to_string());
-    assert!(farm.log("node-0").lines().any(names_it) && is_running(pid));
+    eventually("it is logged", seconds(5), || farm.log("node-0").lines().any(names_it));
+    assert!(is_running(pid));
 
     flip_a_bit();
     farm.stop_and_check();

@@ -48,6 +48,7 @@ fn an_operator_fences_a_node_and_the_log_says_who_why_and_how_long() {
     farm.run("fence node-1").succeeds();
     farm.signal("node-1", SIGCONT);
 
+    eventually("it is logged", seconds(5), || farm.log("node-0").contains("fencing done"));
     let log = farm.log("node-0");
     let line = log.lines().find(|line| line.contains("fencing done")).expect("node-0 did it");
     for field in [r#"node="node-1""#, r#"by="node-0""#, "an operator", "lease_ms=", "replay_ms="] {

@@ -1,6 +1,7 @@
 //! The FUSE protocol, with no policy: its messages, its device, and mounting.
 
 pub mod abi;
+pub mod abort_switch;
 mod background;
 mod device;
 pub mod handshake;

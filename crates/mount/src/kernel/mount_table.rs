@@ -6,6 +6,7 @@ use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
+use nix::errno::Errno;
 use nix::fcntl::OFlag;
 use nix::mount::{MntFlags, MsFlags};
 use nix::sys::stat::Mode;
@@ -17,7 +18,7 @@ use rustix::mount::{
 };
 
 use super::loop_device::LoopDevice;
-use super::{Device, handshake};
+use super::{Device, abort_switch, handshake};
 use crate::machine::procfs;
 
 /// What the mount table calls our mounts: those with a block device, and those without.
@@ -93,25 +94,23 @@ pub fn mount(
         if !handshake::passes_syncfs_on() {
             return Err(io::Error::other("that needs Linux 6.18 or newer"));
         }
-        let (controls, name) = (mount_privately("fusectl")?, source.trim_end_matches('/'));
+        // Such a mount must have an abort switch.
+        mount_privately("fusectl")?;
+        let name = source.trim_end_matches('/');
         let create = || create(device, "fuseblk", name, restrictions);
         let loop_device = LoopDevice::new()?;
-        Ok((loop_device.known_as(name, create)?, Some(controls), Some(loop_device.into())))
+        Ok((loop_device.known_as(name, create)?, Some(loop_device.into())))
     };
-    let (filesystem, controls, loop_device) = on_a_block_device().or_else(|error| {
+    let (filesystem, loop_device) = on_a_block_device().or_else(|error| {
         tracing::warn!(%error, "cannot mount on a loop device, so syncfs will confirm nothing");
-        io::Result::Ok((create(device, "fuse", source, restrictions)?, None, None))
+        io::Result::Ok((create(device, "fuse", source, restrictions)?, None))
     })?;
     let root = fsmount(filesystem, FsMountFlags::FSMOUNT_CLOEXEC, restrictions.attributes())?;
     let connection = number_of(&root)?;
+    let abort_switch = abort_switch::open(connection).ok();
     attach(&root, path, predecessor)?;
     let mut covered = connections_at(path)?;
     covered.retain(|&other| other != connection);
-    let open_switch = |controls| {
-        let (name, flags) = (format!("{connection}/abort"), OFlag::O_WRONLY | OFlag::O_CLOEXEC);
-        nix::fcntl::openat(controls, name.as_str(), flags, Mode::empty()).map(File::from)
-    };
-    let abort_switch = controls.map(open_switch).transpose()?;
     Ok(Served {
         connection,
         anchor: None,
@@ -141,13 +140,12 @@ fn attach(root: &OwnedFd, path: &Path, predecessor: Option<u64>) -> io::Result<(
         return Ok(attach(MoveMountFlags::empty())?);
     };
     match attach(MoveMountFlags::MOVE_MOUNT_BENEATH) {
-        Ok(()) => nix::mount::umount2(path, MntFlags::MNT_DETACH)?,
+        Ok(()) => dead.unmount(MntFlags::MNT_DETACH)?,
         Err(error) => {
             tracing::info!(%error, "the dead mount stays under this one until the node stops");
             attach(MoveMountFlags::empty())?;
         }
     }
-    drop(dead);
     Ok(())
 }
 
@@ -261,7 +259,16 @@ impl Anchor {
             return Ok(None);
         }
         let root = nix::fcntl::open(path, OFlag::O_PATH | OFlag::O_CLOEXEC, Mode::empty())?;
-        Ok(Some(Self(Some(root))))
+        Ok((number_of(&root)? == connection).then(|| Self(Some(root))))
+    }
+
+    /// Goes by the descriptor: if somebody else is quicker, the path leads to what was underneath.
+    fn unmount(&self, flags: MntFlags) -> io::Result<()> {
+        let root = self.0.as_ref().expect("only dropping takes it").as_raw_fd();
+        match nix::mount::umount2(format!("/proc/self/fd/{root}").as_str(), flags) {
+            Err(Errno::EINVAL) => Ok(()),
+            outcome => Ok(outcome?),
+        }
     }
 }
 
@@ -296,7 +303,7 @@ pub fn sever(path: &Path, connection: u64) -> io::Result<()> {
 
 fn unmount(path: &Path, connection: u64, flags: MntFlags) -> io::Result<Option<Anchor>> {
     let Some(anchor) = Anchor::at(path, connection)? else { return Ok(None) };
-    nix::mount::umount2(path, flags)?;
+    anchor.unmount(flags)?;
     Ok(Some(anchor))
 }
 

@@ -18,6 +18,7 @@ use super::deadlines::in_time;
 use super::programs::{Claim, EXECUTE_BITS};
 use crate::cache::{History, Lapsed, Notice, Purpose, SystemCall};
 use crate::kernel::abi::{AttributesOut, GetAttributesIn, SetAttributesIn, Stat, UsageOut, change};
+use crate::supervisor::HIDDEN_END;
 
 /// Each write through a direct handle is a request, so programs should make them large.
 const PREFERRED_TRANSFER_BYTES: u32 = 64 << 10;
@@ -174,6 +175,10 @@ impl<F: Operations> Session<F> {
             worker.cached_attributes(node).await
         });
         let stat = Stat { links: 0, ..cached.await.or(Err(Error::Stale))? };
+        // Its true size is known to nobody any more.
+        if stat.size >= HIDDEN_END {
+            return Err(Errno::EIO.into());
+        }
         // The caller sees the reply, but the kernel keeps nothing of it.
         let _is_cached = call.machine.invalidate_attributes(node);
         call.reply(&attributes_out(stat, Duration::ZERO))

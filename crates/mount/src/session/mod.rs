@@ -269,8 +269,8 @@ impl<F: Operations> Session<F> {
         unpinned.into_iter().for_each(|inode| self.filesystem.close(inode));
     }
 
-    /// Refuses new calls, lets the others end, takes back all pages and closes all files.
-    /// Requests must still be dispatched meanwhile.
+    /// Refuses new calls, lets the others end, takes back all pages, hides the ends of the open files
+    /// and closes them. Requests must still be dispatched meanwhile.
     pub async fn wind_down(&self) {
         self.closing.set(true);
         self.lock_waiters.take();
@@ -279,6 +279,7 @@ impl<F: Operations> Session<F> {
         }
         self.last_call_ended.notify_one();
         self.cache.recall_all_pages().await;
+        self.cache.link.hide_ends(&self.cache.machine).await;
         let open = self.handles.borrow_mut().close_all();
         let pinned = self.retries.take().into_pinned();
         open.into_iter().chain(pinned).for_each(|inode| self.filesystem.close(inode));

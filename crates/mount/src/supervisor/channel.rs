@@ -29,6 +29,9 @@ pub enum Order {
     Refuse,
     /// Stop covering, send what you hold, and say [`Report::HandedBack`].
     HandBack,
+    /// Fail all calls, and abort the connection once the kernel's cache is empty. This one comes
+    /// from an operator, through [`super::forcing`].
+    Abort,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -105,16 +105,18 @@ impl Cover {
         self.refusal.is_some()
     }
 
-    /// Ends all calls, even those that the daemon has already read.
-    pub fn refuse(&mut self, error: Errno) {
+    /// Ends all calls. Returns whether that includes those that the daemon has already read.
+    pub fn refuse(&mut self, error: Errno) -> bool {
         self.refusal = Some(error);
         // Resending renames the requests, which makes the daemon's late replies miss.
-        if self.machine.resend().is_ok() {
+        let has_resent = self.machine.resend().is_ok();
+        if has_resent {
             self.held.clear();
         }
         for request in std::mem::take(&mut self.held) {
             self.take(request);
         }
+        has_resent
     }
 
     pub fn into_reports(self) -> impl Iterator<Item = Report> {

@@ -6,14 +6,20 @@
 
 use std::ops::Range;
 use std::rc::Rc;
+use std::time::Duration;
 
 use glockworks_fs::interface::PAGE_BYTES;
+use glockworks_runtime::sleep;
 
 use super::board::{Board, Row};
 use crate::machine::Machine;
 
 /// Leaves room for appends, which the kernel counts on from here.
 pub const HIDDEN_END: u64 = 1 << 62;
+
+/// A `stat` that has found the attributes cached reads the size a moment later. So this much time
+/// lies between dropping them and hiding the end. It is half of [`super::LEASE_MARGIN`].
+pub const TIME_FOR_STATS: Duration = Duration::from_millis(125);
 
 pub fn watched_files(board: &Board) -> Vec<u64> {
     board.rows().filter(|(_, row)| matches!(row, Row::Watched)).map(|(node, _)| node).collect()
@@ -26,6 +32,16 @@ pub fn hide(machine: &Rc<dyn Machine>, nodes: Vec<u64>) -> impl Future<Output = 
             let _not_cached = worker.raise_size(node, HIDDEN_END).await;
         }
     })
+}
+
+/// For a node that is leaving or has died, and whose kernel has no pages. Calls must fail by now.
+pub async fn hide_for_good(machine: &Rc<dyn Machine>, board: &Board) {
+    let mut nodes = watched_files(board);
+    nodes.retain(|&node| machine.invalidate_attributes(node).is_ok());
+    if !nodes.is_empty() {
+        sleep(TIME_FOR_STATS).await;
+        hide(machine, nodes).await;
+    }
 }
 
 /// Whether [`hide`] could wait for a read of these pages.

@@ -17,6 +17,7 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 
 use super::board::{Board, Row};
 use super::channel::{self, Order, Passed, Report};
+use super::{ends, last_purge};
 use crate::kernel::{Device, Request};
 use crate::machine::Machine;
 
@@ -205,6 +206,17 @@ impl Link {
     /// Has the supervisor free what is left of the mount, and end.
     pub fn dismiss(&self) {
         self.0.orders.take();
+    }
+
+    /// For a node that is leaving: others will grow its open files without telling it.
+    pub async fn hide_ends(&self, machine: &Rc<dyn Machine>) {
+        ends::hide_for_good(machine, &self.0.board).await;
+    }
+
+    /// Ends when the connection may be aborted, even if the supervisor is paused or has died.
+    pub async fn purge_for_good(&self, machine: &Rc<dyn Machine>) {
+        self.dismiss();
+        last_purge::run(machine, &self.0.board).await;
     }
 
     async fn ask(&self, order: Order) {

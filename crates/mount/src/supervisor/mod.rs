@@ -10,11 +10,13 @@ mod board;
 mod channel;
 mod cover;
 mod ends;
+mod forcing;
+mod last_purge;
 mod link;
 mod purge;
 mod undertaker;
 
-use std::ffi::{OsStr, OsString};
+use std::ffi::{CString, OsStr, OsString};
 use std::future::pending;
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
@@ -39,9 +41,11 @@ use self::board::Board;
 use self::channel::{Order, Report};
 use self::cover::Cover;
 pub use self::ends::HIDDEN_END;
+pub use self::forcing::empty_and_abort;
 pub use self::link::{Link, Listing};
 use self::undertaker::Charge;
 use crate::MountError;
+use crate::kernel::abort_switch::AbortSwitch;
 use crate::kernel::{BackgroundLimit, Device, Request, mount_table};
 use crate::machine::{Linux, Machine, Requests};
 
@@ -51,8 +55,7 @@ pub const LEASE_MARGIN: Duration = Duration::from_millis(250);
 /// for long enough to hide a restart of the store.
 const SHORTEST_HOLD: Duration = Duration::from_secs(3);
 const REPLACEMENT_PAUSE: Duration = Duration::from_millis(100);
-/// Each file whose end was hidden must be put right afterwards, which is too dear for every lapse.
-const BRIEF_LAPSE: Duration = Duration::from_secs(1);
+const NAME: &str = "glock-supervise";
 
 /// Runs this program again with `arguments`, which must lead it to [`supervise`].
 pub fn start(arguments: &[OsString]) -> io::Result<(Child, UnixStream)> {
@@ -80,7 +83,7 @@ pub fn supervise() -> Result<(), MountError> {
     }
     let run = async {
         let _namespace = mount_table::hold_namespace()?;
-        nix::sys::prctl::set_name(c"glock-supervise")?;
+        nix::sys::prctl::set_name(&CString::new(NAME)?)?;
         // Signals for the daemon's terminal or service must not end us before the daemon.
         // We stay in its session, which has its share of the CPUs, and is how `down` finds us.
         let _already_a_leader = nix::unistd::setpgid(Pid::this(), Pid::this());
@@ -93,13 +96,19 @@ pub fn supervise() -> Result<(), MountError> {
         // This signal comes as soon as its main thread has gone.
         let mut orphaned = signal(SignalKind::user_defined1())?;
         nix::sys::prctl::set_pdeathsig(Signal::SIGUSR1)?;
-        supervise_over(socket, async { orphaned.recv().await.unwrap_or(()) }).await
+        let mut forced = signal(SignalKind::from_raw(forcing::ORDER as i32))?;
+        let forced = async move { forced.recv().await.unwrap_or(()) }.boxed_local();
+        supervise_over(socket, async { orphaned.recv().await.unwrap_or(()) }, forced).await
     };
     block_on(run).map_err(MountError::Supervisor)
 }
 
 /// Supervises the daemon at the other end of `socket`, until that closes or `died` ends.
-async fn supervise_over(socket: UnixStream, died: impl Future<Output = ()>) -> io::Result<()> {
+async fn supervise_over(
+    socket: UnixStream,
+    died: impl Future<Output = ()>,
+    forced: LocalBoxFuture<'static, ()>,
+) -> io::Result<()> {
     let [device, board] = channel::receive_descriptors(&socket)?;
     let (reports, mut orders) = channel::open(socket)?;
     let Some(Order::Watch { mount_point, connection }) = orders.recv().await else { return Ok(()) };
@@ -107,6 +116,7 @@ async fn supervise_over(socket: UnixStream, died: impl Future<Output = ()>) -> i
     let device = Device::from(device);
     let machine: Rc<dyn Machine> = Rc::new(Linux::new(device.clone()));
     let board = Board::open(&file, Rc::clone(&machine))?;
+    let switch = Some((AbortSwitch::of(&device, &mount_point, connection), device.clone()));
     let charge = Charge { mount_point, connection, processes: [parent_id(), std::process::id()] };
     let first_undertaker = undertaker::engage(descriptors, charge.clone()).await?;
     let replace_undertakers = async {
@@ -123,7 +133,8 @@ async fn supervise_over(socket: UnixStream, died: impl Future<Output = ()>) -> i
     };
     let background = BackgroundLimit::default();
     background.attach(connection);
-    let mut supervisor = Supervisor { machine, board, background, orders, reports };
+    let mut supervisor =
+        Supervisor { machine, board, background, orders, reports, forced: forced.fuse(), switch };
     supervisor.report(Report::Watching);
     tokio::select! {
         biased;
@@ -132,7 +143,8 @@ async fn supervise_over(socket: UnixStream, died: impl Future<Output = ()>) -> i
         never = replace_undertakers => never,
     }
     supervisor.background.widen();
-    undertaker::lay_to_rest(&supervisor.machine, &supervisor.board, &charge).await.map(drop)
+    last_purge::run(&supervisor.machine, &supervisor.board).await;
+    supervisor.abort()
 }
 
 /// A link to a supervisor that is a future, and that future. The simulator runs it.
@@ -145,7 +157,15 @@ pub fn in_this_process(
     let ((give_orders, orders), (reports, take_reports)) =
         (unbounded_channel(), unbounded_channel());
     let background = BackgroundLimit::default();
-    let mut supervisor = Supervisor { machine, board, background, orders, reports };
+    let mut supervisor = Supervisor {
+        machine,
+        board,
+        background,
+        orders,
+        reports,
+        forced: Fuse::terminated(),
+        switch: None,
+    };
     let live = async move |died| {
         if let Some(Order::Watch { .. }) = supervisor.orders.recv().await {
             supervisor.report(Report::Watching);
@@ -154,7 +174,7 @@ pub fn in_this_process(
                 () = died => {}
                 outcome = supervisor.watch() => outcome.expect("our own orders are valid"),
             }
-            undertaker::purge(&supervisor.machine, &supervisor.board).await;
+            last_purge::run(&supervisor.machine, &supervisor.board).await;
         }
     };
     (Link::over(daemons_board, give_orders, take_reports), live)
@@ -166,6 +186,10 @@ struct Supervisor {
     background: BackgroundLimit,
     orders: UnboundedReceiver<Order>,
     reports: UnboundedSender<Report>,
+    /// Ends when an operator wants the mount forced off.
+    forced: Fuse<LocalBoxFuture<'static, ()>>,
+    /// Until it has been used. The simulator has none.
+    switch: Option<(AbortSwitch, Device)>,
 }
 
 impl Supervisor {
@@ -179,6 +203,7 @@ impl Supervisor {
                     None => return Ok(()),
                     order => order,
                 },
+                () = &mut self.forced => Some(Order::Abort),
                 () = sleep(calm) => None,
             };
             if let Some(Order::HandBack) = first_order {
@@ -198,8 +223,8 @@ impl Supervisor {
         // One deadline serves for all the calls, since they all wait for the same lease.
         let time_left = Deadline::LIMIT.saturating_sub(self.board.age_of_oldest_call());
         let mut refuse_at = now() + time_left.max(SHORTEST_HOLD);
-        let (mut purges_owed, mut is_handing_back) = (0, false);
-        let mut hide_at = Some(now() + BRIEF_LAPSE);
+        let (mut purges_owed, mut is_handing_back, mut is_aborting) = (0, false, false);
+        let mut hide_at = Some(now() + ends::TIME_FOR_STATS);
         let mut hiding = Fuse::terminated();
         self.report(Report::Covering);
         loop {
@@ -213,8 +238,17 @@ impl Supervisor {
                 }
                 Some(Order::Refuse) => refuse_at = now(),
                 Some(Order::HandBack) => is_handing_back = true,
+                Some(Order::Abort) => {
+                    cover.refuse(Errno::ENOTCONN);
+                    self.report(Report::Refused);
+                    is_aborting = true;
+                }
             }
-            if is_handing_back && hiding.is_terminated() {
+            if is_aborting && cover.purge.is_done() && hide_at.is_none() && hiding.is_terminated() {
+                self.abort()?;
+                is_aborting = false;
+            }
+            if is_handing_back && !is_aborting && hiding.is_terminated() {
                 self.board.set_covering(false);
                 cover.into_reports().for_each(|report| self.report(report));
                 self.report(Report::HandedBack);
@@ -230,6 +264,7 @@ impl Supervisor {
                     None => return Ok(()),
                     next => order = next,
                 },
+                () = &mut self.forced => order = Some(Order::Abort),
                 () = sleep_until(refuse_at), if !cover.is_refusing() => {
                     tracing::error!("the node still has no lease; failing calls until it has");
                     cover.refuse(Errno::EIO);
@@ -247,6 +282,10 @@ impl Supervisor {
                 request = next_request(&mut reader) => cover.take(request),
             }
         }
+    }
+
+    fn abort(&mut self) -> io::Result<()> {
+        self.switch.take().map_or(Ok(()), |(switch, device)| switch.abort(&device))
     }
 
     fn report(&self, report: Report) {

@@ -37,6 +37,7 @@ pub struct Purge {
     running: Vec<Piece>,
     returns: FuturesUnordered<LocalBoxFuture<'static, u64>>,
     next_number: u64,
+    last_progress: Instant,
 }
 
 struct Piece {
@@ -56,12 +57,13 @@ impl Purge {
             running: Vec::new(),
             returns: FuturesUnordered::new(),
             next_number: 0,
+            last_progress: now(),
         };
         for (node, row) in board.rows() {
             match row {
                 Row::File { end } => purge.waiting.push_back((node, 0..end)),
-                Row::Attributes => _ = purge.machine.invalidate_attributes(node),
-                Row::Watched => {}
+                // A `stat` must ask before the file's end is hidden.
+                Row::Attributes | Row::Watched => _ = purge.machine.invalidate_attributes(node),
                 Row::Read(pages) => purge.read_arrived(node, pages),
                 Row::WriteBack { unique, length } => _ = purge.acknowledge(node, unique, length),
             }
@@ -71,6 +73,11 @@ impl Purge {
 
     pub fn is_done(&self) -> bool {
         self.waiting.is_empty() && self.running.is_empty()
+    }
+
+    /// How long it is since a notification returned, or dirty pages were written back.
+    pub fn standstill(&self) -> Duration {
+        self.last_progress.elapsed()
     }
 
     pub fn is_stuck_on(&self, node: u64, longer_than: Duration) -> bool {
@@ -87,6 +94,7 @@ impl Purge {
     /// Tells the kernel that its dirty pages are written. Returns false if it had been told.
     pub fn acknowledge(&mut self, node: u64, unique: u64, length: u32) -> bool {
         let now = now();
+        self.last_progress = now;
         self.running.iter_mut().filter(|piece| piece.node == node).for_each(|it| it.moved = now);
         self.machine.reply(unique, LengthOut { length, padding: 0 }.as_bytes(), &[]).is_ok()
     }
@@ -116,6 +124,7 @@ impl Purge {
             && let Ok(Some(number)) = timeout(PATIENCE, self.returns.next()).await
         {
             self.running.retain(|piece| piece.number != number);
+            self.last_progress = glockworks_runtime::now();
         }
     }
 

@@ -1,10 +1,12 @@
-//! A third process, which does nothing until the daemon and its supervisor have both been killed.
+//! A third process, which does nothing until the daemon and its supervisor have both been killed, or
+//! one of them has and the other lets the lease run out.
 //!
 //! The kernel ends a mount's calls when the device is closed. But a thread that is blocked in a
 //! notification cannot be killed, keeps the device open, and may be waiting for the answer to one
 //! of those very calls. So somebody must outlive both processes. The undertaker keeps away from
 //! whatever would kill them together: their process tree, session, control group and name.
 
+use std::ffi::CString;
 use std::io::{self, Write};
 use std::os::fd::RawFd;
 use std::os::unix::net::UnixStream;
@@ -12,22 +14,23 @@ use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::time::Duration;
 
-use glockworks_runtime::{block_on, sleep, timeout};
-use nix::errno::Errno;
+use glockworks_runtime::{block_on, sleep};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use serde::{Deserialize, Serialize};
 
 use super::board::Board;
-use super::cover::Cover;
-use super::{channel, ends, next_request, start_as};
+use super::{LEASE_MARGIN, channel, last_purge, start_as};
+use crate::kernel::abort_switch::AbortSwitch;
 use crate::kernel::{BackgroundLimit, Device, mount_table};
 use crate::machine::procfs::{self, Unseen, status_of};
 use crate::machine::{Linux, Machine, blocking};
 
-/// Its first argument, by which this program knows its part.
+/// Its name, and its first argument, by which this program knows its part.
 pub const NAME: &str = "undertaker";
 /// Neither a socket nor a process descriptor tells of a death while a thread is stuck, so we look.
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
-const PURGE_LIMIT: Duration = Duration::from_secs(2);
+const SHORTEST_LOOK_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Charge {
@@ -68,7 +71,7 @@ pub async fn engage(
 pub fn run(socket: UnixStream) -> io::Result<()> {
     nix::unistd::daemon(false, true)?;
     let _namespace = mount_table::hold_namespace()?;
-    nix::sys::prctl::set_name(c"undertaker")?;
+    nix::sys::prctl::set_name(&CString::new(NAME)?)?;
     leave_the_control_group();
     let _needs_a_capability =
         procfs::open_to_write("self/oom_score_adj").and_then(|mut file| file.write_all(b"-1000"));
@@ -76,12 +79,12 @@ pub fn run(socket: UnixStream) -> io::Result<()> {
     block_on(async {
         let (reports, mut charges) = channel::open::<(), Charge>(socket)?;
         let Some(charge) = charges.recv().await else { return Ok(()) };
-        let _died_meanwhile = reports.send(());
         let device = Device::from(device);
-        let is_any = |wanted| charge.processes.into_iter().map(life_of).any(|life| life == wanted);
-        while is_any(Life::Running) && device.is_connected() {
-            sleep(LOOK_INTERVAL).await;
-        }
+        let switch = AbortSwitch::of(&device, &charge.mount_point, charge.connection);
+        let _died_meanwhile = reports.send(());
+        let machine: Rc<dyn Machine> = Rc::new(Linux::new(device.clone()));
+        let board = Board::open(&board.into(), Rc::clone(&machine))?;
+        await_deaths(&device, &board, charge.processes).await;
         // Its number may belong to another mount by now.
         if !device.is_connected() {
             return Ok(());
@@ -89,47 +92,31 @@ pub fn run(socket: UnixStream) -> io::Result<()> {
         let background = BackgroundLimit::default();
         background.attach(charge.connection);
         background.widen();
-        let machine: Rc<dyn Machine> = Rc::new(Linux::new(device));
-        let board = Board::open(&board.into(), Rc::clone(&machine))?;
-        let mut cover = lay_to_rest(&machine, &board, &charge).await?;
-        // A mount that was being unmounted has no path to be severed by. It ends with the device.
-        while is_any(Life::Stuck) || !cover.purge.is_done() {
-            let _look_again = timeout(LOOK_INTERVAL, refuse(&machine, &mut cover, |_| false)).await;
+        let mut cover = last_purge::run(&machine, &board).await;
+        switch.abort(&device)?;
+        // Without a switch, a mount that is out of the tree ends only with the device.
+        let is_any_stuck = || charge.processes.into_iter().any(|it| life_of(it) == Life::Stuck);
+        while device.is_connected() && (is_any_stuck() || !cover.purge.is_done()) {
+            last_purge::refuse_for(&machine, &mut cover, LOOK_INTERVAL).await;
         }
         Ok(())
     })
 }
 
-/// Empties the kernel's cache of a mount whose daemon has gone, and fails its calls for good.
-pub async fn lay_to_rest(
-    machine: &Rc<dyn Machine>,
-    board: &Board,
-    charge: &Charge,
-) -> io::Result<Cover> {
-    let cover = purge(machine, board).await;
-    mount_table::sever(&charge.mount_point, charge.connection)?;
-    Ok(cover)
-}
-
-pub async fn purge(machine: &Rc<dyn Machine>, board: &Board) -> Cover {
-    let mut cover = Cover::begin(Rc::clone(machine), board);
-    cover.refuse(Errno::ENOTCONN);
-    // After an abort no notification works, and mappings would stay readable for good.
-    let purged = async {
-        refuse(machine, &mut cover, |cover| cover.purge.is_done()).await;
-        ends::hide(machine, ends::watched_files(board)).await;
-    };
-    let _abort_regardless = timeout(PURGE_LIMIT, purged).await;
-    cover
-}
-
-async fn refuse(machine: &Rc<dyn Machine>, cover: &mut Cover, is_done: fn(&Cover) -> bool) {
-    let mut requests = Some(machine.requests());
-    while !is_done(cover) {
-        tokio::select! {
-            biased;
-            () = cover.purge.advance(), if !cover.purge.is_done() => {}
-            request = next_request(&mut requests) => cover.take(request),
+/// Ends when nobody else can be relied on to empty the kernel's cache in time, or the mount has ended.
+async fn await_deaths(device: &Device, board: &Board, processes: [u32; 2]) {
+    while device.is_connected() {
+        let calm = board.lease_left().saturating_sub(LEASE_MARGIN);
+        match processes.map(|process| life_of(process) == Life::Running) {
+            [false, false] => return,
+            // The supervisor may be paused. If it is at work, it is only helped.
+            [false, true] if calm.is_zero() => return,
+            // We keep no dirty page for the daemon, so it must not go on as if it had had them all.
+            [true, false] if calm.is_zero() && device.is_connected() => {
+                let _just_ended = kill(Pid::from_raw(processes[0] as i32), Signal::SIGKILL);
+                return tracing::error!("no supervisor and no lease; the node has been killed");
+            }
+            _ => sleep(calm.clamp(SHORTEST_LOOK_INTERVAL, LOOK_INTERVAL)).await,
         }
     }
 }

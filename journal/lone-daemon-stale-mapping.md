@@ -1,0 +1,35 @@
+# The connection was aborted before the kernel's cache was empty
+
+## How it showed
+
+A mapping showed old data for good: after a supervisor had died beside a paused daemon, after `umount -f`, and after any crash with more cached
+than could be dropped in two seconds.
+
+## The cause
+
+An aborted connection takes no notification, so its pages stay. The supervisor and the undertaker aborted after 2 s, the daemon after 3 s, `glockworks up` after 1 s
+and `umount -f` at once. With the supervisor dead and the daemon alive, nobody emptied the cache at all.
+
+## The fix
+
+Only a finished purge aborts (`mount/src/supervisor/last_purge.rs`). Calls fail with `ENOTCONN` meanwhile, so nobody waits for it.
+
+- A daemon that ends runs that purge itself, whatever has become of its supervisor.
+- The undertaker runs it when one of the two has died and the lease is about to end. If that leaves the daemon, it kills it first, since it keeps no dirty pages for it.
+- `umount -f` has the supervisor run it (`forcing.rs`), and then detaches the mount. The daemon still writes back what it has, and leaves.
+- The abort goes through the connection's own file, which is opened at the start. It used to go by the path, which may lead to the next mount by then.
+
+## The test
+
+`lone-daemon-stale-mapping`, `forced-umount-stale-mapping` and `restart-cuts-purge-short` in `tests/bugs/lost`.
+
+## The cost
+
+By reading: a node that loses both its supervisor and its lease now loses its unsynced changes, as in a crash. `umount -f` takes as long as the purge.
+
+## What is left
+
+- Before Linux 6.9 a dead daemon's requests cannot be sent again. There a purge counts as finished when it has stood still for 2 s, which leaves only the pages that those requests hold.
+- An operator's commands must end. So `umount -f` aborts after 60 s and says so, and `glockworks up` and `down` do after 10 s.
+- Root can still abort at once, with `umount --internal-only -f` or the `abort` file. Mappings then keep old data.
+- Locks move when the lease has ended, whether or not the purge has.
