@@ -70,7 +70,8 @@ pub struct MountArguments {
 
 /// Unmount a Glockworks volume; run by umount(8)
 ///
-/// Returns once the node has written everything back and left the cluster, and fails if it could not.
+/// Returns once the node has written everything back and left the cluster, and fails if it could not,
+/// or if the node has lost changes that no `syncfs` has reported.
 #[derive(clap::Parser)]
 #[command(name = "umount.glockworks")]
 pub struct UnmountArguments {
@@ -213,7 +214,35 @@ fn unmount(arguments: &UnmountArguments) -> Result<()> {
         let outcome = glockworks_mount::abort(&mount_point, connection);
         return outcome.with_context(|| format!("cannot unmount {name}"));
     }
-    let files = Files::of(&mount_point)?;
+    // The node tells of a loss only once, so that must come out even if the unmount fails.
+    let synced = if arguments.lazy { Ok(()) } else { sync(&mount_point) };
+    let unmounted = unmount_and_wait(arguments, &mount_point, connection, restrictions);
+    let Err(error) = synced else { return unmounted };
+    let lost =
+        format!("changes to {name} that were not synced may be lost ({error}); see the node's log");
+    match unmounted {
+        Ok(()) => bail!("{lost}"),
+        Err(error) => Err(error.context(lost)),
+    }
+}
+
+/// A node that has been fenced and has rejoined leaves cleanly, so only this shows what it lost.
+fn sync(mount_point: &Path) -> std::io::Result<()> {
+    match File::open(mount_point).and_then(|root| Ok(nix::unistd::syncfs(&root)?)) {
+        // The node has died, and unmounting is how an operator clears up after it.
+        Err(error) if error.kind() == ErrorKind::NotConnected => Ok(()),
+        outcome => outcome,
+    }
+}
+
+fn unmount_and_wait(
+    arguments: &UnmountArguments,
+    mount_point: &Path,
+    connection: u64,
+    restrictions: Restrictions,
+) -> Result<()> {
+    let name = mount_point.display();
+    let files = Files::of(mount_point)?;
     let tender = files.tender();
 
     // The next file system to be mounted, by anybody, may get the same number but not the same entry.
@@ -222,10 +251,10 @@ fn unmount(arguments: &UnmountArguments) -> Result<()> {
 
     let mut flags = MntFlags::UMOUNT_NOFOLLOW;
     flags.set(MntFlags::MNT_DETACH, arguments.lazy);
-    match unless_busy(|| Ok(umount2(&mount_point, flags)?)) {
+    match unless_busy(|| Ok(umount2(mount_point, flags)?)) {
         Err(error) if error.kind() == ErrorKind::ResourceBusy => {
             if arguments.read_only {
-                return remount(&mount_point, Restrictions { read_only: true, ..restrictions });
+                return remount(mount_point, Restrictions { read_only: true, ..restrictions });
             }
             bail!("{name} is busy; `fuser -vm {name}` lists the programs that use it")
         }

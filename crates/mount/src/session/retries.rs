@@ -118,7 +118,7 @@ impl SecondPass {
         match call {
             SystemCall::Stat | SystemCall::Make => self.reliance.set(Reliance::None),
             SystemCall::Open => self.reliance.set(Reliance::OnAbsence),
-            SystemCall::Rename | SystemCall::Other | SystemCall::Unknown => {}
+            SystemCall::Rename | SystemCall::Sync | SystemCall::Other | SystemCall::Unknown => {}
         }
     }
 

@@ -6,6 +6,7 @@ use nix::errno::Errno;
 use super::Session;
 use super::call::{Call, Outcome};
 use super::deadlines::in_time;
+use crate::cache::SystemCall;
 use crate::machine::procfs::field_of;
 use crate::machine::{Unseen, Worker};
 
@@ -34,6 +35,10 @@ impl<F: Operations> Session<F> {
         self.await_punches(None).await?;
         let synced = self.filesystem.sync_all().await;
         self.collect_losses();
+        // It would use up the error, and `sync; umount` would report nothing.
+        if self.handles.borrow().losses.has_any() && call.system_call().await == SystemCall::Sync {
+            return call.reply(&());
+        }
         let (thread, mut owed_to_process) = (call.thread(), Ok(()));
         if self.handles.borrow().losses.has_any() {
             let look = async move |worker: &dyn Worker| {

@@ -1,0 +1,26 @@
+# `umount` succeeded after changes had been lost
+
+## How it showed
+
+A node was fenced with 20 new files that it had not committed, and rejoined. `umount` returned 0 and said nothing.
+
+## The cause
+
+The helper looked only at how the node ended, and the new incarnation had left cleanly.
+
+## The fix
+
+The helper calls `syncfs` first, unmounts, and then reports that call's error (`cli/src/helper/mod.rs`). A `sync` no longer counts as having been told of a loss,
+since it cannot return an error, and operators often run it just before.
+
+## The test
+
+`umount-hides-lost-changes` in `tests/bugs/lost`. No test runs `sync`, which would wait for every other test's stuck mount.
+
+## The cost
+
+By reading: with the store away, `umount` takes up to 25 s longer to fail.
+
+## What is left
+
+It needs a kernel that passes `syncfs` on. `umount -l` and `umount -f` do not wait, and so report nothing.
