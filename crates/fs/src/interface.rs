@@ -344,6 +344,11 @@ pub trait UpperCache {
         Box::pin(async {})
     }
 
+    /// A count that rises while a long recall of the file's pages is getting on.
+    fn recall_progress(&self, _inode: InodeId) -> u64 {
+        0
+    }
+
     /// Ends when none of these pages is cached and [`Operations::write_back`] has returned for
     /// all that were dirty. With `writable_only`, pages that were filled read-only may stay.
     fn recall_pages(

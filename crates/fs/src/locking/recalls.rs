@@ -13,7 +13,7 @@ use glockworks_runtime::{Instant, now};
 use crate::interface::InodeId;
 
 /// Work that is quicker than this holds nothing up.
-const NOTICEABLE: Duration = Duration::from_millis(250);
+pub(super) const NOTICEABLE: Duration = Duration::from_millis(250);
 
 /// An inode, and a number from [`Node::next_number`](crate::node::Node::next_number).
 type Key = (InodeId, u64);
@@ -48,6 +48,12 @@ impl Recalls {
                 recall.moved = now();
             }
         }
+    }
+
+    /// The upper cache has dropped another part of the file.
+    pub(crate) fn note_progress(&self, inode: InodeId) {
+        let mut under_way = self.under_way.borrow_mut();
+        under_way.range_mut(all_of(inode)).for_each(|(_, recall)| recall.moved = now());
     }
 
     /// While the result lives, the inode's recalls may be waiting for the caller.

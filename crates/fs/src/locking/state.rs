@@ -4,10 +4,12 @@ use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::rc::Rc;
 
-use glockworks_cluster::{Holder, Mode};
-use glockworks_runtime::{Instant, now};
+use glockworks_cluster::{Holder, Kind, Mode};
+use glockworks_runtime::{Instant, now, timeout};
 use rustc_hash::FxHashMap;
 
+use super::lock_of;
+use super::recalls::NOTICEABLE;
 use super::refused::RefusedPages;
 use super::size_hold::SizeHolds;
 use crate::data::{Straddles, Watching};
@@ -146,7 +148,17 @@ impl Node {
         pages: Range<u64>,
         writable_only: bool,
     ) {
-        let recalled = self.upper.recall_pages(state.id, pages, writable_only);
-        self.recalls.watch((state.id, self.next_number()), recalled).await;
+        let (inode, mut progress) = (state.id, self.upper.recall_progress(state.id));
+        let mut recalled = self.upper.recall_pages(inode, pages, writable_only);
+        let follow = async {
+            while timeout(NOTICEABLE, &mut recalled).await.is_err() {
+                let latest = self.upper.recall_progress(inode);
+                if std::mem::replace(&mut progress, latest) < latest {
+                    self.recalls.note_progress(inode);
+                    self.member.note_progress(lock_of(Kind::Inode, inode), self.next_number());
+                }
+            }
+        };
+        self.recalls.watch((inode, self.next_number()), follow).await;
     }
 }

@@ -291,6 +291,10 @@ impl UpperCache for KernelCache {
         })
     }
 
+    fn recall_progress(&self, inode: InodeId) -> u64 {
+        self.slices_recalled(inode)
+    }
+
     fn recall_pages(
         &self,
         inode: InodeId,

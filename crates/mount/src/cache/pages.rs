@@ -9,12 +9,16 @@ use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
 use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, join_all, ready};
 use glockworks_fs::interface::InodeId;
 use glockworks_runtime::{Instant, now, sleep, spawn};
+use nix::errno::Errno;
 use rangemap::RangeSet;
 use tokio::sync::oneshot;
 
@@ -37,6 +41,11 @@ const PROMPT_CUTS: u8 = 4;
 const CUT_DELAY: Duration = Duration::from_millis(20);
 /// Beyond this many runs, one run that covers them all is remembered instead.
 const MOST_RUNS: usize = 1024;
+/// Dropping gigabytes that many programs have mapped takes seconds, and must not look like a hang.
+/// So a long piece is notified in slices, each of which counts as progress.
+const SLICE_PAGES: u64 = 4096;
+/// A piece can span a sparse file of any size.
+const MOST_SLICES: u64 = 4096;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Which {
@@ -57,6 +66,7 @@ pub struct Pages {
     pieces: Vec<Piece>,
     waiters: Vec<Waiter>,
     listing: Option<Listing>,
+    slices_done: Arc<AtomicU64>,
 }
 
 #[derive(Clone)]
@@ -248,6 +258,11 @@ impl KernelCache {
         dirty.flatten().unwrap_or(false)
     }
 
+    pub(super) fn slices_recalled(&self, inode: InodeId) -> u64 {
+        let count = |pages: &Pages| pages.slices_done.load(Relaxed);
+        self.existing(inode, |cached| cached.pages.as_deref().map(count)).flatten().unwrap_or(0)
+    }
+
     pub(super) fn has_unanswered_reads(&self, inode: InodeId) -> bool {
         let has_any = |pages: &Pages| !pages.unanswered_reads.is_empty();
         self.existing(inode, |cached| cached.pages.as_deref().is_some_and(has_any)) == Some(true)
@@ -364,12 +379,18 @@ impl KernelCache {
             piece.notification = Some(self.number());
             let given = pages.sleepers.iter().filter(|(given, _)| overlap(given, &piece.pages));
             let sleepers = given.map(|&(_, sleeper)| sleeper).filter(Sleeper::is_worth_waiting_for);
-            self.notify(inode, piece.clone(), sleepers.collect());
+            self.notify(inode, piece.clone(), sleepers.collect(), Arc::clone(&pages.slices_done));
             pages.pieces.push(piece);
         }
     }
 
-    fn notify(&self, inode: InodeId, piece: Piece, sleepers: Vec<Sleeper>) {
+    fn notify(
+        &self,
+        inode: InodeId,
+        piece: Piece,
+        sleepers: Vec<Sleeper>,
+        slices_done: Arc<AtomicU64>,
+    ) {
         let Piece { notification, pages, may_be_dirty, not_before, .. } = piece;
         let needs_barrier = may_be_dirty && !self.kernel.get().invalidation_awaits_writeback;
         let barrier = needs_barrier.then(|| self.own_calls.clone());
@@ -379,7 +400,7 @@ impl KernelCache {
                 sleeper.let_wake(worker, MINIMUM_HOLD).await;
             }
             worker.sleep(not_before - now()).await;
-            if worker.invalidate_pages(node, pages.clone()).await.is_ok()
+            if invalidate_in_slices(worker, node, pages.clone(), &slices_done).await.is_ok()
                 && let Some(barrier) = barrier
             {
                 await_writeback(&barrier, worker, (inode, node), pages).await;
@@ -403,4 +424,20 @@ impl KernelCache {
             cached.pages.take_if(|pages| pages.is_empty());
         });
     }
+}
+
+/// The last slice is not counted, so a steady flow of small recalls cannot cover for one that hangs.
+async fn invalidate_in_slices(
+    worker: &dyn Worker,
+    node: u64,
+    mut pages: Range<u64>,
+    slices_done: &AtomicU64,
+) -> Result<(), Errno> {
+    let length = SLICE_PAGES.max((pages.end - pages.start).div_ceil(MOST_SLICES));
+    while pages.end - pages.start > length {
+        worker.invalidate_pages(node, pages.start..pages.start + length).await?;
+        slices_done.fetch_add(1, Relaxed);
+        pages.start += length;
+    }
+    worker.invalidate_pages(node, pages).await
 }
