@@ -233,7 +233,7 @@ impl Cache {
     }
 
     /// Makes `owner` part of the commit being gathered.
-    pub(super) fn touch_owner(&mut self, owner: Owner) {
+    fn touch_owner(&mut self, owner: Owner) {
         let holdings = self.owners.entry(owner).or_default();
         if holdings.last_commit < self.tail {
             holdings.journaled.clear();

@@ -12,9 +12,9 @@ use glockworks_format::{
 };
 use smallvec::SmallVec;
 
+use super::View;
 use super::buffer::DataBuffer;
 use super::cache::Cache;
-use super::{Owner, View};
 use crate::interface::{Error, InodeId};
 use crate::setback::Setback;
 use crate::space::{Room, Search, Space};
@@ -226,6 +226,11 @@ impl<'a> Transaction<'a> {
     }
 
     pub(super) fn finish(mut self) -> Step<Changes> {
+        // The journal may keep a copy of the data until its next record. A lock waits for that
+        // record only if the journal has some of its inode's metadata.
+        if let Some(inode) = self.changes.data.first().map(|write| write.inode) {
+            self.inode_mut(inode)?;
+        }
         let (slot, mut runs) = (self.slot_tree(), 0);
         for offcut in std::mem::take(&mut self.offcuts) {
             match offcut {
@@ -307,9 +312,6 @@ impl Changes {
         cache.change(self.copies.into_iter().map(|copy| (copy.place, copy.bytes.into(), copy.new)));
         for (place, node, slot) in self.freed_offcuts {
             cache.free_offcut(place, node, slot);
-        }
-        if let Some(write) = self.data.first() {
-            cache.touch_owner(Owner::Inode(write.inode));
         }
         for DataWrite { inode, block, page, is_edge } in self.data {
             buffer.write(inode, block, page, is_edge);

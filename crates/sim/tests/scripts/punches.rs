@@ -92,3 +92,27 @@ fn a_punch_that_was_accepted_takes_effect_when_others_have_used_up_the_reserve()
         });
     }
 }
+
+/// The edge of a punch changes only data, of which a small commit keeps a copy in its record.
+#[test]
+fn a_replay_does_not_put_a_punched_page_back_over_another_nodes() {
+    tell(ROOMY, async |simulation, [a, b, c]| {
+        let file = a.make_file("file", bytes(1, 4096)).await;
+        let other = a.create(a.root, "other").await;
+        let second_half = begin(&a, file, 8..16, SpaceChange::PunchHole).await.unwrap();
+        // This takes the journal's tail past the first half.
+        for _ in 0..60 {
+            a.write(other, 0, bytes(1, 28 << 10)).await;
+            a.does(Call::Sync(other)).await;
+        }
+        second_half.await;
+        b.write(file, 0, bytes(2, 4096)).await;
+        b.does(Call::Sync(file)).await;
+
+        simulation.farm.alibis.suspect(a.host);
+        simulation.farm.kill(a.host);
+        simulation.farm.start(a.host);
+        c.read(other).await;
+        assert!(c.read(file).await == bytes(2, 4096));
+    });
+}
