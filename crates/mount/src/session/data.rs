@@ -46,8 +46,9 @@ impl<F: Operations> Session<F> {
             let given = (parts[0].len() + parts[1].len()).min(length as usize) as u64;
             let end = offset + given;
             if given < length.into() && end < self.cache.ceiling_without(inode, &passed) {
-                // The kernel takes no smaller size during a zeroing, which may be waiting for this
-                // page. But the file reaches into each page of the range, and those are recalled.
+                // The kernel takes no smaller size during a zeroing that may extend the file, which may
+                // be waiting for this page. But the file reaches into each page of the range, and those
+                // are recalled. During any other punch, the page itself lowers the kernel's size.
                 let is_punched = self.cache.punch_over(inode, &pages).is_some();
                 if is_punched && pages.end - pages.start > 1 {
                     return Err(Error::OnePageAtATime.into());
@@ -56,6 +57,7 @@ impl<F: Operations> Session<F> {
                     Box::pin(self.lower_for_fill(inode, &pages, &mut passed)).await?;
                     continue;
                 }
+                self.cache.note_short_page(inode, end);
             }
             if given == u64::from(length) && end > self.cache.size_bounds(inode).floor {
                 Box::pin(self.raise_for_fill(inode)).await?;

@@ -77,6 +77,8 @@ pub struct Pending {
     pub thread: u32,
     pub size: u64,
     pub effect: Effect,
+    /// It is less than `size` if a short page may have lowered the kernel's size after this landed.
+    least_left: u64,
     /// Somebody is already finding out when it lands.
     pub is_chased: bool,
 }
@@ -168,7 +170,15 @@ impl Ledger {
                 alike.number
             }
             None => {
-                pending.push(Pending { number, thread, size, effect, is_chased: false });
+                let least_left = size;
+                pending.push(Pending {
+                    number,
+                    thread,
+                    size,
+                    effect,
+                    least_left,
+                    is_chased: false,
+                });
                 number
             }
         }
@@ -179,6 +189,14 @@ impl Ledger {
         let pending = self.pending.get_mut(&inode).into_iter().flatten();
         let doubted = pending.filter(|it| it.effect == Effect::Extend && which(it));
         doubted.for_each(|it| it.effect = Effect::MayHaveExtended);
+    }
+
+    /// The kernel is given a page that ends at `end`. It may take that for its size, and cuts nothing.
+    pub fn note_short_page(&mut self, inode: InodeId, end: u64) {
+        self.landed.entry(inode).and_modify(|landed| landed.floor = landed.floor.min(end));
+        for entry in self.pending.get_mut(&inode).into_iter().flatten() {
+            entry.least_left = entry.least_left.min(end);
+        }
     }
 
     /// The kernel is given `size` ahead of the replies on their way, so those that would have kept a
@@ -220,6 +238,8 @@ impl Ledger {
         let look = self.take(inode, |it| it.number == number);
         if let (Some(look), Some(size), Some(landed)) = (look, size, self.landed.get_mut(&inode)) {
             landed.ceiling = landed.ceiling.min(size.max(look.size));
+            // Otherwise writeback would be cut short unseen, and no size could ever be kept.
+            assert!(landed.floor <= landed.ceiling, "the kernel's size has fallen: {landed:?}");
         }
     }
 
@@ -233,7 +253,7 @@ impl Ledger {
         Some(entry)
     }
 
-    fn land(&mut self, inode: InodeId, Pending { number, size, effect, .. }: Pending) {
+    fn land(&mut self, inode: InodeId, Pending { number, size, effect, least_left, .. }: Pending) {
         tracing::trace!(inode = inode.0, number, size, ?effect, "a size has landed");
         let mut least_to_be_set = u64::MAX;
         for other in self.pending.get_mut(&inode).into_iter().flatten() {
@@ -246,7 +266,7 @@ impl Ledger {
         let Some(landed) = self.landed.get_mut(&inode) else { return };
         landed.ceiling = if effect == Effect::Cut { size } else { landed.ceiling.max(size) };
         if matches!(effect, Effect::Extend | Effect::OwnRaise | Effect::Cut) {
-            landed.floor = landed.floor.max(size.min(least_to_be_set));
+            landed.floor = landed.floor.max(least_left.min(least_to_be_set));
         }
     }
 }
@@ -292,6 +312,15 @@ mod tests {
         ledger.land_all(FILE, |it| it.number == cut);
         ledger.land_all(FILE, |it| it.thread == 1);
         assert_eq!(ledger.bounds(FILE), Bounds { floor: 5, ceiling: 30 });
+    }
+
+    #[test]
+    fn a_short_page_lowers_the_floor_for_good_even_if_an_earlier_raise_is_seen_to_land_later() {
+        let mut ledger = ledger_of(10);
+        ledger.send(FILE, 0, 30, Effect::OwnRaise);
+        ledger.note_short_page(FILE, 4);
+        ledger.land_all(FILE, |_| true);
+        assert_eq!(ledger.bounds(FILE), Bounds { floor: 4, ceiling: 30 });
     }
 
     #[test]
