@@ -103,7 +103,6 @@ pub mod opened {
     pub const DIRECT: u32 = 1 << 0;
     pub const KEEP_CACHE: u32 = 1 << 1;
     pub const NO_FLUSH: u32 = 1 << 5;
-    pub const PARALLEL_WRITES: u32 = 1 << 6;
 }
 
 /// Bits of [`SetAttributesIn::valid`].

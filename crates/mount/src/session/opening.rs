@@ -199,7 +199,8 @@ impl<F: Operations> Session<F> {
         let kind = match access {
             Access::Read if bypass => opened::DIRECT,
             Access::Read => 0,
-            Access::Write | Access::Both => opened::DIRECT | opened::PARALLEL_WRITES,
+            // Writes are not let run in parallel, since the kernel can deadlock them with `mmap`.
+            Access::Write | Access::Both => opened::DIRECT,
         };
         if kind & opened::DIRECT == 0 {
             self.cache.note_cached_open(inode, handle, call.thread());

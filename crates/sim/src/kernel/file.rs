@@ -35,19 +35,14 @@ pub struct File {
     pub handle: u64,
     flags: i32,
     kind: u32,
-    is_caching: Cell<bool>,
     failures_reported: Cell<u64>,
 }
 
 impl File {
     fn new(inode: Rc<Inode>, dentry: Option<Rc<Dentry>>, flags: i32, reply: OpenOut) -> Self {
-        let (handle, kind, is_caching) = (reply.handle, reply.flags, Cell::new(false));
+        let (handle, kind) = (reply.handle, reply.flags);
         let failures_reported = Cell::new(inode.pages.failures.get().0);
-        let file = Self { inode, dentry, handle, flags, kind, is_caching, failures_reported };
-        if !file.is_direct() {
-            file.begin_caching();
-        }
-        file
+        Self { inode, dentry, handle, flags, kind, failures_reported }
     }
 
     pub fn is_direct(&self) -> bool {
@@ -56,11 +51,6 @@ impl File {
 
     pub fn is_writable(&self) -> bool {
         self.flags & libc::O_ACCMODE != libc::O_RDONLY
-    }
-
-    pub fn begin_caching(&self) {
-        let is_new = !self.is_caching.replace(true);
-        self.inode.caching_files.update(|count| count + usize::from(is_new));
     }
 
     /// Reports a failed writeback, once to each file.
@@ -79,7 +69,6 @@ impl File {
 impl Drop for File {
     fn drop(&mut self) {
         let inode = Rc::clone(&self.inode);
-        inode.caching_files.update(|count| count - usize::from(self.is_caching.get()));
         if let Some(kernel) = inode.kernel.upgrade().filter(|_| crate::world::is_running()) {
             let opcode = if inode.is_directory() { opcode::RELEASEDIR } else { opcode::RELEASE };
             let (to, parts) = ((opcode, inode.node), [self.handle.as_bytes(), &[0; 16]]);
@@ -252,12 +241,7 @@ impl Thread {
     pub(crate) async fn write(&self, file: &File, offset: u64, data: &[u8]) -> Result<u64> {
         assert!(file.is_direct(), "the model has no writes through the page cache; add them");
         let (inode, appends) = (&file.inode, file.flags & libc::O_APPEND != 0);
-        let is_parallel = file.kind & opened::PARALLEL_WRITES != 0
-            && inode.caching_files.get() == 0
-            && !appends
-            && offset + data.len() as u64 <= inode.size();
-        let mode = if is_parallel { Mode::Shared } else { Mode::Exclusive };
-        let _locked = inode.lock.take(self, mode).await;
+        let _locked = inode.lock.take(self, Mode::Exclusive).await;
         let offset = if appends { inode.size() } else { offset };
         self.may_be_preempted().await;
         let pages = pages_under(&(offset..offset + data.len() as u64));

@@ -48,8 +48,6 @@ pub struct Inode {
     /// A directory has only one dentry.
     pub alias: RefCell<Weak<Dentry>>,
     pub pages: Pages,
-    /// Files that use the page cache. While there are any, writes exclude each other.
-    pub caching_files: Cell<usize>,
 }
 
 /// The moment at which a request was sent.
@@ -149,7 +147,6 @@ impl Kernel {
             is_dead: Cell::new(false),
             alias: RefCell::default(),
             pages: Pages::default(),
-            caching_files: Cell::new(0),
         });
         self.inodes.borrow_mut().insert(node, Rc::downgrade(&inode));
         inode

@@ -22,7 +22,6 @@ impl Thread {
     pub(crate) async fn map(&self, file: &Rc<File>) -> Mapping {
         if file.is_direct() {
             self.invalidate_pages(&file.inode, 0..u64::MAX).await;
-            file.begin_caching();
         }
         if file.is_writable() {
             file.inode.pages.writer.set(file.handle);

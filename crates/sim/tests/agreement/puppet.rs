@@ -241,7 +241,7 @@ impl Puppet {
 fn opened(flags: i32) -> Vec<u8> {
     let kind = match flags & libc::O_ACCMODE {
         libc::O_RDONLY => opened::NO_FLUSH,
-        _ => opened::DIRECT | opened::PARALLEL_WRITES,
+        _ => opened::DIRECT,
     };
     OpenOut { handle: 1, flags: kind | opened::KEEP_CACHE, padding: 0 }.as_bytes().into()
 }

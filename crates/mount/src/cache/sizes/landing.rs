@@ -48,7 +48,7 @@ impl KernelCache {
         let locks_out = |effect: Effect| match code {
             opcode::SETATTR | opcode::FALLOCATE | opcode::FSYNC | opcode::LSEEK => true,
             opcode::SETXATTR | opcode::REMOVEXATTR => true,
-            // Writes can share the lock with each other.
+            // It may be a later piece of the very write that extends the file.
             opcode::WRITE => !effect.extends(),
             _ => false,
         };
