@@ -88,6 +88,12 @@ impl Service {
         self.cache.clone()
     }
 
+    /// Ends when stores to a mapping are next lost, which no reply to the kernel shows.
+    pub fn stores_lost(&self) -> impl Future<Output = ()> + use<> {
+        let cache = Rc::clone(&self.cache);
+        async move { cache.stores_lost.notified().await }
+    }
+
     /// Answers the first request of a new mount and has the supervisor watch it, unless that has been done.
     pub async fn connect(
         &mut self,

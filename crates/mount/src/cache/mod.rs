@@ -33,6 +33,7 @@ use glockworks_fs::interface::{Attributes, InodeId, MovedDirectory, Timestamp, U
 use glockworks_runtime::{Instant, now, sleep};
 use nix::errno::Errno;
 use rustc_hash::{FxHashMap, FxHashSet};
+use tokio::sync::Notify;
 
 pub use self::callers::{Caller, SystemCall, Watch};
 pub use self::changes::{Name, Place};
@@ -95,6 +96,8 @@ pub struct KernelCache {
     pub recalls: Cell<u64>,
     /// The threads that have had a reply lately, for [`crate::machine::starvation`] to take.
     pub answered: RefCell<FxHashSet<u32>>,
+    /// Woken whenever the file system has refused dirty pages, which the kernel takes to be written.
+    pub stores_lost: Notify,
     overtaken: RefCell<Vec<Rc<Overtaken>>>,
     /// Boxed, because a scan adds 100,000 records, and a table has room for two to four times its own.
     inodes: RefCell<FxHashMap<InodeId, Box<Cached>>>,
@@ -142,6 +145,7 @@ impl KernelCache {
             moves: RefCell::default(),
             recalls: Cell::new(0),
             answered: RefCell::default(),
+            stores_lost: Notify::new(),
             overtaken: RefCell::default(),
             inodes: RefCell::default(),
             reviews: RefCell::default(),

@@ -132,14 +132,15 @@ impl<F: Operations> Session<F> {
         }
     }
 
+    /// The kernel is never told of a failure, since its next `close` would then send no flush, and
+    /// so keep the process's locks. The flush and the syncs report the loss instead.
     pub(super) async fn write_back(&self, call: &mut Call) -> Outcome {
         let TransferIn { length, .. } = call.request.peek()?;
         let _listing =
             self.cache.link.list_write_back(call.inode.0, call.request.header.unique, length);
         self.write_backs.update(|count| count + 1);
-        let stored = self.store_pages(call.request.clone()).await;
+        let _shows_at_the_next_sync = self.store_pages(call.request.clone()).await;
         self.write_backs.update(|count| count - 1);
-        stored?;
         call.reply(&LengthOut { length, padding: 0 })
     }
 
@@ -188,6 +189,7 @@ impl<F: Operations> Session<F> {
         };
         if let Err(error) = stored {
             tracing::warn!(inode = inode.0, offset, %error, "stores to a mapping are lost");
+            self.cache.stores_lost.notify_waiters();
             *loss = Errno::from_raw(error.errno());
             return Err(*loss);
         }

@@ -56,6 +56,18 @@ impl Daemon {
         self.service.upper_cache()
     }
 
+    /// Ends when a dirty page cannot be written back, whether or not the kernel is told so.
+    pub fn stores_lost(&self) -> impl Future<Output = ()> + use<> {
+        let (kernel, refused) = (Rc::clone(&self.kernel), self.service.stores_lost());
+        async move {
+            tokio::select! {
+                biased;
+                () = refused => {}
+                () = kernel.stores_lost.notified() => {}
+            }
+        }
+    }
+
     /// Serves one incarnation. Returns itself if that was fenced, and is still mounted.
     pub async fn serve(
         mut self,

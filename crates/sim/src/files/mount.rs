@@ -86,11 +86,12 @@ impl Mount {
         let mount =
             Self::announce(simulation, life, Above::Linux(Rc::clone(&translator)), &filesystem);
         mount.losses_reported.replace(daemon.has_been_fenced.then(BTreeSet::new));
+        let stores_lost = daemon.stores_lost();
         let end_programs = async {
             tokio::select! {
                 biased;
                 () = member.fenced() => {}
-                () = kernel.stores_lost.notified() => {
+                () = stores_lost => {
                     // No model can allow for that in a node that lives on.
                     mount.life.has_lost_stores.set(true);
                     member.give_up("a dirty page could not be written back");
