@@ -243,7 +243,7 @@ impl<F: Operations> Session<F> {
         let FlushIn { handle, owner, .. } = call.request.take()?;
         let locker = Locker { family: Family::Fcntl, owner };
         let locker = self.handles.borrow_mut().remove_locker(call.inode, locker);
-        self.drop_locks(call.inode, locker).await;
+        let _the_unlock_goes_on = in_time(self.drop_locks(call.inode, locker)).await;
         self.collect_losses();
         self.handles.borrow().check_on_closing(handle)?;
         call.reply(&())
