@@ -31,7 +31,8 @@ pub(crate) fn resize(change: &mut Transaction, inode: InodeId, size: u64) -> Ste
     }
     if size > old_size {
         clear_tail(change, inode, old_size)?;
-    } else if size < old_size {
+    } else {
+        // Even at the same size, this frees what was set aside beyond the end.
         cut_out(change, inode, size.div_ceil(PAGE_BYTES)..LOGICAL_END)?;
         let tree = change.tree(inode);
         let bytes = inline::read(change, tree)?;
