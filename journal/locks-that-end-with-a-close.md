@@ -18,8 +18,7 @@ The master names the node that is in the way. That node makes one request throug
 queue, and then one to the master, which comes after its unlocks. The asker then tries again. `F_GETLK` does the same. A refusal now takes five round trips and not one.
 A lock that is granted, or waited for, costs what it did.
 
-The asker waits for at most 2 s, and then believes the master. A program that asked not to wait should not have to sit out a dead node's fencing.
-So a lock can still outlive its `close` on a node that is stuck, or whose kernel holds the `RELEASE` back behind slow or very many reads ahead.
+The asker [waits until its call's deadline](ofd-lock-outlives-close.md), and the holder's node for the reads ahead that hold a `RELEASE` back.
 
 `a_lock_is_free_once_its_file_has_been_closed` stops the holder's daemon for 100 ms, just as the lock's last reference goes.
 

@@ -464,7 +464,7 @@ pub trait Operations: 'static {
     fn close(&self, inode: InodeId);
 
     /// Ends when `holder` has freed the record locks that went with closes which have returned there,
-    /// or has failed to say so in time.
+    /// or is no longer a member. It has no deadline.
     async fn await_closes(&self, holder: Incarnation, target: Target);
 
     /// Reads bytes that the caller will not cache. Short only at the end of the file. The caller

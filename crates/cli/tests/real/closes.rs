@@ -13,6 +13,8 @@ use nix::sys::signal::Signal;
 
 use crate::farm::{Farm, eventually, seconds};
 
+const MOMENT: Duration = Duration::from_millis(100);
+
 fn open(path: &Path) -> io::Result<File> {
     File::options().read(true).write(true).create(true).truncate(false).open(path)
 }
@@ -41,14 +43,14 @@ fn with_descriptors_of_its_own(flags: &str, test: fn(&Farm)) {
 }
 
 /// The daemon is slow to hear of the end of a mapping, which sends no flush and waits for nothing.
-fn close_unheard(farm: &Farm, file: File, meanwhile: impl FnOnce() + Send) {
+fn close_unheard(farm: &Farm, file: File, delay: Duration, meanwhile: impl FnOnce() + Send) {
     let mapping = memmap2::MmapOptions::new().len(4096).map_raw(&file).unwrap();
     drop(file);
     farm.signal("node-0", Signal::SIGSTOP);
     drop(mapping);
     std::thread::scope(|scope| {
         scope.spawn(meanwhile);
-        std::thread::sleep(Duration::from_millis(100));
+        std::thread::sleep(delay);
         farm.signal("node-0", Signal::SIGCONT);
     });
 }
@@ -65,11 +67,11 @@ fn close_locked_files(farm: &Farm) {
     let holder = open(&here).unwrap();
     holder.lock().unwrap();
     assert!(matches!(rival.try_lock(), Err(TryLockError::WouldBlock)));
-    close_unheard(farm, holder, || rival.try_lock().unwrap());
+    close_unheard(farm, holder, MOMENT, || rival.try_lock().unwrap());
 
     let holder = open(&here).unwrap();
     fcntl(&holder, FcntlArg::F_OFD_SETLK(&whole_file())).unwrap();
-    close_unheard(farm, holder, || {
+    close_unheard(farm, holder, MOMENT, || {
         let mut found = whole_file();
         fcntl(&rival, FcntlArg::F_OFD_GETLK(&mut found)).unwrap();
         assert_eq!(i32::from(found.l_type), libc::F_UNLCK);
@@ -80,6 +82,15 @@ fn close_locked_files(farm: &Farm) {
         open(&here).unwrap().try_lock().unwrap();
         open(&there).unwrap().try_lock().unwrap();
     }
+}
+
+#[test]
+fn a_lock_is_free_after_its_close_however_long_its_node_takes_to_say_so() {
+    with_descriptors_of_its_own("--nodes 2 --size 4G", |farm| {
+        let [holder, rival] = [0, 1].map(|node| open(&farm.on(node, "lock")).unwrap());
+        holder.lock().unwrap();
+        close_unheard(farm, holder, Duration::from_millis(2500), || rival.try_lock().unwrap());
+    });
 }
 
 #[test]

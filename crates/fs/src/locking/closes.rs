@@ -7,28 +7,25 @@ use std::time::Duration;
 
 use glockworks_cluster::records::{Owner, Range, RecordMode, Target};
 use glockworks_cluster::{CallError, Incarnation};
-use glockworks_runtime::timeout;
+use glockworks_runtime::sleep;
 
 use crate::hosting::Message;
 use crate::interface::InodeId;
 use crate::node::Node;
 
-/// A node that takes longer is probably failing. A caller that asked not to wait for a lock should
-/// not wait for its fencing either.
-const PATIENCE: Duration = Duration::from_secs(2);
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 impl Node {
     pub(crate) async fn await_closes(&self, holder: Incarnation, target: Target) {
-        let ask = async {
-            if holder == self.member.incarnation() {
-                return self.report_closes(target).await;
-            }
-            let message = Message::<()>::ReportCloses(target).encode();
-            while self.member.call_about(target.file, holder, message.clone()).await
-                == Err(CallError::Rerouted)
-            {}
-        };
-        let _its_locks_stand = timeout(PATIENCE, ask).await;
+        if holder == self.member.incarnation() {
+            return self.report_closes(target).await;
+        }
+        let message = Message::<()>::ReportCloses(target).encode();
+        while let Err(CallError::Rerouted | CallError::Broken) =
+            self.member.call_about(target.file, holder, message.clone()).await
+        {
+            sleep(RETRY_PAUSE).await;
+        }
     }
 
     /// The holder's side. Ends when the master knows of every unlock that was due.

@@ -4,6 +4,7 @@ mod absences;
 mod barrier;
 mod callers;
 mod changes;
+mod closes;
 mod errands;
 mod familiarity;
 mod installs;
@@ -30,13 +31,14 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, join_all};
 use glockworks_fs::interface::{Attributes, InodeId, MovedDirectory, Timestamp, UpperCache};
-use glockworks_runtime::{Instant, now, sleep};
+use glockworks_runtime::{Instant, now};
 use nix::errno::Errno;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::Notify;
 
 pub use self::callers::{Caller, SystemCall, Watch};
 pub use self::changes::{Name, Place};
+use self::closes::Transfers;
 use self::errands::Errands;
 use self::familiarity::Familiarity;
 use self::installs::Install;
@@ -62,13 +64,11 @@ pub use self::truncates::Notice;
 use self::truncates::Truncates;
 use crate::kernel::handshake::Kernel;
 use crate::kernel::{BackgroundLimit, abi};
-use crate::machine::{Machine, OwnFile};
+use crate::machine::Machine;
 use crate::supervisor::{HIDDEN_END, Link};
 
 /// How long the record of an inode outlives its last use.
 const LINGER: Duration = Duration::from_secs(4);
-/// A file that others are reading may never be without an unanswered read.
-const USUAL_READ: Duration = Duration::from_millis(250);
 
 /// One mount's record of the kernel's caches. It outlives the node's incarnations.
 ///
@@ -87,6 +87,7 @@ pub struct KernelCache {
     sizes: Sizes,
     truncates: Truncates,
     punches: Punches,
+    pub transfers: Rc<Transfers>,
     pub readers: RefCell<Readers>,
     pub protections: RefCell<Protections>,
     pub streams: RefCell<Streams>,
@@ -136,6 +137,7 @@ impl KernelCache {
             sizes: Sizes::default(),
             truncates: Truncates::default(),
             punches: Punches::default(),
+            transfers: Rc::default(),
             readers: RefCell::default(),
             protections: RefCell::default(),
             receipts: Receipts::default(),
@@ -282,17 +284,9 @@ impl UpperCache for KernelCache {
         self.follow_size(inode, size)
     }
 
-    /// The kernel queues a release before `close` returns, or else once the file's reads ahead have
-    /// been answered. It has one queue, so a request of our own comes after that.
     fn hear_closes(&self, inode: InodeId) -> LocalBoxFuture<'static, ()> {
-        let (cache, began) = (self.shared(), now());
-        Box::pin(async move {
-            while cache.has_unanswered_reads(inode) && began.elapsed() < USUAL_READ {
-                sleep(Duration::from_millis(1)).await;
-            }
-            let nothing = async |_: &dyn OwnFile| Ok(());
-            let _passed = cache.through_own_mount(cache.root.get(), Purpose::Probe, nothing).await;
-        })
+        let cache = self.shared();
+        Box::pin(async move { cache.await_releases(inode).await })
     }
 
     fn recall_progress(&self, inode: InodeId) -> u64 {

@@ -137,6 +137,10 @@ impl Handles {
         }
     }
 
+    pub fn has_locked_only_elsewhere(&self, inode: InodeId, locker: Locker, handle: u64) -> bool {
+        self.files.get(&inode).is_some_and(|it| it.lockers.has_only_other_handles(locker, handle))
+    }
+
     /// Returns it if it held any lock on the file.
     pub fn remove_locker(&mut self, inode: InodeId, locker: Locker) -> Option<Locker> {
         self.files.get_mut(&inode)?.lockers.remove(locker).then_some(locker)

@@ -34,6 +34,11 @@ impl Lockers {
         !handles.is_empty()
     }
 
+    /// Whether it has locked through some handle, but not through this one.
+    pub fn has_only_other_handles(&self, locker: Locker, handle: u64) -> bool {
+        !self.by_locker.contains(&(locker, handle)) && self.handles_of(locker).next().is_some()
+    }
+
     /// Forgets the handle, and returns those who have locked through no other.
     pub fn close(&mut self, handle: u64) -> Vec<Locker> {
         let pairs = self.by_handle.range((handle, None)..(handle + 1, None));

@@ -4,6 +4,8 @@
 //! go with its flush, which comes for every `close` of every descriptor. Those of an open file
 //! description go with the release of its handle. That comes after `close` has returned, so nobody is
 //! refused a lock until its holder's node has dealt with the releases that are waiting there.
+//!
+//! A description is named by its address, which the next one can have before that release has come.
 
 use std::time::Duration;
 
@@ -12,13 +14,14 @@ use glockworks_cluster::RecordCall;
 use glockworks_cluster::records::{
     Conflict, Family, Owner, Range, RecordError, RecordMode, RecordResult, Target,
 };
-use glockworks_fs::interface::{InodeId, Operations};
+use glockworks_fs::interface::{InodeId, Operations, UpperCache};
 use glockworks_runtime::sleep;
 use nix::errno::Errno;
 use tokio::sync::oneshot;
 
 use super::Session;
 use super::call::{Call, Outcome};
+use super::deadlines::in_time;
 use super::lockers::Locker;
 use crate::kernel::abi::{self, FileLock, InHeader, LockIn, opcode};
 use crate::supervisor::HIDDEN_END;
@@ -92,7 +95,8 @@ impl<F: Operations> Session<F> {
         loop {
             match self.records.test(target, owner, mode, range).await? {
                 Some(Conflict { member, .. }) if !asked.contains(&member) => {
-                    self.filesystem.await_closes(member, target).await;
+                    let heard = in_time(self.filesystem.await_closes(member, target));
+                    heard.await.or(Err(RecordError::TimedOut))?;
                     asked.push(member);
                 }
                 found => return Ok(found),
@@ -123,6 +127,10 @@ impl<F: Operations> Session<F> {
         let request: LockIn = call.request.take()?;
         let wanted @ Wanted { target, owner, mode, range } = Wanted::new(call.inode, request);
         self.check_range(call.inode, range).await?;
+        let locker = Locker { family: target.family, owner: owner.id };
+        if mode.is_some() {
+            self.part_from_namesake(call, locker, request.handle).await?;
+        }
         let held_before = self.records.holds_any(target, owner.id);
         let outcome = match mode {
             None => self.records.unlock(target, owner, range).await,
@@ -137,7 +145,6 @@ impl<F: Operations> Session<F> {
                 }
             }
         };
-        let locker = Locker { family: target.family, owner: owner.id };
         if !self.records.holds_any(target, owner.id) {
             // After fencing, the record must stay, to show which handles have lost a lock.
             if outcome != Err(RecordError::Fenced) {
@@ -151,6 +158,33 @@ impl<F: Operations> Session<F> {
         if !call.deliver(&[], &[]) && !held_before {
             let locker = self.handles.borrow_mut().remove_locker(call.inode, locker);
             self.drop_locks(call.inode, locker).await;
+        }
+        Ok(())
+    }
+
+    /// An owner that has locked only through other handles may be a closed description, whose number
+    /// the caller's has taken. The caller must neither inherit its locks, nor lose one to its release.
+    async fn part_from_namesake(&self, call: &Call, locker: Locker, handle: u64) -> Outcome {
+        let (inode, InHeader { opcode, unique, .. }) = (call.inode, call.request.header);
+        let has_namesake =
+            || self.handles.borrow().has_locked_only_elsewhere(inode, locker, handle);
+        if !has_namesake() {
+            return Ok(());
+        }
+        if locker.family == Family::Flock {
+            // Its owner is always a description, and that has one handle.
+            let closed = self.handles.borrow_mut().remove_locker(inode, locker);
+            drop(self.drop_locks(inode, closed));
+            return Ok(());
+        }
+        let heard = self.cache.hear_closes(inode);
+        match opcode {
+            opcode::SETLKW => self.unless_interrupted(unique, heard).await.map_err(errno)?,
+            _ => in_time(heard).await.or(Err(Errno::ENOLCK))?,
+        }
+        if has_namesake() {
+            // It is a process. Should a release come after all, that must not undo this call.
+            self.handles.borrow_mut().add_locker(handle, locker);
         }
         Ok(())
     }
@@ -172,24 +206,34 @@ impl<F: Operations> Session<F> {
         }
     }
 
-    async fn interruptibly(&self, unique: u64, mut set: RecordCall) -> RecordResult {
+    async fn unless_interrupted<T>(
+        &self,
+        unique: u64,
+        wait: impl Future<Output = T>,
+    ) -> Result<T, RecordError> {
         let (signal, signalled) = oneshot::channel();
         self.lock_waiters.borrow_mut().insert(unique, signal);
-        let has_a_signal = tokio::select! {
+        tokio::select! {
             biased;
-            outcome = &mut set => {
-                self.lock_waiters.borrow_mut().remove(&unique);
-                return outcome;
-            }
-            sent = signalled => sent.is_ok(),
-        };
-        set.interrupt();
-        match set.await {
             // The kernel takes `EINTR` to mean that a signal is pending, and restarts the call when
             // it has been handled. With no signal, the program would get the kernel's inner code.
-            Err(RecordError::Interrupted) if !has_a_signal => Err(RecordError::Stopped),
-            outcome => outcome,
+            sent = signalled => {
+                Err(if sent.is_ok() { RecordError::Interrupted } else { RecordError::Stopped })
+            }
+            outcome = wait => {
+                self.lock_waiters.borrow_mut().remove(&unique);
+                Ok(outcome)
+            }
         }
+    }
+
+    async fn interruptibly(&self, unique: u64, mut set: RecordCall) -> RecordResult {
+        let reason = match self.unless_interrupted(unique, &mut set).await {
+            Ok(outcome) => return outcome,
+            Err(reason) => reason,
+        };
+        set.interrupt();
+        set.await.map_err(|error| if error == RecordError::Interrupted { reason } else { error })
     }
 
     /// Starts at once, and ends when the other nodes can have the locks.

@@ -179,6 +179,7 @@ impl<F: Operations> Session<F> {
         }
 
         let changed = call.request.nodes_to_change();
+        let is_transfer = call.request.is_write_back() || call.request.pages_to_fill().is_some();
 
         let mut trail = None;
         if is_next_step {
@@ -197,8 +198,9 @@ impl<F: Operations> Session<F> {
                 let errand = call.errand();
                 let timing = self.deadlines.start(&call.request, &errand);
                 let room = call.request.may_be_in_background().then(|| self.take_background_room());
+                let transfer = is_transfer.then(|| self.cache.transfers.begin(inode));
                 self.start(Some((errand, timing)), async move {
-                    let _room = room;
+                    let _until_answered = (room, transfer);
                     let outcome = session.$handler(&mut call $(, $argument)?).await;
                     session.end_step(&mut call);
                     session.cache.answered.borrow_mut().insert(call.thread());

@@ -1,0 +1,74 @@
+//! Hearing of every close that has returned to its program.
+//!
+//! The kernel queues a handle's release before `close` returns, unless a read ahead or a writeback is
+//! using the handle. It then does so as the last of those is answered. It has one queue, so a request
+//! of our own comes after all that was queued before.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use glockworks_fs::interface::InodeId;
+use tokio::sync::Notify;
+
+use super::{KernelCache, Purpose};
+use crate::machine::OwnFile;
+
+/// The unanswered requests that may be holding a release back, numbered as they came.
+#[derive(Default)]
+pub struct Transfers {
+    unanswered: RefCell<BTreeSet<(InodeId, u64)>>,
+    count: Cell<u64>,
+    answered: Notify,
+}
+
+impl Transfers {
+    /// Drop the result once the request has been answered.
+    pub fn begin(self: &Rc<Self>, inode: InodeId) -> impl Drop + use<> {
+        let key = (inode, self.count.replace(self.count.get() + 1));
+        self.unanswered.borrow_mut().insert(key);
+        scopeguard::guard(Rc::clone(self), move |transfers| {
+            transfers.unanswered.borrow_mut().remove(&key);
+            transfers.answered.notify_waiters();
+        })
+    }
+
+    /// Later ones are not waited for, since a file that others are reading may never be without one.
+    async fn outwait(&self, inode: InodeId) {
+        let earlier = (inode, 0)..(inode, self.count.get());
+        while self.unanswered.borrow().range(earlier.clone()).next().is_some() {
+            self.answered.notified().await;
+        }
+    }
+}
+
+impl KernelCache {
+    pub(super) async fn await_releases(&self, inode: InodeId) {
+        self.drain_queue().await;
+        self.transfers.outwait(inode).await;
+        self.drain_queue().await;
+    }
+
+    async fn drain_queue(&self) {
+        let nothing = async |_: &dyn OwnFile| Ok(());
+        let _passed = self.through_own_mount(self.root.get(), Purpose::Probe, nothing).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn only_the_files_earlier_transfers_are_waited_for() {
+        let (transfers, file) = (Rc::<Transfers>::default(), InodeId(7));
+        let (earlier, _of_another_file) = (transfers.begin(file), transfers.begin(InodeId(6)));
+        let mut wait = Box::pin(transfers.outwait(file));
+        assert!((&mut wait).now_or_never().is_none());
+        let _later = transfers.begin(file);
+        drop(earlier);
+        assert!(wait.now_or_never().is_some());
+    }
+}
