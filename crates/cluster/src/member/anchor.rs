@@ -94,12 +94,22 @@ impl Core {
                 self.anchor.epoch.set(Some(record.view.epoch));
                 self.announce();
             }
-            let refresh = now() + LEDGER_REFRESH;
-            self.until(|| self.is_elder.get()).await;
-            let owed = self.until(|| {
-                self.owes_anchor(self.view.borrow().shard_epoch()) || self.owes_check_after(record)
-            });
-            let _ = timeout_at(refresh, owed).await;
+            self.await_next_record(record).await;
+        }
+    }
+
+    /// Masters take a ledger that advances to mean that the farm is working somewhere, and so go on
+    /// counting silent members as votes for silent masters. An elder that has lost most masters
+    /// knows better. It lets the ledger stand, so that the remaining masters can take over.
+    async fn await_next_record(&self, last: Record) {
+        let mut refresh = now() + LEDGER_REFRESH;
+        self.until(|| self.is_elder.get()).await;
+        let is_owed =
+            || self.owes_anchor(self.view.borrow().shard_epoch()) || self.owes_check_after(last);
+        while timeout_at(refresh, self.until(is_owed)).await.is_err()
+            && self.masters.has_lost_most(&self.view())
+        {
+            refresh = now() + PULSE;
         }
     }
 

@@ -167,6 +167,8 @@ impl Core {
     pub(super) fn follow_masters(self: &Rc<Self>, view: &View) {
         let mut links = self.masters.links.borrow_mut();
         links.retain(|master, _| view.masters.contains_key(master));
+        // Admission ends the trial.
+        let is_admitted = view.members.contains_key(&self.incarnation);
         for (&master, entry) in &view.masters {
             links.entry(master).or_insert_with(|| {
                 let (work, task) = abortable(Rc::clone(self).keep_link(master, entry.address));
@@ -177,7 +179,7 @@ impl Core {
                     epoch: None,
                     heard_at,
                     refused: false,
-                    gauge: self.health.new_gauge(),
+                    gauge: if is_admitted { Gauge::default() } else { self.health.new_gauge() },
                     way_back: Grade::Good,
                     said_farewell: false,
                     task,
@@ -190,7 +192,7 @@ impl Core {
         if members <= HERALDS || random() % members < HERALDS {
             self.gossip();
         }
-        if !view.members.contains_key(&self.incarnation) {
+        if !is_admitted {
             self.news.notify_one();
         }
     }

@@ -199,7 +199,7 @@ impl View {
 
     /// The member that does what only one should: it sweeps, and keeps the ledger up to date.
     /// It stays the same until it dies or leaves.
-    pub(crate) fn elder(&self) -> Option<Incarnation> {
+    pub fn elder(&self) -> Option<Incarnation> {
         self.live()
             .filter(|(_, entry)| entry.slot.is_some() || !self.swept)
             .min_by_key(|&(id, entry)| (entry.joined_epoch, id))

@@ -17,6 +17,7 @@ mod hostile_peers;
 mod late_replies;
 mod long_scans;
 mod loose_inodes;
+mod lost_masters;
 mod moves;
 mod overlaps;
 mod punches;

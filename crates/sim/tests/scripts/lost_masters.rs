@@ -1,0 +1,68 @@
+//! Most of the masters are lost at once. One is enough to carry on, and no healthy node pays.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use futures::join;
+use glockworks_sim::devices::Host;
+use glockworks_sim::farm::Fault;
+use glockworks_sim::files::Simulation;
+use glockworks_sim::files::call::Call;
+use glockworks_sim::world::world;
+
+use crate::stage::{Node, ROOMY, seconds, tell};
+
+const OUTAGE: Duration = Duration::from_secs(120);
+const RECOVERY: Duration = Duration::from_secs(60);
+
+/// Every node but the elder loses power, and so do the `lost` masters. Those that are `restarted`
+/// are back at once.
+async fn elder_carries_on(
+    simulation: &Simulation,
+    nodes: [Node; 3],
+    lost: &[u8],
+    restarted: &[u8],
+) {
+    let farm = &simulation.farm;
+    let member = nodes[0].mount.life.member().expect("it is running");
+    let is_elder = |node: &&Node| member.view().elder() == Some(node.mount.life.incarnation);
+    let elder = nodes.iter().find(is_elder).expect("one of them is");
+    drop(member);
+    let others: Vec<Host> = farm.nodes().filter(|&host| host != elder.host).collect();
+    let off = others.iter().copied().chain(lost.iter().copied().map(Host::Master));
+    let faults = (off.map(|host| (Fault::PowerOff(host), OUTAGE)))
+        .chain(restarted.iter().map(|&it| (Fault::Kill(Host::Master(it)), Duration::from_secs(2))));
+    let trouble = join_all(faults.map(|(fault, length)| fault.inflict(farm, length)));
+    let work = async {
+        let start = world().now();
+        seconds(1).await;
+        // So many new inodes have locks in every master's shards.
+        for name in 0..20 {
+            while elder.mount.call(Call::create(elder.name(name), libc::S_IFDIR)).await.is_err() {
+                assert!(world().now() - start < RECOVERY, "the farm is still stopped");
+                seconds(1).await;
+            }
+        }
+    };
+    join!(farm.episode(others, true, trouble), work);
+}
+
+#[test]
+fn the_last_master_carries_on_when_most_nodes_are_lost_with_the_other_two() {
+    tell(ROOMY, async |simulation, nodes| elder_carries_on(simulation, nodes, &[1, 2], &[]).await);
+}
+
+#[test]
+fn so_do_masters_that_come_back_as_standbys() {
+    tell(ROOMY, async |simulation, nodes| elder_carries_on(simulation, nodes, &[2], &[0, 1]).await);
+}
+
+#[test]
+fn a_node_whose_link_was_once_bad_outlasts_a_restart_of_all_the_masters() {
+    tell(ROOMY, async |simulation, _| {
+        let farm = &simulation.farm;
+        farm.suffer(Fault::Lag(Host::Node(0), 200), Duration::from_secs(10)).await;
+        let restart = |master| Fault::Kill(master).inflict(farm, Duration::from_millis(500));
+        farm.episode(Vec::new(), false, join_all(farm.masters().map(restart))).await;
+    });
+}
