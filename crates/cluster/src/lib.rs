@@ -24,6 +24,7 @@ mod master;
 mod member;
 pub mod observer;
 mod orders;
+mod pace;
 mod protocol;
 mod status;
 mod store;

@@ -12,6 +12,10 @@ use crate::DiskError;
 
 pub type DiskFuture<T> = LocalBoxFuture<'static, Result<T, DiskError>>;
 
+/// With more, probes pile up in front of the lease on a link that loses packets. With fewer, each
+/// loss stops the measuring, and such a link takes too long to find out.
+pub const MOST_OPEN_PROBES: u32 = 3;
+
 /// A reservation key: the name under which one incarnation uses the disk. Never zero.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Key(pub u64);
@@ -85,6 +89,16 @@ pub trait Disk {
     /// The keys that are registered and not preempted, in order.
     fn keys(&self) -> DiskFuture<Vec<Key>>;
 
+    /// Whether several handles may have the same key, and then do not queue behind each other.
+    fn can_share_key(&self) -> bool {
+        false
+    }
+
+    /// How much this handle has read and written so far. Zero if it does not count.
+    fn bytes_moved(&self) -> u64 {
+        0
+    }
+
     /// How long the disk has left the oldest open request unanswered. Zero when idle.
     fn silent_for(&self) -> Duration;
 
@@ -104,7 +118,8 @@ pub trait Disk {
         None
     }
 
-    /// Sends a small packet there and back, for the readings to count.
+    /// Sends a full-size packet there and back, for the readings to count, unless
+    /// [`MOST_OPEN_PROBES`] are on their way.
     fn probe_link(&self) {}
 }
 

@@ -18,6 +18,6 @@ mod store;
 pub use client::StoreClient;
 pub use device::{DeviceClient, Fencing};
 pub use error::DiskError;
-pub use interface::{Disk, DiskFuture, Headroom, Key};
+pub use interface::{Disk, DiskFuture, Headroom, Key, MOST_OPEN_PROBES};
 pub use memory::{MemoryDisk, MemoryMedium};
 pub use store::{Store, StoreError, StoreSettings, Traffic};

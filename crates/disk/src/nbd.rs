@@ -33,7 +33,7 @@ pub mod option {
     pub const INFO: u32 = 6;
     pub const GO: u32 = 7;
     /// Ours: like `GO`, but with an [`Attach`](super::Attach), and it turns the extension on.
-    pub const ATTACH: u32 = u32::from_be_bytes(*b"GLKA");
+    pub const ATTACH: u32 = u32::from_be_bytes(*b"GLKB");
 }
 
 pub mod option_reply {
@@ -76,7 +76,7 @@ pub mod command {
     pub const PREEMPT: u16 = 0x4702;
     pub const LIST_KEYS: u16 = 0x4703;
     /// Answered with the packets that the store has delivered and lost on this connection, and the
-    /// bytes that it has delivered.
+    /// bytes that it has delivered. It carries padding of its length, which ends the answer too.
     pub const PING: u16 = 0x4704;
     /// Carries the new size in the offset field.
     pub const GROW: u16 = 0x4705;

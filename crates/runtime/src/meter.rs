@@ -36,6 +36,11 @@ impl Meter {
         Self { socket: Arc::downgrade(socket), connection }
     }
 
+    /// What the largest packet that it sends can carry.
+    pub fn packet_bytes(&self) -> Option<usize> {
+        Some(tcp_state(&*self.socket.upgrade()?)?.tcpi_snd_mss as usize)
+    }
+
     /// `None` if the socket has been closed, or is not TCP.
     pub fn read(&self) -> Option<Reading> {
         let state = tcp_state(&*self.socket.upgrade()?)?;

@@ -261,7 +261,9 @@ impl Evidence {
             anyone_well.then_some(if crowd { patient } else { passed })
         };
         let silence = weight(self.heard(now).next().is_some(), silent >= 2 && silent * 3 > heard);
-        let disk_silence = weight(with_disk > 0, with_disk * 2 < heard);
+        let with_bad_links = live().filter(|it| it.disk_link_bad_since.is_some()).count();
+        let disk_silence =
+            weight(with_disk > 0, with_disk * 2 < heard || with_bad_links * 2 > heard.max(2));
 
         for (_, witness) in self.witnesses.iter_mut().filter(|(id, _)| view.is_live(**id)) {
             witness.silence = silence.map_or(Duration::ZERO, |more| witness.silence + more);

@@ -7,6 +7,7 @@ use glockworks_runtime::Instant;
 
 use super::evidence::Evidence;
 use super::judge::{Intent, Judge};
+use crate::gauge::Grade;
 use crate::protocol::{Loss, Pulse, Wish};
 use crate::timing::{JUDGEMENT, LATE, LEASE, LEDGER_REFRESH};
 use crate::view::Candidate;
@@ -21,6 +22,7 @@ struct Farm {
     masters: Vec<(Judge, Evidence)>,
     /// For each member: its renewals, and when it last heard each master.
     members: Vec<(u64, [Instant; MASTERS as usize])>,
+    disk_links: Grade,
 }
 
 fn no_link(_member: u64, _master: u64) -> bool {
@@ -46,7 +48,7 @@ impl Farm {
         };
         let masters = (0..MASTERS).map(master).collect();
         let members = vec![(0, [now; MASTERS as usize]); members as usize];
-        let mut farm = Self { view, now, masters, members };
+        let mut farm = Self { view, now, masters, members, disk_links: Grade::Good };
         farm.pass(5.0, no_link, nobody);
         assert_eq!(farm.serving(), [0, 1, 2]);
         assert_eq!(farm.view.live().count(), farm.members.len());
@@ -82,6 +84,7 @@ impl Farm {
             epoch: self.view.epoch,
             wish: Wish::Join,
             renewals: *renewals,
+            disk_link: self.disk_links,
             disk_serial: (self.now - Instant::ORIGIN).as_secs() / LEDGER_REFRESH.as_secs(),
             lost_masters: (0..).zip(&*heard_at).map(loss).filter(|it| it.silence >= LATE).collect(),
             ..Pulse::default()
@@ -166,6 +169,16 @@ fn a_disk_that_answers_nobody_is_nobodys_fault() {
     let mut farm = Farm::of(8);
     farm.pass(120.0, no_link, |_| true);
     farm.pass(5.0, no_link, |member| member == 3);
+    assert_eq!(farm.dead(), []);
+    farm.pass(1.5, no_link, |member| member == 3);
+    assert_eq!(farm.dead(), [(3, Cause::LostDisk)]);
+}
+
+#[test]
+fn a_member_gets_longer_to_renew_while_most_links_to_the_disk_are_bad() {
+    let mut farm = Farm::of(8);
+    farm.disk_links = Grade::Bad;
+    farm.pass(17.0, no_link, |member| member == 3);
     assert_eq!(farm.dead(), []);
     farm.pass(1.5, no_link, |member| member == 3);
     assert_eq!(farm.dead(), [(3, Cause::LostDisk)]);

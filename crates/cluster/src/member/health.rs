@@ -73,7 +73,7 @@ impl Traffic {
 impl Core {
     pub(super) async fn watch_links(self: Rc<Self>) {
         // A SAN's link cannot be read, and so could never pass a trial.
-        if self.disk.link_reading().is_some() {
+        if self.lease.disk.link_reading().is_some() {
             self.health.to_disk.replace(self.health.new_gauge());
             self.health.from_disk.replace(self.health.new_gauge());
         }
@@ -123,27 +123,24 @@ impl Core {
     }
 
     fn bytes_moved(&self) -> u64 {
-        let Health { to_disk, from_disk, .. } = &self.health;
-        to_disk.borrow().delivered_bytes()
-            + from_disk.borrow().delivered_bytes()
-            + self.bytes_delivered_to_peers()
+        self.disk.bytes_moved() + self.bytes_delivered_to_peers()
     }
 
     /// Returns whether the link wants probing again soon.
     fn probe_disk_link(&self, even_if_good: bool, slight_delay: SlightDelay, now: Instant) -> bool {
-        let Some(reading) = self.disk.link_reading() else { return false };
+        let Some(reading) = self.lease.disk.link_reading() else { return false };
         self.health.to_disk.borrow_mut().take(reading, slight_delay, now);
-        if let Some(reading) = self.disk.link_reading_back() {
+        if let Some(reading) = self.lease.disk.link_reading_back() {
             self.health.from_disk.borrow_mut().take(reading, slight_delay, now);
         }
         // Even a good link is probed, since only the answer tells of losses on the way back.
-        self.disk.probe_link();
+        self.lease.disk.probe_link();
         even_if_good || self.health.disk_link() != Grade::Good
     }
 
     /// What is stuck on its way *to* this member shows in no reading here, only as a wait.
     fn is_kept_waiting(&self) -> bool {
-        self.disk.silent_for() >= LONG_WAIT
+        self.disk_silent_for() >= LONG_WAIT
             || self.masters.has_just_lost_one()
             || self.calls.is_testing_a_route()
     }

@@ -67,7 +67,7 @@ impl Core {
         let waits = self.all_waiting();
         Summary {
             lease_left: self.lease.left(),
-            disk_silent_for: self.disk.silent_for(),
+            disk_silent_for: self.disk_silent_for(),
             longest_wait: waits.first().map(|wait| wait.age).unwrap_or_default(),
             waiting: waits.len() as u64,
             locks: self.locks.client.borrow().counters(),
@@ -89,7 +89,7 @@ impl Core {
             holds: holds.take(MOST_LISTED).collect(),
             waits: self.all_waiting().into_iter().take(MOST_LISTED).collect(),
             errands: self.environment.observer.errands(MOST_LISTED),
-            disk_silent_for: self.disk.silent_for(),
+            disk_silent_for: self.disk_silent_for(),
             fencings: self.fencings(),
         }
     }

@@ -16,6 +16,7 @@ use tokio::sync::Notify;
 use super::{
     Anchor, Calls, Core, Duties, Health, Lease, Locks, Masters, Member, Notices, Recovery, Register,
 };
+use crate::gauge::Grade;
 use crate::ledger::{self, Ledger, Use};
 use crate::observer::Observer;
 use crate::protocol::Wish;
@@ -182,6 +183,8 @@ impl Member {
             return Err(JoinError::StaleDisk { found, expected: view.disk_serial });
         }
 
+        let lease_disk = open_for_lease(environment, &disk, Key(incarnation.0)).await?;
+
         let listener =
             environment.network.listen(SocketAddr::new(settings.ip, 0), Service::Calls)?;
         let trace_modes = environment.trace.is_some();
@@ -203,7 +206,7 @@ impl Member {
             news: Notify::new(),
             masters: Masters::new(),
             health: Health::new(environment.had_troubled_links.get()),
-            lease: Lease::default(),
+            lease: Lease::new(lease_disk, settings.lease),
             anchor: Anchor::default(),
             duties: Duties::new(),
             notices: Notices::default(),
@@ -228,7 +231,7 @@ impl Member {
         // Masters that cannot admit this member cannot free its predecessor's slot either.
         let is_admitted = || core.is_over() || core.view.borrow().is_live(incarnation);
         while timeout(SLOT_PATIENCE, core.until(is_admitted)).await.is_err() {
-            if core.has_troubled_links() {
+            if core.has_troubled_links() || core.pace_of_renewals() != Grade::Good {
                 tracing::warn!(
                     node = settings.name,
                     "staying out until this node's network is mended"
@@ -255,6 +258,20 @@ impl Member {
         tracing::info!(node = settings.name, member = incarnation.0, slot, took_ms, "joined");
         Ok(Some(member))
     }
+}
+
+/// A second handle with the same key, or else the first again.
+async fn open_for_lease(
+    environment: &Environment,
+    disk: &Rc<dyn Disk>,
+    key: Key,
+) -> Result<Rc<dyn Disk>, DiskError> {
+    if !disk.can_share_key() {
+        return Ok(Rc::clone(disk));
+    }
+    let second = (environment.open_disk)().await?;
+    second.register(key).await?;
+    Ok(second)
 }
 
 /// A key that has no member is never fenced by anyone else. If the disk is away, it has to stay.

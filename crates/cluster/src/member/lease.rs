@@ -3,21 +3,29 @@
 //! A write that began at time t and succeeded proves that the key was not preempted at t. Whoever
 //! preempts it waits a whole lease before touching anything, so this member may use its caches
 //! until t plus the lease. A late renewal only pauses it. `notices` has the one shortcut.
+//!
+//! Where the disk allows it, renewals have a handle of their own, so that they never queue behind
+//! the member's data. Every member sends the same on that one, whether it is busy or idle, so that
+//! is also where the masters can fairly compare their links.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::try_join;
-use glockworks_disk::DiskError;
+use glockworks_disk::{Disk, DiskError};
 use glockworks_runtime::{Instant, now, timeout_at};
 
 use super::Core;
+use crate::gauge::Grade;
 use crate::ledger::{self, Ledger};
+use crate::pace::{Moment, Pace};
 use crate::timing::RENEWALS_PER_LEASE;
 
-#[derive(Default)]
 pub struct Lease {
+    /// It has the member's key.
+    pub disk: Rc<dyn Disk>,
+    pace: RefCell<Pace>,
     until: Cell<Instant>,
     revoked: Cell<bool>,
     renewals: Cell<u64>,
@@ -26,6 +34,11 @@ pub struct Lease {
 }
 
 impl Lease {
+    pub fn new(disk: Rc<dyn Disk>, length: Duration) -> Self {
+        let (until, revoked, renewals, on_notice) = Default::default();
+        Self { disk, pace: Pace::new(length).into(), until, revoked, renewals, on_notice }
+    }
+
     pub fn left(&self) -> Duration {
         self.until.get() - now()
     }
@@ -47,11 +60,16 @@ impl Core {
         let node = &self.candidate.name;
         while !lease.revoked.get() {
             let (began, slot) = (now(), self.slot());
+            lease.pace.borrow_mut().begin_renewal(self.moment());
             let answer = match slot {
                 Some(slot) => self.renew_once(slot).await,
                 // It has no caches yet, but must show that it is fit to fence others.
-                None => Ledger::read(&*self.disk, 1).await.map(|_| false),
+                None => Ledger::read(&*lease.disk, 1).await.map(|_| false),
             };
+            lease.pace.borrow_mut().end_renewal(self.moment());
+            // A lease must not outlast the handle that the member writes back through.
+            let answer =
+                if self.disk.is_broken() { self.disk.flush().await.and(answer) } else { answer };
             match answer {
                 _ if lease.revoked.get() => return,
                 Ok(counts) => self.extend_lease(counts.then(|| began + length)),
@@ -70,9 +88,18 @@ impl Core {
         }
     }
 
+    pub(super) fn pace_of_renewals(&self) -> Grade {
+        self.lease.pace.borrow().grade(self.moment())
+    }
+
+    /// On the attentive clock, since a pause of this process is not the path's fault.
+    fn moment(&self) -> Moment {
+        Moment { at: self.masters.clock.now(), bytes_moved: self.lease.disk.bytes_moved() }
+    }
+
     /// Returns whether the renewal counts.
     async fn renew_once(&self, slot: u32) -> Result<bool, DiskError> {
-        let (lease, disk) = (&self.lease, &*self.disk);
+        let (lease, disk) = (&self.lease, &*self.lease.disk);
         let proof = ledger::renew_lease(disk, slot, lease.renewals());
         let ((), notice) = try_join(proof, ledger::read_notice(disk, slot)).await?;
         lease.on_notice.set(lease.on_notice.get() || notice.is_some());

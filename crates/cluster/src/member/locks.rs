@@ -370,12 +370,12 @@ impl Core {
         let slow = self.calls.slow(LONG_WAIT);
         let stall =
             self.locks.demoter.borrow().as_ref().map(|it| it.stalled_for()).unwrap_or_default();
-        if self.disk.silent_for() >= SLOW_REQUEST {
+        if self.disk_silent_for() >= SLOW_REQUEST {
             self.locks.slow_request_seen.set(Some(now()));
         }
         let is_disk_slow = self.locks.slow_request_seen.get().is_some_and(|seen| !is_long(seen));
         let blocked = if self.lease.left().is_zero()
-            || self.disk.silent_for() >= LONG_WAIT
+            || self.disk_silent_for() >= LONG_WAIT
             || self.locks.probe_began.get().is_some_and(is_long)
         {
             Some(Blocked::Disk)

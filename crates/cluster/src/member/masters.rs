@@ -368,7 +368,7 @@ impl Core {
             disk_serial: self.anchor.serial.get(),
             lost_masters: self.masters.losses(),
             troubled_links: self.masters.grades(),
-            disk_link: self.health.disk_link(),
+            disk_link: self.health.disk_link().max(self.pace_of_renewals()),
             recovered: self.duties.recovered(),
             anchoring: self.owes_anchor(view.shard_epoch()),
             swept: self.duties.swept.get(),

@@ -118,7 +118,7 @@ impl Member {
 
     pub fn silences(&self) -> Silences {
         let master = self.core.masters.longest_silence(&self.view());
-        Silences { master, disk: self.core.disk.silent_for() }
+        Silences { master, disk: self.core.disk_silent_for() }
     }
 
     /// Resolves when this incarnation is over, for whatever reason.
@@ -371,10 +371,16 @@ impl Core {
         self.announce();
     }
 
+    /// How long the disk has left the oldest request unanswered, on either handle.
+    fn disk_silent_for(&self) -> Duration {
+        self.disk.silent_for().max(self.lease.disk.silent_for())
+    }
+
     /// Ends the incarnation if `error` means that its key or its handle is of no more use.
     fn note_disk_error(&self, error: &DiskError) {
         if matches!(error, DiskError::Fenced | DiskError::Reserved | DiskError::Replaced(_))
             || self.disk.is_broken()
+            || self.lease.disk.is_broken()
         {
             self.give_up(&error.to_string());
         }

@@ -172,6 +172,14 @@ impl Disk for StoreDisk {
         Box::pin(self.session.submit(Operation::ListKeys).map_ok(decode))
     }
 
+    fn can_share_key(&self) -> bool {
+        true
+    }
+
+    fn bytes_moved(&self) -> u64 {
+        self.session.bytes_moved()
+    }
+
     fn silent_for(&self) -> Duration {
         self.session.silent_for()
     }
@@ -189,7 +197,7 @@ impl Disk for StoreDisk {
     }
 
     fn probe_link(&self) {
-        self.session.ping();
+        self.session.probe();
     }
 }
 

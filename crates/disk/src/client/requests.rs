@@ -18,10 +18,10 @@ use glockworks_runtime::Instant;
 use crate::extents::{Content, Extent, ExtentMap};
 use crate::{DiskError, Key};
 
-/// Bulk transfers in flight. Enough to stream at the disk's speed, and little for a lease write to
+/// Bulk transfers in flight. Enough to stream at the disk's speed, and little for a journal write to
 /// wait behind.
 const WINDOW_BYTES: u64 = 16 << 20;
-/// Requests up to this size, such as lease and journal writes, do not wait for the window.
+/// Requests up to this size, such as journal writes, do not wait for the window.
 const SMALL_BYTES: u64 = 8 << 10;
 /// With this much unflushed, the handle flushes by itself.
 const FLUSH_AT_BYTES: u64 = 8 << 20;
@@ -106,6 +106,8 @@ pub struct Requests<Caller> {
     in_flight: BTreeMap<u64, Request<Caller>>,
     last_cookie: u64,
     in_flight_bytes: u64,
+    /// A running total of the reads and writes that have been answered.
+    answered_bytes: u64,
     /// The changes in flight, from end to start.
     changing: BTreeMap<u64, u64>,
     /// Each is tagged with the value of `acknowledged` just after it.
@@ -126,6 +128,7 @@ impl<Caller> Requests<Caller> {
             in_flight: BTreeMap::new(),
             last_cookie: 0,
             in_flight_bytes: 0,
+            answered_bytes: 0,
             changing: BTreeMap::new(),
             kept: ExtentMap::default(),
             acknowledged: 0,
@@ -141,6 +144,10 @@ impl<Caller> Requests<Caller> {
 
     pub fn failure(&self) -> Option<&DiskError> {
         if let Link::Failed(error) = &self.link { Some(error) } else { None }
+    }
+
+    pub fn answered_bytes(&self) -> u64 {
+        self.answered_bytes
     }
 
     /// When the oldest request that is still open was submitted.
@@ -196,6 +203,7 @@ impl<Caller> Requests<Caller> {
     pub fn handle_reply(&mut self, cookie: u64, result: Result<Bytes, DiskError>, now: Instant) {
         let Some(request) = self.in_flight.remove(&cookie) else { return };
         self.in_flight_bytes -= request.operation.transfer_bytes();
+        self.answered_bytes += request.operation.transfer_bytes();
         let changed = matches!(request.operation, Operation::Change { .. })
             .then(|| request.operation.range());
         if let Some(range) = &changed {
@@ -265,7 +273,7 @@ impl<Caller> Requests<Caller> {
     fn advance(&mut self, now: Instant) {
         if matches!(self.link, Link::Resending { unanswered: 0 }) {
             self.link = Link::Up;
-            // Resubmitting lets a lease write overtake the bulk that piled up during the outage.
+            // Resubmitting lets a journal write overtake the bulk that piled up during the outage.
             for request in std::mem::take(&mut self.waiting) {
                 match request.origin {
                     Origin::Caller(caller) => {

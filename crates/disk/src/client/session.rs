@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use futures::FutureExt;
-use glockworks_net::{Outbox, Stream};
+use glockworks_net::{FULL_SIZE_BYTES, Outbox, Stream, full_size_padding};
 use glockworks_runtime::{Instant, Meter, Reading, now, random, sleep, timeout, when_woken};
 use tokio::sync::oneshot;
 
@@ -19,7 +19,7 @@ use super::requests::{Action, Operation, Requests};
 use super::wire::{self, Signs};
 use crate::extents::Content;
 use crate::nbd::{self, Attach, Attached, Reply, Request, Witness, command, command_flag};
-use crate::{DiskError, Key};
+use crate::{DiskError, Key, MOST_OPEN_PROBES};
 
 /// Short enough that calls work within five seconds of the end of whatever held an attempt up.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
@@ -52,6 +52,7 @@ pub struct Session {
     meter: RefCell<Option<Meter>>,
     /// What the store said of the latest connection in answer to a ping.
     reading_back: Cell<Option<Reading>>,
+    open_pings: Cell<u32>,
     /// Asked for in long transfers, since the watchdog's last tick.
     bulk_bytes: Cell<u64>,
 }
@@ -68,6 +69,7 @@ impl Session {
             signs: Arc::default(),
             meter: RefCell::default(),
             reading_back: Cell::new(None),
+            open_pings: Cell::new(0),
             bulk_bytes: Cell::new(0),
         }
     }
@@ -93,6 +95,10 @@ impl Session {
         self.requests.borrow().oldest().map_or(Duration::ZERO, Instant::elapsed)
     }
 
+    pub fn bytes_moved(&self) -> u64 {
+        self.requests.borrow().answered_bytes()
+    }
+
     pub fn has_failed(&self) -> bool {
         self.requests.borrow().failure().is_some()
     }
@@ -115,13 +121,25 @@ impl Session {
         })
     }
 
-    /// The store answers it without touching its disk. Behind a backlog, it would show nothing new.
-    pub fn ping(&self) {
-        let outbox = self.outbox.borrow();
-        if outbox.queued_bytes() == 0 {
-            let ping =
-                Request { command: command::PING, cookie: PING_COOKIE, ..Default::default() };
+    /// A bad cable or a wrong MTU spares small packets, so this sends one as large as data would.
+    pub fn probe(&self) {
+        let packet_bytes = self.meter.borrow().as_ref().and_then(Meter::packet_bytes);
+        self.ping(packet_bytes.unwrap_or(0).min(FULL_SIZE_BYTES));
+    }
+
+    /// The store answers it without touching its disk.
+    fn ping(&self, padding_bytes: usize) {
+        if self.open_pings.get() < MOST_OPEN_PROBES {
+            self.open_pings.update(|open| open + 1);
+            let (outbox, length) = (self.outbox.borrow(), padding_bytes as u32);
+            let ping = Request {
+                command: command::PING,
+                cookie: PING_COOKIE,
+                length,
+                ..Default::default()
+            };
             outbox.append(|buffer| ping.encode(buffer));
+            outbox.push(full_size_padding().slice(..padding_bytes));
         }
     }
 
@@ -194,12 +212,13 @@ impl Session {
     async fn converse(&self, stream: Stream, run: Witness) -> io::Error {
         let outbox = Rc::new(Outbox::default());
         self.outbox.replace(Rc::clone(&outbox));
+        self.open_pings.set(0);
         self.step(|requests| requests.handle_connected(now()));
         let take = |reply, payload| self.take_reply(reply, payload, run);
         let error = tokio::select! {
             biased;
             error = wire::carry(stream, &outbox, &self.signs, take) => error,
-            error = when_woken(self.watch(&outbox)) => error,
+            error = when_woken(self.watch()) => error,
         };
         self.outbox.take();
         error
@@ -208,6 +227,7 @@ impl Session {
     /// Fails if the connection is of no further use.
     fn take_reply(&self, reply: Reply, payload: Bytes, run: Witness) -> io::Result<()> {
         if reply.cookie == PING_COOKIE {
+            self.open_pings.update(|open| open.saturating_sub(1));
             self.reading_back.set(self.decode_reading(&payload));
         }
         let expected = self.requests.borrow().expected_bytes(reply.cookie);
@@ -234,7 +254,7 @@ impl Session {
 
     /// Fails if the connection has died without a word. The store answers a ping without touching
     /// its disk, so a slow flush is not mistaken for that.
-    async fn watch(&self, outbox: &Outbox) -> io::Error {
+    async fn watch(&self) -> io::Error {
         let mut silent_ticks = 0;
         while silent_ticks < SILENT_TICKS_BEFORE_RECONNECTING {
             sleep(WATCHDOG_TICK).await;
@@ -243,9 +263,7 @@ impl Session {
             silent_ticks =
                 if self.signs.heard.swap(false, Relaxed) || idle { 0 } else { silent_ticks + 1 };
             if silent_ticks == SILENT_TICKS_BEFORE_PING {
-                let ping =
-                    Request { command: command::PING, cookie: PING_COOKIE, ..Default::default() };
-                outbox.append(|buffer| ping.encode(buffer));
+                self.ping(0);
             }
         }
         io::Error::new(io::ErrorKind::TimedOut, "it has stopped answering")

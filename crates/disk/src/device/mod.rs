@@ -171,6 +171,10 @@ impl Disk for DeviceDisk {
         Box::pin(self.workers.submit(Operation::ListKeys).map_ok(decode))
     }
 
+    fn bytes_moved(&self) -> u64 {
+        self.workers.bytes_moved()
+    }
+
     fn silent_for(&self) -> Duration {
         self.workers.silent_for()
     }

@@ -35,6 +35,7 @@ type Outcome = Result<Bytes, DiskError>;
 
 struct Request {
     operation: Operation,
+    length: u64,
     submitted: Instant,
     answer: oneshot::Sender<Outcome>,
 }
@@ -54,6 +55,7 @@ struct State {
     running: BTreeMap<u64, Instant>,
     order: Order,
     threads: usize,
+    bytes_moved: u64,
     /// For good: no request starts any more.
     ended: bool,
 }
@@ -79,7 +81,9 @@ impl Workers {
             let number = state.submissions;
             state.submissions += 1;
             state.order.add(number, offset..offset + length, writes);
-            state.waiting.insert(number, Request { operation, submitted: Instant::now(), answer });
+            state
+                .waiting
+                .insert(number, Request { operation, length, submitted: Instant::now(), answer });
             self.call_worker(&mut state);
         }
         Box::pin(answered.map(|outcome| outcome.unwrap_or(Err(DiskError::Fenced))))
@@ -101,6 +105,10 @@ impl Workers {
         let state = self.state.lock();
         // What waits is behind something that runs, or is about to run itself.
         state.running.values().next().map_or(Duration::ZERO, Instant::elapsed)
+    }
+
+    pub fn bytes_moved(&self) -> u64 {
+        self.state.lock().bytes_moved
     }
 
     pub fn has_ended(&self) -> bool {
@@ -135,6 +143,7 @@ impl Workers {
             let outcome = MutexGuard::unlocked(&mut state, || self.persevere(&request.operation));
             state.running.remove(&number);
             state.order.finish(number);
+            state.bytes_moved += request.length;
             if state.ended || outcome == Err(DiskError::Fenced) {
                 self.end_with(&mut state);
                 self.quieter.notify_all();

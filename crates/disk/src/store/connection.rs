@@ -25,7 +25,7 @@ use crate::nbd::{self, Reply, Request, command, command_flag};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A connection is not read while its requests and replies hold this much memory. It is well above
-/// our own client's window, so a lease write always gets in.
+/// our own client's window, so a short write always gets in.
 const MEMORY_LIMIT_BYTES: usize = 64 << 20;
 const REQUEST_OVERHEAD_BYTES: usize = 4096;
 /// After taking on this much work, a connection lets the others on its thread have a turn.
@@ -157,11 +157,12 @@ impl Connection {
                 self.outbox.finish();
                 return std::future::pending().await;
             }
-            let transfers = matches!(request.command, command::READ | command::WRITE);
+            let transfers =
+                matches!(request.command, command::READ | command::WRITE | command::PING);
             let transfer_bytes = if transfers { request.length } else { 0 };
             nbd::require(transfer_bytes <= nbd::MAX_PAYLOAD_BYTES, "an oversized request")?;
             let mut payload = Bytes::new();
-            if request.command == command::WRITE {
+            if matches!(request.command, command::WRITE | command::PING) {
                 let mut buffer = Buffer::new(request.length as usize);
                 stream.read_payload(&mut &mut buffer[..], || ()).await?;
                 payload = buffer.freeze();
@@ -266,6 +267,7 @@ impl Connection {
                 answer.put_u32(reading.delivered_packets);
                 answer.put_u32(reading.lost_packets);
                 answer.put_u64(reading.delivered_bytes);
+                answer.put_slice(&payload);
                 return Ok(answer.into());
             }
             _ => return Err(nbd::error::INVALID),

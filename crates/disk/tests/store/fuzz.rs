@@ -17,11 +17,12 @@ use crate::rig::{MIB, Rig, filled};
 const SIZE_BYTES: u64 = 64 * MIB;
 const CASES_FOR_EACH_STORE: u64 = 100;
 const GO: u32 = 7;
-const ATTACH: u32 = u32::from_be_bytes(*b"GLKA");
+const ATTACH: u32 = u32::from_be_bytes(*b"GLKB");
 const WRITE: u16 = 1;
 const DISCONNECT: u16 = 2;
+const PING: u16 = 0x4704;
 /// Read, write, flush, trim and write-zeroes; then register, preempt, list keys and ping.
-const COMMANDS: [u16; 12] = [0, 0, WRITE, WRITE, WRITE, 3, 4, 6, 0x4701, 0x4702, 0x4703, 0x4704];
+const COMMANDS: [u16; 12] = [0, 0, WRITE, WRITE, WRITE, 3, 4, 6, 0x4701, 0x4702, 0x4703, PING];
 const GROW: u16 = 0x4705;
 
 fn put_option(bytes: &mut Vec<u8>, option: u32, data: &[u8]) {
@@ -45,7 +46,7 @@ fn put_request(bytes: &mut Vec<u8>, fuzzer: &mut Fuzzer) {
     bytes.put_u16(command);
     bytes.put_u64(fuzzer.number(64));
     bytes.put_u64(if fuzzer.one_in(3) { fuzzer.number(64) } else { offset as u64 });
-    if command == WRITE {
+    if command == WRITE || command == PING {
         bytes.put_u32(length as u32);
         bytes.put_bytes(0xa5, length);
     } else {

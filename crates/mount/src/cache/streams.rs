@@ -36,7 +36,7 @@ struct Stream {
     run: Range<u64>,
     /// Consecutive, from the one that holds the start of the last read.
     chunks: VecDeque<(u64, Fetch)>,
-    last_read: Instant,
+    last_busy: Instant,
 }
 
 pub enum Found {
@@ -70,7 +70,7 @@ impl Streams {
             self.begin(inode, read.clone());
             return Vec::new();
         };
-        (stream.run.end, stream.last_read) = (read.end, now());
+        (stream.run.end, stream.last_busy) = (read.end, now());
         let current = read.start / CHUNK_PAGES;
         stream.chunks.retain(|(chunk, _)| *chunk >= current);
         let run = stream.run.end - stream.run.start;
@@ -126,17 +126,23 @@ impl Streams {
         self.streams.clear();
     }
 
+    /// A stream that is waiting for a slow disk is not idle. Its chunks would only be fetched again.
     pub fn drop_idle(&mut self) {
-        self.streams.retain(|stream| stream.last_read.elapsed() < IDLE_LIFE);
+        for stream in &mut self.streams {
+            if stream.chunks.iter().any(|(_, fetch)| fetch.clone().now_or_never().is_none()) {
+                stream.last_busy = now();
+            }
+        }
+        self.streams.retain(|stream| stream.last_busy.elapsed() < IDLE_LIFE);
     }
 
     /// Random reads push each other out, but not the streams that have proved themselves.
     fn begin(&mut self, inode: InodeId, run: Range<u64>) {
-        let stream = Stream { inode, run, chunks: VecDeque::new(), last_read: now() };
+        let stream = Stream { inode, run, chunks: VecDeque::new(), last_busy: now() };
         if self.streams.len() < MOST_STREAMS {
             self.streams.push(stream);
         } else if let Some(weakest) =
-            self.streams.iter_mut().min_by_key(|old| (!old.chunks.is_empty(), old.last_read))
+            self.streams.iter_mut().min_by_key(|old| (!old.chunks.is_empty(), old.last_busy))
         {
             *weakest = stream;
         }

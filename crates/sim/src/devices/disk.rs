@@ -14,7 +14,9 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::try_join;
-use glockworks_disk::{Disk, DiskError, DiskFuture, Headroom, Key, MemoryDisk, MemoryMedium};
+use glockworks_disk::{
+    Disk, DiskError, DiskFuture, Headroom, Key, MOST_OPEN_PROBES, MemoryDisk, MemoryMedium,
+};
 use glockworks_net::{FULL_SIZE_BYTES, Reading};
 use rustc_hash::{FxBuildHasher, FxHashSet};
 
@@ -24,6 +26,7 @@ use crate::world::{ProcessId, detail, world};
 
 const LATEST_WRITE_OF_THE_DEAD: Duration = Duration::from_secs(20);
 const LATEST_NEWS_OF_FENCING: Duration = Duration::from_secs(4);
+const PACKET_BYTES: usize = 1500;
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Told which process made the write that set it off.
@@ -36,6 +39,10 @@ pub struct SharedDisk {
     stalls: Cell<u32>,
     /// For each stall of flushes, the longest forced write that still gets through.
     flush_stalls: RefCell<Vec<usize>>,
+    /// What each request of these machines takes longer, in a way that no link's reading shows.
+    slow_paths: RefCell<Vec<(IpAddr, Duration)>>,
+    /// While the disk's link is full, the bytes in a second that each connection gets of it.
+    share_of_link: Cell<Option<u64>>,
     reads: Cell<u64>,
     /// With the number of writes still to let by.
     tripwire: RefCell<Option<(u64, Tripwire)>>,
@@ -52,6 +59,8 @@ impl SharedDisk {
             longest_service,
             stalls,
             flush_stalls,
+            slow_paths: RefCell::default(),
+            share_of_link: Cell::new(None),
             reads,
             tripwire,
             fenced,
@@ -70,9 +79,12 @@ impl SharedDisk {
             process,
             key: Cell::new(None),
             in_flight: RefCell::default(),
+            queue_ends: Cell::default(),
             meter: self.links.new_meter(),
             stores_meter: self.links.new_meter(),
             reading_back: Cell::new(None),
+            open_probes: Cell::new(0),
+            bytes_moved: Cell::new(0),
             needs_handshake: Cell::new(true),
         })))
     }
@@ -94,6 +106,20 @@ impl SharedDisk {
         let mut stalls = self.flush_stalls.borrow_mut();
         let index = stalls.iter().position(|&it| it == spared_bytes).expect("it was pushed");
         stalls.remove(index);
+    }
+
+    /// Until `end`, each of the host's requests takes `delay` longer.
+    pub async fn slow_path(&self, host: Host, delay: Duration, end: impl Future) {
+        self.slow_paths.borrow_mut().push((host.address(), delay));
+        end.await;
+        self.slow_paths.borrow_mut().retain(|&it| it != (host.address(), delay));
+    }
+
+    /// Until `end`, each connection's requests queue behind each other, and pass at this rate.
+    pub async fn fill_link(&self, bytes_per_second: u64, end: impl Future) {
+        self.share_of_link.set(Some(bytes_per_second));
+        end.await;
+        self.share_of_link.set(None);
     }
 
     /// Calls `tripwire` as soon as `writes` more writes have landed, before they are answered.
@@ -130,9 +156,13 @@ struct Client {
     key: Cell<Option<Key>>,
     /// When each open request was made, oldest first.
     in_flight: RefCell<VecDeque<Duration>>,
+    /// When the last request will have passed a full link.
+    queue_ends: Cell<Duration>,
     meter: Rc<Meter>,
     stores_meter: Rc<Meter>,
     reading_back: Cell<Option<Reading>>,
+    open_probes: Cell<u32>,
+    bytes_moved: Cell<u64>,
     /// It is new, or has had a large packet stuck, so nothing passes unless large packets do.
     needs_handshake: Cell<bool>,
 }
@@ -181,6 +211,7 @@ impl Client {
             let deliver = move || {
                 let place = client.in_flight.borrow().partition_point(|&other| other < made);
                 client.in_flight.borrow_mut().remove(place);
+                client.bytes_moved.update(|bytes| bytes + (request_bytes + answer_bytes) as u64);
                 drop(answer.send(result));
             };
             if is_fenced {
@@ -195,9 +226,21 @@ impl Client {
         let client = Rc::clone(self);
         self.carry((self.address, Host::Disk.address()), request_bytes, move || {
             let service = crate::world::world().dice.delay(client.disk.longest_service);
-            client.serve_after(service, synced_bytes, serve);
+            let held_up = client.hold_up(request_bytes + answer_bytes);
+            client.serve_after(held_up + service, synced_bytes, serve);
         });
         Box::pin(answered.map(|answer| answer.unwrap_or(Err(DiskError::Fenced))))
+    }
+
+    /// What a slow path and a full link add to a request.
+    fn hold_up(&self, bytes: usize) -> Duration {
+        let queued = self.disk.share_of_link.get().map_or(Duration::ZERO, |bytes_per_second| {
+            let passage = Duration::from_secs_f64(bytes as f64 / bytes_per_second as f64);
+            self.queue_ends.update(|ends| ends.max(world().now()) + passage);
+            self.queue_ends.get() - world().now()
+        });
+        let paths = self.disk.slow_paths.borrow();
+        queued + paths.iter().filter(|it| it.0 == self.address).map(|it| it.1).sum::<Duration>()
     }
 
     fn serve_after(
@@ -325,8 +368,12 @@ impl Disk for Handle {
     }
 
     fn probe_link(&self) {
+        if self.0.open_probes.get() == MOST_OPEN_PROBES {
+            return;
+        }
+        self.0.open_probes.update(|open| open + 1);
         let (client, disk) = (Rc::clone(&self.0), Host::Disk.address());
-        self.0.carry((client.address, disk), 0, move || {
+        self.0.carry((client.address, disk), PACKET_BYTES, move || {
             let Reading { delivered_packets, lost_packets, delivered_bytes, .. } =
                 client.stores_meter.read();
             let counts =
@@ -335,10 +382,19 @@ impl Disk for Handle {
             let newest = move |known: Option<Reading>| {
                 known.filter(|it| it.delivered_packets > delivered_packets).or(Some(counts))
             };
-            Rc::clone(&client).carry((disk, client.address), 0, move || {
+            Rc::clone(&client).carry((disk, client.address), PACKET_BYTES, move || {
                 client.reading_back.update(newest);
+                client.open_probes.update(|open| open - 1);
             });
         });
+    }
+
+    fn can_share_key(&self) -> bool {
+        true
+    }
+
+    fn bytes_moved(&self) -> u64 {
+        self.0.bytes_moved.get()
     }
 
     fn silent_for(&self) -> Duration {

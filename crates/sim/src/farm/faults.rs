@@ -32,6 +32,10 @@ pub enum Fault {
     SpoilLink(Host, Host, Flaw),
     /// Only what the disk sends to the host meets the flaw.
     SpoilAnswers(Host, Flaw),
+    /// The disk answers the host this many milliseconds later, over a link that is sound.
+    SlowPath(Host, u64),
+    /// The disk's link is full, and each connection gets this many KiB a second.
+    FillDiskLink(u64),
     /// Each of the host's ports gets a connection that talks nonsense.
     Garbage(Host),
     Isolate(Host),
@@ -169,6 +173,10 @@ impl Fault {
             Self::Lag(..) | Self::Spoil(..) | Self::SpoilLink(..) | Self::SpoilAnswers(..) => {
                 wait.await
             }
+            Self::SlowPath(host, milliseconds) => {
+                farm.disk.slow_path(host, Duration::from_millis(milliseconds), wait).await
+            }
+            Self::FillDiskLink(kibibytes) => farm.disk.fill_link(kibibytes << 10, wait).await,
             Self::Garbage(host) => farm.switch.send_garbage(host),
             Self::Congestion => {
                 farm.links.congest();

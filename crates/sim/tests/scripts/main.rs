@@ -24,6 +24,7 @@ mod punches;
 mod races;
 mod reaping;
 mod regressions;
+mod slow_disks;
 mod stage;
 mod stalls;
 mod stores;

@@ -1,0 +1,71 @@
+//! The disk is slow. A node is fenced for that only if the fault is on its own path.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use futures::join;
+use glockworks_sim::farm::Fault;
+use glockworks_sim::files::call::Call;
+use glockworks_sim::world::world;
+
+use crate::stage::{ROOMY, bytes, seconds, tell, tell_once};
+
+const LENGTH: Duration = Duration::from_secs(40);
+
+#[test]
+fn a_node_whose_renewals_all_come_too_late_is_fenced_and_stays_out() {
+    for milliseconds in [1_600, 2_000, 3_000] {
+        tell(ROOMY, async move |simulation, [a, b, _]| {
+            let farm = &simulation.farm;
+            let file = a.make_file("file", bytes(1, 100)).await;
+            a.does(Call::Sync(file)).await;
+            a.write(file, 0, bytes(2, 100)).await;
+            let wait = async {
+                seconds(4).await;
+                let start = world().now();
+                while !a.mount.life.is_lost() {
+                    assert!(world().now() - start < Duration::from_secs(6), "it is still in");
+                    world().sleep(Duration::from_millis(100)).await;
+                }
+                b.write(file, 0, bytes(3, 100)).await;
+                let member = b.mount.life.member().expect("it is running");
+                for _ in 0..25 {
+                    seconds(1).await;
+                    assert_eq!(member.view().live().count(), 2, "it was let in again");
+                }
+            };
+            join!(farm.suffer(Fault::SlowPath(a.host, milliseconds), LENGTH), wait);
+        });
+    }
+}
+
+#[test]
+fn nobody_is_when_the_disk_is_only_a_little_quicker_for_the_others() {
+    tell_once(ROOMY, async |simulation, _| {
+        let farm = &simulation.farm;
+        let paths = farm.nodes().zip([1_600, 1_400, 700]);
+        let faults = paths.map(|(host, delay)| Fault::SlowPath(host, delay).inflict(farm, LENGTH));
+        farm.episode(Vec::new(), true, join_all(faults)).await;
+    });
+}
+
+#[test]
+fn a_node_keeps_its_lease_while_its_data_queues_on_a_full_link() {
+    tell(ROOMY, async |simulation, [a, ..]| {
+        let file = a.make_file("frame", bytes(1, 100)).await;
+        let write = async {
+            seconds(1).await;
+            for mebibyte in 0..3 {
+                a.write(file, mebibyte << 20, bytes(2, 1 << 20)).await;
+            }
+            a.does(Call::Sync(file)).await;
+        };
+        let watch = async {
+            for _ in 0..200 {
+                assert!(a.mount.life.has_lease(), "its lease has lapsed");
+                world().sleep(Duration::from_millis(100)).await;
+            }
+        };
+        join!(simulation.farm.suffer(Fault::FillDiskLink(400), LENGTH / 2), write, watch);
+    });
+}
