@@ -51,7 +51,7 @@ Longer holds were reasoned about and not tried. They lengthen every round, for a
 
 ## What is still not counted
 
-A caller in a process namespace that the daemon cannot see into has no thread number, so only its requests have deadlines. A large `read`
+A large `read`
 or `write` gets a deadline for each piece or few pieces. A path that goes through one directory more than four times looks like a loop.
 
 ## Two more waits, found by the same run

@@ -80,10 +80,6 @@ is not frozen. With 4 nodes the victim then made 78 creates a second, and waited
 
 ## What is left
 
-- **Callers outside the daemon's process namespace still get `ESTALE`.** They cannot be told apart, so one's request ends another's pass. And the last lookup of a `link` or `mkdir` has no second pass,
-  yet must be refused if it might be a rename's. With half of the simulator's programs made such callers, 8 of 100 seeds of `names` failed, all with `ESTALE` from `link`, and 17 of 100 of `moves`,
-  all but one from `mkdir`. Before the last changes it was 20 and 81. Their shared trail is no longer used, since it made one start over for another's sake: the test of two winners outside the
-  namespace failed with `ESTALE` in 2 of 48 runs on two cores with it, and in 0 of 152 without.
 - A caller that gets no processor for 3 s in its second pass loses the freeze, and can then get `ESTALE`.
 - By reasoning, a user who starves their own second passes, again and again, can hold up changes in a directory that they name, for up to 3 s each time. It was 1 s before. Nothing limits one user's share of turns.
 - By reasoning, a name that leaves and comes back between three of our reads can still let the kernel judge two different inodes that were never there together. That gives a wrong error at worst.

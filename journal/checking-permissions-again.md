@@ -53,8 +53,6 @@ have seen; a file that has never left its maker, as under `tar` or `cp -a`, cost
 
 ## What is left
 
-- A thread outside the daemon's process namespace has no entry in `/proc` that we can read. For an inode that another node has changed
-  since this kernel first saw it, such a caller gets only what its user and primary group allow.
 - Two more gaps were listed here: an announcement that waited only 3 s, and a late reply that could undo an install. The second was
   much wider than the microseconds that I had guessed. [Both have been closed](late-replies-and-old-modes.md).
 

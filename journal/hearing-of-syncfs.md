@@ -43,4 +43,4 @@ A machine's plain `sync` now waits for the volume too, as it does for NFS, for a
 
 **`SYNCFS` names no handle**, so at first a loss was told only to the first caller and to the threads that had made the lost changes. A job
 whose children wrote its files then got success, if anybody else had synced first. Now each process that was running at that first
-report gets the error once. Processes outside the daemon's process namespace cannot be told apart, so [all of them get it](what-a-request-leaves-out.md#callers-that-proc-does-not-show) for a while.
+report gets the error once. Processes outside the daemon's process namespace cannot be told apart, so [they always get it](outsiders-are-refused.md).

@@ -19,7 +19,7 @@ There were two ways to have them judged by an old mode.
   too. The late reply then both restores the old mode and makes the kernel drop ours.
 
 No test saw this. The simulator's `permissions` scenes never enter a directory or set its times, their inodes are seldom new, and their threads
-are seldom late for over a second. The new `verdicts` scenes do just those things, and one thread in five is outside the daemon's process namespace.
+are seldom late for over a second. The new `verdicts` scenes do just those things.
 
 | `glockworks-sim run verdicts` | Before | After |
 |---|---|---|
@@ -47,8 +47,7 @@ The kernel's notice that it has forgotten an inode can arrive after the next loo
 
 ## Knowing that a reply has been taken in
 
-The proofs are those that names already use: the thread's next request, or a look at it in `/proc`. A thread outside our process namespace has neither.
-But a reply that cannot be dropped always comes with an exclusive kernel lock, on the inode or on its directory, so a thread of ours takes that lock.
+The proofs are those that names already use: the thread's next request, or a look at it in `/proc`. A thread outside our process namespace has neither, and is [refused](outsiders-are-refused.md).
 
 The same wait serves an announcement of new owners. It used to give a lookup 100 ms to bring the inode in.
 
@@ -62,9 +61,6 @@ The daemon now lists such replies in the memory that it shares with its supervis
 - **A `chown` is not one step for the owners on other nodes.** Each kernel has one owner and refuses the other without asking, and no two kernels can be changed at once.
   So until the call returns, the old owner can be refused on one node and then the new one on another. Seed 2372 of `verdicts` showed the same within one node. There a refusal
   now waits, for up to 3 s, until the kernel has the new owner. For two nodes I know no way.
-- A thread outside the daemon's process namespace is followed only by its lock. A call that has taken that lock next, and meets a new mode, can
-  therefore wait for itself until it gets `EIO`. That is by reading: the simulator has not hit it. For the same reason such a thread's own `chmod`
-  can be seen on another node before it is seen on its own, until the call returns.
 - A node that has been fenced catches up just after it serves again, and not before. It does not catch up on `O_PATH` descriptors until they are used for a `stat`.
   Either can only refuse a new owner, and never lets an old one through.
 - A node that hangs, but keeps its lease and holds up no lock, is never fenced. A `chown` of an inode that its kernel has then takes effect, and gives `EIO` after 25 s.

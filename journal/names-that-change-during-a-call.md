@@ -46,11 +46,7 @@ request, and the directory's attributes are withheld to make sure that a second 
 Threads outside the daemon's process namespace all have the number 0, so any request of one wiped the trail of another. With one racer and
 one bystander the new test failed in only 1 of 6 runs. With six of each it failed in 3 of 3 within a second: two winners, or a wrong `EEXIST`.
 
-`session/strangers.rs` has a rule that needs no trail. It records every name under which such a thread has found an inode. None is shown that
-inode under a new name until the kernel's lock on the old name's directory has been free. A lookup waits 100 ms for that, since it may hold the lock itself,
-and then gives `ESTALE`, so that the call lets go and starts over. The price is that wait, for a lookup within about a second of another node's rename.
-
-Not tried: keeping the directory's lock for every such lookup, which would slow all other nodes, and refusing to mount in a container.
+A rule that needed no trail stopped the two winners, but could still give wrong errors. Such threads are now [refused](outsiders-are-refused.md).
 
 ## The hold
 
@@ -86,9 +82,6 @@ Wrong guesses, each found by six processes on three nodes renaming the same two 
 An exchange could still succeed without doing anything, a call that lost twice gave `ESTALE`, and two lookups that were never true together gave wrong errors.
 [A second pass that cannot lose](a-second-pass-that-cannot-lose.md) has their causes and cures. One guess at the first was that a pass which ended unheard made the next
 call's cached name look kept. Mending that changed nothing (12 of 89 races).
-
-Outside the daemon's process namespace, only a pair of lookups that finds one inode twice is sure to be caught. Other pairs can still give a wrong error,
-and a `mkdir` or `link` onto a name that another node has just renamed something to can give `ESTALE` for `EEXIST`.
 
 Two waits remain in `docs/semantics.md`, and FUSE leaves no way round either. A name is expired only under the kernel's lock on its directory, and
 the one notification that takes no lock, a new epoch, detaches mounts. A reply is installed when its thread next runs, and nothing can withdraw it.

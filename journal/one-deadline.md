@@ -31,8 +31,7 @@ Options that were not built:
 
 - *Fail a request from outside at its deadline*, by dropping its handler. That needs no care in the handlers, but one that has changed
   something must tell the kernel's caches so before it answers.
-- *Take an arrival just after a failure for a queued call*, with no census. That is what failed the neighbours. It remains for
-  callers in another process namespace, whose threads have no number.
+- *Take an arrival just after a failure for a queued call*, with no census. That is what failed the neighbours.
 - *Find out which lock a thread waits for.* `/proc` gives the function, and not the object.
 
 ## The page fault of 34.5 s

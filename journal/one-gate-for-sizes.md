@@ -36,8 +36,7 @@ a fill may simply wait until such a caller has run. Only a shrink needs more, an
 - **A lookup carries the kernel's size**, with no timeout if that is not the file's. Nobody is shown it.
 - **`O_TRUNC` is an open and a truncate.** As one request it emptied the file twice, once under no lock. It costs one more request.
 - **Proof that a reply has landed** is the caller's next request, or any request that needs the lock which it held. If somebody is waiting, a
-  thread of ours makes such a request. It can queue behind a call that is waiting for us, so `/proc` is consulted as well. A caller in
-  another process namespace is not in `/proc`, so its reply is marked in the access time's nanoseconds, and we watch for the mark.
+  thread of ours makes such a request. It can queue behind a call that is waiting for us, so `/proc` is consulted as well.
 - **A hold lends its lock** to this node's fills, which the cut waits for. It ends after 2.5 s, or the node would be fenced.
 - **The node that grows a hot file takes the old last page**, after a first try is refused. The host cannot: it would wait for a page
   while applying an outbox, and that page's holder for its own outbox.

@@ -32,8 +32,8 @@ up each append for seconds.
 ### What is left
 
 We know the thread that opened a cached handle, and those that have sent a request through one: the latest 64 for each file. A reader that
-has inherited or shares a descriptor, and so far has been served wholly from the kernel's caches, is unknown. So is any outside the daemon's
-process namespace. And the wait ends after 3 s, which matters only to a daemon that may not lend a processor.
+has inherited or shares a descriptor, and so far has been served wholly from the kernel's caches, is unknown. So is one outside the daemon's
+process namespace that was handed a descriptor. And the wait ends after 3 s, which matters only to a daemon that may not lend a processor.
 
 ## Zeros past the end
 

@@ -36,7 +36,7 @@ Removing the name, or starting a new epoch, is safe against a late reply but det
 first can block. What was built: the lock goes, and the directory is *guarded*. Each walk checks the
 directory's permissions before it looks at a name, so holding back that answer holds back every use of the
 name, on this node only, until the thread has run and the name is expired. Callers that we cannot see in
-`/proc` used to get 50 ms on trust, and now get no timeouts.
+`/proc` used to get 50 ms on trust, and are now [refused](outsiders-are-refused.md).
 
 **A rename into a hot directory.** A rename carries the kernel's entry, with its timeout, into another
 directory. We expire it as the rename returns, but that queues for the directory's kernel lock, and a hot

@@ -72,12 +72,7 @@ handle was opened, or since the same thread last read through it. If the buffer 
 
 ## Callers that `/proc` does not show
 
-They get the cautious answer wherever the answer depends on who they are. An append in doubt is refused. After a loss, each of their `syncfs` calls fails until
-all the handles that such callers had open at the first report are closed, since any of those could be the caller's.
-To refuse them all writing would have been simpler, but would make a node in a container useless.
-
-Their reads into mappings are the exception, and can still be lost. We can see neither their buffers nor their mappings, so the only cautious answer
-would be to fail every direct read that follows any write-back on the node.
+They used to get the cautious answer wherever there was one, but their reads into mappings could still be lost. They are now [refused](outsiders-are-refused.md).
 
 ## Reads from other file systems
 

@@ -81,8 +81,8 @@ and its shape, and no version. A way exists, which is [a witness for each inode]
 ## One rule for callers that we cannot see
 
 `fuse_fill_creds` gives a thread the number zero only if it is outside the mounter's process namespace and all those beneath it. A daemon in the machine's own namespace sees every container.
-**So refuse lookups and opens from such callers with `EACCES`, unless an option of the mount accepts the risks.** That ends their lost reads into mappings, their misplaced appends,
-their zeros, their `ESTALE` and their `ENOENT` from `getcwd`. It also shortens their entry in `docs/semantics.md` to one sentence.
+**So such callers are [refused](outsiders-are-refused.md).** That ends their lost reads into mappings, their misplaced appends,
+their zeros, their `ESTALE` and their `ENOENT` from `getcwd`.
 
 ## The other bugs
 
@@ -122,7 +122,7 @@ The first three rows are the differences that `docs/semantics.md` has gained, an
 | A frozen machine shows cached pages as it wakes | A load from a mapped page runs no code at all, and programs can be scheduled before we are. |
 | Paths wait for a name's timeout | `fuse_reverse_inval_entry` needs the directory's lock, whose holder may be waiting for the other node. `fuse_notify_inc_epoch` needs none, but detaches mounts. |
 | `getcwd` is late | It sends no request. The mover could wait for every kernel, but it holds its own kernel's rename lock meanwhile, which `__d_unalias` needs. Two movers on two nodes would wait for each other. |
-| Callers in another process namespace get only their primary group's rights | A request carries one user, one group and a thread number, which is zero for them. |
+| Callers outside the daemon's process namespace are refused | A request carries one user, one group and a thread number, which is zero for them. |
 | Old kernels, and `syncfs` without a loop device | `fuse_fill_super_common` turns `syncfs` on only for a mount with a block device. The other limits are features that those kernels lack. |
 
 The limits on locks, open files and waiting writes stay, since each gives an error or a short count. So does `ENOSPC` in allocated

@@ -79,29 +79,6 @@ fn a_strangers_syncfs_does_not_use_up_the_error_of_a_program_whose_child_lost_a_
     farm.stop_and_check();
 }
 
-#[test]
-fn programs_that_the_daemon_cannot_tell_apart_all_hear_of_a_loss() {
-    let farm = Farm::start("--nodes 1 --size 4G");
-    let apart = farm.mount_apart();
-    let frame = File::create_new(apart.root.join("frame")).unwrap();
-    frame.set_len(64 << 20).unwrap();
-    let filler = File::create(apart.root.join("filler")).unwrap();
-    rustix::fs::fallocate(&filler, rustix::fs::FallocateFlags::empty(), 0, 4 << 30).unwrap_err();
-    let mapping = memmap2::MmapRaw::map_raw(&frame).unwrap();
-    let memory = File::options().write(true).open("/proc/self/mem").unwrap();
-    memory.write_all_at(&vec![1; 64 << 20], mapping.as_ptr().addr() as u64).unwrap();
-    mapping.flush().expect_err("the volume has no room for these stores");
-    let open_root = || File::open(&apart.root).unwrap();
-    syncfs(open_root()).unwrap_err();
-    if can_confirm_syncfs(&farm) {
-        syncfs(open_root()).expect_err("this might have been the program that has the frame open");
-    }
-    drop((mapping, frame, filler));
-    eventually("those who came later are spared", seconds(10), || syncfs(open_root()).is_ok());
-    apart.stop();
-    farm.stop_and_check();
-}
-
 /// Older kernels do not pass the call on, and the node must then say so.
 fn can_confirm_syncfs(farm: &Farm) -> bool {
     let kernel = procfs::KernelVersion::current().unwrap();

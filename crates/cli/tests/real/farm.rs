@@ -1,7 +1,6 @@
 //! A local cluster for one test, and ways to hurt it.
 
 use std::fs::{self, File};
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -238,21 +237,6 @@ impl Farm {
         eventually(&format!("{name} dies"), seconds(10), || !is_running(pid));
     }
 
-    /// Mounts one more node, whose daemon has a process namespace of its own and so cannot see us.
-    pub fn mount_apart(&self) -> Apart {
-        fs::create_dir(self.path("apart")).unwrap();
-        let mut command = shell(
-            "exec unshare --pid --kill-child --mount-proc \"$GLOCKWORKS\" mount --config . apart",
-        );
-        let node = Job::start(command.current_dir(self.path("")));
-        let root = PathBuf::from(format!("/proc/{}/cwd/apart", node.pid()));
-        let device = |path: &Path| fs::metadata(path).map(|it| it.dev()).ok();
-        eventually("it has mounted", seconds(60), || {
-            device(&root).is_some_and(|it| Some(it) != device(&self.path("")))
-        });
-        Apart { root, node }
-    }
-
     /// Drops every packet to or from the process, until the result is dropped.
     pub fn cut_off(&self, name: &str) -> Cut {
         let ip = self.ip(name);
@@ -277,20 +261,6 @@ impl Drop for Farm {
             fs::remove_dir_all(self.path("store")).ok();
             eprintln!("The logs are in {}", self.path("log").display());
         }
-    }
-}
-
-pub struct Apart {
-    pub root: PathBuf,
-    node: Job,
-}
-
-impl Apart {
-    pub fn stop(self) {
-        let children = format!("/proc/{0}/task/{0}/children", self.node.pid());
-        let daemon = fs::read_to_string(children).unwrap().trim().parse().unwrap();
-        kill(Pid::from_raw(daemon), Signal::SIGTERM).unwrap();
-        self.node.succeeds();
     }
 }
 

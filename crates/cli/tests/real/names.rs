@@ -13,13 +13,11 @@ use std::thread::{scope, sleep};
 use std::time::{Duration, Instant};
 
 use nix::fcntl::{AT_FDCWD, FallocateFlags, OFlag, RenameFlags, fallocate, renameat2};
-use nix::sys::signal::{Signal, kill};
 use nix::sys::stat::Mode;
 use nix::sys::statvfs::statvfs;
-use nix::unistd::Pid;
 use rustix::fs::inotify;
 
-use crate::farm::{Farm, Job, eventually, seconds, shell};
+use crate::farm::{Farm, eventually, seconds};
 use crate::permissions::as_user;
 use crate::sizes::Mapping;
 
@@ -104,32 +102,6 @@ fn the_kernel_follows_what_other_nodes_do_to_directories() {
         a_removed_directory_has_the_parent_that_it_had_last,
         what_is_held_without_being_open_outlives_its_removal,
     ]);
-}
-
-/// All requests from such programs have the thread number zero, so a bystander's look like the racer's.
-#[test]
-fn one_of_two_renames_wins_outside_the_process_namespace_of_the_daemon() {
-    let farm = Farm::start("--nodes 1");
-    fs::create_dir(farm.path("apart")).unwrap();
-    touch(farm.on(0, "other")).unwrap();
-    let mut command = shell(
-        "exec unshare --pid --kill-child --mount-proc \"$GLOCKWORKS\" mount --config . apart",
-    );
-    let node = Job::start(command.current_dir(farm.path("")));
-    let apart = PathBuf::from(format!("/proc/{}/cwd/apart", node.pid()));
-    eventually("it has mounted", seconds(60), || apart.join("other").exists());
-    let other = File::open(apart.join("other")).unwrap();
-    let race_in = |number: usize| {
-        let homes = [apart.join(number.to_string()), farm.on(0, &number.to_string())];
-        fs::create_dir(&homes[0]).unwrap();
-        while_examining(&other, || one_of_two_renames_wins(&homes));
-    };
-    scope(|scope| (0..6).for_each(|number| drop(scope.spawn(move || race_in(number)))));
-    drop(other);
-    let daemon = fs::read_to_string(format!("/proc/{0}/task/{0}/children", node.pid())).unwrap();
-    kill(Pid::from_raw(daemon.trim().parse().unwrap()), Signal::SIGTERM).unwrap();
-    node.succeeds();
-    farm.stop_and_check();
 }
 
 fn one_of_two_renames_wins(on: &[PathBuf]) {

@@ -99,7 +99,7 @@ fn an_append_that_races_a_shrink_overwrites_nothing(paths: Paths) {
     });
 }
 
-fn a_caller_that_cannot_be_seen_is_refused_only_where_it_could_overwrite(paths: Paths) {
+fn a_write_at_an_old_end_stays_there(paths: Paths) {
     let (here, there) = (open(&paths[0]), open(&paths[1]));
     let write = |data: &[u8], offset| Way::Plain.write(&here, data, offset, 0);
     assert_eq!([write(b"one", 0), write(b"two", 3), write(b"O", 0)], [Ok(()); 3]);
@@ -108,9 +108,7 @@ fn a_caller_that_cannot_be_seen_is_refused_only_where_it_could_overwrite(paths: 
     there.write_all_at(b"far", 20_000).unwrap();
     assert_eq!(write(b"a hole", 8192), Ok(()));
     there.write_all_at(b"more", 20_003).unwrap();
-    if let Err(error) = write(b"M", 20_003) {
-        assert_eq!((error, write(b"M", 20_003)), (Errno::EAGAIN, Ok(())));
-    }
+    assert_eq!(write(b"M", 20_003), Ok(()));
     assert_eq!(text(&paths[1]).replace('\0', ""), "Onetwothreea holefarMore");
 }
 
@@ -136,9 +134,7 @@ fn rounds() -> impl Iterator<Item = u64> {
 }
 
 fn a_write_appends_if_it_asked_to_and_never_overwrites_by_mistake(farm: &Farm) {
-    let apart = farm.mount_apart();
     let seen = |name: &str| [0, 1].map(|node| farm.on(node, name));
-    let unseen = |name: &str| [apart.root.join(name), farm.on(1, name)];
     for way in Way::visible() {
         let seen = |name| seen(&format!("{name}-{way:?}"));
         appends_and_overwrites_at_an_old_end_are_told_apart(seen("end"), way);
@@ -149,9 +145,7 @@ fn a_write_appends_if_it_asked_to_and_never_overwrites_by_mistake(farm: &Farm) {
         }
     }
     an_append_that_races_a_shrink_overwrites_nothing(seen("shrink"));
-    appends_that_race_are_all_kept_or_refused(unseen("unseen-race"), Way::Plain, true);
-    a_caller_that_cannot_be_seen_is_refused_only_where_it_could_overwrite(unseen("unseen"));
-    apart.stop();
+    a_write_at_an_old_end_stays_there(seen("old-end"));
 }
 
 /// More than one request's worth, and not a whole number of pages.

@@ -30,13 +30,6 @@ pub struct Caller {
     pub may_block: bool,
 }
 
-impl Caller {
-    /// False for a thread in a process namespace that we cannot see into.
-    pub fn can_be_watched(self) -> bool {
-        self.thread != 0
-    }
-}
-
 /// A look reads only files of `/proc` that no program can make it wait for. What cannot be read
 /// proves nothing, so the thread is then taken not to have run.
 #[derive(Clone, Copy)]

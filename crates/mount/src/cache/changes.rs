@@ -50,9 +50,6 @@ impl KernelCache {
     /// Call in the same poll as the reply.
     pub fn names_changed(&self, places: &[Place], caller: Caller) {
         places.iter().for_each(|&place| self.forget_overtaken(place));
-        if !caller.can_be_watched() {
-            return self.names_in_doubt(places);
-        }
         // The kernel lets one change into a directory at a time, so any earlier one has been seen.
         for (directory, names) in self.cached_names(places) {
             let unseen = Unseen { watch: Watch::new(caller, now()), names };

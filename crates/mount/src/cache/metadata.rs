@@ -121,7 +121,6 @@ impl KernelCache {
         let (inode, timeout) = (of.inode, with_margin(keep_for));
         if timeout.is_zero()
             || !self.protections.borrow().is_in_place(of)
-            || !caller.can_be_watched()
             || self.guard_of(inode, caller.thread).is_some()
             || self.existing(inode, |cached| cached.metadata.withholds_attributes()) == Some(true)
             || self.tree.borrow().may_be_elsewhere(inode)
@@ -145,7 +144,6 @@ impl KernelCache {
         caller: Caller,
     ) -> Duration {
         if keep_for.is_zero()
-            || !caller.can_be_watched()
             || self.existing(directory, |cached| cached.metadata.withheld > 0) == Some(true)
         {
             return Duration::ZERO;

@@ -39,10 +39,6 @@ impl OwnCalls {
         self.list().iter().any(|it| matches!(it, (_, target, Purpose::Refresh) if *target == inode))
     }
 
-    pub fn is_probing(&self, inode: InodeId) -> bool {
-        self.list().iter().any(|it| matches!(it, (_, target, Purpose::Probe) if *target == inode))
-    }
-
     /// The inode that `thread` is working on, and why, if it is ours.
     pub fn aim_of(&self, thread: u32) -> Option<(InodeId, Purpose)> {
         self.list().iter().find(|it| it.0 == thread).map(|&(_, inode, purpose)| (inode, purpose))

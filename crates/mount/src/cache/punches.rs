@@ -31,8 +31,6 @@ use crate::runs::overlap;
 const PAUSES: Range<Duration> = Duration::from_micros(100)..Duration::from_millis(4);
 /// For the request about a page that is locked to reach us.
 const PATIENCE: Duration = Duration::from_millis(50);
-/// For a wipe that cannot be seen. All that we know is that it has not ended.
-const UNSEEN_PATIENCE: Duration = Duration::from_secs(1);
 /// The sweep ends when it finds no page. Beside more threads than this that fault without a pause, it
 /// was never seen to.
 const MOST_FAULTERS: usize = 4;
@@ -176,8 +174,7 @@ impl KernelCache {
     /// Whether we can see what a wipe by this thread waits for. No page can be lent otherwise.
     pub async fn can_follow_wipe(&self, thread: u32) -> bool {
         let look = async move |worker: &dyn Worker| worker.read_about_thread(thread, "stack").await;
-        thread != 0
-            && self.machine.turns_of(thread).is_some_and(|turns| turns > 0)
+        self.machine.turns_of(thread).is_some_and(|turns| turns > 0)
             && self.machine.start(look).await.is_ok()
     }
 
@@ -299,7 +296,7 @@ impl KernelCache {
                     false
                 }
                 Some(_) => waited >= PATIENCE,
-                None => punch.thread == 0 && waited >= UNSEEN_PATIENCE,
+                None => false,
             };
             if is_hopeless {
                 let why = "a punch of this page is late, and would wipe what is stored to it";
@@ -366,7 +363,7 @@ impl KernelCache {
 
     async fn stop_of(&self, punch: &Punch) -> Option<Stop> {
         let thread = punch.thread;
-        (thread != 0 && punch.answered.get() != u64::MAX).then_some(())?;
+        (punch.answered.get() != u64::MAX).then_some(())?;
         let sleep = self.machine.turns_of(thread)?;
         let look = async move |worker: &dyn Worker| waits_at_an_end(worker, thread).await;
         let is_at_an_end = self.machine.start(look).await?;

@@ -15,18 +15,15 @@ use glockworks_fs::interface::InodeId;
 use glockworks_runtime::{now, sleep, spawn};
 use rustc_hash::FxHashMap;
 
-use super::callers::{Caller, USUAL_RECEIPT, Watch};
+use super::KernelCache;
+use super::callers::{Caller, Watch};
 use super::metadata::Given;
-use super::{KernelCache, Purpose};
-use crate::machine::OwnFile;
 use crate::supervisor::Listing;
 
 /// Three of these, which a busy thread needs, are less than a straggler's delay.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
 /// The same, while a call is waiting for the outcome.
 const URGENT_INTERVAL: Duration = Duration::from_millis(2);
-/// After this we take the lock that an unwatched thread had, to see that it has let go.
-const USUAL_SILENCE: Duration = Duration::from_millis(10);
 
 pub type Guard = Shared<LocalBoxFuture<'static, ()>>;
 
@@ -38,9 +35,6 @@ pub struct Receipts {
     listings: RefCell<FxHashMap<u32, Listing>>,
     is_reviewing: Cell<bool>,
     guards: RefCell<FxHashMap<InodeId, Guard>>,
-    /// The answers to threads that we cannot watch, by the inode whose kernel lock each thread holds.
-    /// Each has a number, and the inode that it describes.
-    unwatched: RefCell<FxHashMap<InodeId, (u64, InodeId)>>,
 }
 
 #[derive(Clone)]
@@ -122,66 +116,23 @@ impl KernelCache {
     }
 
     /// Call for a reply that may put the inode into the kernel, or that the kernel cannot drop.
-    /// With `is_locked`, the caller has the kernel's exclusive lock on what it sent the request to.
-    pub fn await_description(&self, inode: InodeId, caller: Caller, is_locked: bool) {
-        if caller.can_be_watched() {
-            return self.await_receipt_of(caller, |answer| answer.describes = Some(inode));
-        }
-        if is_locked {
-            let (cache, locked, entry) = (self.shared(), caller.inode, (self.number(), inode));
-            self.receipts.unwatched.borrow_mut().insert(locked, entry);
-            spawn(async move { cache.see_unlocked(locked, entry).await });
-        }
+    pub fn await_description(&self, inode: InodeId, caller: Caller) {
+        self.await_receipt_of(caller, |answer| answer.describes = Some(inode));
     }
 
     /// Whether a reply that puts `directory` under another parent may not have been taken in yet.
     pub fn may_arrive_elsewhere(&self, directory: InodeId, parent: InodeId) -> bool {
-        let is_made_there = |(at, (_, of)): (&InodeId, &(u64, InodeId))| {
-            *of == directory && ![parent, directory].contains(at)
-        };
         self.receipts.awaited.borrow().values().any(|it| it.puts_elsewhere(directory, parent))
-            || self.receipts.unwatched.borrow().iter().any(is_made_there)
     }
 
-    /// The caller may hold the lock by which we would see that an unwatched thread has run. That
-    /// thread has then run, so it is waited for only briefly.
     pub async fn outwait_arrivals_elsewhere(&self, directory: InodeId, parent: InodeId) {
         self.outwait(|answer| answer.puts_elsewhere(directory, parent)).await;
-        let began = now();
-        while self.may_arrive_elsewhere(directory, parent) && began.elapsed() < USUAL_RECEIPT {
-            sleep(URGENT_INTERVAL).await;
-        }
-    }
-
-    /// Call for a request that has the kernel's exclusive lock on the inode.
-    pub(super) fn note_earlier_holders_gone(&self, locked: InodeId) {
-        self.receipts.unwatched.borrow_mut().remove(&locked);
-    }
-
-    async fn see_unlocked(&self, locked: InodeId, entry: (u64, InodeId)) {
-        let is_awaited = || self.receipts.unwatched.borrow().get(&locked) == Some(&entry);
-        sleep(USUAL_SILENCE).await;
-        while is_awaited() {
-            // Our request is the proof, and is refused.
-            let touch = async |file: &dyn OwnFile| file.touch().await;
-            let touched = self.through_own_mount(locked, Purpose::Probe, touch).await;
-            let error = touched.err().and_then(|error| error.raw_os_error());
-            if matches!(error, Some(libc::ESTALE | libc::EROFS)) && is_awaited() {
-                return self.note_earlier_holders_gone(locked);
-            }
-            sleep(REVIEW_INTERVAL).await;
-        }
     }
 
     /// Ends when the kernel has taken in all that has been [awaited](Self::await_description) of the
     /// inode so far. This does wait for stragglers, so no lock may wait for it.
     pub(super) async fn outwait_descriptions(&self, inode: InodeId) {
-        let began = self.number();
         self.outwait(|answer| answer.describes == Some(inode)).await;
-        let is_awaited = |&(number, of): &(u64, InodeId)| of == inode && number < began;
-        while self.receipts.unwatched.borrow().values().any(is_awaited) {
-            sleep(URGENT_INTERVAL).await;
-        }
     }
 
     /// Ends when the answers that have been given so far, and that `matter`, have been taken in.

@@ -10,7 +10,6 @@
 //! truncate has been answered. The next request that needs the kernel's lock ends the notice.
 
 use std::cell::RefCell;
-use std::future::pending;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -74,9 +73,7 @@ impl KernelCache {
 
     /// Call with the reply to a truncate.
     pub fn end_notice(&self, inode: InodeId, Notice { thread, .. }: Notice) {
-        if thread != 0 {
-            self.truncates.answered.borrow_mut().insert(inode, thread);
-        }
+        self.truncates.answered.borrow_mut().insert(inode, thread);
     }
 
     pub(super) fn sweep_truncates(&self) {
@@ -134,9 +131,6 @@ impl KernelCache {
     async fn see_abandoned(&self, inode: InodeId, thread: u32) {
         sleep(USUAL_NOTICE).await;
         let has_moved_on = async {
-            if thread == 0 {
-                return pending().await;
-            }
             while !self.machine.start(async move |worker| is_at_rest(worker, thread).await).await {
                 sleep(USUAL_NOTICE).await;
             }

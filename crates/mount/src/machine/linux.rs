@@ -298,11 +298,6 @@ impl OwnFile for Opened {
         })
     }
 
-    fn cached_access_nanoseconds(&self) -> Blocking<'_, io::Result<u32>> {
-        let how = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-        Box::pin(async move { Ok(statx(self, "", how, StatxFlags::ATIME)?.stx_atime.tv_nsec) })
-    }
-
     fn touch(&self) -> Blocking<'_, io::Result<()>> {
         let time = |tv_nsec| Timespec { tv_sec: 0, tv_nsec };
         let times =

@@ -188,9 +188,6 @@ pub trait OwnFile {
     /// The owners and the mode that the kernel has, which cost no request.
     fn cached_protection(&self) -> Blocking<'_, io::Result<Protection>>;
 
-    /// Those of the access time that the kernel has, which costs no request.
-    fn cached_access_nanoseconds(&self) -> Blocking<'_, io::Result<u32>>;
-
     /// Sets the access time. This takes the kernel's lock on the inode exclusively, and sends one
     /// `SETATTR`, whose reply is installed like any other's. It fails with `EROFS` only if no mount
     /// of the file system can write.

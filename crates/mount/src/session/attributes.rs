@@ -86,7 +86,7 @@ impl<F: Operations> Session<F> {
         }
         self.check_for_due_refusal(call).await?;
         if let Some(pass) = &call.second_pass {
-            in_time(Box::pin(self.outwait_cached_names(call, pass))).await?;
+            in_time(Box::pin(self.outwait_cached_names(pass))).await?;
         }
         if let Some(guard) = self.cache.guard_of(call.inode, call.thread()) {
             in_time(guard).await?;
@@ -235,13 +235,13 @@ impl<F: Operations> Session<F> {
         }
         let change = async |caller: &_| self.change_attributes(caller, call.inode, changes).await;
         let mut attributes = self.on_behalf_of(call, &[call.inode], change).await?;
-        self.note_changed_here(call, (&attributes).into());
+        self.note_changed_here((&attributes).into());
         if has(change::MODE) && attributes.mode & EXECUTE_BITS != 0 {
             let _runs_already =
                 self.claim(call.inode, Claim::Write, call.request.header.user).await;
         }
         self.admit_imposed(&mut attributes, call.thread()).await?;
-        self.cache.await_description(call.inode, call.caller(), true);
+        self.cache.await_description(call.inode, call.caller());
         if let Some(notice) = notice {
             self.cache.end_notice(call.inode, notice);
         }
@@ -254,12 +254,11 @@ impl<F: Operations> Session<F> {
     }
 
     /// Other nodes can see the change before its caller has run and put it into the kernel, so verdicts
-    /// wait for that. They cannot wait for a caller that we can follow only through the inode's lock,
-    /// since they may be holding that lock. Until such a call returns, it can seem not to have acted.
-    fn note_changed_here(&self, call: &Call, new: Protection) {
+    /// wait for that.
+    fn note_changed_here(&self, new: Protection) {
         let mut protections = self.cache.protections.borrow_mut();
         let is_news = protections.get(new.inode).is_some_and(|(old, _)| old != new);
-        if is_news && call.caller().can_be_watched() {
+        if is_news {
             protections.doubt(new.inode);
         }
     }

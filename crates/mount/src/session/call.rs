@@ -64,14 +64,11 @@ impl Call {
 
     pub async fn system_call(&self) -> SystemCall {
         let thread = self.thread();
-        if !self.caller().can_be_watched() {
-            return SystemCall::Unknown;
-        }
         self.machine.start(async move |worker| SystemCall::of(worker, thread).await).await
     }
 
     pub async fn stack(&self) -> Option<Stack> {
-        let thread = Some(self.thread()).filter(|_| self.caller().can_be_watched())?;
+        let thread = self.thread();
         self.machine.start(async move |worker| Stack::of(worker, thread).await).await
     }
 

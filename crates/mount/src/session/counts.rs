@@ -60,13 +60,11 @@ impl<F: Operations> Session<F> {
     pub(super) fn recount(&self, call: &Call, inode: InodeId) {
         let (unheard, mut heard) = oneshot::channel();
         let (mut watch, node) = (Watch::new(call.caller(), now()), self.cache.node_of(inode));
-        let (own, is_watched) = (self.cache.own_calls.clone(), call.caller().can_be_watched());
+        let own = self.cache.own_calls.clone();
         let (answered, after_reply) = oneshot::channel::<()>();
         let done = call.machine.start(async move |worker| {
             let _dropped = after_reply.await;
-            if is_watched {
-                watch.wait(worker, |_| heard.try_recv().is_err()).await;
-            }
+            watch.wait(worker, |_| heard.try_recv().is_err()).await;
             let _own = own.enter(worker, inode, Purpose::Refresh);
             let Ok(file) = worker.open(node, libc::O_PATH).await else { return };
             for _ in 0..MOST_TRIES {

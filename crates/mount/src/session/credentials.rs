@@ -14,7 +14,7 @@ use super::Session;
 use super::call::Call;
 use crate::cache::History;
 use crate::kernel::abi::InHeader;
-use crate::machine::Worker;
+use crate::machine::{Unseen, Worker};
 
 /// A refused call may hold a kernel lock that the install of a new owner is waiting for.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -48,7 +48,9 @@ impl<F: Operations> Session<F> {
                 outcome => return outcome,
             }
             let found = call.machine.start(async move |worker| find_details(worker, header).await);
-            let found = Box::pin(found).await;
+            let found = Box::pin(found).await.map_err(|_| {
+                Error::Unavailable("the caller's credentials cannot be read from /proc".into())
+            })?;
             if found.is_none() {
                 caller.passed = with_history(History::ChangedHere);
             }
@@ -72,20 +74,22 @@ impl<F: Operations> Session<F> {
     }
 }
 
-/// `None` for a thread outside our process namespace, and for one that the kernel is running under
-/// another's credentials, as overlayfs does.
+/// `None` for a thread that the kernel is running under another's credentials, as overlayfs does.
 ///
 /// The thread is waiting for our reply, so it can neither end nor change its credentials meanwhile.
-async fn find_details(worker: &dyn Worker, header: InHeader) -> Option<Details> {
+async fn find_details(
+    worker: &dyn Worker,
+    header: InHeader,
+) -> std::result::Result<Option<Details>, Unseen> {
     let about = async |file| {
-        let text = worker.read_about_thread(header.thread, file).await.ok()?;
-        Some(String::from_utf8_lossy(&text).into_owned())
+        let text = worker.read_about_thread(header.thread, file).await?;
+        Ok::<_, Unseen>(String::from_utf8_lossy(&text).into_owned())
     };
-    let mut status = Status::parse(&about("status").await?)?;
+    let mut status = Status::parse(&about("status").await?).ok_or(Unseen::Unreadable)?;
     if status.for_files != (header.user, header.group) {
         // `access` goes by the real ids, with the same groups and none of these capabilities.
         if status.real != (header.user, header.group) {
-            return None;
+            return Ok(None);
         }
         status.capabilities = Capabilities::NONE;
     }
@@ -93,19 +97,20 @@ async fn find_details(worker: &dyn Worker, header: InHeader) -> Option<Details> 
     if status.capabilities != Capabilities::NONE
         && !worker.is_in_our_user_namespace(header.thread).await
     {
-        let (users, groups) = (about("uid_map").await?, about("gid_map").await?);
-        namespace = Namespace::Inner { users: mapped(&users)?, groups: mapped(&groups)? };
+        let ids = async |file| mapped(&about(file).await?).ok_or(Unseen::Unreadable);
+        namespace =
+            Namespace::Inner { users: ids("uid_map").await?, groups: ids("gid_map").await? };
     }
     let assumed = Details::assumed(header.user);
     let protects_hard_links = worker.file_system_setting("protected_hardlinks").await;
     let protects_regular_files = worker.file_system_setting("protected_regular").await;
-    Some(Details {
+    Ok(Some(Details {
         groups: Some(status.groups),
         capabilities: status.capabilities,
         namespace,
         protects_hard_links: protects_hard_links.map_or(assumed.protects_hard_links, |it| it != 0),
         protects_regular_files: protects_regular_files.unwrap_or(assumed.protects_regular_files),
-    })
+    }))
 }
 
 /// What a thread's `status` file says of it.

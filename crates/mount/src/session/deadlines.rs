@@ -54,8 +54,6 @@ pub struct Deadlines {
     first_parked: Notify,
     ages: RefCell<Option<Ages>>,
     last_slow: Cell<Instant>,
-    /// When the latest call began that has used up all its time.
-    last_overdue: Cell<Option<Instant>>,
     outages: Cell<Outages>,
     jams: RefCell<Jams>,
     /// A request that is answered after its deadline may well have succeeded.
@@ -128,22 +126,16 @@ impl Deadlines {
     }
 
     fn beginning(&self, step: Step, came: Instant) -> Instant {
-        if step.thread != 0 {
-            if step.operation != opcode::READ {
-                self.follow(|ages| ages.end_failed_fault(step.thread));
-            }
-            if self.is_jammed(step.user) {
-                self.follow(|ages| ages.was_in_a_jam(step.thread));
-            }
-            return self.follow(|ages| ages.asked(step.thread, came)).unwrap_or(came);
+        if step.thread == 0 {
+            return came;
         }
-        // It is in a process namespace that we cannot see into, so nothing tells whether it was
-        // queued behind a call that has just run out of time.
-        let is_recent = |&began: &Instant| came - began < Deadline::LIMIT + OVERTIME;
-        self.last_overdue
-            .get()
-            .filter(|it| is_recent(it) && self.is_jammed(step.user))
-            .unwrap_or(came)
+        if step.operation != opcode::READ {
+            self.follow(|ages| ages.end_failed_fault(step.thread));
+        }
+        if self.is_jammed(step.user) {
+            self.follow(|ages| ages.was_in_a_jam(step.thread));
+        }
+        self.follow(|ages| ages.asked(step.thread, came)).unwrap_or(came)
     }
 
     pub async fn keep(&self, cache: &KernelCache, silences: &dyn Fn() -> Silences) -> Infallible {
@@ -288,9 +280,6 @@ impl Drop for Timing {
         let (deadlines, Some(step)) = (&self.deadlines, self.step) else { return };
         let parked = self.place.map(|place| deadlines.parked.borrow_mut().remove(place));
         let ran_out = has_failed && parked.is_some() && self.deadline.has_passed();
-        if ran_out && self.began.elapsed() >= Deadline::LIMIT {
-            deadlines.last_overdue.set(Some(self.began));
-        }
         deadlines.follow(|ages| match step.thread {
             0 => ages.depart(self.began, now()),
             _ => ages.answered(step, now(), ran_out),

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use glockworks_fs::interface::{InodeId, MovedDirectory, Operations};
-use glockworks_runtime::{Instant, now, sleep, spawn, timeout};
+use glockworks_runtime::{Instant, now, spawn, timeout};
 use nix::errno::Errno;
 use rustc_hash::FxHashMap;
 
@@ -25,16 +25,13 @@ use crate::cache::{DISCARDED, Place, Purpose, Watch, Withheld};
 use crate::kernel::abi::{EntryOut, Stat};
 
 /// On every kernel, this fails the check of an entry without discarding it. It is passed on to the
-/// caller, so only our own threads are given it.
+/// caller, so only our own threads are given it, and outsiders, who are refused anyway.
 pub const LEAVES_THE_ENTRY: Errno = Errno::ENOMEM;
 /// After an exchange, a lookup does not show which of the two entries it is checking. So an exchange
 /// waits this long, with its parents closed, for the lookups of walks that are already inside.
 pub const LAST_CHECKS: Duration = Duration::from_millis(1);
 /// How long after a rename a lookup of the old name may still be from a walk that began before it.
 const LATEST_WALK: Duration = Duration::from_secs(2);
-/// There is no proof that a thread which we cannot watch has run, so we look several times.
-const LOOKS_AFTER_A_STRANGER: [Duration; 3] =
-    [Duration::from_millis(1), Duration::from_millis(20), Duration::from_secs(1)];
 
 /// The names that directories' entries have lately been moved from, by parent.
 #[derive(Default)]
@@ -106,7 +103,7 @@ impl<F: Operations> Session<F> {
     /// Call with each reply that gives a directory's attributes, or a name in it.
     pub(super) fn note_visit(&self, call: &Call, directory: InodeId) {
         let mut all = self.departures.0.borrow_mut();
-        if let Some(parent) = all.get_mut(&directory).filter(|_| call.caller().can_be_watched()) {
+        if let Some(parent) = all.get_mut(&directory) {
             parent.visits.insert(call.thread(), self.cache.number());
         }
     }
@@ -207,25 +204,20 @@ impl<F: Operations> Session<F> {
             return;
         }
         let (cache, caller) = (self.cache.clone(), call.caller());
-        let pauses =
-            if caller.can_be_watched() { &[Duration::ZERO][..] } else { &LOOKS_AFTER_A_STRANGER };
         // This starts only after the reply. Until then the caller is asleep, as if it had run.
         spawn(async move {
-            for &pause in pauses {
-                sleep(pause).await;
-                let (own, node) = (cache.own_calls.clone(), cache.node_of(directory));
-                let mut watch = Watch::new(caller, now());
-                let is_detached = cache.machine.start(async move |worker| {
-                    watch.wait(worker, |_| false).await;
-                    let _own = own.enter(worker, directory, Purpose::Probe);
-                    worker.shown_name(node).await.is_ok_and(|name| name.ends_with(DISCARDED))
-                });
-                let is_detached = is_detached.await;
-                // The record may also have been wrong to say that it was discarded.
-                let is_placed = !cache.tree.borrow().places_of(directory).is_empty();
-                if (is_detached || !is_placed) && cache.tree.borrow().is_alive(directory) {
-                    drop(cache.follow(MovedDirectory { directory, parent, name: Bytes::new() }));
-                }
+            let (own, node) = (cache.own_calls.clone(), cache.node_of(directory));
+            let mut watch = Watch::new(caller, now());
+            let is_detached = cache.machine.start(async move |worker| {
+                watch.wait(worker, |_| false).await;
+                let _own = own.enter(worker, directory, Purpose::Probe);
+                worker.shown_name(node).await.is_ok_and(|name| name.ends_with(DISCARDED))
+            });
+            let is_detached = is_detached.await;
+            // The record may also have been wrong to say that it was discarded.
+            let is_placed = !cache.tree.borrow().places_of(directory).is_empty();
+            if (is_detached || !is_placed) && cache.tree.borrow().is_alive(directory) {
+                drop(cache.follow(MovedDirectory { directory, parent, name: Bytes::new() }));
             }
         });
     }

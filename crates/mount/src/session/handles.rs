@@ -108,7 +108,6 @@ impl Handles {
     /// Returns the inode to close.
     pub fn remove(&mut self, handle: u64) -> Option<InodeId> {
         let Handle { inode, access, claim, user, broken, .. } = self.handles.remove(&handle)?;
-        self.losses.note_close(handle);
         let count = self.count_by_user.get_mut(&user).expect("every handle is counted");
         *count -= 1;
         if *count == 0 {

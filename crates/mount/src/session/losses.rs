@@ -9,10 +9,9 @@
 //!
 //! `syncfs` follows the same rule, with the whole mount in place of an inode. It comes with no handle,
 //! so every process that was running when the first one learnt of the loss is taken to have had one.
-//! Callers outside our process namespace are *hidden*, and cannot be told apart. So each of their calls
-//! fails, for as long as any of them still has a handle from before that moment.
+//! One from outside our process namespace, such as the machine's own `sync`, fails after any loss.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 
 use glockworks_fs::interface::InodeId;
 use nix::errno::Errno;
@@ -35,8 +34,6 @@ pub struct Losses {
     oldest_first: VecDeque<InodeId>,
     of_the_mount: Option<Loss>,
     untold_processes: FxHashSet<u32>,
-    /// The files and directories that hidden callers have open.
-    hidden_handles: BTreeSet<HandleNumber>,
 }
 
 struct Loss {
@@ -128,25 +125,9 @@ impl Losses {
         if self.untold_processes.remove(&process) { Err(loss.error) } else { Ok(()) }
     }
 
-    pub fn note_hidden_open(&mut self, handle: HandleNumber) {
-        self.hidden_handles.insert(handle);
-    }
-
-    pub fn note_close(&mut self, handle: HandleNumber) {
-        self.hidden_handles.remove(&handle);
-    }
-
-    /// The error that a `syncfs` owes to a hidden caller.
-    pub fn tell_hidden(&self) -> Result<(), Errno> {
-        let Some((loss, oldest)) = self.of_the_mount.as_ref().zip(self.hidden_handles.first())
-        else {
-            return Ok(());
-        };
-        if loss.reported_at.is_none_or(|newest| *oldest <= newest) {
-            Err(loss.error)
-        } else {
-            Ok(())
-        }
+    /// The latest loss, if there has ever been one. This does not count as telling anybody.
+    pub fn latest(&self) -> Result<(), Errno> {
+        self.of_the_mount.as_ref().map_or(Ok(()), |loss| Err(loss.error))
     }
 
     /// The error that closing a handle must end with. Few programs look at that, so it does not

@@ -21,6 +21,7 @@ mod moves;
 mod names;
 mod opening;
 mod outages;
+mod outsiders;
 mod own_calls;
 mod pairs;
 mod placing;
@@ -30,9 +31,9 @@ mod reads;
 mod removals;
 mod retries;
 mod shares;
+mod sightings;
 mod sizes;
 mod stand_ins;
-mod strangers;
 mod syncing;
 
 use std::cell::{Cell, RefCell};
@@ -45,7 +46,7 @@ use futures::FutureExt;
 use glockworks_cluster::observer::{Actor, Errand, Observer};
 use glockworks_cluster::{RecordLocks, Silences};
 use glockworks_fs::interface::{Deadline, Error, Operations};
-use glockworks_runtime::{Tasks, sleep};
+use glockworks_runtime::{Instant, Tasks, sleep};
 use nix::errno::Errno;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, oneshot};
@@ -61,8 +62,8 @@ use self::pairs::Trails;
 use self::placing::Plans;
 use self::retries::Retries;
 use self::shares::Shares;
+use self::sightings::Sightings;
 use self::stand_ins::StandIns;
-use self::strangers::Sightings;
 use crate::cache::KernelCache;
 use crate::kernel::Request;
 use crate::kernel::abi::{BatchForgetIn, Forgotten, opcode};
@@ -85,6 +86,8 @@ pub struct Session<F> {
     departures: Departures,
     recounts: Recounts,
     stand_ins: StandIns,
+    /// When the log last said that an outsider was refused.
+    last_complaint: Cell<Option<Instant>>,
     /// By request. Sending tells the wait of a signal, and dropping the sender just ends it.
     lock_waiters: RefCell<FxHashMap<u64, oneshot::Sender<()>>>,
     /// The calls that could not be answered at once.
@@ -123,6 +126,7 @@ impl<F: Operations> Session<F> {
             departures: Departures::default(),
             recounts: Recounts::default(),
             stand_ins: StandIns::default(),
+            last_complaint: Cell::new(None),
             lock_waiters: RefCell::default(),
             parked: Tasks::default(),
             parked_count: Cell::new(0),
@@ -148,6 +152,9 @@ impl<F: Operations> Session<F> {
         let inode = self.cache.inode_of(request.header.node);
         let mut call = Call::new(request, inode, Rc::clone(&self.cache.machine));
         self.observer.note_call(code, inode.0);
+        if self.refuse_outsider(&mut call) {
+            return;
+        }
         // A request from the background can come at any point in a later call of its thread, so it
         // says nothing of how far that thread has got.
         let is_next_step = !call.request.may_be_in_background();

@@ -44,8 +44,7 @@ impl<F: Operations> Session<F> {
         attributes: &Attributes,
         name_timeout: Duration,
     ) -> EntryOut {
-        let is_locked = call.request.header.opcode != opcode::LOOKUP;
-        self.cache.await_description(attributes.inode, call.caller(), is_locked);
+        self.cache.await_description(attributes.inode, call.caller());
         let (node, stat) = (self.cache.node_of(attributes.inode), self.show(attributes));
         self.cache.protections.borrow_mut().count_lookup(attributes.inode);
         EntryOut { node, stat, ..missing_entry(name_timeout) }
@@ -87,7 +86,7 @@ impl<F: Operations> Session<F> {
             return Err(Errno::ESTALE.into());
         }
         let (mut may_spare, mut may_recount, mut checked) = (true, true, None);
-        let (mut system_call, mut outwaited, mut arrived) = (None, None, None);
+        let (mut system_call, mut arrived) = (None, None);
         let mut freezes_left = MOST_FREEZES;
         // An answer must be given in the poll in which it was read, so each wait is followed by
         // another look.
@@ -115,16 +114,7 @@ impl<F: Operations> Session<F> {
                 freezes_left -= 1;
                 continue;
             }
-            if let Some(child) = child.filter(|child| outwaited != Some(child.inode))
-                && !call.caller().can_be_watched()
-                && !self.other_names_in_use(place, child.inode).is_empty()
-            {
-                Box::pin(self.outwait_old_names(place, child)).await?;
-                outwaited = Some(child.inode);
-                continue;
-            }
-            // One stranger's trail would make another start over for nothing, which it can do only once.
-            if checked != Some(inode) && call.caller().can_be_watched() {
+            if checked != Some(inode) {
                 let names = self.names_in_question(call, place, inode);
                 if !names.is_empty() {
                     Box::pin(self.check_pair(call, place, inode, names)).await?;
@@ -208,9 +198,6 @@ impl<F: Operations> Session<F> {
         let inode = child.map(|child| child.inode);
         let recalls = (!keep_for.is_zero()).then(|| self.cache.recalls.get());
         self.trails.borrow_mut().note(call.thread(), place, inode, recalls);
-        if let Some(inode) = inode.filter(|_| !call.caller().can_be_watched()) {
-            self.sightings.note(place, inode, self.cache.number());
-        }
         call.second_pass.as_ref().inspect(|pass| pass.note_answer(place, inode));
         self.note_place(call, place, child);
     }

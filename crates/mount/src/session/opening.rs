@@ -183,12 +183,8 @@ impl<F: Operations> Session<F> {
     ) -> Outcome<OpenOut> {
         let access = Access::of(flags);
         let handle = self.handles.borrow_mut().add(inode, flags, call.request.header.user, watch);
-        let is_hidden = !call.caller().can_be_watched();
-        if is_hidden {
-            self.handles.borrow_mut().losses.note_hidden_open(handle);
-        }
         if access != Access::Read {
-            self.cache.ends().watch(inode, self.cache.size_bounds(inode), is_hidden);
+            self.cache.ends().watch(inode, self.cache.size_bounds(inode));
         }
         let can_map_direct = self.cache.kernel.get().maps_direct_handles;
         if access == Access::Both && can_map_direct {
@@ -222,18 +218,12 @@ impl<F: Operations> Session<F> {
         }
         let handle = self.handles.borrow_mut().next_number();
         self.cache.protections.borrow_mut().count_directory_opens(call.inode, 1);
-        if call.deliver(OpenOut { handle, ..OpenOut::default() }.as_bytes(), &[])
-            && !call.caller().can_be_watched()
-        {
-            self.handles.borrow_mut().losses.note_hidden_open(handle);
-        }
-        Ok(())
+        call.reply(&OpenOut { handle, ..OpenOut::default() })
     }
 
     pub(super) fn release_directory(&self, mut call: Call) {
         // Those that our own threads open have no handle, and were not counted.
-        if let Ok(handle @ 1..) = call.request.peek::<u64>() {
-            self.handles.borrow_mut().losses.note_close(handle);
+        if let Ok(1..) = call.request.peek::<u64>() {
             self.cache.protections.borrow_mut().count_directory_opens(call.inode, -1);
         }
         call.deliver(&[], &[]);

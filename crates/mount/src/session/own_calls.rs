@@ -64,7 +64,7 @@ impl<F: Operations> Session<F> {
         let mut attributes = self.filesystem.attributes(call.inode).await?.value;
         if call.request.header.opcode == opcode::SETATTR {
             self.admit_imposed(&mut attributes, call.thread()).await?;
-            self.cache.await_description(call.inode, call.caller(), true);
+            self.cache.await_description(call.inode, call.caller());
         } else {
             // Raising the size would get this very reply dropped, so that is done only if it must be.
             let Bounds { floor, ceiling } = self.cache.size_bounds(call.inode);

@@ -103,10 +103,7 @@ impl<F: Operations> Session<F> {
         began: u64,
     ) -> Outcome {
         let piece = Piece { direction: Direction::Read, bytes: offset..offset + data.len() as u64 };
-        // To refuse callers that we cannot see would fail all their reads beside any mapping.
-        let Some(arguments) = self.callers_arguments(call, piece.direction).await? else {
-            return Ok(());
-        };
+        let arguments = self.callers_arguments(call, piece.direction).await?;
         let device = self.cache.device.get();
         let find = async move |look: &Look| find_destination(look, device).await;
         match self.look_into_caller(call, arguments, piece, find).await?.ok_or(Errno::EIO)? {

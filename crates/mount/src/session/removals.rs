@@ -23,7 +23,7 @@ use crate::kernel::abi::{RenameFlagsIn, opcode};
 impl<F: Operations> Session<F> {
     pub(super) async fn unlink(&self, call: &mut Call, trail: Option<Trail>) -> Outcome {
         let place = (call.inode, &call.request.take_name()?);
-        let believed = self.beliefs(call, trail.as_ref(), place);
+        let believed = self.beliefs(trail.as_ref(), place);
         let remove = async |caller: &_| self.filesystem.unlink(caller, place.0, place.1).await;
         let removed = self.on_behalf_of(call, &[call.inode], remove).await;
         let unlinked = self.note_change(call, &[place], removed)?;
@@ -33,7 +33,7 @@ impl<F: Operations> Session<F> {
 
     pub(super) async fn remove_directory(&self, call: &mut Call, trail: Option<Trail>) -> Outcome {
         let place = (call.inode, &call.request.take_name()?);
-        let expected = self.directory_among(&self.beliefs(call, trail.as_ref(), place));
+        let expected = self.directory_among(&self.beliefs(trail.as_ref(), place));
         let remove = async |caller: &_| {
             self.filesystem.remove_directory(caller, place.0, place.1, expected.clone()?).await
         };
@@ -64,11 +64,11 @@ impl<F: Operations> Session<F> {
                 .start_over(call.thread(), Race::Change(vec![(to.0, to.1.clone())]))
                 .into());
         }
-        let sources = self.beliefs(call, trail.as_ref(), from);
+        let sources = self.beliefs(trail.as_ref(), from);
         let targets = match mode {
             // With this flag the kernel asks only if it has found nothing there.
             RenameMode::NoReplace => Vec::new(),
-            _ => self.beliefs(call, trail.as_ref(), to),
+            _ => self.beliefs(trail.as_ref(), to),
         };
         let expected = self
             .directory_among(&sources)
@@ -122,16 +122,12 @@ impl<F: Operations> Session<F> {
     }
 
     /// Every inode that the kernel may take the name to stand for in this call.
-    fn beliefs(&self, call: &Call, trail: Option<&Trail>, place: Place) -> Vec<InodeId> {
+    fn beliefs(&self, trail: Option<&Trail>, place: Place) -> Vec<InodeId> {
         let looked_up = trail.and_then(|trail| trail.child_at(place));
         let mut beliefs = self.cache.cached_children(place);
         let tree = self.cache.tree.borrow();
         let bearers = tree.bearers_of(place).iter().copied();
-        if !call.caller().can_be_watched() {
-            // Such threads all look alike, so the trail may be another's.
-            let found = looked_up.flatten().into_iter().chain(bearers);
-            beliefs.extend(found.filter(|&it| self.sightings.has(place, it)));
-        } else if let Some(found) = looked_up {
+        if let Some(found) = looked_up {
             beliefs.extend(found);
         } else {
             beliefs.extend(bearers);
@@ -156,7 +152,7 @@ impl<F: Operations> Session<F> {
         outcome: Result<T>,
     ) -> Outcome<Result<T>> {
         // At `ENOENT` the kernel would discard the entries of both names.
-        let may_start_over = call.second_pass.is_none() && call.caller().can_be_watched();
+        let may_start_over = call.second_pass.is_none();
         match outcome {
             Err(Error::Unexpected) => {}
             Err(Error::NotFound)

@@ -14,15 +14,14 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::channel::oneshot;
-use futures::future::join;
 use glockworks_fs::access::{Credentials, Rights};
 use glockworks_fs::interface::{Error, InodeId, Kept, Operations, UpperCache};
 use glockworks_runtime::{Instant, next_turn, now, sleep, spawn, timeout};
 use nix::errno::Errno;
 use rustc_hash::FxHashMap;
 
+use super::Session;
 use super::call::{Call, Outcome};
-use super::{Session, strangers};
 use crate::cache::{Caller, Name, Place, SystemCall, Watch, Withheld};
 use crate::kernel::abi::opcode;
 
@@ -234,19 +233,12 @@ impl<F: Operations> Session<F> {
     /// Call before a directory's attributes are read. We never know for certain that a request is
     /// from a second pass, which takes no name from the kernel's cache. So that cache is emptied of
     /// the names in question, and then none of them can cast doubt on the pass's lookups.
-    pub(super) async fn outwait_cached_names(&self, call: &Call, pass: &SecondPass) {
+    pub(super) async fn outwait_cached_names(&self, pass: &SecondPass) {
         if pass.relies_on_names() && !pass.has_outwaited_old_names.replace(true) {
             let directories: Vec<_> = pass.names.iter().map(|(parent, _)| *parent).collect();
             directories.iter().for_each(|&it| drop(self.cache.recall_metadata(it)));
             let out_of_use = self.cache.outwait_overtaken(&directories);
-            if call.caller().can_be_watched() {
-                let _out_of_use_or_too_long = timeout(RETRY_WINDOW, out_of_use).await;
-            } else {
-                // The request may be another stranger's, which holds the lock that we wait for.
-                let retired = self.retire_sightings(directories.iter().copied().collect());
-                let _out_of_use_or_too_long =
-                    timeout(strangers::PATIENCE, join(out_of_use, retired)).await;
-            }
+            let _out_of_use_or_too_long = timeout(RETRY_WINDOW, out_of_use).await;
         }
     }
 

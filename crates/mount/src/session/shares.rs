@@ -57,7 +57,7 @@ impl Fills {
         self.last_number += 1;
         let key = (user, self.last_number);
         self.awaited.insert(key, fill);
-        // All the threads that we cannot see have the number zero.
+        // Outsiders can still fill pages, and they all have the number zero.
         if let Some(earlier) = self.latest_of_thread.insert(thread, key).filter(|_| thread != 0)
             && let Some((inode, deadline)) = self.awaited.remove(&earlier)
         {

@@ -107,7 +107,7 @@ impl<F: Operations> Session<F> {
             self.cache.introduce_size(inode, attributes.size);
         }
         let Bounds { floor, ceiling } = self.cache.size_bounds(inode);
-        if floor != ceiling || thread == 0 || self.handles.borrow().is_open(inode) {
+        if floor != ceiling || self.handles.borrow().is_open(inode) {
             return Ok(None);
         }
         attributes.size = floor;
@@ -120,9 +120,7 @@ impl<F: Operations> Session<F> {
     pub(super) fn admit_new(&self, attributes: &Attributes, thread: u32) {
         if is_regular(attributes) {
             self.cache.introduce_size(attributes.inode, attributes.size);
-            if thread != 0 {
-                self.cache.send_size(attributes.inode, thread, attributes.size, Effect::Create);
-            }
+            self.cache.send_size(attributes.inode, thread, attributes.size, Effect::Create);
         }
     }
 
@@ -177,9 +175,6 @@ impl<F: Operations> Session<F> {
             }
         }
         attributes.size = self.keep_size(inode, attributes.size, thread).await?;
-        if let Some(marked) = self.cache.find_pending(inode, Pending::is_marked) {
-            attributes.accessed.nanoseconds = marked.mark();
-        }
         Ok(())
     }
 
@@ -200,13 +195,7 @@ impl<F: Operations> Session<F> {
     /// For the reply to an allocation that makes the file at least `end` long. The kernel clears its
     /// pages from its own size up to that, whatever they hold by then. So it is given the size first.
     pub(super) async fn admit_allocation(&self, inode: InodeId, end: u64, thread: u32) -> Outcome {
-        if thread != 0 {
-            return self.keep_size(inode, end, thread).await.map(drop);
-        }
-        // This reply has no room for a mark, so nothing must come to wait for it.
-        self.raise_size(inode, end).await?;
-        self.admit_extension(inode, end, thread);
-        Ok(())
+        self.keep_size(inode, end, thread).await.map(drop)
     }
 
     /// For the reply to a write, after which the kernel's size is at least `end`.
@@ -271,11 +260,11 @@ impl<F: Operations> Session<F> {
     /// False as soon as its caller seems to be waiting for one of `pages`. It certainly drops the page
     /// in which it ends, but we do not know where it began.
     async fn lands_by_itself(&self, inode: InodeId, pages: &Range<u64>, write: Pending) -> bool {
-        let is_in_its_way = pages.contains(&((write.size - 1) / PAGE_BYTES)) && write.thread != 0;
+        let is_in_its_way = pages.contains(&((write.size - 1) / PAGE_BYTES));
         let interval = if is_in_its_way { LOOK_INTERVAL } else { DEADLOCK_INTERVAL };
         let landed = || self.cache.see_landed(inode, |it| it.number == write.number);
         while timeout(interval, landed()).await.is_err() {
-            if write.thread == 0 || self.cache.is_blocked_on_a_page(write.thread).await {
+            if self.cache.is_blocked_on_a_page(write.thread).await {
                 return false;
             }
         }
@@ -421,10 +410,9 @@ impl<F: Operations> Session<F> {
         });
     }
 
-    /// Whether the kernel has this very size, and no mark that these attributes would erase.
+    /// Whether the kernel has this very size.
     fn may_install(&self, &Attributes { inode, size, .. }: &Attributes) -> bool {
         self.cache.size_bounds(inode) == Bounds::exactly(size)
-            && !self.cache.is_pending(inode, Pending::is_marked)
     }
 
     /// Makes the kernel drop the reply, unless it has that size already. Returns whether it has.

@@ -10,7 +10,7 @@ use crate::cache::SystemCall;
 use crate::machine::procfs::field_of;
 use crate::machine::{Unseen, Worker};
 
-/// A thread that we cannot see stands for itself.
+/// An outsider stands for itself.
 async fn process_of(worker: &dyn Worker, thread: u32) -> Option<u32> {
     match worker.read_about_thread(thread, "status").await {
         Ok(status) => field_of(&status, "Tgid:")?.parse().ok(),
@@ -35,6 +35,9 @@ impl<F: Operations> Session<F> {
         self.await_punches(None).await?;
         let synced = self.filesystem.sync_all().await;
         self.collect_losses();
+        if call.is_from_outside() {
+            self.handles.borrow().losses.latest()?;
+        }
         // It would use up the error, and `sync; umount` would report nothing.
         if self.handles.borrow().losses.has_any() && call.system_call().await == SystemCall::Sync {
             return call.reply(&());
@@ -48,9 +51,6 @@ impl<F: Operations> Session<F> {
             let (process, running) =
                 in_time(self.cache.machine.start(look)).await?.ok_or(Errno::EIO)?;
             owed_to_process = self.handles.borrow_mut().losses.tell_process(process, running);
-        }
-        if !call.caller().can_be_watched() {
-            owed_to_process = self.handles.borrow().losses.tell_hidden();
         }
         self.handles.borrow_mut().report_any_loss(thread).and(owed_to_process)?;
         synced?;

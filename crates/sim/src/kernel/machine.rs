@@ -325,11 +325,6 @@ impl OwnFile for Opened {
         }))
     }
 
-    fn cached_access_nanoseconds(&self) -> Blocking<'_, io::Result<u32>> {
-        let inode = Rc::clone(&self.inode);
-        Box::pin(self.thread.enter(async move |_| Ok(inode.stat.get().accessed_nanoseconds)))
-    }
-
     fn touch(&self) -> Blocking<'_, io::Result<()>> {
         let inode = Rc::clone(&self.inode);
         Box::pin(self.thread.enter(async move |thread| Ok(thread.set_access_time(&inode).await?)))

@@ -46,17 +46,32 @@ async fn touch_late(stage: &Stage, toucher: Actor, delay: u64) {
 
 #[test]
 fn a_late_change_of_times_does_not_open_a_directory_again() {
-    for cast in [Stage::cast, Stage::cast_unseen] {
-        play(async move |_, stage, [root, user]| {
-            let shut_and_enter = async {
-                world().sleep(MOMENT).await;
-                stage.call(&root, Call::SetMode("/d".into(), 0o700)).await.unwrap();
-                user.starve_after(opcode::GETATTR, Duration::from_secs(3));
-                assert_eq!(stage.call(&user, Call::Stat(".".into())).await, Err(Errno::EACCES));
-            };
-            join!(touch_late(stage, cast(stage, 0, 0, Temper::PROMPT), 2), shut_and_enter);
-        });
-    }
+    play(async move |_, stage, [root, user]| {
+        let shut_and_enter = async {
+            world().sleep(MOMENT).await;
+            stage.call(&root, Call::SetMode("/d".into(), 0o700)).await.unwrap();
+            user.starve_after(opcode::GETATTR, Duration::from_secs(3));
+            assert_eq!(stage.call(&user, Call::Stat(".".into())).await, Err(Errno::EACCES));
+        };
+        join!(touch_late(stage, stage.cast(0, 0, Temper::PROMPT), 2), shut_and_enter);
+    });
+}
+
+/// Nothing would show when its reply had been taken in.
+#[test]
+fn a_program_outside_the_process_namespace_of_the_daemon_can_change_nothing() {
+    play(async |_, stage, [root, _]| {
+        let outsider = stage.cast_unseen(0, 0, Temper::PROMPT);
+        let before = stage.call(&root, Call::Stat("/d".into())).await;
+        for call in [
+            Call::SetTimes("/d".into(), 1),
+            Call::SetMode("/d".into(), 0o700),
+            Call::MakeDirectory("/d/e".into(), 0o755),
+        ] {
+            assert_eq!(stage.call(&outsider, call).await, Err(Errno::EACCES));
+        }
+        assert_eq!(stage.call(&root, Call::Stat("/d".into())).await, before);
+    });
 }
 
 #[test]

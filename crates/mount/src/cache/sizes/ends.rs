@@ -16,18 +16,12 @@ use super::ledger::{Bounds, Effect, Ledger};
 const MOST_ENDS: usize = 32;
 
 #[derive(Default)]
-pub struct Ends(FxHashMap<InodeId, OfFile>);
-
-struct OfFile {
-    sizes: SmallVec<[RangeInclusive<u64>; 2]>,
-    has_hidden_writer: bool,
-}
+pub struct Ends(FxHashMap<InodeId, SmallVec<[RangeInclusive<u64>; 2]>>);
 
 impl Ends {
     /// Call for each handle that can write.
-    pub fn watch(&mut self, inode: InodeId, Bounds { floor, ceiling }: Bounds, is_hidden: bool) {
-        let new = || OfFile { sizes: smallvec![floor..=ceiling], has_hidden_writer: false };
-        self.0.entry(inode).or_insert_with(new).has_hidden_writer |= is_hidden;
+    pub fn watch(&mut self, inode: InodeId, Bounds { floor, ceiling }: Bounds) {
+        self.0.entry(inode).or_insert_with(|| smallvec![floor..=ceiling]);
     }
 
     pub fn forget(&mut self, inode: InodeId) {
@@ -35,16 +29,11 @@ impl Ends {
     }
 
     pub fn contains(&self, inode: InodeId, offset: u64) -> bool {
-        self.0.get(&inode).is_none_or(|file| file.sizes.iter().any(|it| it.contains(&offset)))
-    }
-
-    /// Whether it was opened by a program that `/proc` does not show.
-    pub fn has_hidden_writer(&self, inode: InodeId) -> bool {
-        self.0.get(&inode).is_some_and(|file| file.has_hidden_writer)
+        self.0.get(&inode).is_none_or(|sizes| sizes.iter().any(|it| it.contains(&offset)))
     }
 
     pub fn add(&mut self, inode: InodeId, new: RangeInclusive<u64>) {
-        let Some(OfFile { sizes, .. }) = self.0.get_mut(&inode) else { return };
+        let Some(sizes) = self.0.get_mut(&inode) else { return };
         if !sizes.contains(&new) {
             sizes.push(new);
         }
@@ -61,7 +50,7 @@ impl Ends {
         match effect {
             Effect::Extend => self.narrow(ledger, inode, size),
             Effect::Keep | Effect::Cut => {
-                self.0.entry(inode).and_modify(|file| file.sizes = smallvec![size..=size]);
+                self.0.entry(inode).and_modify(|sizes| *sizes = smallvec![size..=size]);
             }
             _ if effect.sets_size() || effect == Effect::OwnRaise => self.add(inode, size..=size),
             _ => {}
@@ -70,9 +59,9 @@ impl Ends {
 
     /// Call while a holder of the kernel's lock waits for us, who will leave a size of at `least` this.
     pub(super) fn narrow(&mut self, ledger: &Ledger, inode: InodeId, least: u64) {
-        let Some(file) = self.0.get_mut(&inode) else { return };
+        let Some(old) = self.0.get_mut(&inode) else { return };
         let Bounds { floor, ceiling } = ledger.bounds(inode);
-        for sizes in std::mem::take(&mut file.sizes) {
+        for sizes in std::mem::take(old) {
             let (first, last) = (floor.max(*sizes.start()), ceiling.min(*sizes.end()));
             if first <= last {
                 self.add(inode, first.max(least)..=last.max(least));
@@ -95,7 +84,7 @@ mod tests {
     fn an_old_size_counts_until_a_holder_of_the_lock_is_answered_and_no_other_offset_does() {
         let (mut ledger, mut ends) = (Ledger::default(), Ends::default());
         ledger.introduce(FILE, 10);
-        ends.watch(FILE, ledger.bounds(FILE), false);
+        ends.watch(FILE, ledger.bounds(FILE));
         let mut after = |size, effect| {
             ledger.send(FILE, 1, size, effect);
             ends.note(&ledger, FILE, size, effect);

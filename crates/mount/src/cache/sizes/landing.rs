@@ -3,7 +3,7 @@
 //! The usual proofs cost nothing: the caller's next request, or any request that needs the kernel's
 //! lock on the file, which the caller held. If somebody cannot wait for those, a thread of ours makes
 //! such a request. That can queue behind a call that is waiting for us, so the caller is also
-//! watched in `/proc`, or failing that the kernel's attributes are watched for a mark in the reply.
+//! watched in `/proc`.
 
 use std::future::pending;
 use std::time::Duration;
@@ -42,9 +42,6 @@ impl KernelCache {
                 it.thread == thread && !(may_be_early && it.effect == Effect::Wipe)
             });
         }
-        if code == opcode::SETATTR {
-            self.note_earlier_holders_gone(inode);
-        }
         let locks_out = |effect: Effect| match code {
             opcode::SETATTR | opcode::FALLOCATE | opcode::FSYNC | opcode::LSEEK => true,
             opcode::SETXATTR | opcode::REMOVEXATTR => true,
@@ -82,7 +79,7 @@ impl KernelCache {
                         cache.sizes.changed.notified().await;
                     }
                 };
-                if entry.thread != 0 && timeout(USUAL_SILENCE, has_landed()).await.is_ok() {
+                if timeout(USUAL_SILENCE, has_landed()).await.is_ok() {
                     return;
                 }
                 tokio::select! {
@@ -121,18 +118,6 @@ impl KernelCache {
 
     async fn see_run(&self, inode: InodeId, entry: Pending) {
         let Pending { thread, effect, .. } = entry;
-        if entry.is_marked() {
-            let read = async |file: &dyn OwnFile| file.cached_access_nanoseconds().await;
-            while self.through_own_mount(inode, Purpose::Probe, read).await.ok()
-                != Some(entry.mark())
-            {
-                sleep(USUAL_SILENCE).await;
-            }
-            return;
-        }
-        if thread == 0 {
-            return pending().await;
-        }
         if effect == Effect::Wipe {
             return self.see_wipe_end(inode, thread).await;
         }

@@ -73,7 +73,7 @@ impl Effect {
 #[derive(Clone, Copy, Debug)]
 pub struct Pending {
     pub number: u64,
-    /// Zero for our own work, and for a caller whose process namespace we cannot see into.
+    /// Zero for our own work.
     pub thread: u32,
     pub size: u64,
     pub effect: Effect,
@@ -81,18 +81,6 @@ pub struct Pending {
     least_left: u64,
     /// Somebody is already finding out when it lands.
     pub is_chased: bool,
-}
-
-impl Pending {
-    /// A caller that cannot be watched is given a reply that can be recognised in the kernel.
-    pub fn is_marked(&self) -> bool {
-        self.thread == 0 && self.effect == Effect::Keep
-    }
-
-    /// The nanoseconds of the access time in such a reply. It has no timeout, so `stat` asks again.
-    pub fn mark(&self) -> u32 {
-        999_000_000 + (self.number % 1_000_000) as u32
-    }
 }
 
 #[derive(Default)]
@@ -162,26 +150,8 @@ impl Ledger {
         }
         let may_be_cut = effect == Effect::Extend && pending.iter().any(|it| it.effect.cuts());
         let effect = if may_be_cut { Effect::MayHaveExtended } else { effect };
-        // Writers that we cannot tell apart would pile up, so they share an entry.
-        let is_alike = |it: &&mut Pending| it.thread == 0 && it.effect.extends() && !it.is_chased;
-        match pending.iter_mut().find(is_alike).filter(|_| thread == 0 && effect.extends()) {
-            Some(alike) => {
-                (alike.size, alike.effect) = (alike.size.max(size), Effect::MayHaveExtended);
-                alike.number
-            }
-            None => {
-                let least_left = size;
-                pending.push(Pending {
-                    number,
-                    thread,
-                    size,
-                    effect,
-                    least_left,
-                    is_chased: false,
-                });
-                number
-            }
-        }
+        pending.push(Pending { number, thread, size, effect, least_left: size, is_chased: false });
+        number
     }
 
     /// For entries whose callers may be in the middle of a write that takes several requests.

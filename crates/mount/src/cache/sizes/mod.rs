@@ -27,7 +27,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use glockworks_fs::interface::{Attributes, InodeId};
-use glockworks_runtime::{sleep, spawn, timeout};
+use glockworks_runtime::{sleep, spawn};
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, oneshot};
 
@@ -46,7 +46,6 @@ const LOOK_INTERVAL: Duration = Duration::from_micros(50);
 const LOOKS_AT_A_TIME: usize = 200;
 /// The hold on the file's size keeps out nearly all that gets a reply dropped.
 const TRIES_TO_LOWER: usize = 3;
-const USUAL_TOUCH: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 pub struct Sizes {
@@ -113,10 +112,6 @@ impl KernelCache {
         if effect.cuts() {
             self.readers.borrow_mut().note_last_page(inode, size);
         }
-        // Our thread must be in the queue for the lock before that caller's next call is.
-        if thread == 0 && (effect.sets_size() || effect == Effect::Wipe) {
-            self.chase(inode, |it| it.number == number);
-        }
         number
     }
 
@@ -134,12 +129,6 @@ impl KernelCache {
             cache.see_landed(inode, |it| it.effect.sets_size() && it.size < size).await;
             cache.notify_size(inode, size).await;
             cache.land(inode, |it| it.number == number);
-            // Such a writer would be refused at the old end, until somebody has had the kernel's lock.
-            if cache.ends().has_hidden_writer(inode) && !cache.own_calls.is_probing(inode) {
-                let touch = async |file: &dyn OwnFile| file.touch().await;
-                let touched = cache.through_own_mount(inode, Purpose::Probe, touch);
-                let _our_caller_may_have_the_lock = timeout(USUAL_TOUCH, touched).await;
-            }
         };
         let raised = raised.boxed_local().shared();
         spawn(raised.clone());

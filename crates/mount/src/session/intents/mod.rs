@@ -32,7 +32,7 @@ pub use self::memory::Region;
 use super::Session;
 use super::call::Call;
 use super::deadlines::in_time;
-use crate::machine::Worker;
+use crate::machine::{Unseen, Worker};
 
 /// A program decides how much there is to look through. Beyond these, its intents count as unknown.
 const LONGEST_BATCH: u64 = 4096;
@@ -248,7 +248,12 @@ async fn own_arguments_of(process: Process<'_>, direction: Direction) -> Option<
     let is_an_ordinary_append = direction == Direction::Write { handle_appends: true }
         && matches!(arguments.shape(direction), Shape::Transfer(it) if it.appends(direction));
     let is_on_loan = !is_an_ordinary_append
-        && process.about("stack").await.is_some_and(|stack| stack.contains("task_work_run"));
+        && match process.worker.read_about_thread(process.thread, "stack").await {
+            Ok(stack) => String::from_utf8_lossy(&stack).contains("task_work_run"),
+            // This kernel shows no stacks.
+            Err(Unseen::Ended) => false,
+            Err(Unseen::Unreadable) => return None,
+        };
     Some(if is_on_loan { Arguments::OF_A_WORKER } else { arguments })
 }
 
@@ -258,9 +263,7 @@ impl<F: Operations> Session<F> {
         call: &Call,
         piece: Piece,
     ) -> Result<Vec<Intent>, Errno> {
-        let Some(arguments) = self.callers_arguments(call, piece.direction).await? else {
-            return Ok(Vec::new());
-        };
+        let arguments = self.callers_arguments(call, piece.direction).await?;
         if let Shape::Transfer(intent) = arguments.shape(piece.direction) {
             return Ok(vec![intent]);
         }
@@ -268,20 +271,20 @@ impl<F: Operations> Session<F> {
             .await
     }
 
-    /// `None` for a caller that `/proc` does not show.
+    /// Fails if `/proc` cannot be read, since any guess could lose data.
     pub(super) async fn callers_arguments(
         &self,
         call: &Call,
         direction: Direction,
-    ) -> Result<Option<Arguments>, Errno> {
-        if !call.caller().can_be_watched() {
-            return Ok(None);
-        }
+    ) -> Result<Arguments, Errno> {
         let thread = call.thread();
         let look = async move |worker: &dyn Worker| {
             own_arguments_of(Process { worker, thread }, direction).await
         };
-        in_time(self.cache.machine.start(look)).await
+        in_time(self.cache.machine.start(look)).await?.ok_or_else(|| {
+            tracing::warn!(thread, "failing a call, since /proc does not show what it asked for");
+            Errno::EIO
+        })
     }
 
     /// Runs `work` on another thread.

@@ -24,11 +24,7 @@ pub async fn play(stage: &Stage) {
     let users = [OWNER, STRANGER, STRANGER, 0].map(|user| {
         let starved = (!dice.one_in(4)).then(|| (dice.pick(&[2, 4]), longest));
         let temper = Temper { starved, computes: dice.one_in(3) };
-        if dice.one_in(5) {
-            stage.cast_unseen(0, user, temper)
-        } else {
-            stage.cast(0, user, temper)
-        }
+        stage.cast(0, user, temper)
     });
     for round in 0..dice.within(4..12) {
         let directory = format!("{}/d{round}", stage.top);
