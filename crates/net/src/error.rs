@@ -25,6 +25,8 @@ pub enum NetError {
     WrongVersion { ours: u16, theirs: u16 },
     #[error("the peer is not there for the {0:?} service; check the address")]
     WrongService(Service),
+    #[error("too many connections have not finished their handshake; is that address flooding us?")]
+    Crowded,
     #[error("a frame of {0} bytes is over the limit")]
     OversizedFrame(usize),
     /// A bug of this process. Another connection would meet the same message again.

@@ -10,6 +10,7 @@ mod connection;
 mod error;
 mod framing;
 mod hello;
+mod lobby;
 mod outbox;
 mod stream;
 mod tcp;
@@ -24,6 +25,7 @@ pub use connection::{
 pub use error::NetError;
 pub use glockworks_runtime::Reading;
 pub use hello::{FULL_SIZE_BYTES, PROTOCOL_VERSION, full_size_padding};
+pub use lobby::{Admission, Lobby, MOST_HANDSHAKES};
 pub use outbox::Outbox;
 pub use stream::{SharedStream, Stream};
 pub use tcp::TcpNetwork;

@@ -9,7 +9,9 @@ use glockworks_runtime::{Tasks, timeout};
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 
-use crate::{Connection, Listener, NetError, Network, Service, Stream, Transport, framing, hello};
+use crate::{
+    Connection, Listener, Lobby, NetError, Network, Service, Stream, Transport, framing, hello,
+};
 
 /// Generous, since a thousand nodes may all be shaking hands with one new master.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -57,13 +59,15 @@ async fn admit(
     service: Service,
     admitted: mpsc::UnboundedSender<Connection>,
 ) {
-    let handshakes = Tasks::default();
+    let (handshakes, mut lobby) = (Tasks::default(), Lobby::default());
     loop {
         let (socket, peer) = Transport::accept(&listener).await;
+        let admission = lobby.admit(peer.ip()).await;
         let (transport, admitted) = (transport.clone(), admitted.clone());
         handshakes.spawn(async move {
             let securing = transport.secure_incoming(socket, READ_BUFFER_BYTES);
-            match greet(securing, transport.cluster_id, service, peer, true).await {
+            let handshake = greet(securing, transport.cluster_id, service, peer, true);
+            match admission.shake_hands(handshake).await {
                 Ok(connection) => drop(admitted.send(connection)),
                 Err(error) => tracing::warn!(%peer, %error, "refused a connection"),
             }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{BufMut, Bytes};
-use glockworks_net::{NetError, Outbox, SharedStream, Stream};
+use glockworks_net::{Admission, NetError, Outbox, SharedStream, Stream};
 use glockworks_runtime::{Instant, Meter, next_turn, now, spawn, timeout, when_woken};
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
@@ -61,8 +61,13 @@ struct History {
 }
 
 impl Host {
-    pub async fn welcome(self, socket: std::net::TcpStream, peer: SocketAddr) {
-        match admit(&self.export, socket).await {
+    pub async fn welcome(
+        self,
+        socket: std::net::TcpStream,
+        peer: SocketAddr,
+        admission: Admission,
+    ) {
+        match admit(&self.export, socket, admission).await {
             Ok(Some((stream, gate))) => {
                 let history = History::default();
                 self.serve(Client { stream, peer, gate, history, next_request: None }).await;
@@ -112,9 +117,11 @@ impl Host {
 async fn admit(
     export: &Export,
     socket: std::net::TcpStream,
+    admission: Admission,
 ) -> Result<Option<(Stream, Arc<Gate>)>, NetError> {
     let socket = TcpStream::from_std(socket)?;
-    let negotiated = timeout(HANDSHAKE_TIMEOUT, negotiate(export, socket)).await;
+    let negotiated =
+        timeout(HANDSHAKE_TIMEOUT, admission.shake_hands(negotiate(export, socket))).await;
     let (mut stream, choice) =
         negotiated.map_err(|_| io::Error::from(io::ErrorKind::TimedOut))??;
     let gate = match choice {

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
+use glockworks_net::Admission;
 use glockworks_runtime::{BusyTime, sleep, spawn};
 use tokio::sync::mpsc;
 
@@ -26,7 +27,7 @@ const CALM: f64 = 0.7;
 const CALM_REVIEWS: u32 = 6;
 
 pub enum Message {
-    Accepted(TcpStream, SocketAddr),
+    Accepted(TcpStream, SocketAddr, Admission),
     Moved(Client),
     Stop,
 }
@@ -75,7 +76,9 @@ impl Loops {
         loop {
             let host = connection::Host { export: Arc::clone(&export), loops: self.clone(), index };
             match inbox.recv().await {
-                Some(Message::Accepted(socket, peer)) => spawn(host.welcome(socket, peer)),
+                Some(Message::Accepted(socket, peer, admission)) => {
+                    spawn(host.welcome(socket, peer, admission))
+                }
                 Some(Message::Moved(client)) => spawn(host.serve(client)),
                 Some(Message::Stop) | None => return,
             }

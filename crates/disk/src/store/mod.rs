@@ -23,7 +23,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
-use glockworks_net::{NetError, Transport};
+use glockworks_net::{Lobby, NetError, Transport};
 use glockworks_runtime::block_on;
 use tokio::sync::oneshot;
 
@@ -137,10 +137,14 @@ impl Drop for Store {
 async fn accept(listener: TcpListener, loops: &Loops) {
     let listener = tokio::net::TcpListener::from_std(listener)
         .unwrap_or_else(|error| error::crash("starting to listen", &error));
+    let mut lobby = Lobby::default();
     for serial in 0..u64::MAX {
         let (socket, peer) = Transport::accept(&listener).await;
+        let admission = lobby.admit(peer.ip()).await;
         match socket.into_std() {
-            Ok(socket) => loops.send(loops.home(serial), Message::Accepted(socket, peer)),
+            Ok(socket) => {
+                loops.send(loops.home(serial), Message::Accepted(socket, peer, admission))
+            }
             Err(error) => tracing::warn!(%peer, %error, "cannot accept a connection"),
         }
     }
