@@ -26,7 +26,10 @@ def start_traced(node):
     subprocess.run([BIN, "up", DIR], env={**os.environ, "RIG_MARK": mark}, check=True, stdout=subprocess.DEVNULL)
     environment = lambda path: attempt(lambda: open(path, errors="replace").read())
     marked = lambda: [int(path.split("/")[2]) for path in glob.glob("/proc/[0-9]*/environ") if mark in environment(path)]
-    until(lambda: len(marked()) == 3)
+    def settled():                                               # the undertaker is started through a process that soon ends
+        first = marked(); time.sleep(0.1)
+        return len(first) == 3 and marked() == first
+    until(settled)
     return marked()
 
 
