@@ -100,12 +100,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 
 **Lost data**
 - [A store to a pinned page of a mapping is lost, though `msync` returns 0 after a direct read from another disk into the mapping, or a write through `/proc/PID/mem`](what-a-request-leaves-out.md)
-- [A replay puts an old page over another node's fsynced one after a punch and a crash](byte-range-journal.md)
-- [A store is lost, and the daemon can spin if a punch races another node's shrink](punching-beside-stores.md)
-- [A punch wipes a later store if it covers no whole page](punching-beside-stores.md)
-- [Frames land on the local disk, and mappings stay old while a crashed node is started again](mounting-from-fstab.md)
 - [A repair is undone if the masters ran throughout it](repairing-a-volume.md)
-- [`umount` succeeds though changes were lost after a fencing](what-a-sync-answers-for.md)
 - [A read into a mapping is lost if a stranger's connections take all of a node's descriptors](what-a-request-leaves-out.md)
 - [A replay silently drops fsynced changes after one bad bit in a record's header](byte-range-journal.md)
 - [A replay is skipped, or nodes end or cannot mount after one bad sector of a slot](when-etcd-forgets.md)
@@ -113,6 +108,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [`sync` and `syncfs` return 0 and confirm nothing before Linux 6.18, or without loop devices](syncfs-without-loop-device.md)
 - [An `RWF_APPEND` write overwrites another node's append if its `io_uring` entry is at once used for a write at the old end, or the kernel shows no stacks](reused-ring-entry-overwrites-append.md)
 - [A healthy node loses unsynced stores to a mapping if all masters are away for over 25 s; the next sync reports it](stores-lost-while-masters-away.md)
+- [A punch that starts or ends within a page can wipe a store that another thread makes during the call after that thread has seen its zeros](punch-edge-is-not-atomic.md)
 - [A fenced node's write can land with `weak-reservations`, if it was paused while the array restarted](weak-reservations-late-write.md)
 - [A file shows or overwrites another file's data if the disk puts its inode back to an older copy](old-inode-shows-other-file.md)
 - [An old copy of the disk is believed if all processes stop at once and the copy is under 5 s older, or over 32 nodes left together](recent-copy-of-disk-believed.md)
@@ -123,7 +119,6 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [SQLite in WAL mode loses sight of a committed transaction when its node crashes while another has the database open](sqlite-wal-hides-commit.md)
 
 **Two holders of one lock**
-- [A `flock` or a description's lock has two holders, or outlives its `close` if the file is closed and opened again during a read ahead](locks-that-end-with-a-close.md)
 - [An `fcntl` lock from `SEEK_END` covers the wrong bytes after another node has changed the file's size](telling-readers-of-growth.md)
 - [A lock from `SEEK_CUR`, as `lockf` takes, covers the wrong bytes after an append that followed another node's](telling-readers-of-growth.md)
 - [A `flock` on a directory holds only within one node](directory-lock-two-holders.md)
@@ -131,12 +126,9 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A running program can be written to from another node if its execute bits are cleared, or set while it is open for writing](running-program-opened-for-writing.md)
 
 **Stale or wrong data**
-- [A node ends, or its mappings stay old if its log is full or stalled](the-supervisor.md)
-- [Mappings show old data for good if the supervisor dies while the daemon is paused](the-supervisor.md)
-- [Mappings show old data for good after `umount -f`](the-supervisor.md)
-- [`sendfile` gives an old end, or `fstat` a size of 2^62 after a stop or a fencing](telling-readers-of-growth.md)
 - [Mappings and `sendfile` show old data for seconds if a node with gigabytes mapped crashes or is cut off](the-supervisor.md)
 - [Mappings show old data for good if a node's daemon, supervisor and undertaker are killed together](killed-node-stale-mapping.md)
+- [Mappings show old data for good if root aborts a mount's connection by hand, or a purge outlasts the 60 s of `umount -f` or the 10 s of `down`](aborted-connection-stale-mapping.md)
 - [A machine shows old pages for a second, and believes an old reply when it wakes from a freeze past its lease](frozen-machine-stale-mapping.md)
 - [Reads are stale for 2 s after suspend to RAM](suspend-gives-stale-reads.md)
 - [`sendfile` shows an old page for up to 25 s if the daemon freezes just as it has read that page's writeback](frozen-daemon-keeps-page.md)
@@ -170,17 +162,9 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A starved program's `sched_setscheduler` gives `EPERM`, and it keeps real-time priority if the daemon is killed, while the node is lending it a processor](a-hostile-user.md)
 - [A user slows a node for its other users with many starved threads or a flood of closes](starved-threads-slow-a-node.md)
 - [A flood of reads ahead gets a node fenced if `fusectl` cannot be mounted](flood-without-fusectl.md)
+- [A user can delay the start of a supervisor or an undertaker, or the reopening of a SAN device, by holding the lock of `/proc` itself](user-delays-supervisors-start.md)
 
 **Hangs, crashes and healthy nodes that are fenced**
-- [Dead masters are never replaced if half of the nodes go silent with them](who-writes-the-view.md)
-- [Other nodes get `EIO` for ten minutes if one node's path to the disk takes 2 s](blame-for-a-late-demote.md)
-- [Writers are fenced, and reads give `EIO`, if the store's link is full](leases-from-the-disk.md)
-- [Every working node is fenced if the store's link loses large packets](health-is-progress.md)
-- [A program deadlocks if one thread maps a file that another is overwriting](a-lock-for-each-page.md)
-- [A node is fenced if dropping one file's mapped pages takes over 5 s](recalling-pages.md)
-- [A node that was once cut off is fenced whenever the masters restart](health-is-progress.md)
-- [A dead process keeps its lock if its `close` failed on a full volume](locks-that-end-with-a-close.md)
-- [An exit takes 25 s for each locked file while the masters are away](locks-that-end-with-a-close.md)
 - [Half of the nodes are fenced if one write on the store's own disk takes 8 s](the-stores-threads.md)
 - [Calls wait 25 s and give `EIO` after a crash of a node that made files in a very large directory](young-files-in-a-hot-directory.md)
 - [The farm hangs if it goes on syncing after the store's own disk has filled](a-store-that-fills.md)
@@ -193,6 +177,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [Calls give `EIO` if a master dies, or a holder is stuck, while etcd is out of reach](dead-master-stays-without-etcd.md)
 - [A node aborts if another member sends a well-formed message that breaks the protocol](members-message-aborts-node.md)
 - [Others get `EIO` for up to a minute if a node is stuck on a lock while it also waits for another, or for its disk](stuck-holder-is-excused.md)
+- [A `flock` or a description's lock can outlive its `close` if several hundred reads ahead are waiting in the kernel](close-behind-reads-keeps-lock.md)
 - [An `fcntl` deadlock is never found if it spans two files, or over 8,192 locks](record-locks-only-rise-at-the-master.md)
 - [A rename, write, sync or page fault outlasts 30 s if the disk is over 100 ms away, or behind writeback in an outage](slow-disk-outlasts-deadline.md)
 - [A starved program holds up other nodes for up to 3.6 s, or 25 s for a `chown`](starved-caller-holds-up-other-nodes.md)
@@ -213,7 +198,6 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A program outside the daemon's process namespace gets `EIO`, `ESTALE` or fewer rights](late-replies-and-old-modes.md)
 - [A young call gives `EIO` if a sleeping thread is taken for an old call](outages-and-jams.md)
 - [A rename waits 2.5 s, and many together give `EIO`, beside truncates of the same file](notice-of-a-truncate.md)
-- [A truncate keeps what `fallocate` set aside unless it makes the file shorter](writing-into-space-set-aside.md)
 - [`chown` gives `EIO` while `bench locks` runs](late-replies-and-old-modes.md)
 - [A volume counts as mounted for good if a node dies while it joins](repairing-a-volume.md)
 - [`link` gives `ENOENT`, or `rename` `EISDIR`, in a race with another node](a-second-pass-that-cannot-lose.md)
@@ -231,6 +215,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A write gives `ENOSPC` though it has room in allocated space on a full store, with 0.2% free, or just after another node made room](full-store-refuses-allocated-space.md)
 - [A write at an old end or a direct read gives `EAGAIN`, and `RWF_NOAPPEND` `EOPNOTSUPP`, if its `io_uring` entry is used again at once](ring-write-gives-eagain.md)
 - [`O_CREAT` with `O_TRUNC` empties a file and gives `EIO` if it loses a race for the name twice](create-empties-and-fails.md)
+- [A truncate or a punch gives `EIO` beside a `syncfs` if the mount point has been unmounted or made read-only while a bind is in use](own-calls-wait-for-syncfs.md)
 - [An open file description's lock gives `EDEADLK` if two descriptions wait for each other](description-lock-gives-edeadlk.md)
 - [A dynamic loader on the volume gives writers `ETXTBSY` for as long as it is mapped](mapped-loader-gives-etxtbsy.md)
 - [A removed inode behind `O_PATH` or a working directory gives `ESTALE` before Linux 6.18, or past 65,536 of them](removed-inode-gives-estale.md)
@@ -242,7 +227,29 @@ They are in the order of the [known issues](../README.md#known-issues).
 Earlier ones have no file of their own, and are told in the entries above: see first those found by [the simulator](bugs-found-by-the-simulator.md),
 [the audit](bugs-found-by-the-audit.md) and [the races](racing-every-pair-of-calls.md), and [what FUSE only seemed to forbid](what-fuse-leaves-no-way-to-do.md#since-mended).
 
+- [A restart uncovered the mount point](bare-mount-point.md)
+- [The lease queued behind the node's own data](busy-store-link-fences-writers.md)
+- [A `close` that failed and kept its locks](close-that-fails-keeps-lock.md)
+- [Closes that each had a deadline of their own](exit-outlasts-deadline.md)
+- [`fstat` gave a size of 2^62 after a fencing](fenced-fstat-gives-huge-size.md)
+- [A lock that the close of an earlier file undid](flock-two-holders.md)
+- [A full or stalled log ended or froze any process](full-log-disk.md)
+- [A long recall was taken for a hang](large-file-recall-fences-node.md)
+- [The connection was aborted before the kernel's cache was empty](lone-daemon-stale-mapping.md)
+- [An `mmap` that deadlocked with a write](mmap-beside-write-deadlocks.md)
+- [A lock that outlived its close when a node was slow](ofd-lock-outlives-close.md)
 - [The daemon reached its own mount by path](old-node-renames-for-real.md)
+- [The daemon guessed for callers that it could not see](outsiders-are-refused.md)
 - [A user could lock a folder of `/proc`, and the daemon waited for it](proc-read-stops-daemon.md)
+- [A short page that lowered the kernel's size unseen](punch-beside-shrink.md)
+- [A replay that put an old page over another node's](punch-replayed-over-others.md)
 - [A punch that failed after it had returned 0](punch-undone-by-outage.md)
+- [Silent nodes kept dead masters in office](rack-loss-stops-farm.md)
+- [A node without a lease kept its locks](slow-disk-path-freezes-farm.md)
+- [A small punch that wiped a later store](small-punch-wipes-later-store.md)
+- [The ends of open files were hidden late, or never](stopped-node-gives-old-end.md)
+- [A stranger could take every descriptor](stranger-takes-descriptors.md)
+- [A node's trial lasted for its whole life](trial-never-ends.md)
+- [A truncate that kept what was set aside](truncate-keeps-preallocation.md)
+- [`umount` succeeded after changes had been lost](umount-hides-lost-changes.md)
 - [A thread that could not be looked at was taken to have ended](unreadable-thread-taken-for-ended.md)

@@ -18,4 +18,4 @@ Nothing has been tried. The kernel could be made to send the daemon's requests a
 
 ## The test
 
-None has been written yet. The daemon must be stopped between reading one request and listing it, as `ptrace` could do.
+[`frozen-daemon-keeps-page`](../tests/bugs/lost/frozen-daemon-keeps-page.py) is expected to fail.

@@ -18,4 +18,4 @@ Nothing has been tried.
 
 ## The test
 
-None has been written yet. It needs a measure of slowness that holds on a busy machine, and a SAN for the first case.
+[`poor-link-is-not-graded`](../tests/bugs/stuck/poor-link-is-not-graded.py) is expected to fail.

@@ -4,7 +4,7 @@
 
 ## How it shows
 
-An old copy of the disk is believed if all processes stop at once and the copy is under 5 s older, or over 32 nodes left together. Never start the store on a copy without telling your users.
+An old copy of the disk is believed if all processes stop at once and the copy is under 5 s older, or over 32 nodes left together. Keep copies where the store cannot be started on them by mistake.
 
 ## The cause
 
