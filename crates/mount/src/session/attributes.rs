@@ -114,6 +114,7 @@ impl<F: Operations> Session<F> {
         }
         let timeout = self.cache.give_attributes(protection, keep_for, call.caller());
         self.note_visit(call, call.inode);
+        self.drop_reply_if_count_is_falling(call.inode);
         call.reply(&attributes_out(self.show(&attributes.value), timeout))
     }
 

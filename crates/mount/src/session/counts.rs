@@ -5,8 +5,12 @@
 //! and the name may have stood for another inode by then. `stat` asks us afresh, but `link` does
 //! not, and refuses a file whose count is zero. It does look its new name up first, so a lookup that
 //! finds nothing waits until we have had the kernel ask.
+//!
+//! A `link` that is past its lookups cannot be made to wait. So from when a removal comes until its
+//! caller has run, the kernel is made to drop every count that it is sent for that inode.
 
 use std::cell::RefCell;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -25,7 +29,11 @@ const PATIENCE: Duration = Duration::from_secs(1);
 const MOST_TRIES: u32 = 32;
 
 #[derive(Default)]
-pub struct Recounts(RefCell<Vec<Recount>>);
+pub struct Recounts {
+    due: RefCell<Vec<Recount>>,
+    /// The inodes whose counts the kernel may be about to lower, each for as long as its token lives.
+    falling: RefCell<Vec<(InodeId, Weak<()>)>>,
+}
 
 struct Recount {
     thread: u32,
@@ -37,34 +45,55 @@ struct Recount {
 impl Recounts {
     /// Call for every request.
     pub fn heard_from(&self, thread: u32) {
-        self.0.borrow_mut().retain_mut(|recount| {
+        self.due.borrow_mut().retain_mut(|recount| {
             recount.unheard.take_if(|_| recount.thread == thread);
             recount.done.clone().now_or_never().is_none()
         });
     }
 
+    /// Keep the result until the kernel has lowered its counts of `inodes`, or is sure not to.
+    pub fn expect_fall(&self, inodes: &[InodeId]) -> Arc<()> {
+        let (token, mut falling) = (Arc::new(()), self.falling.borrow_mut());
+        falling.retain(|(_, token)| token.strong_count() > 0);
+        falling.extend(inodes.iter().map(|&inode| (inode, Arc::downgrade(&token))));
+        token
+    }
+
+    fn is_falling(&self, inode: InodeId) -> bool {
+        self.falling.borrow().iter().any(|(it, token)| *it == inode && token.strong_count() > 0)
+    }
+
     pub fn are_due(&self) -> bool {
-        !self.0.borrow().is_empty()
+        !self.due.borrow().is_empty()
     }
 
     pub async fn wait(&self) {
-        let due: Vec<_> = self.0.borrow().iter().map(|recount| recount.done.clone()).collect();
+        let due: Vec<_> = self.due.borrow().iter().map(|recount| recount.done.clone()).collect();
         if timeout(PATIENCE, join_all(due)).await.is_err() {
-            self.0.borrow_mut().clear();
+            self.due.borrow_mut().clear();
         }
     }
 }
 
 impl<F: Operations> Session<F> {
+    /// Call in the same poll as a reply with the attributes of `inode`, unless its caller has locked that.
+    pub(super) fn drop_reply_if_count_is_falling(&self, inode: InodeId) {
+        if self.recounts.is_falling(inode) {
+            let _not_cached = self.cache.machine.invalidate_attributes(self.cache.node_of(inode));
+        }
+    }
+
     /// Call before the reply that makes the kernel lower its count for `inode`.
     pub(super) fn recount(&self, call: &Call, inode: InodeId) {
         let (unheard, mut heard) = oneshot::channel();
         let (mut watch, node) = (Watch::new(call.caller(), now()), self.cache.node_of(inode));
         let own = self.cache.own_calls.clone();
         let (answered, after_reply) = oneshot::channel::<()>();
+        let falling = self.recounts.expect_fall(&[inode]);
         let done = call.machine.start(async move |worker| {
             let _dropped = after_reply.await;
             watch.wait(worker, |_| heard.try_recv().is_err()).await;
+            drop(falling);
             let _own = own.enter(worker, inode, Purpose::Refresh);
             let Ok(file) = worker.open(node, libc::O_PATH).await else { return };
             for _ in 0..MOST_TRIES {
@@ -78,6 +107,6 @@ impl<F: Operations> Session<F> {
         // Until then the caller is still asleep, which would be taken for its having run.
         glockworks_runtime::spawn(async move { drop(answered) });
         let (thread, done) = (call.thread(), done.boxed_local().shared());
-        self.recounts.0.borrow_mut().push(Recount { thread, unheard: Some(unheard), done });
+        self.recounts.due.borrow_mut().push(Recount { thread, unheard: Some(unheard), done });
     }
 }

@@ -170,6 +170,7 @@ impl<F: Operations> Session<F> {
                 }
                 let mut attributes = self.filesystem.attributes(inode).await?;
                 self.admit_unseen(&mut attributes.value);
+                self.drop_reply_if_count_is_falling(inode);
                 return call.reply(&self.entry(call, &attributes.value, Duration::ZERO));
             }
             let caller = Caller { may_block: self.cache.has_pages(inode), ..call.caller() };
@@ -184,6 +185,7 @@ impl<F: Operations> Session<F> {
             let keep_for = if may_keep { attributes.keep_for } else { Duration::ZERO };
             let timeout = self.cache.give_attributes((&attributes.value).into(), keep_for, caller);
             let entry = self.entry(call, &attributes.value, name_timeout);
+            self.drop_reply_if_count_is_falling(inode);
             return call.reply(&keeping_attributes(entry, timeout));
         }
     }

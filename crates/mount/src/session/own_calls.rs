@@ -72,6 +72,7 @@ impl<F: Operations> Session<F> {
                 self.admit_shown(&attributes).await?;
             }
             self.admit_unseen(&mut attributes);
+            self.drop_reply_if_count_is_falling(call.inode);
         }
         call.reply(&attributes_out(self.show(&attributes), Duration::ZERO))
     }

@@ -24,6 +24,7 @@ impl<F: Operations> Session<F> {
     pub(super) async fn unlink(&self, call: &mut Call, trail: Option<Trail>) -> Outcome {
         let place = (call.inode, &call.request.take_name()?);
         let believed = self.beliefs(trail.as_ref(), place);
+        let _falling = self.recounts.expect_fall(&believed);
         let remove = async |caller: &_| self.filesystem.unlink(caller, place.0, place.1).await;
         let removed = self.on_behalf_of(call, &[call.inode], remove).await;
         let unlinked = self.note_change(call, &[place], removed)?;
@@ -73,6 +74,8 @@ impl<F: Operations> Session<F> {
         let expected = self
             .directory_among(&sources)
             .and_then(|from| Ok(Expected { from, to: self.directory_among(&targets)? }));
+        let believed = if mode == RenameMode::Replace { &*targets } else { &[] };
+        let _falling = self.recounts.expect_fall(believed);
         let moves_an_entry = self.is_taken(from) || self.is_taken(to);
         let _under_way =
             (from.0 != to.0 || moves_an_entry).then(|| self.cache.names_may_change(&[from, to]));
@@ -92,7 +95,6 @@ impl<F: Operations> Session<F> {
         let mistakes =
             [mistake(&sources, Some(renamed.moved)), mistake(&targets, renamed.exchanged)];
         self.cache.renamed(from, to, renamed, mistakes, call.caller());
-        let believed = if mode == RenameMode::Replace { &*targets } else { &[] };
         self.note_unlinked(call, to, believed, renamed.replaced);
         for inode in [Some(renamed.moved), renamed.exchanged].into_iter().flatten() {
             self.cache.attributes_changed(inode);
