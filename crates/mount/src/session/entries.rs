@@ -21,7 +21,7 @@ use rustc_hash::FxHashMap;
 
 use super::Session;
 use super::call::{Call, Outcome};
-use crate::cache::{DISCARDED, Place, Purpose, Watch, Withheld};
+use crate::cache::{DISCARDED, Place, Purpose, SystemCall, Watch, Withheld};
 use crate::kernel::abi::{EntryOut, Stat};
 
 /// On every kernel, this fails the check of an entry without discarding it. It is passed on to the
@@ -151,11 +151,16 @@ impl<F: Operations> Session<F> {
         {
             let _ended_or_too_long = timeout(Duration::from_secs(1), rename).await;
         }
+        let is_renaming = !stack.is_walking && call.system_call().await == SystemCall::Rename;
         let Some((directory, true)) = self.entry_being_checked(call, place) else {
             return Ok(false);
         };
         let Some(entry) = self.bare_entry(directory) else { return Ok(false) };
         self.trails.borrow_mut().note(call.thread(), place, Some(directory), None);
+        if is_renaming {
+            // The rename's other name may have come about only after the directory had left this one.
+            self.refuse_before_judging(call, place);
+        }
         self.note_discards(call, place, Some(directory));
         call.reply(&entry).map(|()| true)
     }

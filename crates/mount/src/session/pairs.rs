@@ -260,6 +260,13 @@ impl<F: Operations> Session<F> {
         self.refuse(call, place, first.into_iter().chain([(parent, name)]).collect())
     }
 
+    /// For a rename that is told of a name which no longer stands, so that the kernel keeps its entry.
+    pub(super) fn refuse_before_judging(&self, call: &Call, place: Place) {
+        let first = self.trails.borrow().first_of_pair(call.thread(), place);
+        let names = first.into_iter().chain([(place.0, place.1.clone())]).collect();
+        self.note_refusal(call, Refusal::Due(names));
+    }
+
     fn refuse(&self, call: &Call, place: Place, names: Vec<Name>) -> Errno {
         self.note_discards(call, place, None);
         let errno = self.start_over(call.thread(), Race::Change(names));
