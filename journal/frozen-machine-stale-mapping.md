@@ -14,7 +14,7 @@ The background is in [Late replies and old modes](late-replies-and-old-modes.md)
 
 ## What was tried
 
-No cure is possible inside the machine. Holding its locks until a fence agent has powered it off would cure it; only `fencing = "agent"` does that.
+No cure is possible inside the machine. Holding its locks until a fence agent has powered it off cures it, and is done whenever an agent is configured. The bug remains on farms that have none.
 
 ## The test
 

@@ -1,21 +1,33 @@
-# A fenced node's write can land
+# A fenced node's write could land, and a failed agent was ignored
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-A fenced node's write can land with `weak-reservations`, if it was paused while the array restarted. Use `reservations` or a fence agent.
+By reading. With `weak-reservations`, a fenced node's write could land if it was paused while the array restarted.
+And with any disk that could fence, a fence agent that failed or took 10 s was only logged. The locks then moved away from a machine that
+might be frozen, and would show its old pages when it woke.
 
 ## The cause
 
-Such an array forgets its reservations when it restarts. A node that was paused between checking its lease and sending a write then meets no fence.
+Such an array forgets its reservations when it restarts, so a node that was paused between checking its lease and sending a write met no fence.
+The agent was taken for an extra, since the preempted key protects the disk. But nothing inside a frozen machine can protect its readers.
 
 The background is in [Fencing on a real SAN](fencing-on-a-san.md).
 
-## What was tried
+## The fix
 
-Nodes notice the loss within a second, which cannot stop a write that is already on its way. Requiring a fence agent with weak reservations would; that has not been tried.
+If an agent is configured, it is run until it succeeds or the machine joins again (`member/power.rs`). A new era does the same for the listed machines,
+if any journal was in use. A configuration with weak reservations and no agent is refused, and there the agent comes before the preempt, as for a disk that cannot fence.
 
 ## The test
 
-No test on one machine can show it. It needs a SCSI array that can be restarted, and a node that is paused between two instructions.
+Each test in `crates/cluster/tests/processes/power.rs` now also runs with a disk that can fence. `a_device_that_cannot_fence_needs_an_agent_that_does` covers the refusal.
+No test restarts a real array under a paused node.
+
+## The cost
+
+Availability, by reading. A broken agent, or a controller that lost power with its machine, holds that node's locks until an operator acts.
+Farms with weak reservations must add an agent. When such an array restarts, a node that has not joined again 3 s into its fencing loses its power.
+
+## What is left
+
+Without an agent, [a frozen machine](frozen-machine-stale-mapping.md) still shows old pages. So does one that is not listed under `[fence_agent.machines]`, if a new era begins while it is frozen.

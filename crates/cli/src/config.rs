@@ -259,8 +259,8 @@ impl Config {
         let FenceAgent { options, machines } = &self.fence_agent;
         ensure!(
             !self.relies_on_agent() || !(self.nodes.fence_agent.is_empty() || machines.is_empty()),
-            "fencing = \"agent\" needs fence_agent under [nodes], and every node under \
-             [fence_agent.machines]"
+            "fencing by \"agent\" or \"weak-reservations\" needs fence_agent under [nodes], and \
+             every node under [fence_agent.machines]"
         );
         for (name, value) in machines.values().chain([options]).flatten() {
             ensure!(!format!("{name}{value}").contains('\n'), "the option {name} has a line break");
@@ -271,9 +271,14 @@ impl Config {
         Ok(())
     }
 
-    /// Whether the fence agent is all that stops a dead node's writes.
+    /// Whether only the fence agent is sure to stop a dead node's writes. Weak reservations are
+    /// forgotten when their array restarts.
     pub fn relies_on_agent(&self) -> bool {
-        self.device.as_ref().is_some_and(|device| device.fencing == Fencing::Agent)
+        self.device.as_ref().is_some_and(|device| device.fencing != Fencing::Reservations)
+    }
+
+    pub fn disk_has_keys(&self) -> bool {
+        self.device.as_ref().is_none_or(|device| device.fencing != Fencing::Agent)
     }
 
     /// One that every node must be able to reach: the store if there is one, or else a master.
@@ -441,8 +446,10 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let mut config = saved(&folder.path().canonicalize().unwrap());
         config.store = None;
-        config.device = Some(Device { path: "/dev/san".into(), fencing: Fencing::Agent });
-        assert!(config.validate().unwrap_err().to_string().contains("every node"));
+        for fencing in [Fencing::WeakReservations, Fencing::Agent] {
+            config.device = Some(Device { path: "/dev/san".into(), fencing });
+            assert!(config.validate().unwrap_err().to_string().contains("every node"));
+        }
 
         let option = |name: &str, value: &str| AgentOptions::from([(name.into(), value.into())]);
         config.fence_agent.machines.insert("render.01".into(), option("plug", "7"));

@@ -98,7 +98,7 @@ async fn own_store(config: &Config, create_bytes: Option<u64>) -> Result<(Rc<dyn
 
 /// How many nodes may be writing, or crashed and are not yet fenced.
 async fn users(config: &Config, disk: &dyn Disk) -> Result<usize> {
-    if !config.relies_on_agent() {
+    if config.disk_has_keys() {
         return Ok(disk.keys().await?.len());
     }
     match read_geometry(disk).await {

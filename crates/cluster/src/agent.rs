@@ -19,9 +19,11 @@ pub trait FenceAgent {
         member: Option<(Incarnation, &MemberEntry)>,
     ) -> LocalBoxFuture<'static, Result<(), String>>;
 
-    /// `None` if safety rests on the disk's preempt, so that a failure here need only be logged.
-    /// Otherwise it rests on this agent, and these are all the machines that may use the disk.
-    fn sole_charge(&self) -> Option<Vec<String>>;
+    /// Whether the disk cannot be trusted to stop a dead member's writes, so that this must.
+    fn stops_writes(&self) -> bool;
+
+    /// The machines that it knows by name. If it stops writes, no other may use the disk.
+    fn machines(&self) -> Vec<String>;
 }
 
 pub type AgentOptions = BTreeMap<String, String>;
@@ -35,7 +37,7 @@ pub struct CommandAgent {
     pub options: AgentOptions,
     /// For each machine, by its node's name. They override all others.
     pub machines: BTreeMap<String, AgentOptions>,
-    /// Whether the disk cannot fence.
+    /// Whether the disk cannot be trusted to fence.
     pub is_alone: bool,
 }
 
@@ -85,8 +87,12 @@ impl FenceAgent for CommandAgent {
         })
     }
 
-    fn sole_charge(&self) -> Option<Vec<String>> {
-        self.is_alone.then(|| self.machines.keys().cloned().collect())
+    fn stops_writes(&self) -> bool {
+        self.is_alone
+    }
+
+    fn machines(&self) -> Vec<String> {
+        self.machines.keys().cloned().collect()
     }
 }
 

@@ -23,7 +23,7 @@ pub enum Step {
     Anchor {
         slot: u32,
     },
-    /// Run the fence agent, if it is an extra. It comes after the anchor so that no machine is
+    /// Run the fence agent until it succeeds, unless `Preempt` has. It comes after the anchor so that no machine is
     /// powered off on the word of an old view, or for a member that had left cleanly.
     RunAgent {
         slot: u32,

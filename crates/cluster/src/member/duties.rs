@@ -142,7 +142,7 @@ impl Core {
                 let since = self.unanswered_since(victim, slot).await?;
                 return Ok(since.map_or(Finding::Nothing, Finding::UnansweredSince));
             }
-            Step::RunAgent { .. } => self.run_extra_agent(victim, entry).await,
+            Step::RunAgent { .. } => self.power_off_preempted(victim, entry).await,
             Step::Anchor { slot } => {
                 let checked = self.check_ledger(slot, decided).await?;
                 let usage = checked.ledger.usage(slot);

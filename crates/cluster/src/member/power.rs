@@ -1,4 +1,6 @@
-//! When the fence agent is run: as an extra if the disk can fence, and until it succeeds if not.
+//! When the fence agent is run. If there is one, no lock moves until it has succeeded, because a
+//! frozen machine shows its old pages when it wakes, and only the loss of power prevents that. If
+//! the disk cannot be trusted to fence, the agent also comes before the preempt.
 //!
 //! A machine that has joined again is spared. It registered only after its earlier I/O had ended.
 
@@ -10,20 +12,17 @@ use glockworks_lock::Incarnation;
 use glockworks_runtime::{sleep, timeout};
 
 use super::Core;
-use crate::ledger::Ledger;
+use crate::ledger::{Ledger, Use};
 use crate::timing::{ABANDONED, STORE_POLL};
 use crate::{Cause, FenceAgent, MemberEntry, MemberState};
 
-const EXTRA_AGENT_PATIENCE: Duration = Duration::from_secs(10);
-const SOLE_AGENT_PATIENCE: Duration = Duration::from_secs(120);
+const AGENT_PATIENCE: Duration = Duration::from_secs(120);
 /// For a machine that is known to be running to join again, before it loses its power.
 const RESTART_PATIENCE: Duration = Duration::from_secs(3);
 
 impl Core {
-    /// The agent and its machines, if the disk cannot fence.
-    fn sole_agent(&self) -> Option<(&dyn FenceAgent, Vec<String>)> {
-        let agent = self.environment.fence_agent.as_deref()?;
-        Some((agent, agent.sole_charge()?))
+    fn agent(&self) -> Option<&dyn FenceAgent> {
+        self.environment.fence_agent.as_deref()
     }
 
     fn has_successor(&self, entry: &MemberEntry) -> bool {
@@ -34,22 +33,17 @@ impl Core {
         })
     }
 
-    pub(super) async fn run_extra_agent(&self, victim: Incarnation, entry: &MemberEntry) {
-        let Some(agent) = &self.environment.fence_agent else { return };
-        if self.sole_agent().is_some() || self.has_successor(entry) {
-            return;
-        }
-        let fenced = agent.fence(&entry.name, Some((victim, entry)));
-        let outcome = timeout(EXTRA_AGENT_PATIENCE, fenced).await;
-        if let Err(error) = outcome.unwrap_or_else(|late| Err(late.to_string())) {
-            let node = &entry.name;
-            tracing::error!(node, error, "the fence agent failed; going on without it");
+    /// If the disk has fenced the member, returns only when its machine has no caches either.
+    pub(super) async fn power_off_preempted(&self, victim: Incarnation, entry: &MemberEntry) {
+        if let Some(agent) = self.agent().filter(|agent| !agent.stops_writes()) {
+            let is_back = || self.has_successor(entry);
+            self.insist(agent, &entry.name, Some((victim, entry)), is_back).await;
         }
     }
 
     /// If the disk cannot fence, returns only when none of these members can write.
     pub(super) async fn power_off_members(&self, victims: impl Iterator<Item = Incarnation>) {
-        let Some((agent, _)) = self.sole_agent() else { return };
+        let Some(agent) = self.agent().filter(|agent| agent.stops_writes()) else { return };
         // No machine is powered off on the word of an old view.
         self.confirm_view().await;
         let view = self.view();
@@ -70,18 +64,25 @@ impl Core {
     }
 
     /// The same for the members of earlier eras. Nothing says where they ran, so this goes for
-    /// every machine that does not join the new era in good time.
+    /// every listed machine that does not join the new era in good time.
     pub(super) async fn power_off_strangers(&self) -> Result<(), DiskError> {
-        let Some((agent, machines)) = self.sole_agent() else { return Ok(()) };
-        if Ledger::read(&*self.disk, self.candidate.volume_slots).await?.serial() == 0 {
-            // A new volume: nobody has ever had a slot.
+        let Some(agent) = self.agent() else { return Ok(()) };
+        let ledger = Ledger::read(&*self.disk, self.candidate.volume_slots).await?;
+        let may_have_caches = ledger.used_slots().any(|slot| ledger.usage(slot) != Use::Free);
+        // On a new volume, nobody has ever had a slot.
+        let may_write = agent.stops_writes() && ledger.serial() > 0;
+        if !may_have_caches && !may_write {
             return Ok(());
         }
+        let machines = agent.machines();
         let is_in = |name: &str| self.view.borrow().live().any(|(_, entry)| entry.name == name);
         _ = timeout(ABANDONED, self.until(|| machines.iter().all(|name| is_in(name)))).await;
         join_all(machines.iter().map(|name| self.insist(agent, name, None, || is_in(name)))).await;
-        // They had no keys that the disk knows of, so any will do to settle their last writes.
-        self.disk.preempt(Key(u64::MAX)).await
+        if may_write {
+            // The disk may know of no keys of theirs, so any will do to settle their last writes.
+            self.disk.preempt(Key(u64::MAX)).await?;
+        }
+        Ok(())
     }
 
     async fn insist(
@@ -94,7 +95,7 @@ impl Core {
         let attempts = async {
             loop {
                 tracing::warn!(node, "running the fence agent");
-                let outcome = timeout(SOLE_AGENT_PATIENCE, agent.fence(node, member)).await;
+                let outcome = timeout(AGENT_PATIENCE, agent.fence(node, member)).await;
                 let Err(error) = outcome.unwrap_or_else(|late| Err(late.to_string())) else {
                     return;
                 };

@@ -1,4 +1,4 @@
-//! A disk that cannot fence, so that all rests on the agent.
+//! The fence agent, with a disk that cannot fence and with one that can.
 
 use std::fs;
 use std::rc::Rc;
@@ -11,31 +11,41 @@ use tempfile::TempDir;
 use crate::rig::*;
 
 /// Notes what it is told, and fails for as long as the file `broken` exists.
-struct Switch(TempDir);
+struct Switch {
+    folder: TempDir,
+    is_alone: bool,
+}
 
 impl Switch {
     fn new() -> Self {
-        Self(tempfile::tempdir().unwrap())
+        Self { folder: tempfile::tempdir().unwrap(), is_alone: true }
+    }
+
+    fn beside_reservations() -> Self {
+        Self { is_alone: false, ..Self::new() }
     }
 
     async fn join(&self, rig: &Rig, name: &str) -> Rc<Member> {
         let option = |name: &str, value: &str| AgentOptions::from([(name.into(), value.into())]);
         let agent = CommandAgent {
-            command: format!("cd {}; xargs >>calls; test ! -e broken", self.0.path().display()),
+            command: format!(
+                "cd {}; xargs >>calls; test ! -e broken",
+                self.folder.path().display()
+            ),
             options: option("plug", "none"),
             machines: [("a".into(), option("plug", "1")), ("b".into(), option("plug", "2"))].into(),
-            is_alone: true,
+            is_alone: self.is_alone,
         };
         let environment = Environment { fence_agent: Some(Rc::new(agent)), ..rig.environment() };
         Member::join(&environment, MemberSettings::new(name, LOOPBACK, rig.slots)).await.unwrap()
     }
 
     fn break_down(&self) {
-        fs::write(self.0.path().join("broken"), "").unwrap();
+        fs::write(self.folder.path().join("broken"), "").unwrap();
     }
 
     fn calls(&self) -> Vec<String> {
-        let calls = fs::read_to_string(self.0.path().join("calls")).unwrap_or_default();
+        let calls = fs::read_to_string(self.folder.path().join("calls")).unwrap_or_default();
         calls.lines().map(str::to_owned).collect()
     }
 
@@ -48,8 +58,16 @@ impl Switch {
 
 #[test]
 fn no_lock_moves_until_the_agent_has_succeeded() {
+    locks_wait_for(Switch::new());
+}
+
+#[test]
+fn nor_does_one_if_the_disk_has_fenced() {
+    locks_wait_for(Switch::beside_reservations());
+}
+
+fn locks_wait_for(switch: Switch) {
     run(async |rig| {
-        let switch = Switch::new();
         switch.break_down();
         let (survivor, victim) = (switch.join(&rig, "a").await, switch.join(&rig, "b").await);
         let incarnation = victim.incarnation();
@@ -60,7 +78,7 @@ fn no_lock_moves_until_the_agent_has_succeeded() {
         switch.until_calls(4).await;
         assert_eq!(obstacle(&survivor, 1).await, Some(incarnation));
         assert!(rig.replayed().is_empty());
-        fs::remove_file(switch.0.path().join("broken")).unwrap();
+        fs::remove_file(switch.folder.path().join("broken")).unwrap();
         drop(take(&survivor, 1).await);
         assert!(switch.calls().iter().all(|call| call == "action=off nodename=b plug=2"));
     });
@@ -68,8 +86,16 @@ fn no_lock_moves_until_the_agent_has_succeeded() {
 
 #[test]
 fn a_machine_that_joins_again_needs_no_agent() {
+    a_return_replaces(Switch::new());
+}
+
+#[test]
+fn nor_does_one_that_the_disk_has_fenced() {
+    a_return_replaces(Switch::beside_reservations());
+}
+
+fn a_return_replaces(switch: Switch) {
     run(async |rig| {
-        let switch = Switch::new();
         switch.break_down();
         let (survivor, victim) = (switch.join(&rig, "a").await, switch.join(&rig, "b").await);
         drop(take(&victim, 1).await);
@@ -82,8 +108,16 @@ fn a_machine_that_joins_again_needs_no_agent() {
 
 #[test]
 fn a_new_era_powers_off_the_machines_that_do_not_join_it() {
+    a_new_era_runs(Switch::new());
+}
+
+#[test]
+fn it_does_so_even_if_the_disk_can_fence() {
+    a_new_era_runs(Switch::beside_reservations());
+}
+
+fn a_new_era_runs(switch: Switch) {
     run(async |mut rig| {
-        let switch = Switch::new();
         let stranger = switch.join(&rig, "b").await;
         assert!(switch.calls().is_empty(), "a new volume has had no members");
         rig.masters.clear();
