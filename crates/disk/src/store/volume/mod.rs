@@ -267,7 +267,11 @@ impl Volume {
         let record = Record::Write { offset, data: &data };
         self.regions.begin_logged(place).await;
         let room = self.log.reserve(lane, &record).await;
-        let written = self.reserve.cover(need, || self.stripes.write_cached(place, &data));
+        // Even the page cache can keep a write waiting, and this thread serves many nodes' leases.
+        let (volume, cached) = (Arc::clone(self), data.clone());
+        let write =
+            move || volume.reserve.cover(need, || volume.stripes.write_cached(place, &cached));
+        let written = blocking(write).await;
         let position = written.map(|()| self.log.append(room, &record));
         self.regions.end_logged(place, *position.as_ref().unwrap_or(&0));
         position
