@@ -150,6 +150,14 @@ impl Hearing<'_> {
                         && voter.pulse.grade_of(master) == Grade::Bad
                         && !self.has_or_had(voter, Trouble::MostMasters)
                 });
+            // Most masters can share a bad switch. That it is theirs shows in the links to this one.
+            let prefers_me = |voter: &&&Witness| {
+                voter.is_heard(self.now)
+                    && voter.pulse.grade_of(master) == Grade::Bad
+                    && !self.has_or_had(voter, Trouble::ThisMaster)
+            };
+            let preferring = voters.iter().filter(prefers_me).count();
+            let bad_link = bad_link || preferring * 2 > voters.len();
             if !entry.serving {
                 if most_say(|loss| loss.silence >= FORGET_MASTER) {
                     self.draft.push(Change::RemoveMaster(master));

@@ -150,6 +150,44 @@ fn so_does_one_whose_link_to_a_single_node_is_bad() {
         .for_each(|it| costs_once(Fault::SpoilLink(Host::Node(1), Host::Master(1), it)));
 }
 
+fn serving_masters(node: &Node) -> usize {
+    node.mount.life.member().expect("it is running").view().serving().count()
+}
+
+#[test]
+fn so_do_two_that_share_a_bad_switch() {
+    tell(ROOMY, async |simulation, [a, ..]| {
+        let farm = &simulation.farm;
+        seconds(10).await;
+        let lags = [0, 1].map(|master| Fault::Lag(Host::Master(master), 300).inflict(farm, LENGTH));
+        let watch = async {
+            world().sleep(ONE_FAILURE).await;
+            for _ in 0..150 {
+                assert_eq!(serving_masters(&a), 1);
+                world().sleep(Duration::from_millis(100)).await;
+            }
+        };
+        join!(farm.episode(Vec::new(), false, join_all(lags)), watch);
+    });
+}
+
+#[test]
+fn streaming_does_not_excuse_a_slight_delay_at_one_master() {
+    tell_once(ROOMY, async |simulation, nodes| {
+        let fault = Fault::Spoil(Host::Master(1), Direction::Out, SLIGHT_DELAY);
+        let stream = async |node: &Node| {
+            let (file, start) = (node.make_file(node.host, bytes(1, 1 << 20)).await, world().now());
+            while world().now() - start < ONE_FAILURE {
+                node.write(file, 0, bytes(2, 1 << 20)).await;
+                node.does(Call::Sync(file)).await;
+                world().sleep(Duration::from_millis(50)).await;
+            }
+            assert_eq!(serving_masters(node), 2);
+        };
+        join!(simulation.farm.suffer(fault, LENGTH / 2), join_all(nodes.iter().map(stream)));
+    });
+}
+
 #[test]
 fn calls_go_around_a_bad_link_between_two_nodes() {
     FLAWS.into_iter().for_each(|it| costs_once(Fault::SpoilLink(Host::Node(1), VICTIM, it)));
