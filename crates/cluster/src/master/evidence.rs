@@ -291,6 +291,12 @@ impl Evidence {
         if members.is_empty() { self.heard(now).map(|(_, it)| it).collect() } else { members }
     }
 
+    /// Whether it hears members, and the disk is answering none of them.
+    pub fn is_disk_away(&self, now: Instant) -> bool {
+        let is_waiting = |it: &Witness| !it.has_disk(now) && it.pulse.disk_link != Grade::Good;
+        self.heard(now).next().is_some() && self.heard(now).all(|(_, it)| is_waiting(it))
+    }
+
     pub fn is_on_probation(&self, now: Instant) -> bool {
         self.last_served_at.is_some_and(|at| now - at < PROBATION)
     }

@@ -57,7 +57,7 @@ pub struct MasterSettings {
     pub patience: Duration,
     /// How long after a callback other locks, peers and recoveries still count as excuses.
     pub excuse_limit: Duration,
-    /// The same for a silent disk. It is longer because that stops everyone alike.
+    /// The same for a disk that is slow to answer. It is longer because that slows everyone alike.
     pub disk_excuse_limit: Duration,
 }
 
@@ -126,6 +126,7 @@ struct Context {
     settings: MasterSettings,
     /// The time of the event being handled.
     now: Instant,
+    is_disk_away: bool,
     /// When to serve the waiters for record locks that an unlock has left unserved.
     crowds_due: Option<Instant>,
     accounts: Accounts,
@@ -146,6 +147,7 @@ impl Master {
                 settings,
                 now: Instant::ORIGIN,
                 crowds_due: None,
+                is_disk_away: false,
                 accounts: Accounts::default(),
                 live: BTreeSet::new(),
                 actions: VecDeque::new(),
@@ -245,6 +247,12 @@ impl Master {
         let over_budget = self.ask_to_shed();
         let busy = over_budget || self.shards.values().any(Shard::needs_ticks);
         self.next_tick = busy.then(|| now + TICK);
+    }
+
+    /// While the disk answers nobody, nobody can give up a lock, so patience with callbacks stands
+    /// still. Otherwise a long outage would use up the excuses that a holder needs after it.
+    pub fn set_disk_away(&mut self, is_away: bool) {
+        self.context.is_disk_away = is_away;
     }
 
     fn begin_event(&mut self, now: Instant) {

@@ -69,3 +69,18 @@ fn a_node_keeps_its_lease_while_its_data_queues_on_a_full_link() {
         join!(simulation.farm.suffer(Fault::FillDiskLink(400), LENGTH / 2), write, watch);
     });
 }
+
+#[test]
+fn an_outage_of_any_length_gets_no_holder_fenced() {
+    tell_once(ROOMY, async |simulation, [a, b, _]| {
+        let file = a.make_file("file", bytes(1, 100)).await;
+        let read = async {
+            world().sleep(Duration::from_millis(300)).await;
+            for _ in 0..25 {
+                _ = b.mount.call(Call::Stat(file)).await;
+            }
+        };
+        join!(simulation.farm.suffer(Fault::StallDisk, Duration::from_secs(700)), read);
+        assert_eq!(b.read(file).await, bytes(1, 100));
+    });
+}
