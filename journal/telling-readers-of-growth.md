@@ -2,8 +2,8 @@
 
 **Conclusion.** A node that has a file open for reading is a *watcher*, and nobody can see the file grow until every watcher has raised its
 kernel's size. The master names the watchers when it grants the right to grow the file, so a file that nobody reads costs nothing. A watcher
-that is idle, or has lost its lease, *hides* the file's end instead: its kernel gets a size of 2^62, so that every read comes to us.
-The code is in `fs/src/data/watchers.rs`, `mount/src/cache/sizes/watches.rs`, `session/idle_files.rs` and `supervisor/ends.rs`.
+that has lost its lease *hides* the file's end instead: its kernel gets a size of 2^62, so that every read comes to us.
+The code is in `fs/src/data/watchers.rs`, `mount/src/cache/sizes/watches.rs`, and `supervisor/ends.rs`.
 
 ## The problem
 
@@ -34,9 +34,7 @@ Only the last was built. The others were reasoned about.
 - **A host commits first, and then tells**, once for a group of appends. A watcher that heard sooner would take the host's answers for a shrink.
   Every answer that shows the size waits, or a third node could see the growth, and signal a program that then faults.
 - **The grower's own kernel** takes a write's size in only when the writer next runs. So we raise it before the lock leaves, and before a direct read shows the bytes.
-- **An idle watcher** hides the end after 64 growths and about a second, if it has no writer and has not had the lock meanwhile. First it waits, in the
-  background, until every thread of the machine that could run has done so, since any of them may be inside a `stat`. It is not done
-  under a deferred lock, where telling is cheap and lowering the size is dear.
+- **An idle watcher** is told like any other. It [no longer hides the end](fionread-of-idle-reader.md).
 - **A watcher that fails** holds growth up until it has been fenced, which took 4.9 s for a paused one. Its supervisor hides the ends just before the lease
   ends, or as soon as the daemon knows that it is fenced or has died. So `sendfile` waits or fails there, and does not report an old end.
 - **A starved thread on a watcher** is lent a processor. If that does not help within 3.2 s, the size is raised ahead of its reply, and pages beyond the old size wait.
@@ -55,7 +53,7 @@ Debug builds on 8 nodes, on a machine with a load of 60 to 100, so these are rou
 | Seven appenders and an idle reader | 6,800, 5,900 | 6,500, 5,800 |
 | Seven appenders and `tail -f` | 6,900, 7,400 | 6,200, 5,700 |
 
-An idle reader cut one appender to about 1,300 a second, where it made 10,000 to 37,000 once the end was hidden, two or three seconds later. That is why hiding was built.
+An idle reader cut one appender to about 1,300 a second, where it made 10,000 to 37,000 with the end hidden. That is the price of keeping an idle reader's size true.
 
 The main job makes no more lock requests. It makes one more call to a host when a node first opens a frame, and when it opens the shared log to read it.
 While that log is open, each group of appends waits for one round trip after its commit. A host that answers before its commit will have to keep that wait.
@@ -129,4 +127,4 @@ Each of these needs a fault, or a thread that no loan of a processor reaches. Th
   An append that starts then is placed rightly, but the kernel judges it by that size against `RLIMIT_FSIZE`.
   The same holds for any append that starts before the daemon is back and has shown the end again.
 
-`FIONREAD` goes by the kernel's size too, and gave 0 for a hidden end, which needs no fault. `statx` with `AT_STATX_DONT_SYNC` shows the kernel's size as it is, which may be old or hidden. That flag asks for no more.
+`FIONREAD` goes by the kernel's size too, and gives 0 for a hidden end. `statx` with `AT_STATX_DONT_SYNC` shows the kernel's size as it is, which may be old or hidden. That flag asks for no more.

@@ -335,9 +335,6 @@ pub trait UpperCache {
         false
     }
 
-    /// A watched file keeps growing elsewhere, and this node has not had its lock meanwhile.
-    fn note_idle(&self, _inode: InodeId, _is_still_idle: Box<dyn Fn() -> bool>) {}
-
     /// A watched file has grown, or is about to, and its old last page has been recalled. Ends when
     /// no read can stop short of `size` without asking. That takes seconds at most, and needs no lock.
     fn follow_growth(&self, _inode: InodeId, _size: u64) -> LocalBoxFuture<'static, ()> {

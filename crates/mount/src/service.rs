@@ -155,7 +155,6 @@ impl Service {
             never = when_woken(keep_house(&session, &link, membership)) => match never {},
             never = when_woken(session.keep_deadlines(&silences)) => match never {},
             never = when_woken(session.follow_moves()) => match never {},
-            never = when_woken(session.hide_idle_ends()) => match never {},
             outcome = self.serve_until(&session, membership, stop, detach) => outcome,
         };
         session.abandon();

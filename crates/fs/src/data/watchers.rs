@@ -11,8 +11,8 @@
 //! - An exclusive holder tells the watchers before it grows the file. They need its lock to see more.
 //! - A host tells them after its commit, once for a whole group of appends, and holds back every
 //!   answer that shows the new size. Told sooner, they would take its old sizes for a shrink.
-//! - A watcher that does not use the file can hide its end from the kernel, and is then told no more
-//!   until the lock has moved.
+//! - A watcher whose supervisor has hidden the file's end from the kernel is told no more until the
+//!   lock has moved.
 //!
 //! A watcher needs no lock to answer, and answers within seconds. If it does not, it is being fenced.
 
@@ -36,8 +36,6 @@ use crate::storage::{Step, Transaction, View};
 /// Longer than a watcher takes, unless its answer has been lost.
 const ANSWER_PATIENCE: Duration = Duration::from_secs(4);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
-/// How often a file grows before it is worth hiding its end.
-const IDLE_AFTER_GROWTHS: u64 = 64;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Growth {
@@ -56,8 +54,6 @@ pub(crate) struct Watching {
     has_grown: Cell<bool>,
     /// The number of the latest growth that each node has told this one of.
     heard: RefCell<BTreeMap<Incarnation, u64>>,
-    /// How many of those came while this node was without the inode's lock.
-    idle_growths: Cell<u64>,
 }
 
 #[derive(Default)]
@@ -241,24 +237,10 @@ impl Node {
         if let Some(deferred) = state.deferred() {
             deferred.last_seen.note_data_up_to(size);
             deferred.is_watched.update(|is_watched| is_watched && is_watching);
-        } else if is_watching {
-            self.note_idle_growth(&state);
         }
         if is_watching {
             self.upper.follow_growth(inode, size).await;
         }
         is_watching
-    }
-
-    fn note_idle_growth(&self, state: &Rc<InodeState>) {
-        let growths = &state.watching.idle_growths;
-        growths.update(|count| count + 1);
-        if growths.get().is_multiple_of(IDLE_AFTER_GROWTHS) {
-            let (inode, demotes, state) = (state.id, state.demotes(), Rc::downgrade(state));
-            let is_idle = move |it: Rc<InodeState>| {
-                it.mode() == Mode::Unlocked && it.demotes() == demotes && it.opens.get() > 0
-            };
-            self.upper.note_idle(inode, Box::new(move || state.upgrade().is_some_and(is_idle)));
-        }
     }
 }

@@ -276,10 +276,6 @@ impl UpperCache for KernelCache {
         self.size_bounds(inode).floor >= HIDDEN_END
     }
 
-    fn note_idle(&self, inode: InodeId, is_still_idle: Box<dyn Fn() -> bool>) {
-        self.note_idle_file(inode, is_still_idle);
-    }
-
     fn follow_growth(&self, inode: InodeId, size: u64) -> LocalBoxFuture<'static, ()> {
         self.follow_size(inode, size)
     }

@@ -155,12 +155,6 @@ impl Worker for Linux {
         Box::pin(async move { all_threads().filter_map(sight).collect() })
     }
 
-    fn runnable_threads(&self) -> Blocking<'_, Vec<u32>> {
-        let can_run =
-            |&thread: &u32| status_of(thread, ["State:"]).is_ok_and(|[it]| it.starts_with('R'));
-        Box::pin(async move { all_threads().filter(can_run).collect() })
-    }
-
     fn processes(&self) -> Blocking<'_, io::Result<Vec<u32>>> {
         Box::pin(async { procfs::processes() })
     }

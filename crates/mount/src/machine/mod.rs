@@ -131,9 +131,6 @@ pub trait Worker {
     /// kernel lock, with how often it has ever gone to sleep.
     fn blocked_threads(&self) -> Blocking<'_, Vec<(u32, u64)>>;
 
-    /// Each thread of the machine that has a processor, or waits for one.
-    fn runnable_threads(&self) -> Blocking<'_, Vec<u32>>;
-
     /// The ids of all the machine's processes.
     fn processes(&self) -> Blocking<'_, io::Result<Vec<u32>>>;
 

@@ -11,7 +11,6 @@ mod deadlines;
 mod entries;
 mod extended;
 mod handles;
-mod idle_files;
 mod intents;
 mod jams;
 mod lockers;

@@ -202,14 +202,6 @@ impl Worker for Thread {
         Box::pin(async { Ok(self.kernel.threads.borrow().keys().copied().collect()) })
     }
 
-    fn runnable_threads(&self) -> Blocking<'_, Vec<u32>> {
-        Box::pin(async {
-            let threads = self.kernel.threads.borrow();
-            let can_run = |(&id, it): (_, &Weak<Activity>)| it.upgrade()?.can_run().then_some(id);
-            threads.iter().filter_map(can_run).collect()
-        })
-    }
-
     fn blocked_threads(&self) -> Blocking<'_, Vec<(u32, u64)>> {
         Box::pin(async {
             let threads = self.kernel.threads.borrow();

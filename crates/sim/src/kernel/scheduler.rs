@@ -118,10 +118,6 @@ impl Activity {
         self.turns.get()
     }
 
-    pub fn can_run(&self) -> bool {
-        !matches!(self.state.get(), State::Asleep(_))
-    }
-
     pub fn sleeps_if_blocked(&self) -> Option<u64> {
         matches!(self.state.get(), State::Asleep(Sleep('D', _))).then(|| self.sleeps.get())
     }

@@ -249,9 +249,9 @@ fn a_starved_caller_holds_growth_up_for_seconds_and_causes_no_early_end() {
     });
 }
 
-/// The reader's node is told of each append at first, and of none once it has hidden the file's end.
+/// Some calls, such as `FIONREAD`, go by the kernel's size alone. So it is kept true, and not hidden.
 #[test]
-fn an_idle_reader_soon_costs_appends_nothing_and_still_finds_the_end() {
+fn an_idle_reader_is_told_of_every_append_and_finds_the_end() {
     play(8, async |stage, seed| {
         let writer = open(stage, 1, O_CREAT | O_WRONLY | O_APPEND, Temper::PROMPT).await;
         let starved = Temper { starved: Some((4, Duration::from_millis(300))), computes: true };
@@ -267,9 +267,16 @@ fn an_idle_reader_soon_costs_appends_nothing_and_still_finds_the_end() {
                 (&stage.simulation.farm.links, (Host::Node(1).address(), Host::Node(0).address()));
             let began = world().now();
             links.cut(route);
-            stage.call(&writer, Call::Write(0, end)).await.unwrap();
-            links.mend(route);
-            assert!(world().now() - began < Duration::from_millis(50), "it waited for the reader");
+            let cut = Duration::from_millis(100);
+            let append = async {
+                stage.call(&writer, Call::Write(0, end)).await.unwrap();
+                assert!(world().now() - began >= cut, "it did not wait for the reader");
+            };
+            let mend = async {
+                world().sleep(cut).await;
+                links.mend(route);
+            };
+            join(append, mend).await;
             let (call, answer) = match (seed + round) % 4 {
                 0 => (Call::SeekEnd, Ok(Answer::Number(end + WORD))),
                 1 => (Call::Send(end), Ok(Answer::Number(end))),

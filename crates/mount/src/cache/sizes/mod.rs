@@ -20,7 +20,6 @@ mod readers;
 mod watches;
 
 use std::cell::{RefCell, RefMut};
-use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
@@ -36,7 +35,7 @@ use self::ledger::Ledger;
 pub use self::ledger::{Bounds, Effect, Pending};
 pub use self::readers::Readers;
 pub use self::watches::SizeWatch;
-use self::watches::{IsIdle, Watched};
+use self::watches::Watched;
 use super::callers::waits_for_a_page;
 use super::{KernelCache, Purpose};
 use crate::machine::OwnFile;
@@ -55,7 +54,6 @@ pub struct Sizes {
     changed: Notify,
     watched: RefCell<FxHashMap<InodeId, Watched>>,
     /// Watched files that keep growing unused, each with a test of whether that is still so.
-    idle: RefCell<BTreeMap<InodeId, IsIdle>>,
     /// The greatest size that has overtaken a reply which is still on its way.
     overtaking: RefCell<FxHashMap<InodeId, u64>>,
 }

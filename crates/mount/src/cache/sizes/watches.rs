@@ -22,8 +22,6 @@ use crate::supervisor::{HIDDEN_END, Listing};
 /// Every node that uses the file may be waiting meanwhile. Readers are given up on a little sooner.
 const LONGEST_WAIT: Duration = Duration::from_millis(3200);
 
-pub type IsIdle = Box<dyn Fn() -> bool>;
-
 pub struct Watched {
     watches: usize,
     _listing: Listing,
@@ -106,15 +104,6 @@ impl KernelCache {
     pub async fn overtake_again(&self, inode: InodeId) {
         let greatest = self.sizes.overtaking.borrow().get(&inode).copied();
         OptionFuture::from(greatest.map(|size| self.notify_size(inode, size))).await;
-    }
-
-    /// The earliest note is kept, so that a file that is used now and then does not count.
-    pub fn note_idle_file(&self, inode: InodeId, is_idle: IsIdle) {
-        self.sizes.idle.borrow_mut().entry(inode).or_insert(is_idle);
-    }
-
-    pub fn take_idle_files(&self) -> Vec<(InodeId, IsIdle)> {
-        self.sizes.idle.take().into_iter().collect()
     }
 
     /// The supervisor has raised the file's size to [`HIDDEN_END`], while it covered for us.
