@@ -25,6 +25,8 @@ struct Record {
     certainty: Certainty,
     /// The kernel has asked about the inode since it last forgot it.
     has_arrived: bool,
+    /// It has lost a name, or a call has set out to take one. So it may be freed at its last close.
+    may_lack_a_name: bool,
     /// For a directory. A count that reaches the greatest value stays there.
     opens: u16,
 }
@@ -66,6 +68,7 @@ impl Protections {
             history: History::Steady,
             certainty: Certainty::Certain,
             has_arrived: false,
+            may_lack_a_name: false,
             opens: 0,
         };
         let record = self.records.entry(inode).or_insert(first);
@@ -97,6 +100,14 @@ impl Protections {
         if let Some(record) = self.records.get_mut(&inode) {
             record.lookups = record.lookups.saturating_add(1);
         }
+    }
+
+    pub fn note_loss_of_a_name(&mut self, inode: InodeId) {
+        self.records.entry(inode).and_modify(|record| record.may_lack_a_name = true);
+    }
+
+    pub fn may_lack_a_name(&self, inode: InodeId) -> bool {
+        self.records.get(&inode).is_some_and(|record| record.may_lack_a_name)
     }
 
     /// How many replies have named the inode. `None` if the kernel does not have it.

@@ -248,6 +248,7 @@ impl<F: Operations> Session<F> {
             self.cache.ends().forget(call.inode);
         }
         unlocked.await;
+        self.empty_if_closed_and_unnamed(call.inode).await;
         call.reply(&())
     }
 

@@ -7,13 +7,14 @@
 //! a name that it may take for a directory must stand for that one, or the call starts over.
 
 use glockworks_fs::interface::{
-    Error, Expected, InodeId, MovedDirectory, Operations, RenameMode, Result, Unlinked,
+    Error, Expected, InodeId, MovedDirectory, Operations, RenameMode, Result, Unlinked, UpperCache,
 };
 use glockworks_runtime::sleep;
 use nix::errno::Errno;
 
 use super::Session;
 use super::call::{Call, Outcome};
+use super::deadlines::in_time;
 use super::entries::LAST_CHECKS;
 use super::pairs::Trail;
 use super::retries::Race;
@@ -25,6 +26,7 @@ impl<F: Operations> Session<F> {
         let place = (call.inode, &call.request.take_name()?);
         let believed = self.beliefs(trail.as_ref(), place);
         let _falling = self.recounts.expect_fall(&believed);
+        self.empty_before_freeing(&believed).await?;
         let remove = async |caller: &_| self.filesystem.unlink(caller, place.0, place.1).await;
         let removed = self.on_behalf_of(call, &[call.inode], remove).await;
         let unlinked = self.note_change(call, &[place], removed)?;
@@ -71,6 +73,9 @@ impl<F: Operations> Session<F> {
             RenameMode::NoReplace => Vec::new(),
             _ => self.beliefs(trail.as_ref(), to),
         };
+        if mode == RenameMode::Replace {
+            self.empty_before_freeing(&targets).await?;
+        }
         let expected = self
             .directory_among(&sources)
             .and_then(|from| Ok(Expected { from, to: self.directory_among(&targets)? }));
@@ -121,6 +126,30 @@ impl<F: Operations> Session<F> {
             }
         }
         call.reply(&())
+    }
+
+    /// The kernel frees an inode in whichever thread drops its last entry, however slow that is, and
+    /// any notification about the inode waits meanwhile. So a worker drops the pages beforehand.
+    /// Those of an open file stay until [`Self::empty_if_closed_and_unnamed`].
+    async fn empty_before_freeing(&self, inodes: &[InodeId]) -> Outcome {
+        for &inode in inodes {
+            self.cache.protections.borrow_mut().note_loss_of_a_name(inode);
+            if self.cache.has_pages(inode) && !self.handles.borrow().is_open(inode) {
+                in_time(self.cache.recall_pages(inode, 0..u64::MAX, false)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Call before the reply to a release, which may let go of the inode.
+    pub(super) async fn empty_if_closed_and_unnamed(&self, inode: InodeId) {
+        if self.cache.has_pages(inode)
+            && !self.handles.borrow().is_open(inode)
+            && self.cache.protections.borrow().may_lack_a_name(inode)
+        {
+            let _too_late_to_matter =
+                in_time(self.cache.recall_pages(inode, 0..u64::MAX, false)).await;
+        }
     }
 
     /// Every inode that the kernel may take the name to stand for in this call.
