@@ -59,8 +59,8 @@ the kernel lock, and so waited out its names. Now the glock goes at once, and th
 have expired. The catch is that the holder of the kernel lock asks for those attributes too, and looks just like a walk. Rejected by
 reasoning: `ESTALE` to make it start over (`fstat` does not), a new epoch (it detaches mounts), and reading its stack from `/proc`.
 What was built: if the expiry takes over 2 ms, each lapsed name is checked against the directory, and the caller goes on if all are
-still right. So only a name that really changed makes anyone wait, and only on this node. With more than 256 names the recall waits
-as before. One run each, on a busy machine:
+still right. So only a name that really changed makes anyone wait, and only on this node. Over 1,024 names are
+[not checked](busy-threads-fence-node.md), and the caller waits for their expiry. One run each, on a busy machine:
 
 | | Before | After |
 |---|---|---|

@@ -97,7 +97,7 @@ async fn relieve_the_starved(filesystem: Filesystem, cache: Rc<KernelCache>) {
 
 /// They would hang the next incarnation too, and each time cost the others a fencing.
 async fn outwait_stuck_recalls(mount: &Mount) {
-    let (stuck, mut complain_at) = (blocking::backlog(), now() + RETRY_PAUSE);
+    let (stuck, mut complain_at) = (blocking::Lane::Recall.backlog(), now() + RETRY_PAUSE);
     while stuck() > 0 {
         if now() >= complain_at {
             // A recall may by now be waiting only for a page or a directory that a call has locked,

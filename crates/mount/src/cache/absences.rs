@@ -15,7 +15,7 @@ pub const LASTING_TIMEOUT: Duration = Duration::from_secs(15);
 /// A directory is on a search path once this many of its missing names have earned such a timeout.
 const TELLING_MISSES: u32 = 16;
 const TELLING_TIMEOUT: Duration = Duration::from_millis(200);
-const MOST_NAMES: usize = 1024;
+pub(super) const MOST_NAMES: usize = 1024;
 
 /// Starts afresh whenever the directory changes or its lock leaves.
 #[derive(Default)]

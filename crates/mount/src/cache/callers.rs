@@ -7,13 +7,20 @@
 use std::time::Duration;
 
 use glockworks_fs::interface::InodeId;
-use glockworks_runtime::Instant;
+use glockworks_runtime::{Instant, now, sleep};
 
+use super::KernelCache;
 use crate::machine::procfs::field_of;
-use crate::machine::{Machine, Unseen, Worker, is_a_wait_for_a_page};
+use crate::machine::{Lane, Machine, Unseen, Worker, is_a_wait_for_a_page};
 
 /// A thread that takes longer than this is a *straggler*, which no recall waits for.
 pub const USUAL_RECEIPT: Duration = Duration::from_secs(1);
+
+/// Between looks at a thread. The pause doubles up to the second, and then grows with the wait.
+pub const FIRST_PAUSE: Duration = Duration::from_micros(100);
+const USUAL_PAUSE: Duration = Duration::from_millis(4);
+/// Shorter than a round of loans, so that each round knows that the thread is still awaited.
+const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 
 /// The kernel adds to a running thread's time at least this often.
 const TICK: Duration = Duration::from_millis(10);
@@ -57,23 +64,6 @@ impl Watch {
         }
     }
 
-    /// Blocks until it has run, or `gives_up` holds. True in the first case.
-    pub async fn wait(
-        &mut self,
-        worker: &dyn Worker,
-        mut gives_up: impl FnMut(&Self) -> bool,
-    ) -> bool {
-        let mut pause = Duration::from_micros(100);
-        while !self.has_run(worker).await {
-            if gives_up(self) {
-                return false;
-            }
-            worker.sleep(pause).await;
-            pause = (pause * 2).min(Duration::from_millis(4));
-        }
-        true
-    }
-
     /// The processor time of a thread that may still be inside the call, or `None` if it waits for
     /// something else.
     async fn busy_ticks(&self, worker: &dyn Worker) -> Result<Option<u64>, Unseen> {
@@ -93,6 +83,40 @@ impl Watch {
     async fn may_wait_for_a_page(&self, worker: &dyn Worker) -> Result<bool, Unseen> {
         let place = || worker.read_about_thread(self.caller.thread, "wchan");
         Ok(self.caller.may_block && (!self.is_straggler() || is_a_wait_for_a_page(&place().await?)))
+    }
+}
+
+impl KernelCache {
+    /// Ends when the thread has run, or `gives_up` holds. True in the first case.
+    ///
+    /// It pauses on a timer. A user can make any number of threads late, so none may keep one of ours.
+    pub async fn await_run(
+        &self,
+        watch: &mut Watch,
+        mut gives_up: impl FnMut(&Watch) -> bool,
+    ) -> bool {
+        let (began, mut pause) = (now(), FIRST_PAUSE);
+        loop {
+            let mut copy = *watch;
+            let look = async move |worker: &dyn Worker| (copy.has_run(worker).await, copy);
+            let has_run;
+            (has_run, *watch) = self.machine.start_in(Lane::Look, look).await;
+            if has_run || gives_up(watch) {
+                return has_run;
+            }
+            if began.elapsed() >= LONGEST_PAUSE {
+                self.late.borrow_mut().insert(watch.caller.thread);
+            }
+            sleep(pause).await;
+            pause = (pause * 2).min((began.elapsed() / 16).clamp(USUAL_PAUSE, LONGEST_PAUSE));
+        }
+    }
+
+    /// Whether the thread has ended, or sleeps in a way that a signal could end.
+    pub(super) async fn is_at_rest(&self, thread: u32) -> bool {
+        self.machine
+            .start_in(Lane::Look, async move |worker| is_at_rest(worker, thread).await)
+            .await
     }
 }
 
@@ -208,7 +232,7 @@ impl Sleeper {
     /// Call just before the answer.
     pub fn new(machine: &dyn Machine, thread: u32) -> Option<Self> {
         let turns = machine.turns_of(thread).filter(|&turns| turns > 0)?;
-        Some(Self { thread, turns, answered: glockworks_runtime::now() })
+        Some(Self { thread, turns, answered: now() })
     }
 
     pub fn is_worth_waiting_for(&self) -> bool {
@@ -230,8 +254,7 @@ async fn turns_of(worker: &dyn Worker, thread: u32) -> Option<u64> {
     std::str::from_utf8(&figures).ok()?.split_ascii_whitespace().nth(2)?.parse().ok()
 }
 
-/// Whether the thread has ended, or sleeps in a way that a signal could end.
-pub async fn is_at_rest(worker: &dyn Worker, thread: u32) -> bool {
+async fn is_at_rest(worker: &dyn Worker, thread: u32) -> bool {
     match state_of(worker, thread).await {
         Ok(state) => !matches!(state, 'R' | 'D'),
         Err(unseen) => unseen == Unseen::Ended,
@@ -257,7 +280,7 @@ mod tests {
         let unused = OwnedFd::from(File::open("/dev/null").unwrap());
         let worker = Linux::new(unused.into());
         let caller = Caller { thread: worker.thread(), inode: InodeId(1), may_block: false };
-        let mut watch = Watch::new(caller, glockworks_runtime::now());
+        let mut watch = Watch::new(caller, now());
         assert!(futures::executor::block_on(watch.has_run(&worker)));
     }
 
@@ -274,7 +297,7 @@ mod tests {
         let worker = Linux::new(unused.into());
         let look = |thread| {
             let caller = Caller { thread, inode: InodeId(1), may_block: false };
-            let mut watch = Watch::new(caller, glockworks_runtime::now());
+            let mut watch = Watch::new(caller, now());
             futures::executor::block_on(async {
                 [watch.has_run(&worker).await, is_at_rest(&worker, thread).await]
             })

@@ -94,10 +94,7 @@ impl KernelCache {
     /// Either proof will do. An expiry can queue behind a call that we are holding back, and a
     /// thread that keeps busy takes two clock ticks to show that it has run.
     async fn see_change_in(&self, directory: InodeId, Unseen { mut watch, names }: Unseen) {
-        let (_still_wanted, mut wanted) = oneshot::channel::<()>();
-        let has_run = self
-            .machine
-            .start(async move |worker| watch.wait(worker, |_| wanted.try_recv().is_err()).await);
+        let has_run = self.await_run(&mut watch, |_| false);
         select(Box::pin(self.expire_or_outlast(directory, names)), Box::pin(has_run)).await;
     }
 

@@ -6,7 +6,8 @@
 //!
 //! A call that holds the kernel lock makes the same check, and we cannot tell it from a walk. So
 //! whoever asks is also let through if all the names are in fact still right. Only if one is wrong
-//! can calls have to wait for its timeout, and then only on this node.
+//! can calls have to wait for its timeout, and then only on this node. So they can if the names are
+//! too many to check.
 
 use std::rc::Rc;
 
@@ -16,10 +17,13 @@ use futures::future::join_all;
 use glockworks_fs::interface::InodeId;
 use glockworks_runtime::{now, spawn};
 
-use super::KernelCache;
 use super::changes::Place;
 use super::metadata::Names;
-use super::receipts::{Answer, Guard};
+use super::receipts::Answer;
+use super::{Guard, KernelCache};
+
+/// A lapse of more names is too long to check for each walk. No directory has more lasting absences.
+const MOST_TO_CHECK: usize = super::absences::MOST_NAMES;
 
 /// The names that one recall has left.
 pub(super) struct Lapse {
@@ -33,6 +37,8 @@ pub struct Lapsed {
     /// With what the kernel may take each to stand for.
     pub names: Vec<(Bytes, Option<InodeId>)>,
     pub expiry: Guard,
+    /// That of further names, which are too many to check.
+    pub expiry_of_unlisted: Guard,
 }
 
 /// Names whose lock has gone, and that a call which has its directory locked may still be using.
@@ -116,11 +122,19 @@ impl KernelCache {
     pub fn lapsed_in(&self, directory: InodeId) -> Option<Lapsed> {
         self.existing(directory, |cached| {
             let lapses = Some(&cached.metadata.lapses).filter(|lapses| !lapses.is_empty())?;
-            let names = lapses.iter().flat_map(|lapse| &lapse.names);
-            let expiries = join_all(lapses.iter().map(|lapse| lapse.expiry.clone()));
+            let (listed, unlisted): (Vec<_>, Vec<_>) =
+                lapses.iter().partition(|lapse| lapse.names.len() <= MOST_TO_CHECK);
+            let expiry_of = |lapses: &[&Lapse]| {
+                join_all(lapses.iter().map(|lapse| lapse.expiry.clone()))
+                    .map(drop)
+                    .boxed_local()
+                    .shared()
+            };
+            let names = listed.iter().flat_map(|lapse| &lapse.names);
             Some(Lapsed {
                 names: names.map(|(name, given)| (name.clone(), given.child)).collect(),
-                expiry: expiries.map(drop).boxed_local().shared(),
+                expiry: expiry_of(&listed),
+                expiry_of_unlisted: expiry_of(&unlisted),
             })
         })?
     }

@@ -4,25 +4,23 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::{LocalBoxFuture, join, join_all};
+use futures::future::{LocalBoxFuture, join_all};
 use glockworks_fs::access::Protection;
 use glockworks_fs::interface::{Deadline, InodeId, Renamed};
-use glockworks_runtime::{Instant, now, spawn, timeout_at};
+use glockworks_runtime::{Instant, now, timeout_at};
 use nix::errno::Errno;
 use rustc_hash::FxHashMap;
 
-use super::KernelCache;
 use super::absences::{Absences, LASTING_TIMEOUT};
 use super::callers::{Caller, USUAL_RECEIPT};
 use super::changes::{Place, Unseen};
 use super::lapses::Lapse;
-use super::receipts::{Answer, Guard};
+use super::receipts::Answer;
+use super::{Guard, KernelCache, start_guard};
 use crate::kernel::abi;
 
 /// The kernel rounds a timeout up to its clock's ticks, and honours it for one tick more.
 const ROUNDING: Duration = Duration::from_millis(21);
-/// More than this are too many to check for each walk, so a recall waits for them.
-const MOST_TO_LAPSE: usize = 256;
 
 pub(super) type Names = FxHashMap<Bytes, Given>;
 
@@ -306,20 +304,18 @@ impl KernelCache {
         // The kernel may have dropped the inode just before a lookup that we took to find it there.
         let arriving =
             attributes.is_some() && self.machine.invalidate_attributes(node) == Err(Errno::ENOENT);
+        let on_their_way = awaited.iter().filter(|it| arriving && it.has_attributes_of(inode));
+        let on_their_way: Vec<_> = on_their_way.cloned().collect();
         awaited.retain(|answer| answer.has_name_in(inode));
         self.lapse(inode, lasting, awaited.clone());
-        if names.len() <= MOST_TO_LAPSE {
-            self.lapse(inode, std::mem::take(&mut names), std::mem::take(&mut awaited));
-        }
+        self.lapse(inode, names, awaited);
         let cache = self.shared();
-        let recall = (arriving || !names.is_empty() || is_recalling).then(|| {
+        let recall = (arriving || is_recalling).then(|| {
             self.start_recall(inode, async move {
-                cache.see_in(awaited).await;
                 if arriving {
-                    cache.outwait(|answer| answer.has_attributes_of(inode)).await;
+                    cache.see_in(on_their_way).await;
                     let _not_cached = cache.machine.invalidate_attributes(node);
                 }
-                cache.expire_or_outlast(inode, names).await;
             })
         });
         let lapses = self.lapsed_in(inode).map(|lapsed| lapsed.expiry);
@@ -329,12 +325,10 @@ impl KernelCache {
 
     /// Starts `work`, which later recalls of `inode` wait for too. Ends after the earlier ones.
     fn start_recall(&self, inode: InodeId, work: impl Future<Output = ()> + 'static) -> Guard {
-        let recall = self.record(inode, now(), |cached| {
-            let all = join(work, join_all(cached.metadata.recall.take()));
-            cached.metadata.recall.insert(all.map(drop).boxed_local().shared()).clone()
-        });
-        spawn(recall.clone());
-        recall
+        self.record(inode, now(), |cached| {
+            let recall = start_guard(cached.metadata.recall.take(), work);
+            cached.metadata.recall.insert(recall).clone()
+        })
     }
 
     /// Ends when `names`, which their callers have taken in by now, are no longer cached.

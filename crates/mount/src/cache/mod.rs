@@ -7,6 +7,7 @@ mod changes;
 mod closes;
 mod errands;
 mod familiarity;
+mod guards;
 mod installs;
 mod lapses;
 mod metadata;
@@ -41,6 +42,7 @@ pub use self::changes::{Name, Place};
 use self::closes::Transfers;
 use self::errands::Errands;
 use self::familiarity::Familiarity;
+pub use self::guards::{Guard, start_guard};
 use self::installs::Install;
 pub use self::lapses::{Lapsed, Overtaken, Withheld};
 use self::metadata::Metadata;
@@ -97,6 +99,8 @@ pub struct KernelCache {
     pub recalls: Cell<u64>,
     /// The threads that have had a reply lately, for [`crate::machine::starvation`] to take.
     pub answered: RefCell<FxHashSet<u32>>,
+    /// Those that a watch has lately been waiting for, likewise.
+    late: RefCell<FxHashSet<u32>>,
     /// Woken whenever the file system has refused dirty pages, which the kernel takes to be written.
     pub stores_lost: Notify,
     overtaken: RefCell<Vec<Rc<Overtaken>>>,
@@ -148,6 +152,7 @@ impl KernelCache {
             recalls: Cell::new(0),
             answered: RefCell::default(),
             stores_lost: Notify::new(),
+            late: RefCell::default(),
             overtaken: RefCell::default(),
             inodes: RefCell::default(),
             reviews: RefCell::default(),

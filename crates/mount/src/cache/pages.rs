@@ -25,7 +25,7 @@ use tokio::sync::oneshot;
 use super::barrier::await_writeback;
 use super::callers::Sleeper;
 use super::{Cached, KernelCache, Purpose};
-use crate::machine::Worker;
+use crate::machine::{Lane, Worker};
 use crate::runs::{overlap, without};
 use crate::supervisor::Listing;
 
@@ -395,7 +395,7 @@ impl KernelCache {
         let needs_barrier = may_be_dirty && !self.kernel.get().invalidation_awaits_writeback;
         let barrier = needs_barrier.then(|| self.own_calls.clone());
         let node = self.node_of(inode);
-        let notified = self.machine.start(async move |worker| {
+        let notified = self.machine.start_in(Lane::Recall, async move |worker| {
             for sleeper in sleepers {
                 sleeper.let_wake(worker, MINIMUM_HOLD).await;
             }

@@ -401,9 +401,7 @@ impl KernelCache {
                 cache.recall_pages(inode, page..page + 1, false).await;
             } else {
                 let mut watch = Watch::new(Caller { thread, inode, may_block: false }, now());
-                let has_unlocked =
-                    async move |worker: &dyn Worker| watch.wait(worker, Watch::is_straggler).await;
-                if !cache.machine.start(has_unlocked).await {
+                if !cache.await_run(&mut watch, Watch::is_straggler).await {
                     return;
                 }
             }

@@ -9,23 +9,21 @@ use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::FutureExt;
-use futures::future::{LocalBoxFuture, Shared, join, join_all};
+use futures::channel::oneshot;
 use glockworks_fs::interface::InodeId;
-use glockworks_runtime::{now, sleep, spawn};
-use rustc_hash::FxHashMap;
+use glockworks_runtime::{now, sleep, spawn, timeout};
+use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::KernelCache;
-use super::callers::{Caller, Watch};
+use super::callers::{Caller, FIRST_PAUSE, USUAL_RECEIPT, Watch};
 use super::metadata::Given;
+use super::{Guard, KernelCache, start_guard};
+use crate::machine::Lane;
 use crate::supervisor::Listing;
 
 /// Three of these, which a busy thread needs, are less than a straggler's delay.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
 /// The same, while a call is waiting for the outcome.
 const URGENT_INTERVAL: Duration = Duration::from_millis(2);
-
-pub type Guard = Shared<LocalBoxFuture<'static, ()>>;
 
 #[derive(Default)]
 pub struct Receipts {
@@ -35,6 +33,14 @@ pub struct Receipts {
     listings: RefCell<FxHashMap<u32, Listing>>,
     is_reviewing: Cell<bool>,
     guards: RefCell<FxHashMap<InodeId, Guard>>,
+    /// By thread, the guards that stand because its answer is still awaited.
+    guarded: RefCell<FxHashMap<u32, Vec<Guarded>>>,
+}
+
+/// An answer has one for each place that its name has had, however many recalls meet it.
+struct Guarded {
+    place: (InodeId, Option<Bytes>),
+    _until_taken_in: oneshot::Sender<()>,
 }
 
 #[derive(Clone)]
@@ -66,10 +72,18 @@ impl KernelCache {
         self.receipts.awaited.borrow().values().any(|answer| answer.watch.is_straggler())
     }
 
+    /// The threads that must run before something can go on, wherever they are by now.
+    pub fn take_late_threads(&self) -> FxHashSet<u32> {
+        let (mut late, awaited) = (self.late.take(), self.receipts.awaited.borrow());
+        late.extend(awaited.iter().filter(|(_, it)| it.watch.is_straggler()).map(|(&id, _)| id));
+        late
+    }
+
     /// Call for every request.
     pub fn heard_from(&self, thread: u32) {
         let answer = self.receipts.awaited.borrow_mut().remove(&thread);
-        if let Some(late) = answer.filter(|answer| answer.watch.is_straggler()) {
+        let is_guarded = self.receipts.guarded.borrow_mut().remove(&thread).is_some();
+        if let Some(late) = answer.filter(|answer| is_guarded || answer.watch.is_straggler()) {
             if let Some((inode, _)) = late.attributes {
                 let _not_cached = self.machine.invalidate_attributes(self.node_of(inode));
             }
@@ -152,47 +166,47 @@ impl KernelCache {
         chosen.inspect(|answer| self.renew(answer)).collect()
     }
 
-    /// Ends when each of `answers` has been taken in, or is guarded against.
+    /// Ends when each of `answers` has been taken in, or is guarded against. The clock bounds that,
+    /// whatever the threads do, and however long the looks at them take.
     pub(super) async fn see_in(&self, answers: Vec<Answer>) {
-        if !answers.is_empty() {
-            let watches: Vec<_> = answers.iter().map(|answer| answer.watch).collect();
-            let stragglers = self.machine.start(async move |worker| {
-                // All are looked at first, so that their counts of ticks run side by side.
-                let (mut pending, mut stragglers) = (Vec::new(), Vec::new());
-                for mut answer in answers {
-                    if !answer.watch.has_run(worker).await {
-                        pending.push(answer);
-                    }
-                }
-                for mut answer in pending {
-                    if !answer.watch.wait(worker, Watch::is_straggler).await {
-                        stragglers.push(answer);
-                    }
-                }
-                stragglers
-            });
-            let stragglers = stragglers.await;
-            // Otherwise each later recall would take their names for cached again.
-            for Watch { caller, answered, .. } in watches {
-                let awaited = self.receipts.awaited.borrow();
-                let has_run =
-                    awaited.get(&caller.thread).is_some_and(|it| it.watch.answered == answered)
-                        && !stragglers.iter().any(|late| late.watch.caller.thread == caller.thread);
-                drop(awaited);
-                if has_run {
-                    self.heard_from(caller.thread);
-                }
+        let watches = answers.iter().map(|it| (it.watch.caller.thread, it.watch.answered));
+        let watches: FxHashMap<_, _> = watches.collect();
+        let is_one = |it: &Answer| watches.get(&it.watch.caller.thread) == Some(&it.watch.answered);
+        let is_due = |it: &Answer| self.is_awaited(it) && !it.watch.is_straggler();
+        let look = async {
+            let mut pause = FIRST_PAUSE;
+            self.review(is_one).await;
+            while answers.iter().any(is_due) {
+                sleep(pause).await;
+                pause = (pause * 2).min(2 * URGENT_INTERVAL);
+                self.review(is_one).await;
             }
-            stragglers.into_iter().for_each(|answer| self.guard(answer));
+        };
+        if !answers.is_empty() {
+            let _guarded_otherwise = timeout(USUAL_RECEIPT, look).await;
         }
+        answers.iter().filter(|it| self.is_awaited(it)).for_each(|it| self.guard(it.clone()));
     }
 
+    fn is_awaited(&self, Answer { watch, .. }: &Answer) -> bool {
+        let awaited = self.receipts.awaited.borrow();
+        awaited.get(&watch.caller.thread).is_some_and(|it| it.watch.answered == watch.answered)
+    }
+
+    /// For an answer that is awaited. Its thread's next request or a review ends the wait.
     fn guard(&self, answer: Answer) {
-        let Answer { mut watch, name, attributes, .. } = answer;
+        let Answer { watch, name, attributes, .. } = answer;
         let directory = name.as_ref().map_or(watch.caller.inode, |(directory, ..)| *directory);
-        let cache = self.shared();
+        let place = (directory, name.as_ref().map(|(_, name, _)| name.clone()));
+        let mut guarded = self.receipts.guarded.borrow_mut();
+        let guarded = guarded.entry(watch.caller.thread).or_default();
+        if guarded.iter().any(|it| it.place == place) {
+            return;
+        }
+        let (cache, (_until_taken_in, taken_in)) = (self.shared(), oneshot::channel());
+        guarded.push(Guarded { place, _until_taken_in });
         self.hold_walks(directory, async move {
-            cache.machine.start(async move |worker| watch.wait(worker, |_| false).await).await;
+            let _dropped = taken_in.await;
             if let Some((inode, _)) = attributes {
                 let _not_cached = cache.machine.invalidate_attributes(cache.node_of(inode));
             }
@@ -205,12 +219,10 @@ impl KernelCache {
 
     /// Guards `directory` until `work` has ended, and any earlier guard.
     pub(super) fn hold_walks(&self, directory: InodeId, work: impl Future<Output = ()> + 'static) {
-        let all = join(work, join_all(self.standing_guard(directory)));
-        let guard = all.map(drop).boxed_local().shared();
+        let guard = start_guard(self.standing_guard(directory), work);
         let mut guards = self.receipts.guards.borrow_mut();
         guards.retain(|_, guard| guard.peek().is_none());
-        guards.insert(directory, guard.clone());
-        spawn(guard);
+        guards.insert(directory, guard);
         let _not_cached = self.machine.invalidate_attributes(self.node_of(directory));
     }
 
@@ -231,7 +243,7 @@ impl KernelCache {
         if watches.is_empty() {
             return;
         }
-        let seen = self.machine.start(async move |worker| {
+        let seen = self.machine.start_in(Lane::Look, async move |worker| {
             let mut seen = Vec::new();
             for mut watch in watches {
                 seen.push((watch.has_run(worker).await, watch));

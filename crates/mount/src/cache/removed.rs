@@ -111,11 +111,7 @@ impl KernelCache {
                 while places().contains(&place) && timeout(LOOK_AGAIN, &mut walk).await.is_err() {}
             }
             let Some(discarder) = cache.tree.borrow().discarder(directory) else { return };
-            let mut watch = Watch::new(discarder, now());
-            let has_run = cache
-                .machine
-                .start(async move |worker| watch.wait(worker, Watch::is_straggler).await);
-            has_run.await;
+            cache.await_run(&mut Watch::new(discarder, now()), Watch::is_straggler).await;
         }
     }
 }

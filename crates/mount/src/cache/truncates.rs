@@ -16,9 +16,8 @@ use std::time::Duration;
 use glockworks_fs::interface::{InodeId, UpperCache};
 use glockworks_runtime::{now, sleep, spawn};
 use rustc_hash::FxHashMap;
-use tokio::sync::{OwnedRwLockReadGuard, OwnedRwLockWriteGuard, RwLock, oneshot, watch};
+use tokio::sync::{OwnedRwLockReadGuard, OwnedRwLockWriteGuard, RwLock, oneshot};
 
-use super::callers::is_at_rest;
 use super::{Caller, Effect, KernelCache, Purpose, Watch};
 use crate::kernel::Request;
 use crate::kernel::abi::opcode;
@@ -63,9 +62,7 @@ impl KernelCache {
         let thread = self.truncates.answered.borrow().get(&inode).copied();
         if let Some(thread) = thread.filter(|&thread| self.may_be_truncating(inode, thread)) {
             let mut watch = Watch::new(Caller { thread, inode, may_block: false }, now());
-            let (_still_wanted, wanted) = watch::channel(());
-            let gives_up = move |_: &Watch| wanted.has_changed().is_err();
-            self.machine.start(async move |worker| watch.wait(worker, gives_up).await).await;
+            self.await_run(&mut watch, |_| false).await;
             self.truncates.answered.borrow_mut().remove(&inode);
         }
         turn
@@ -131,7 +128,7 @@ impl KernelCache {
     async fn see_abandoned(&self, inode: InodeId, thread: u32) {
         sleep(USUAL_NOTICE).await;
         let has_moved_on = async {
-            while !self.machine.start(async move |worker| is_at_rest(worker, thread).await).await {
+            while !self.is_at_rest(thread).await {
                 sleep(USUAL_NOTICE).await;
             }
             // It also rests while its truncate is on the way to us. Requests come in order.

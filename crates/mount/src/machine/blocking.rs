@@ -1,8 +1,10 @@
 //! Threads for the calls into the kernel that can block.
 //!
 //! A notification can block until another one has been sent, so none may queue for good. But a
-//! thread for each would turn a burst of them into thousands of threads. So the pool grows freely
+//! thread for each would turn a burst of them into thousands of threads. So a pool grows freely
 //! only while it is small, and then only when its queue has stopped moving.
+//!
+//! A user can make some kinds of job block in any number. So each [`Lane`] has a pool of its own.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
@@ -18,105 +20,153 @@ const THREADS_PER_DOUBLING: usize = 64;
 const IDLE_LIFE: Duration = Duration::from_secs(10);
 const STACK_BYTES: usize = 256 << 10;
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    /// Notifications about pages and sizes, which other nodes wait for. They block only on pages.
+    Recall,
+    /// Looks at threads, which no program can block.
+    Look,
+    /// Moving directories' entries. These wait for the kernel's locks, and other nodes bring them.
+    Move,
+    /// All else. Whatever waits for one of these does so within a deadline, or holds up only this node.
+    Call,
+}
+
 struct Pool {
     queue: VecDeque<Box<dyn FnOnce() + Send>>,
     threads: usize,
     idle: usize,
     jobs_started: u64,
     is_watched: bool,
-    /// Each unfinished job since the last [`backlog`] has a clone.
+    /// Each unfinished job since the last [`Lane::backlog`] has a clone.
     token: Option<Arc<()>>,
 }
 
-static POOL: Mutex<Pool> = Mutex::new(Pool {
-    queue: VecDeque::new(),
-    threads: 0,
-    idle: 0,
-    jobs_started: 0,
-    is_watched: false,
-    token: None,
-});
-static WORK_CAME: Condvar = Condvar::new();
+static POOLS: [(Mutex<Pool>, Condvar); 4] =
+    [const { (Mutex::new(Pool::EMPTY), Condvar::new()) }; 4];
 
-/// Starts `work` at once. It goes on even if the future is dropped.
+impl Pool {
+    const EMPTY: Self = Self {
+        queue: VecDeque::new(),
+        threads: 0,
+        idle: 0,
+        jobs_started: 0,
+        is_watched: false,
+        token: None,
+    };
+}
+
+/// [`Lane::start`], in the usual lane.
 pub fn start<T, W>(work: W) -> impl Future<Output = T> + use<T, W>
 where
     T: Send + 'static,
     W: FnOnce() -> T + Send + 'static,
 {
-    let (done, outcome) = oneshot::channel();
-    let mut pool = pool();
-    let token = Arc::clone(pool.token.get_or_insert_default());
-    pool.queue.push_back(Box::new(move || drop((done.send(work()), token))));
-    if pool.idle >= pool.queue.len() {
-        drop(pool);
-        WORK_CAME.notify_one();
-    } else {
-        let grew = pool.threads < EAGER_THREADS && pool.grow();
-        if !grew && !pool.is_watched {
-            pool.is_watched = spawn(watch);
+    Lane::Call.start(work)
+}
+
+impl Lane {
+    fn most_threads(self) -> usize {
+        match self {
+            Self::Recall => 4096,
+            Self::Look => EAGER_THREADS,
+            Self::Move => 64,
+            Self::Call => 1024,
         }
     }
-    async { outcome.await.expect("a job is only dropped by a panic") }
-}
 
-/// Returns a way to count the jobs that were started before now, and have still not ended.
-pub fn backlog() -> impl Fn() -> usize {
-    let token = pool().token.take().unwrap_or_default();
-    move || Arc::strong_count(&token) - 1
-}
+    /// The others would fence this node for a recall that waited long for a thread.
+    fn most_doublings(self) -> usize {
+        if self == Self::Recall { 3 } else { 8 }
+    }
 
-impl Pool {
-    fn grow(&mut self) -> bool {
-        let grew = spawn(work);
-        self.threads += usize::from(grew);
+    /// Starts `work` at once. It goes on even if the future is dropped.
+    pub fn start<T, W>(self, work: W) -> impl Future<Output = T> + use<T, W>
+    where
+        T: Send + 'static,
+        W: FnOnce() -> T + Send + 'static,
+    {
+        let (done, outcome) = oneshot::channel();
+        let mut pool = self.pool();
+        let token = Arc::clone(pool.token.get_or_insert_default());
+        pool.queue.push_back(Box::new(move || drop((done.send(work()), token))));
+        if pool.idle >= pool.queue.len() {
+            drop(pool);
+            self.work_came().notify_one();
+        } else if pool.threads < self.most_threads() {
+            let grew = pool.threads < EAGER_THREADS && self.grow(&mut pool);
+            if !grew && !pool.is_watched {
+                pool.is_watched = self.spawn(Self::watch);
+            }
+        }
+        async { outcome.await.expect("a job is only dropped by a panic") }
+    }
+
+    /// Returns a way to count the jobs that were started before now, and have still not ended.
+    pub fn backlog(self) -> impl Fn() -> usize {
+        let token = self.pool().token.take().unwrap_or_default();
+        move || Arc::strong_count(&token) - 1
+    }
+
+    fn grow(self, pool: &mut Pool) -> bool {
+        let grew = self.spawn(Self::work);
+        pool.threads += usize::from(grew);
         grew
     }
-}
 
-fn work() {
-    let mut pool = pool();
-    loop {
-        if let Some(job) = pool.queue.pop_front() {
-            pool.jobs_started += 1;
+    fn work(self) {
+        let mut pool = self.pool();
+        loop {
+            if let Some(job) = pool.queue.pop_front() {
+                pool.jobs_started += 1;
+                drop(pool);
+                job();
+                pool = self.pool();
+                continue;
+            }
+            pool.idle += 1;
+            let wait;
+            (pool, wait) = self
+                .work_came()
+                .wait_timeout(pool, IDLE_LIFE)
+                .expect("no job runs under this lock");
+            pool.idle -= 1;
+            if wait.timed_out() && pool.queue.is_empty() {
+                pool.threads -= 1;
+                return;
+            }
+        }
+    }
+
+    fn watch(self) {
+        let mut pool = self.pool();
+        while !pool.queue.is_empty() && pool.threads < self.most_threads() {
+            let (before, doublings) = (pool.jobs_started, pool.threads / THREADS_PER_DOUBLING);
             drop(pool);
-            job();
-            pool = self::pool();
-            continue;
+            std::thread::sleep(STALL * (1 << doublings.min(self.most_doublings())));
+            pool = self.pool();
+            let is_stalled =
+                pool.jobs_started == before && pool.idle == 0 && !pool.queue.is_empty();
+            if is_stalled && pool.threads < self.most_threads() {
+                self.grow(&mut pool);
+            }
         }
-        pool.idle += 1;
-        let wait;
-        (pool, wait) =
-            WORK_CAME.wait_timeout(pool, IDLE_LIFE).expect("no job runs under this lock");
-        pool.idle -= 1;
-        if wait.timed_out() && pool.queue.is_empty() {
-            pool.threads -= 1;
-            return;
-        }
+        pool.is_watched = false;
     }
-}
 
-fn watch() {
-    let mut pool = pool();
-    while !pool.queue.is_empty() {
-        let (before, doublings) = (pool.jobs_started, pool.threads / THREADS_PER_DOUBLING);
-        drop(pool);
-        std::thread::sleep(STALL * (1 << doublings.min(8)));
-        pool = self::pool();
-        if pool.jobs_started == before && pool.idle == 0 && !pool.queue.is_empty() {
-            pool.grow();
-        }
+    fn spawn(self, body: fn(Self)) -> bool {
+        let thread = std::thread::Builder::new().name("notifier".into()).stack_size(STACK_BYTES);
+        let thread = thread.spawn(move || body(self));
+        thread.inspect_err(|error| tracing::error!(%error, "cannot start a thread")).is_ok()
     }
-    pool.is_watched = false;
-}
 
-fn spawn(body: fn()) -> bool {
-    let thread = std::thread::Builder::new().name("notifier".into()).stack_size(STACK_BYTES);
-    thread.spawn(body).inspect_err(|error| tracing::error!(%error, "cannot start a thread")).is_ok()
-}
+    fn pool(self) -> MutexGuard<'static, Pool> {
+        POOLS[self as usize].0.lock().expect("no job runs under this lock")
+    }
 
-fn pool() -> MutexGuard<'static, Pool> {
-    POOL.lock().expect("no job runs under this lock")
+    fn work_came(self) -> &'static Condvar {
+        &POOLS[self as usize].1
+    }
 }
 
 #[cfg(test)]
@@ -131,10 +181,25 @@ mod tests {
     #[test]
     fn grows_for_jobs_that_wait_for_each_other_but_not_for_a_burst() {
         block_on(join_all((0..5_000).map(|_| start(|| std::thread::sleep(STALL / 5)))));
-        assert!(pool().threads < 500);
+        assert!(Lane::Call.pool().threads < 500);
 
         let all = Arc::new(Barrier::new(100));
         let meet = |all: Arc<Barrier>| start(move || all.wait());
         block_on(join_all(std::iter::repeat_n(all, 100).map(meet)));
+    }
+
+    #[test]
+    fn blocked_moves_take_only_so_many_threads_and_hold_up_no_recall() {
+        let lock = Arc::new(std::sync::RwLock::new(()));
+        let held = lock.write().unwrap();
+        let block = |lock: Arc<std::sync::RwLock<()>>| Lane::Move.start(move || drop(lock.read()));
+        let moves = Vec::from_iter(std::iter::repeat_n(Arc::clone(&lock), 5_000).map(block));
+        block_on(Lane::Recall.start(|| ()));
+        while Lane::Move.pool().is_watched {
+            std::thread::sleep(STALL);
+        }
+        assert_eq!(Lane::Move.pool().threads, Lane::Move.most_threads());
+        drop(held);
+        block_on(join_all(moves));
     }
 }

@@ -21,7 +21,7 @@ use rustix::fs::{
 };
 
 use super::procfs::{self, Unseen, all_threads, read_about_thread, status_of};
-use super::{Blocking, Job, Machine, OwnFile, Requests, Worker, blocking};
+use super::{Blocking, Job, Lane, Machine, OwnFile, Requests, Worker};
 use crate::kernel::abi::Stat;
 use crate::kernel::{Device, OwnMount, Reader, handshake};
 
@@ -91,9 +91,9 @@ impl Machine for Linux {
         handshake::release()
     }
 
-    fn start_job(&self, job: Job) {
+    fn start_job(&self, lane: Lane, job: Job) {
         let worker = self.clone();
-        drop(blocking::start(move || futures::executor::block_on(job(&worker))));
+        drop(lane.start(move || futures::executor::block_on(job(&worker))));
     }
 }
 

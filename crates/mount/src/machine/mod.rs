@@ -3,6 +3,17 @@
 //! The session, the cache and the supervisor reach the kernel only through these traits, so the
 //! simulator can run them over a model of it. [`Machine`] has what never blocks, and is for the
 //! node's one thread. [`Worker`] has what can block, and only a job on another thread is given one.
+//!
+//! Every program on the machine may be hostile, so three rules hold for all that is built on this.
+//!
+//! 1. The event loop makes no system call that a user can block. It reads only our own [`procfs`].
+//!    A notification does wait for an inode that some program is freeing, so we empty an inode before
+//!    a program can free it, and [`starvation`] helps that program without the loop.
+//! 2. A recall never waits for a free worker, since it has a [`Lane`] of its own. Nor does it wait
+//!    for the watch of a thread to end: a caller gets a second by the clock, and is then guarded against.
+//! 3. Nothing that a user does grows a stack, a pool or a table without limit, and no change to a
+//!    program's scheduling outlasts its reason. So every lane has a limit, and no job waits for a
+//!    program to run: such waits are timers of the loop.
 
 pub mod blocking;
 mod linux;
@@ -19,6 +30,7 @@ use glockworks_fs::access::Protection;
 use nix::errno::Errno;
 use tokio::sync::oneshot;
 
+pub use self::blocking::Lane;
 pub use self::linux::Linux;
 pub use self::procfs::Unseen;
 use crate::kernel::Request;
@@ -63,7 +75,7 @@ pub trait Machine {
     fn release(&self) -> Option<(u32, u32)>;
 
     /// Runs `job` to its end on another thread. Callers use `start`.
-    fn start_job(&self, job: Job);
+    fn start_job(&self, lane: Lane, job: Job);
 }
 
 impl dyn Machine {
@@ -75,10 +87,20 @@ impl dyn Machine {
         T: Send + 'static,
         W: AsyncFnOnce(&dyn Worker) -> T + Send + 'static,
     {
+        self.start_in(Lane::Call, work)
+    }
+
+    /// As `start`, in another lane than the usual one.
+    pub fn start_in<T, W>(&self, lane: Lane, work: W) -> impl Future<Output = T> + use<T, W>
+    where
+        T: Send + 'static,
+        W: AsyncFnOnce(&dyn Worker) -> T + Send + 'static,
+    {
         let (done, outcome) = oneshot::channel();
-        self.start_job(Box::new(move |worker| {
-            Box::pin(async move { drop(done.send(work(worker).await)) })
-        }));
+        self.start_job(
+            lane,
+            Box::new(move |worker| Box::pin(async move { drop(done.send(work(worker).await)) })),
+        );
         async { outcome.await.expect("a job is only dropped by a panic") }
     }
 }

@@ -39,6 +39,9 @@ impl<F: Operations> Session<F> {
     /// Prepares attributes to be shown to the kernel. Their size has been through [`super::sizes`].
     pub(super) fn show(&self, attributes: &Attributes) -> Stat {
         self.cache.protections.borrow_mut().show(attributes.into(), History::ChangedElsewhere);
+        if attributes.links == 0 {
+            self.cache.protections.borrow_mut().note_loss_of_a_name(attributes.inode);
+        }
         let Attributes { accessed, modified, changed, .. } = attributes;
         Stat {
             inode: attributes.inode.0,
@@ -186,7 +189,9 @@ impl<F: Operations> Session<F> {
     }
 
     /// Ends when a walk that is under way can find no name in `directory` that is out of date.
-    async fn see_past(&self, directory: InodeId, Lapsed { names, expiry }: Lapsed) -> Outcome {
+    async fn see_past(&self, directory: InodeId, lapsed: Lapsed) -> Outcome {
+        let Lapsed { names, expiry, expiry_of_unlisted } = lapsed;
+        in_time(expiry_of_unlisted).await?;
         if timeout(USUAL_EXPIRY, expiry.clone()).await.is_ok() {
             return Ok(());
         }

@@ -15,13 +15,14 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::channel::oneshot;
-use futures::future::{LocalBoxFuture, Shared, join_all};
+use futures::future::{join_all, select};
 use glockworks_fs::interface::{InodeId, Operations};
 use glockworks_runtime::{now, timeout};
 
 use super::Session;
 use super::call::Call;
-use crate::cache::{Purpose, Watch};
+use crate::cache::{Guard, Purpose, Watch, start_guard};
+use crate::machine::Worker;
 
 /// The file's lock may be out of reach, and most lookups have nothing to do with that file.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -39,7 +40,7 @@ struct Recount {
     thread: u32,
     /// Dropped at the thread's next request, which is the quickest proof that it has run.
     unheard: Option<oneshot::Sender<()>>,
-    done: Shared<LocalBoxFuture<'static, ()>>,
+    done: Guard,
 }
 
 impl Recounts {
@@ -85,15 +86,11 @@ impl<F: Operations> Session<F> {
 
     /// Call before the reply that makes the kernel lower its count for `inode`.
     pub(super) fn recount(&self, call: &Call, inode: InodeId) {
-        let (unheard, mut heard) = oneshot::channel();
-        let (mut watch, node) = (Watch::new(call.caller(), now()), self.cache.node_of(inode));
-        let own = self.cache.own_calls.clone();
-        let (answered, after_reply) = oneshot::channel::<()>();
+        let (unheard, heard) = oneshot::channel();
+        let (caller, cache) = (call.caller(), self.cache.clone());
+        let (own, node) = (cache.own_calls.clone(), cache.node_of(inode));
         let falling = self.recounts.expect_fall(&[inode]);
-        let done = call.machine.start(async move |worker| {
-            let _dropped = after_reply.await;
-            watch.wait(worker, |_| heard.try_recv().is_err()).await;
-            drop(falling);
+        let refresh = async move |worker: &dyn Worker| {
             let _own = own.enter(worker, inode, Purpose::Refresh);
             let Ok(file) = worker.open(node, libc::O_PATH).await else { return };
             for _ in 0..MOST_TRIES {
@@ -103,10 +100,15 @@ impl<F: Operations> Session<F> {
                     break;
                 }
             }
+        };
+        // This starts only after the reply. Until then the caller is asleep, as if it had run.
+        let done = start_guard(None, async move {
+            let mut watch = Watch::new(caller, now());
+            select(heard, Box::pin(cache.await_run(&mut watch, |_| false))).await;
+            drop(falling);
+            cache.machine.start(refresh).await;
         });
-        // Until then the caller is still asleep, which would be taken for its having run.
-        glockworks_runtime::spawn(async move { drop(answered) });
-        let (thread, done) = (call.thread(), done.boxed_local().shared());
+        let thread = call.thread();
         self.recounts.due.borrow_mut().push(Recount { thread, unheard: Some(unheard), done });
     }
 }

@@ -212,9 +212,8 @@ impl<F: Operations> Session<F> {
         // This starts only after the reply. Until then the caller is asleep, as if it had run.
         spawn(async move {
             let (own, node) = (cache.own_calls.clone(), cache.node_of(directory));
-            let mut watch = Watch::new(caller, now());
+            cache.await_run(&mut Watch::new(caller, now()), |_| false).await;
             let is_detached = cache.machine.start(async move |worker| {
-                watch.wait(worker, |_| false).await;
                 let _own = own.enter(worker, directory, Purpose::Probe);
                 worker.shown_name(node).await.is_ok_and(|name| name.ends_with(DISCARDED))
             });

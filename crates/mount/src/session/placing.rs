@@ -22,6 +22,7 @@ use super::call::{Call, Outcome};
 use super::entries::LAST_CHECKS;
 use crate::cache::{Name, Place, Purpose, Version};
 use crate::kernel::abi::{EntryOut, opcode};
+use crate::machine::Lane;
 
 /// A directory that is a mount point cannot be renamed, so only a lucky lookup moves it.
 const MOST_TRIES: u32 = 200;
@@ -254,7 +255,7 @@ impl<F: Operations> Session<F> {
         }
         let (own, parent) = (self.cache.own_calls.clone(), self.cache.node_of(to.0));
         let name = to.1.clone();
-        let looked_up = self.cache.machine.start(async move |worker| {
+        let looked_up = self.cache.machine.start_in(Lane::Move, async move |worker| {
             let _own = own.enter(worker, step.directory, Purpose::Probe);
             worker.look_up((parent, &name)).await
         });
@@ -305,7 +306,7 @@ impl<F: Operations> Session<F> {
         let version = self.cache.tree.borrow().version(directory);
         let parents = self.cache.tree.borrow().recent_parents(directory);
         let parents: Vec<_> = parents.into_iter().map(|it| self.cache.node_of(it)).collect();
-        let seen = self.cache.machine.start(async move |worker| {
+        let seen = self.cache.machine.start_in(Lane::Move, async move |worker| {
             // A lookup that we have answered can still move the entry, until it lets go of its lock.
             for parent in parents {
                 // The kernel caches no such name, so this only takes that lock.
@@ -340,7 +341,7 @@ impl<F: Operations> Session<F> {
         let flags = if plan.exchanged.is_some() { libc::RENAME_EXCHANGE } else { 0 };
         let directory = plan.step.directory;
         self.plans.0.borrow_mut().insert(number, plan);
-        let renamed = self.cache.machine.start(async move |worker| {
+        let renamed = self.cache.machine.start_in(Lane::Move, async move |worker| {
             let _own = own.enter(worker, directory, Purpose::Move(number));
             worker.rename((from.0, &from.1), (to.0, &to.1), flags).await
         });

@@ -24,6 +24,7 @@ use super::Session;
 use super::call::{Call, Outcome};
 use crate::cache::{Caller, Name, Place, SystemCall, Watch, Withheld};
 use crate::kernel::abi::opcode;
+use crate::machine::Worker;
 
 const RETRY_WINDOW: Duration = Duration::from_secs(3);
 /// Enough for the paths of one call. A thread that has moved on soon stops paying.
@@ -306,16 +307,17 @@ impl<F: Operations> Session<F> {
         let (silence, mut broken) = oneshot::channel();
         pass.silence.set(Some(silence));
         let (caller, answered) = (call.caller(), now());
-        let has_left = call.machine.start(async move |worker| {
+        let cache = self.cache.clone();
+        let has_left = async move {
             let mut is_heard = |_: &Watch| broken.try_recv().is_err();
+            let look = async move |worker: &dyn Worker| SystemCall::of(worker, caller.thread).await;
+            let mut blocked = Watch::new(Caller { may_block: true, ..caller }, answered);
             // A rename may be queueing for the kernel's locks. No other sleep is worth waiting for,
             // since a program can choose to sleep in any call for as long as it likes.
-            Watch::new(caller, answered).wait(worker, &mut is_heard).await
-                && (SystemCall::of(worker, caller.thread).await != SystemCall::Rename
-                    || Watch::new(Caller { may_block: true, ..caller }, answered)
-                        .wait(worker, &mut is_heard)
-                        .await)
-        });
+            cache.await_run(&mut Watch::new(caller, answered), &mut is_heard).await
+                && (cache.machine.start(look).await != SystemCall::Rename
+                    || cache.await_run(&mut blocked, &mut is_heard).await)
+        };
         let (steps, pass) = (pass.steps_taken.get(), Rc::downgrade(&pass));
         spawn(async move {
             if has_left.await {

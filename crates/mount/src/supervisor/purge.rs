@@ -18,7 +18,7 @@ use zerocopy::IntoBytes;
 
 use super::board::{Board, Row};
 use crate::kernel::abi::LengthOut;
-use crate::machine::Machine;
+use crate::machine::{Lane, Machine};
 use crate::runs::{overlap, without};
 
 const PATIENCE: Duration = Duration::from_millis(20);
@@ -132,8 +132,9 @@ impl Purge {
         let number = self.next_number;
         self.next_number += 1;
         self.running.push(Piece { number, node, pages: pages.clone(), moved });
-        let notified =
-            self.machine.start(async move |worker| worker.invalidate_pages(node, pages).await);
+        let notified = self
+            .machine
+            .start_in(Lane::Recall, async move |worker| worker.invalidate_pages(node, pages).await);
         self.returns.push(notified.map(move |_| number).boxed_local());
     }
 }

@@ -10,7 +10,7 @@ use futures::StreamExt;
 use glockworks_fs::access::Protection;
 use glockworks_fs::interface::{InodeId, PAGE_BYTES};
 use glockworks_mount::abi;
-use glockworks_mount::machine::{Blocking, Job, Machine, OwnFile, Requests, Unseen, Worker};
+use glockworks_mount::machine::{Blocking, Job, Lane, Machine, OwnFile, Requests, Unseen, Worker};
 use glockworks_runtime::Instant;
 use nix::errno::Errno;
 
@@ -107,7 +107,8 @@ impl Machine for Access {
         Some(self.kernel.release)
     }
 
-    fn start_job(&self, job: Job) {
+    /// Every job gets a thread at once.
+    fn start_job(&self, _: Lane, job: Job) {
         let thread = self.kernel.new_thread(0, self.temper);
         world().spawn_in(self.process, async move {
             thread.may_be_preempted().await;

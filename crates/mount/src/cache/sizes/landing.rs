@@ -8,16 +8,14 @@
 use std::future::pending;
 use std::time::Duration;
 
-use futures::channel::oneshot;
 use glockworks_fs::interface::InodeId;
 use glockworks_runtime::{now, sleep, spawn, timeout};
 
 use super::ledger::{Effect, Pending};
-use crate::cache::callers::{is_at_rest, waits_for_a_page};
 use crate::cache::{Caller, KernelCache, Purpose, Watch};
 use crate::kernel::Request;
 use crate::kernel::abi::opcode;
-use crate::machine::{OwnFile, Worker};
+use crate::machine::OwnFile;
 
 /// Most callers are heard from again within this time.
 const USUAL_SILENCE: Duration = Duration::from_millis(1);
@@ -123,24 +121,19 @@ impl KernelCache {
         }
         if effect == Effect::Cut {
             // It can be busy or blocked long before it is done, but it will not rest.
-            while !self.machine.start(async move |worker| is_at_rest(worker, thread).await).await {
+            while !self.is_at_rest(thread).await {
                 sleep(USUAL_SILENCE).await;
             }
             return;
         }
         let mut watch = Watch::new(Caller { thread, inode, may_block: false }, now());
         // A write may wait for pages that it must drop before it extends the size.
-        let may_be_held_up = effect.extends();
-        let (_still_wanted, mut wanted) = oneshot::channel::<()>();
-        let look = async move |worker: &dyn Worker| {
-            while watch.wait(worker, |_| wanted.try_recv().is_err()).await
-                && may_be_held_up
-                && (waits_for_a_page(worker, thread).await || !watch.has_run(worker).await)
-                && wanted.try_recv().is_ok()
-            {
-                worker.sleep(USUAL_SILENCE).await;
-            }
-        };
-        self.machine.start(look).await;
+        while self.await_run(&mut watch, |_| false).await
+            && effect.extends()
+            && (self.is_blocked_on_a_page(thread).await
+                || !self.await_run(&mut watch, |_| true).await)
+        {
+            sleep(USUAL_SILENCE).await;
+        }
     }
 }

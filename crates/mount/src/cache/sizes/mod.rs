@@ -38,7 +38,7 @@ pub use self::watches::SizeWatch;
 use self::watches::Watched;
 use super::callers::waits_for_a_page;
 use super::{KernelCache, Purpose};
-use crate::machine::OwnFile;
+use crate::machine::{Lane, OwnFile};
 
 const LOOK_INTERVAL: Duration = Duration::from_micros(50);
 /// After this many looks at a thread, the kernel is asked too. It may not say what threads wait for.
@@ -174,13 +174,15 @@ impl KernelCache {
 
     /// Whether `thread` waits for a page, which may be one whose read we have not answered.
     pub async fn is_blocked_on_a_page(&self, thread: u32) -> bool {
-        self.machine.start(async move |worker| waits_for_a_page(worker, thread).await).await
+        self.machine
+            .start_in(Lane::Look, async move |worker| waits_for_a_page(worker, thread).await)
+            .await
     }
 
     /// The notification raises the size first, and may then block on a page that is waiting for it.
     async fn notify_size(&self, inode: InodeId, size: u64) {
         let (node, (running, runner)) = (self.node_of(inode), oneshot::channel());
-        let notified = self.machine.start(async move |worker| {
+        let notified = self.machine.start_in(Lane::Recall, async move |worker| {
             let _nobody_waits = running.send(worker.thread());
             let _not_cached = worker.raise_size(node, size).await;
         });

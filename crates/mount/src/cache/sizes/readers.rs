@@ -15,7 +15,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
 use crate::cache::{Caller, KernelCache, Watch};
-use crate::machine::Worker;
+use crate::machine::{Lane, Worker};
 
 /// For each file. Those that were heard from last are kept.
 const MOST_THREADS: usize = 64;
@@ -139,7 +139,7 @@ impl KernelCache {
             }
             running
         };
-        let running = self.machine.start(look).await;
+        let running = self.machine.start_in(Lane::Look, look).await;
         let runs = running.into_iter().map(|caller| self.next_run(caller));
         let _in_time = timeout(LONGEST_WAIT, join_all(runs)).await;
         if let Some(file) =
@@ -187,7 +187,7 @@ impl KernelCache {
                 }
                 (!reader.has_run(worker).await).then_some(reader)
             };
-            let Some(running) = self.machine.start(look).await else { return };
+            let Some(running) = self.machine.start_in(Lane::Look, look).await else { return };
             reader = running;
             sleep(PAUSE).await;
         }
