@@ -39,10 +39,11 @@ A fault holds its page's lock until the thread has run again, and the kernel's p
 - *Kill the thread.* It needs a processor to die.
 - *Give it ordinary priority and all processors.* The user can undo that.
 - *Lend it real-time priority*, chosen: for 100 µs at a time, at first only while a recall has stood still for 400 ms or
-  an answer has not been taken in for a second. We cannot tell who holds the lock, so every thread that has been starved for 100 ms gets a loan.
+  an answer has not been taken in for a second. We cannot tell who holds the lock, so every thread that has been starved for 100 ms gets a loan,
+  [if it may hold one](loan-resets-niceness.md).
 
 An attacker once kept a loan, in 1 of 232 tries, by starting another program from a second thread while the first thread had a loan too. We had taken the first thread's
-policy for its own, and so left its number alone. Now that number is reset whenever the borrower has vanished.
+policy for its own, and so left its number alone. Now that number is [always checked](loan-kept-for-good.md).
 
 A thread that changes its own policy during a loan gets `EPERM`, because the loan is marked so that children do not inherit it. The attack's
 own script met that, in 28 of its 40 threads, so its result above is weaker than it looks. The audit's version does not.
@@ -92,7 +93,7 @@ So the queue did also move too slowly, and the first four tries had failed becau
 
 ## What is left
 
-- A loan reaches any starved thread of the machine, even one that never uses the mount. That thread's own `sched_setscheduler` then gives `EPERM`:
+- A loan reaches any starved thread that is in the kernel's code for files, even one that never uses the mount. That thread's own `sched_setscheduler` then gives `EPERM`:
   82,654 of 86,201 such calls did, in a program that made them in a loop beside an attacker. By reading, a daemon that is killed during a loan leaves the borrower in real time.
 - Limits are for each user number. Somebody who may use a range of them, in a user namespace, has the limits that many times over.
 - A user can slow the node for others. Each new starved thread can hold a directory's kernel lock for about half a second before it is noticed.

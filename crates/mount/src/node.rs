@@ -7,13 +7,13 @@ use futures::FutureExt;
 use glockworks_cluster::{Environment, JoinError, Member, MemberSettings, RecordLocks, Silences};
 use glockworks_fs::interface::Error;
 use glockworks_fs::{Filesystem, StartError};
-use glockworks_runtime::{Tasks, now, sleep, sleep_until};
+use glockworks_runtime::{Tasks, now, sleep};
 use rustc_hash::FxHashSet;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::cache::KernelCache;
-use crate::machine::blocking;
-use crate::machine::starvation::{self, Relief};
+use crate::machine::Lane;
+use crate::machine::starvation::{self, Reliever, Report};
 use crate::{Ended, Membership, Mount, MountError, MountSettings};
 
 /// Of the node's memory: once for data read ahead, and once for the kernel's dirty pages, which it
@@ -81,23 +81,22 @@ pub async fn run(environment: &Environment, mut settings: NodeSettings) -> Resul
 
 /// Runs for as long as its incarnation.
 async fn relieve_the_starved(filesystem: Filesystem, cache: Rc<KernelCache>) {
-    let (mut relief, mut earlier) = (Relief::default(), FxHashSet::default());
+    let (reliever, mut earlier) = (Reliever::start(), FxHashSet::default());
     loop {
-        let next_round = now() + starvation::ROUND;
         let answered = cache.answered.take();
-        relief.watch(earlier.difference(&answered).copied());
+        reliever.tell(Report {
+            silent: earlier.difference(&answered).copied().collect(),
+            late: cache.take_late_threads(),
+            is_held_up: filesystem.longest_stall() >= SUSPICIOUS_STALL || cache.has_stragglers(),
+        });
         earlier = answered;
-        let is_held_up = filesystem.longest_stall() >= SUSPICIOUS_STALL || cache.has_stragglers();
-        if is_held_up || relief.has_work() {
-            relief = blocking::start(move || relief.round(is_held_up)).await;
-        }
-        sleep_until(next_round).await;
+        sleep(starvation::ROUND).await;
     }
 }
 
 /// They would hang the next incarnation too, and each time cost the others a fencing.
 async fn outwait_stuck_recalls(mount: &Mount) {
-    let (stuck, mut complain_at) = (blocking::Lane::Recall.backlog(), now() + RETRY_PAUSE);
+    let (stuck, mut complain_at) = (Lane::Recall.backlog(), now() + RETRY_PAUSE);
     while stuck() > 0 {
         if now() >= complain_at {
             // A recall may by now be waiting only for a page or a directory that a call has locked,

@@ -8,11 +8,16 @@
 //!
 //! An overloaded machine starves ordinary threads too, and helping thousands of them would take what
 //! is left of it. So they are helped only while somebody is known to be held up.
+//!
+//! A loan is not harmless: a child that is made during one loses its niceness. So it goes only to a
+//! thread that the mount is waiting for, or that is in a part of the kernel where it can hold such a lock.
 
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
+use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::is_a_wait_for_a_page;
 use super::procfs::{all_threads, read_about_thread, status_of};
@@ -28,6 +33,38 @@ const PAUSE: Duration = Duration::from_millis(2);
 const LENGTH_OF_HELP: Duration = Duration::from_secs(10);
 /// From this niceness on, a thread gets a tenth of an ordinary one's time, or less.
 const HUMBLE_NICENESS: i32 = 10;
+/// An event loop that has made no report for this long may be waiting for a starved thread itself.
+const SILENCE_OF_THE_LOOP: Duration = Duration::from_millis(500);
+const MOST_REPORTS: usize = 16;
+
+/// Parts of the names of the kernel's functions that lock pages, mappings or inodes, or free them.
+const FILE_WORK: [&str; 22] = [
+    "fuse_",
+    "folio_",
+    "filemap_",
+    "_fault",
+    "rwsem_",
+    "mmap",
+    "unmap",
+    "vfs_",
+    "path_",
+    "lookup",
+    "filename_",
+    "linkat",
+    "renameat",
+    "iterate_dir",
+    "notify_change",
+    "truncate",
+    "invalidate_",
+    "evict",
+    "fadvise",
+    "writepages",
+    "shrink_",
+    "migrate_",
+];
+/// These are reached through some of the above, and have nothing to do with files of ours.
+const OTHER_WORK: [&str; 5] =
+    ["pipe_read", "pipe_write", "tty_", "wp_page_copy", "do_anonymous_page"];
 
 /// How long a thread has run and waited, as `/proc` gives it.
 type Progress = Option<Vec<u8>>;
@@ -44,44 +81,96 @@ fn waits_for_a_page(thread: u32) -> bool {
     read_about_thread(thread, "wchan").is_ok_and(|place| is_a_wait_for_a_page(&place))
 }
 
+/// A thread that is not helped can get the node fenced, so it is if the kernel does not say.
+fn may_hold_a_lock(thread: u32) -> bool {
+    read_about_thread(thread, "stack")
+        .map_or(true, |it| is_file_work(&String::from_utf8_lossy(&it)))
+}
+
+fn is_file_work(stack: &str) -> bool {
+    // Every way back to the program passes through the entry, whose name may be that of a fault.
+    let is_leaving = stack.contains("exit_to_user_mode") && !stack.contains("task_work_run");
+    let has_any = |parts: &[&str]| parts.iter().any(|part| stack.contains(part));
+    stack.contains("fuse_") || !is_leaving && has_any(&FILE_WORK) && !has_any(&OTHER_WORK)
+}
+
 /// Whether its own priority can starve it, on a machine that serves others well.
 fn has_low_priority(thread: u32) -> bool {
-    let niceness = || {
-        let stat = read_about_thread(thread, "stat").ok()?;
-        let after_the_name = stat.rsplit(|&byte| byte == b')').next()?;
-        str::from_utf8(after_the_name).ok()?.split_whitespace().nth(16)?.parse::<i32>().ok()
-    };
     policy_of(thread) & !libc::SCHED_RESET_ON_FORK == libc::SCHED_IDLE
-        || niceness().is_some_and(|niceness| niceness >= HUMBLE_NICENESS)
+        || niceness_of(thread) >= HUMBLE_NICENESS
+}
+
+/// What the event loop knows, which it tells once in each [`ROUND`].
+#[derive(Default)]
+pub struct Report {
+    /// Callers that have fallen silent after a reply.
+    pub silent: Vec<u32>,
+    /// Threads that must be seen to run, even if they hold no lock.
+    pub late: FxHashSet<u32>,
+    pub is_held_up: bool,
+}
+
+/// A thread that gives the loans, for as long as this lives. Giving them needs `CAP_SYS_NICE`.
+///
+/// It needs neither a worker nor the event loop, since either may be what is held up.
+pub struct Reliever(SyncSender<Report>);
+
+impl Reliever {
+    pub fn start() -> Self {
+        let (sender, reports) = mpsc::sync_channel(MOST_REPORTS);
+        let thread = std::thread::Builder::new().name("reliever".into());
+        if let Err(error) = thread.spawn(move || Relief::default().run(&reports)) {
+            tracing::error!(%error, "cannot start a thread, so starved programs will get no help");
+        }
+        Self(sender)
+    }
+
+    pub fn tell(&self, report: Report) {
+        let _another_will_follow = self.0.try_send(report);
+    }
 }
 
 #[derive(Default)]
-pub struct Relief {
+struct Relief {
     /// Callers that may not have run since our reply, with their progress if they could run last time.
     watched: FxHashMap<u32, Progress>,
     /// The threads that were starved or queued behind such a one, and when. They soon will be again.
     needy: FxHashMap<u32, Instant>,
+    /// As of the latest report.
+    late: FxHashSet<u32>,
 }
 
 impl Relief {
-    /// For callers that have fallen silent after a reply.
-    pub fn watch(&mut self, threads: impl Iterator<Item = u32>) {
-        self.watched.extend(threads.filter(|&thread| thread != 0).map(|thread| (thread, None)));
+    fn run(mut self, reports: &Receiver<Report>) {
+        let mut last_report = Instant::now();
+        loop {
+            let patience = SILENCE_OF_THE_LOOP.saturating_sub(last_report.elapsed());
+            let first = match reports.recv_timeout(patience) {
+                Ok(report) => {
+                    last_report = Instant::now();
+                    report
+                }
+                Err(RecvTimeoutError::Timeout) => Report { is_held_up: true, ..Report::default() },
+                Err(RecvTimeoutError::Disconnected) => return,
+            };
+            let mut is_held_up = false;
+            for report in std::iter::once(first).chain(reports.try_iter()) {
+                let silent = report.silent.into_iter().filter(|&thread| thread != 0);
+                self.watched.extend(silent.map(|thread| (thread, None)));
+                (self.late, is_held_up) = (report.late, report.is_held_up);
+            }
+            self.round(is_held_up);
+        }
     }
 
-    pub fn has_work(&self) -> bool {
-        !(self.watched.is_empty() && self.needy.is_empty())
-    }
-
-    /// Blocks for a little over a [`ROUND`] if anybody needs help. Giving it needs `CAP_SYS_NICE`.
-    pub fn round(mut self, is_held_up: bool) -> Self {
+    /// Takes a little over a [`ROUND`] if anybody needs help.
+    fn round(&mut self, is_held_up: bool) {
         self.needy.retain(|_, since| since.elapsed() < LENGTH_OF_HELP);
         let has_found_more = self.find_starved_callers();
         let others = if is_held_up || has_found_more { self.search_machine() } else { Vec::new() };
         if !(self.needy.is_empty() && others.is_empty()) {
             self.lend(&others, ROUND);
         }
-        self
     }
 
     fn find_starved_callers(&mut self) -> bool {
@@ -148,6 +237,7 @@ impl Relief {
                     _ => {}
                 }
             }
+            runnable.retain(|thread| self.late.contains(thread) || may_hold_a_lock(*thread));
             // A page's waiters wake each other one by one, and a recall can take the page away in any
             // gap. So the whole queue has a loan while its head runs.
             blocked.retain(|&thread| !runnable.is_empty() && waits_for_a_page(thread));
@@ -175,7 +265,7 @@ struct Precedence {
     thread: u32,
     usual_policy: i32,
     /// A thread that starts another program takes over the number of its process, and must not
-    /// keep the loan that way.
+    /// keep the loan that way. `None` if the process has by right what we lend.
     process: Option<u32>,
 }
 
@@ -184,40 +274,71 @@ const BORROWER: i32 = 1;
 /// A lender must be able to end a loan on its own processor.
 const LENDER: i32 = BORROWER + 1;
 
+/// The threads that have a loan now. It is locked while one is given or taken back.
+fn borrowers() -> MutexGuard<'static, Vec<u32>> {
+    static BORROWERS: Mutex<Vec<u32>> = Mutex::new(Vec::new());
+    BORROWERS.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+fn looks_like_a_borrower(thread: u32) -> bool {
+    policy_of(thread) == LENT_POLICY && priority_of(thread) == BORROWER
+}
+
 impl Precedence {
     /// Zero is the calling thread. A program that is in real time already is left alone.
     fn give(thread: u32, priority: i32) -> Option<Self> {
+        if thread == 0 {
+            let usual_policy = policy_of(0);
+            let lender = || Self { thread, usual_policy, process: None };
+            return set_policy(0, LENT_POLICY, priority).then(lender);
+        }
+        // A loan that could not be followed through an `exec` is not given.
+        let process = status_of(thread, ["Tgid:"]).ok()?[0].parse().ok()?;
+        let mut borrowers = borrowers();
+        let process =
+            Some(process).filter(|it| borrowers.contains(it) || !looks_like_a_borrower(*it));
         let usual_policy = policy_of(thread);
         let ordinary = [libc::SCHED_OTHER, libc::SCHED_BATCH, libc::SCHED_IDLE];
         let is_eligible = ordinary.contains(&(usual_policy & !libc::SCHED_RESET_ON_FORK));
-        let process = status_of(thread, ["Tgid:"]).ok().and_then(|[process]| process.parse().ok());
-        ((is_eligible || thread == 0) && set_policy(thread, LENT_POLICY, priority)).then(|| Self {
-            thread,
-            usual_policy,
-            process,
+        (is_eligible && set_policy(thread, LENT_POLICY, priority)).then(|| {
+            borrowers.push(thread);
+            Self { thread, usual_policy, process }
         })
+    }
+
+    fn take_back_from(&self, thread: u32) {
+        // It may have chosen another policy meanwhile.
+        if policy_of(thread) == LENT_POLICY {
+            let is_real_time = [libc::SCHED_RR, libc::SCHED_FIFO].contains(&self.usual_policy);
+            set_policy(thread, self.usual_policy, is_real_time.into());
+        }
     }
 }
 
 impl Drop for Precedence {
     fn drop(&mut self) {
-        let take_back_from = |thread| {
-            // It may have chosen another policy meanwhile.
-            if policy_of(thread) == LENT_POLICY {
-                let is_real_time = [libc::SCHED_RR, libc::SCHED_FIFO].contains(&self.usual_policy);
-                set_policy(thread, self.usual_policy, is_real_time.into());
-            }
-        };
-        take_back_from(self.thread);
-        // A thread that is still there has not taken over its process's number. Whatever has that
-        // number then has a loan of its own, or is in real time by right.
+        if self.thread == 0 {
+            return self.take_back_from(0);
+        }
+        let mut borrowers = borrowers();
+        borrowers.iter().position(|&it| it == self.thread).map(|at| borrowers.swap_remove(at));
+        self.take_back_from(self.thread);
+        // That a thread still has the old number proves nothing, since a new one can take it at once.
+        // If the process's number has a loan of its own, the end of that one will do.
         if let Some(process) = self.process
-            && matches!(state_of(self.thread), None | Some('Z' | 'X'))
-            && priority_of(process) == BORROWER
+            && !borrowers.contains(&process)
+            && looks_like_a_borrower(process)
         {
-            take_back_from(process);
+            self.take_back_from(process);
         }
     }
+}
+
+/// Less than zero if the thread has ended.
+#[expect(unsafe_code, reason = "there is no safe wrapper for this call")]
+fn niceness_of(thread: u32) -> i32 {
+    // SAFETY: the call takes no pointers.
+    unsafe { libc::getpriority(libc::PRIO_PROCESS, thread) }
 }
 
 #[expect(unsafe_code, reason = "there is no safe wrapper for this call")]
@@ -251,6 +372,18 @@ mod tests {
     use super::*;
 
     const IS_THE_BORROWER: &str = "GLOCKWORKS_TEST_BORROWER";
+
+    #[test]
+    fn only_a_thread_in_the_kernels_code_for_files_is_taken_to_hold_a_lock() {
+        let is_so = |frames: &str| is_file_work(&frames.replace(' ', "+0x1/0x2\n[<0>] "));
+        assert!(is_so("folio_wait_bit_common filemap_fault do_user_addr_fault asm_exc_page_fault"));
+        assert!(is_so("rwsem_down_write_slowpath path_openat do_syscall_64"));
+        assert!(is_so("truncate_inode_pages_range evict task_work_run exit_to_user_mode_loop"));
+        assert!(!is_so("irqentry_exit_to_user_mode asm_sysvec_apic_timer_interrupt"));
+        assert!(!is_so("irqentry_exit_to_user_mode asm_exc_page_fault"));
+        assert!(!is_so("anon_pipe_read vfs_read do_syscall_64"));
+        assert!(!is_so("do_wait kernel_wait4 do_syscall_64"));
+    }
 
     /// The test program plays the borrower too.
     #[test]

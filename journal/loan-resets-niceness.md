@@ -1,0 +1,27 @@
+# A bystander's children lost their niceness
+
+## How it showed
+
+A job at niceness 19 that never touched the mount got children at niceness 0.
+
+## The cause
+
+Every starved thread of the machine was lent real-time priority. A loan is marked so that children do not inherit it, and the kernel then clears their niceness too.
+
+## The fix
+
+A thread gets a loan only while it has a reason: the mount is waiting to see it run, or its kernel stack shows it in code that locks pages, mappings or
+inodes. If the kernel shows no stacks, every starved thread is helped, as before, since a fencing is worse.
+
+## The test
+
+`tests/bugs/users/loan-resets-niceness.py`. `hangs/starved-fault-fences-node.py` and the audit's `hostile-stall` show that the loans which matter are still given.
+
+## The cost
+
+By reading, one read of a stack before each loan.
+
+## What is left
+
+A thread that has a reason for a loan, and forks within those 100 µs, still gets a child of niceness 0. A user can bring that about. Without the mark the child
+would inherit real time, and the child's number is given out too late to be found when the loan ends.
