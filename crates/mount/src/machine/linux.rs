@@ -20,7 +20,7 @@ use rustix::fs::{
     renameat_with, statx, utimensat,
 };
 
-use super::procfs::{self, Unseen, all_threads, read_about_thread, status_of};
+use super::procfs::{self, Unseen, read_about_thread, status_of};
 use super::{Blocking, Job, Lane, Machine, OwnFile, Requests, Worker};
 use crate::kernel::abi::Stat;
 use crate::kernel::{Device, OwnMount, Reader, handshake};
@@ -152,7 +152,13 @@ impl Worker for Linux {
             let [state, sleeps] = status_of(thread, ["State:", "voluntary_ctxt_switches:"]).ok()?;
             state.starts_with('D').then_some((thread, sleeps.parse().ok()?))
         };
-        Box::pin(async move { all_threads().filter_map(sight).collect() })
+        Box::pin(async move {
+            let others = procfs::processes()
+                .unwrap_or_default()
+                .into_iter()
+                .filter(|&it| it != std::process::id());
+            others.flat_map(procfs::threads_of).filter_map(sight).collect()
+        })
     }
 
     fn processes(&self) -> Blocking<'_, io::Result<Vec<u32>>> {

@@ -150,7 +150,8 @@ pub trait Worker {
     fn read_memory(&self, thread: u32, addresses: Range<u64>) -> Blocking<'_, Option<Vec<u8>>>;
 
     /// Each thread of the machine that is in an uninterruptible sleep, as it is in a queue for a
-    /// kernel lock, with how often it has ever gone to sleep.
+    /// kernel lock, with how often it has ever gone to sleep. Ours are left out: a worker goes from
+    /// one queue to the next, and would look like one very old call.
     fn blocked_threads(&self) -> Blocking<'_, Vec<(u32, u64)>>;
 
     /// The ids of all the machine's processes.

@@ -132,10 +132,13 @@ impl Deadlines {
         if step.operation != opcode::READ {
             self.follow(|ages| ages.end_failed_fault(step.thread));
         }
-        if self.is_jammed(step.user) {
+        let is_jammed = self.is_jammed(step.user);
+        if is_jammed {
             self.follow(|ages| ages.was_in_a_jam(step.thread));
         }
-        self.follow(|ages| ages.asked(step.thread, came)).unwrap_or(came)
+        let began = self.follow(|ages| ages.asked(step.thread, came)).unwrap_or(came);
+        // A frozen thread looks just like a queued one. But no queue lasts longer without a jam.
+        if is_jammed { began } else { began.max(came - ONE_FAILURE) }
     }
 
     pub async fn keep(&self, cache: &KernelCache, silences: &dyn Fn() -> Silences) -> Infallible {
