@@ -26,6 +26,7 @@ impl<F: Operations> Session<F> {
         let place = (call.inode, &call.request.take_name()?);
         let believed = self.beliefs(trail.as_ref(), place);
         let _falling = self.recounts.expect_fall(&believed);
+        self.note_locked(&believed);
         self.empty_before_freeing(&believed).await?;
         let remove = async |caller: &_| self.filesystem.unlink(caller, place.0, place.1).await;
         let removed = self.on_behalf_of(call, &[call.inode], remove).await;
@@ -73,6 +74,13 @@ impl<F: Operations> Session<F> {
             RenameMode::NoReplace => Vec::new(),
             _ => self.beliefs(trail.as_ref(), to),
         };
+        self.note_locked(&sources);
+        // Otherwise the kernel may take the new name for free, and so have locked nothing there.
+        if mode == RenameMode::Exchange
+            || trail.as_ref().and_then(|it| it.child_at(to)).flatten().is_some()
+        {
+            self.note_locked(&targets);
+        }
         if mode == RenameMode::Replace {
             self.empty_before_freeing(&targets).await?;
         }
@@ -126,6 +134,14 @@ impl<F: Operations> Session<F> {
             }
         }
         call.reply(&())
+    }
+
+    /// The kernel has locked what it takes a name for, so it is done with any earlier truncate of that.
+    /// To say so of the wrong inode could lose stores, so there must be no doubt which it is.
+    fn note_locked(&self, believed: &[InodeId]) {
+        if let &[inode] = believed {
+            self.cache.note_locked(inode);
+        }
     }
 
     /// The kernel frees an inode in whichever thread drops its last entry, however slow that is, and
