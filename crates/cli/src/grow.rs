@@ -74,6 +74,7 @@ async fn grow_volume(config: &Config, wiring: &Wiring) -> Result<(Geometry, Geom
     let (environment, settings) = wiring.membership(&name.to_string_lossy()).await?;
     let joining = Member::join_unless(&environment, settings, sleep(PATIENCE)).await;
     let member = joining.context("cannot join the cluster; see `glockworks status`")?;
+    member.answer_calls_with_nothing();
     let grown = async {
         let request = Request::new(Mode::Exclusive, Wait::Until(now() + PATIENCE));
         let _holder = member.acquire(GROWING, request).await?;

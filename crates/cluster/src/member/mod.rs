@@ -250,6 +250,11 @@ impl Member {
         self.core.call(peer, Some(inode), request)
     }
 
+    /// For a member that mounts nothing. Announcements go to every member, and wait for its answer.
+    pub fn answer_calls_with_nothing(&self) {
+        self.serve(Rc::new(|_, _| Box::pin(async { Bytes::new() })));
+    }
+
     /// The handler is called only for live members, in each one's order. Its futures run
     /// concurrently. Calls that come before this wait for it.
     pub fn serve(&self, handler: CallHandler) {

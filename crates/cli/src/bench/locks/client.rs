@@ -38,6 +38,7 @@ pub async fn run(plan: &'static Plan, number: u16, messages: &Sender<Message>) -
     let join = async || {
         let joining = Member::join_unless(&environment, settings.clone(), sleep(JOIN_TIME)).await;
         let member = joining.context("cannot join; see `glockworks status`")?;
+        member.answer_calls_with_nothing();
         let ledger = Ledger::attach(number, &member, file.clone());
         anyhow::Ok(Rc::new(Client { plan, number, member, ledger, state: RefCell::default() }))
     };
