@@ -22,6 +22,7 @@ use rustix::mount::{
 use super::Device;
 use super::abi::ROOT_NODE;
 use super::mount_table::device_number;
+use crate::machine::procfs;
 
 /// Its methods block, and their requests come to the session. All fail until [`Self::attach`].
 #[derive(Clone, Default)]
@@ -99,22 +100,25 @@ impl Place {
     fn find_mount_point(&self) -> io::Result<OwnedFd> {
         let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
         let found = rustix::fs::open(&self.mount_point, flags, Mode::empty())?;
-        let how = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-        let it = statx(&found, "", how, StatxFlags::empty())?;
-        let is_ours = device_number(it.stx_dev_major.into(), it.stx_dev_minor.into())
-            == self.connection
-            // A mount with no block device gives its number up when it ends.
-            && self.device.is_connected()
+        let is_ours = self.is_on_our_file_system(&found)?
             // Beneath a bind of one folder, the others have no `..`.
             && node_of(&found)? == ROOT_NODE;
         is_ours.then_some(found).ok_or_else(|| io::Error::other("the mount point leads elsewhere"))
     }
 
+    fn is_on_our_file_system(&self, file: &OwnedFd) -> io::Result<bool> {
+        let how = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+        let it = statx(file, "", how, StatxFlags::empty())?;
+        let number = device_number(it.stx_dev_major.into(), it.stx_dev_minor.into());
+        // A mount with no block device gives its number up when it ends.
+        Ok(number == self.connection && self.device.is_connected())
+    }
+
     /// The kernel finds the file system by its device. It cannot make a new one from so little.
     fn mount_again(&self) -> io::Result<OwnedFd> {
         let (kind, key, value) = match &self.loop_device {
-            Some(it) => ("fuseblk", "source", format!("/proc/self/fd/{}", it.as_raw_fd())),
-            None => ("fuse", "fd", self.device.as_raw_fd().to_string()),
+            Some(it) => ("fuseblk", "source", procfs::path_of(it)?.into_os_string()),
+            None => ("fuse", "fd", self.device.as_raw_fd().to_string().into()),
         };
         let find = |flag: Option<&str>| {
             let filesystem = fsopen(kind, FsOpenFlags::FSOPEN_CLOEXEC)?;
@@ -131,7 +135,9 @@ impl Place {
             | MountAttrFlags::MOUNT_ATTR_NODEV
             | MountAttrFlags::MOUNT_ATTR_NOEXEC
             | MountAttrFlags::MOUNT_ATTR_NOATIME;
-        Ok(fsmount(filesystem?, FsMountFlags::FSMOUNT_CLOEXEC, attributes)?)
+        let root = fsmount(filesystem?, FsMountFlags::FSMOUNT_CLOEXEC, attributes)?;
+        let is_ours = self.is_on_our_file_system(&root)?;
+        is_ours.then_some(root).ok_or_else(|| io::Error::other("the device's path leads elsewhere"))
     }
 }
 
