@@ -20,7 +20,7 @@ use glockworks_runtime::timeout;
 
 use super::Child;
 use crate::hosting::Message;
-use crate::interface::{InodeId, MovedDirectory};
+use crate::interface::{InodeId, MovedDirectory, Result};
 use crate::locking::LockSet;
 use crate::node::Node;
 use crate::storage::Owner;
@@ -64,22 +64,25 @@ impl Node {
     }
 
     /// Call after `child` has lost its name in `parent`. Does nothing for a file.
+    ///
+    /// A kernel that hears of a directory's removal takes it for dead for good, and this node's own
+    /// hears of it from the reply. So the removal is made durable first, or a fencing could undo it.
     pub(super) async fn announce_removal(
         self: &Rc<Self>,
         locks: &LockSet,
         parent: InodeId,
         child: Child,
-    ) {
-        // What another node has seen must never be undone.
-        if is_known_elsewhere(locks, child)
-            && !self.listeners().is_empty()
-            && self.storage.commit(Owner::Inode(parent)).await.is_ok()
-        {
+    ) -> Result<()> {
+        if child.is_directory() {
+            self.storage.commit(Owner::Inode(parent)).await?;
+        }
+        if is_known_elsewhere(locks, child) && !self.listeners().is_empty() {
             // This node's kernel would otherwise go on showing a path after the others had stopped.
             let here = timeout(PATIENCE, self.upper.directory_removed(child.inode));
             let _all =
                 Box::pin(join(self.tell_everyone(Message::Removed(child.inode)), here)).await;
         }
+        Ok(())
     }
 
     fn listeners(&self) -> Vec<Incarnation> {

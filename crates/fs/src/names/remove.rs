@@ -95,7 +95,7 @@ impl Node {
                 Ok(()) => {
                     let work = Work::Remove { name: Bytes::copy_from_slice(name), child };
                     self.change_name_at_host(directory, child.inode, work, false).await?;
-                    self.announce_removal(&locks, parent, child).await;
+                    self.announce_removal(&locks, parent, child).await?;
                     return Ok(unlinked);
                 }
                 // As the host, this node has no doubt to find room for.
@@ -108,7 +108,7 @@ impl Node {
             entries::set(change, parent, name, None)
         })
         .await?;
-        self.announce_removal(&locks, parent, child).await;
+        self.announce_removal(&locks, parent, child).await?;
         Ok(unlinked)
     }
 }

@@ -2,8 +2,8 @@
 
 use std::rc::Rc;
 
-use glockworks_fs::interface::WriteAt;
-use glockworks_sim::files::call::{Call, Data};
+use glockworks_fs::interface::{RenameMode, WriteAt};
+use glockworks_sim::files::call::{Call, Data, Name};
 
 use crate::stage::{Node, ROOMY, bytes, tell};
 
@@ -36,6 +36,29 @@ fn a_shrink_that_a_crash_undoes_gives_the_synced_bytes_back() {
 
             let found = b.read(file).await;
             assert!(found.len() != 3000 || found == bytes(1, 3000), "round {round} left zeros");
+        }
+    });
+}
+
+/// The kernel takes such a directory for dead, and nothing would revive it.
+#[test]
+fn a_directory_that_was_removed_or_replaced_never_comes_back() {
+    tell(ROOMY, async |simulation, [a, b, _]| {
+        for (name, is_replaced) in [("removed", false), ("replaced", true)] {
+            let a = Node::on(simulation, a.host).await;
+            let (gone, spare) = (a.make_directory(name).await, format!("{name}-spare"));
+            a.make_directory(&spare).await;
+            a.does(Call::Sync(a.root)).await;
+            if is_replaced {
+                a.does(Call::Rename(a.name(&spare), a.name(name), RenameMode::Replace)).await;
+            } else {
+                a.does(Call::RemoveDirectory(a.name(name))).await;
+            }
+            simulation.farm.alibis.suspect(a.host);
+            simulation.farm.kill(a.host);
+            simulation.farm.start(a.host);
+            let made = b.mount.call(Call::create(Name::new(gone, "frame"), libc::S_IFIFO)).await;
+            assert!(made.is_err(), "the {name} directory is back");
         }
     });
 }

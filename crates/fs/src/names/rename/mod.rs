@@ -196,7 +196,7 @@ impl Node {
                 self.announce_moves(&locks, &rename).await;
                 let _changing = self.changing_names(&locks, rename.inodes());
                 self.transact_on(&locks, |change| rename.apply(change)).await?;
-                self.announce_replacement(&locks, &rename).await;
+                self.announce_replacement(&locks, &rename).await?;
                 return Ok(renamed);
             };
             self.confirm_names(&locks, &rename).await?;
@@ -222,7 +222,7 @@ impl Node {
                     outcome?;
                     self.remember_name(sent.locks.get(to.0), to.1, child);
                     self.transact(|change| note_moved(change, child, to.0)).await?;
-                    self.announce_replacement(&sent.locks, &rename).await;
+                    self.announce_replacement(&sent.locks, &rename).await?;
                     return Ok(renamed);
                 }
             }
@@ -237,11 +237,16 @@ impl Node {
         }
     }
 
-    async fn announce_replacement(self: &Rc<Self>, locks: &LockSet, rename: &Rename<'_>) {
+    async fn announce_replacement(
+        self: &Rc<Self>,
+        locks: &LockSet,
+        rename: &Rename<'_>,
+    ) -> Attempt<()> {
         let Rename { to, mode, child, other, .. } = *rename;
         if let Some(replaced) = other.filter(|&it| it != child && mode == RenameMode::Replace) {
-            self.announce_removal(locks, to.0, replaced).await;
+            self.announce_removal(locks, to.0, replaced).await?;
         }
+        Ok(())
     }
 
     async fn confirm_names(self: &Rc<Self>, locks: &LockSet, rename: &Rename<'_>) -> Attempt<()> {
