@@ -28,4 +28,4 @@ The lease is nearly all of the stall when a process is killed. It could be skipp
 that the process is gone, but its supervisor and its kernel's page cache may outlive it, and a firewall
 that rejects looks just the same.
 
-`CLOCK_MONOTONIC` stops during suspend to RAM; docs/failures.md says what follows.
+The lease's clock goes on during suspend to RAM, but the kernel's timeouts do not; docs/failures.md says what follows.

@@ -8,13 +8,13 @@ Reads are stale for 2 s after suspend to RAM. Do not suspend a node.
 
 ## The cause
 
-The clock that times the daemon's lease, and the kernel's own timeouts, stand still during the sleep.
+The kernel's timeouts for cached names and attributes stand still during the sleep. Mappings are old until the supervisor has run, as on any machine that was frozen.
 
 The background is in [Leases from the disk](leases-from-the-disk.md).
 
 ## What was tried
 
-Nothing has been tried. The lease could be timed by `CLOCK_BOOTTIME`, and the mount could inhibit sleep.
+[The daemon's lease and the supervisor's timer](suspended-daemon-trusts-lease.md) now count the sleep. The mount could also inhibit sleep, which has not been tried.
 
 ## The test
 

@@ -9,11 +9,12 @@ use std::time::{Duration, SystemTime};
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use pin_project_lite::pin_project;
+use rustix::time::{ClockId, clock_gettime};
 
 use crate::event_loop::Timer;
 use crate::simulation;
 
-static ORIGIN: LazyLock<std::time::Instant> = LazyLock::new(std::time::Instant::now);
+static ORIGIN: LazyLock<Duration> = LazyLock::new(time_since_boot);
 
 /// A reading of this process's monotonic clock. It means nothing to another process.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -66,7 +67,13 @@ pub fn now() -> Instant {
 }
 
 pub(crate) fn machine_now() -> Instant {
-    Instant::ORIGIN + ORIGIN.elapsed()
+    let origin = *ORIGIN;
+    Instant::ORIGIN + (time_since_boot() - origin)
+}
+
+/// Unlike the standard library's clock, this goes on while the machine is suspended, as a lease does.
+fn time_since_boot() -> Duration {
+    clock_gettime(ClockId::Boottime).try_into().expect("it is never negative")
 }
 
 /// Time since 1970. It may jump either way, so no protocol may depend on it.

@@ -115,7 +115,7 @@ impl Deadline {
 
 /// Returns the clock, which rings when [`fire`] should be called.
 pub fn open() -> io::Result<Rc<OwnedFd>> {
-    let clock = Rc::new(timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?);
+    let clock = Rc::new(timerfd_create(TimerfdClockId::Boottime, TimerfdFlags::CLOEXEC)?);
     TIMERS.set(Timers { clock: Some(Rc::clone(&clock)), ..Timers::EMPTY });
     Ok(clock)
 }
