@@ -14,7 +14,9 @@ The background is in [The supervisor](the-supervisor.md).
 
 ## What was tried
 
-Nothing has been tried. The kernel could be made to send the daemon's requests again as soon as the purge is stuck.
+Nothing has been built. The kernel could be made to send the daemon's requests again as soon as the purge is stuck. But a call that is sent again must fail, since it may have been carried out,
+and a pause of under 4 s is to give no errors. Instead, the daemon could read each request's header straight into the memory that it shares with the supervisor, so that reading a request lists it.
+The supervisor must then keep such a write, in its order, if the daemon passes it on after all, and must not act on a header that is half written.
 
 ## The test
 

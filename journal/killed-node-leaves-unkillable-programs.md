@@ -14,7 +14,7 @@ The background is in [The supervisor](the-supervisor.md).
 
 ## What was tried
 
-Six ways that need no survivor were weighed, and none would do. The service manager could force the mount off; that has not been tried.
+Six ways that need no survivor were weighed, and none would do. [Whatever restarts the node now frees them](abandoned-mount-blocks-restart.md). They stay stuck if nothing does, and under systemd until the unit is stopped if the stuck thread is the daemon's.
 
 ## The test
 

@@ -72,6 +72,8 @@ enum Command {
     Supervise,
     #[command(hide = true)]
     Tend(helper::tend::Arguments),
+    #[command(hide = true)]
+    AbortIfAbandoned(roles::node::Abandoned),
     /// Render on a throwaway cluster, kill a node and a master meanwhile, and check every answer
     Demo(demo::Arguments),
     /// Measure the cluster, and check its answers
@@ -127,6 +129,7 @@ fn run(command: &Command) -> Result<()> {
         Command::Mount(arguments) => roles::node::run(arguments),
         Command::Supervise => roles::node::supervise(),
         Command::Tend(arguments) => helper::tend::run(arguments),
+        Command::AbortIfAbandoned(arguments) => roles::node::abort_if_abandoned(arguments),
         Command::Demo(arguments) => demo::run(arguments),
         Command::Bench(bench) => bench::run(bench),
         Command::Completions(arguments) => manual::completions(arguments),

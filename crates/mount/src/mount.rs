@@ -187,6 +187,7 @@ pub fn resolve(path: &Path) -> io::Result<PathBuf> {
 
 /// Finds the mount that a dead node has left, and refuses a live one.
 async fn dead_predecessor(mount_point: &Path) -> io::Result<Option<u64>> {
+    supervisor::abort_if_abandoned(mount_point)?;
     let started = now();
     while let Some(connection) = mount_table::connection_at(mount_point)? {
         if started.elapsed() > PREDECESSOR_PATIENCE {

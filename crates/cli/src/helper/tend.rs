@@ -9,14 +9,16 @@ use std::time::Duration;
 
 use anyhow::Result;
 use glockworks_mount::{Restrictions, restrictions_at};
-use glockworks_runtime::{block_on, timeout};
+use glockworks_runtime::{block_on, sleep, timeout};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use tokio::signal::unix::{self, SignalKind, signal};
 
 use super::Files;
 use super::options::Options;
+use crate::local::process::{Process, State};
 
+const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 const RESTART_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 
@@ -67,7 +69,8 @@ pub fn run(arguments: &Arguments) -> Result<()> {
             let mut node = Command::new(&program);
             node.arg0("glockworks").arg("mount").args(flags).args(flags_for(restrictions));
             let began = std::time::Instant::now();
-            let (status, was_stopped) = run_node(node.arg(mount_point), &mut stop).await?;
+            let (status, was_stopped) =
+                run_node(node.arg(mount_point), mount_point, &mut stop).await?;
             if status.success() {
                 let _turn = files.take_turn()?;
                 if files.is_ours() {
@@ -96,9 +99,14 @@ pub fn run(arguments: &Arguments) -> Result<()> {
 }
 
 /// Passes on a request to stop, and says whether there was one.
-async fn run_node(command: &mut Command, stop: &mut unix::Signal) -> Result<(ExitStatus, bool)> {
+async fn run_node(
+    command: &mut Command,
+    mount_point: &Path,
+    stop: &mut unix::Signal,
+) -> Result<(ExitStatus, bool)> {
     let mut ended = signal(SignalKind::child())?;
     let mut node = command.spawn()?;
+    let process = Process::identify(node.id())?;
     let mut was_stopped = false;
     loop {
         if let Some(status) = node.try_wait()? {
@@ -106,6 +114,10 @@ async fn run_node(command: &mut Command, stop: &mut unix::Signal) -> Result<(Exi
         }
         tokio::select! {
             _ = ended.recv() => {}
+            // No signal tells of a death while one of its threads is stuck.
+            () = sleep(LOOK_INTERVAL) => if process.state() == State::Dying {
+                let _tried_again_soon = glockworks_mount::abort_if_abandoned(mount_point);
+            },
             _ = stop.recv() => {
                 was_stopped = true;
                 kill(Pid::from_raw(node.id() as i32), Signal::SIGTERM)?;

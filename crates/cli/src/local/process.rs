@@ -33,7 +33,7 @@ pub enum State {
 }
 
 impl Process {
-    fn identify(pid: u32) -> io::Result<Self> {
+    pub fn identify(pid: u32) -> io::Result<Self> {
         let pid = pid as i32;
         let stat = procfs::process::Process::new(pid).and_then(|process| process.stat());
         let boot = procfs::sys::kernel::random::boot_id().map_err(io::Error::other)?;

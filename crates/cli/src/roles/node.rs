@@ -126,3 +126,17 @@ pub fn supervise() -> Result<()> {
     crate::logging::start("info");
     Ok(glockworks_mount::supervise()?)
 }
+
+#[derive(clap::Args)]
+pub struct Abandoned {
+    /// Where the volume is mounted
+    #[arg(value_name = "FOLDER")]
+    mount_point: PathBuf,
+}
+
+/// For a service manager to run whenever a node has ended.
+pub fn abort_if_abandoned(arguments: &Abandoned) -> Result<()> {
+    crate::logging::start("info");
+    let mount_point = glockworks_mount::resolve(&arguments.mount_point)?;
+    Ok(glockworks_mount::abort_if_abandoned(&mount_point)?)
+}

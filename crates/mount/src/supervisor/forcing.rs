@@ -1,16 +1,19 @@
 //! How another program has a mount ended by force, without leaving its pages cached for good.
 //!
-//! The supervisor and the undertaker are known by their names, and by the abort switch that each
-//! keeps open until it has been used.
+//! A mount's daemon, supervisor and undertaker are known by its abort switch, which each keeps open
+//! until it has been used.
 
 use std::fs;
+use std::io::{self, Write};
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
-use super::{NAME, undertaker};
-use crate::kernel::abort_switch;
+use super::NAME;
+use super::undertaker::{self, Life, life_of};
+use crate::kernel::{abort_switch, mount_table};
 use crate::machine::procfs;
 
 /// To the supervisor.
@@ -21,7 +24,7 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(20);
 /// false if that is still not done after `limit`.
 pub fn empty_and_abort(connection: u64, limit: Duration) -> bool {
     let supervisors = keepers(connection, NAME);
-    for &supervisor in &supervisors {
+    for supervisor in supervisors.iter().map(|&process| Pid::from_raw(process as i32)) {
         let _just_ended = kill(supervisor, ORDER).and_then(|()| kill(supervisor, Signal::SIGCONT));
     }
     // A node that has lost its supervisor is ending anyway.
@@ -37,20 +40,42 @@ pub fn empty_and_abort(connection: u64, limit: Duration) -> bool {
     true
 }
 
-fn keepers(connection: u64, name: &str) -> Vec<Pid> {
-    // Any user can give a process that name.
-    let is_named = |&process: &u32| {
-        procfs::status_of(process, ["Name:", "Uid:"])
-            .is_ok_and(|[found, users]| found == name && users.starts_with("0\t"))
-    };
-    (procfs::processes().into_iter().flatten().filter(is_named))
-        .map(|process| Pid::from_raw(process as i32))
-        .filter(|&process| has_switch(process, connection))
-        .collect()
+/// Frees the programs on a mount whose three processes have all been killed, if a thread of theirs
+/// that cannot end is keeping the connection open. Nobody could empty the cache any more.
+///
+/// It takes seeing such a thread, since a living node may be in a namespace that we cannot see.
+pub fn abort_if_abandoned(mount_point: &Path) -> io::Result<()> {
+    let Some(connection) = mount_table::connection_at(mount_point)? else { return Ok(()) };
+    // Opened first, since the number may be another mount's by the end of the search.
+    let Ok(mut switch) = abort_switch::open(connection) else { return Ok(()) };
+    let all = |wanted| roots_processes().filter(move |&process| life_of(process) == wanted);
+    // A main thread that has ended shows no files.
+    let mut stuck = all(Life::Stuck).flat_map(procfs::threads_of);
+    if stuck.any(|thread| has_switch(thread, connection))
+        && !all(Life::Running).any(|it| it != std::process::id() && has_switch(it, connection))
+    {
+        tracing::warn!("all of the last node's processes were killed; failing its calls");
+        switch.write_all(b"1")?;
+    }
+    Ok(())
 }
 
-fn has_switch(process: Pid, connection: u64) -> bool {
-    let mut files = fs::read_dir(format!("/proc/{process}/fd")).into_iter().flatten().flatten();
+/// Any user can give a process the name of one of ours.
+fn roots_processes() -> impl Iterator<Item = u32> {
+    let is_roots = |&process: &u32| {
+        procfs::status_of(process, ["Uid:"]).is_ok_and(|[users]| users.starts_with("0\t"))
+    };
+    procfs::processes().into_iter().flatten().filter(is_roots)
+}
+
+fn keepers(connection: u64, name: &str) -> Vec<u32> {
+    let is_named =
+        |&process: &u32| procfs::status_of(process, ["Name:"]).is_ok_and(|[it]| it == name);
+    roots_processes().filter(is_named).filter(|&it| has_switch(it, connection)).collect()
+}
+
+fn has_switch(thread: u32, connection: u64) -> bool {
+    let mut files = fs::read_dir(format!("/proc/{thread}/fd")).into_iter().flatten().flatten();
     let switch = abort_switch::path_of(connection);
     files.any(|file| file.path().read_link().is_ok_and(|target| target == switch))
 }

@@ -41,7 +41,7 @@ use self::board::Board;
 use self::channel::{Order, Report};
 use self::cover::Cover;
 pub use self::ends::HIDDEN_END;
-pub use self::forcing::empty_and_abort;
+pub use self::forcing::{abort_if_abandoned, empty_and_abort};
 pub use self::link::{Link, Listing};
 use self::undertaker::Charge;
 use crate::MountError;

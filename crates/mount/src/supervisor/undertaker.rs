@@ -40,8 +40,8 @@ pub struct Charge {
     pub processes: [u32; 2],
 }
 
-#[derive(PartialEq, Eq)]
-enum Life {
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Life {
     Running,
     /// It has been killed, but some of its threads have not ended. Even the main one can be stuck, if
     /// it is the last to let go of the mount: the kernel then waits for an answer to `DESTROY`.
@@ -121,7 +121,7 @@ async fn await_deaths(device: &Device, board: &Board, processes: [u32; 2]) {
     }
 }
 
-fn life_of(process: u32) -> Life {
+pub fn life_of(process: u32) -> Life {
     match status_of(process, ["VmSize:", "State:", "Threads:"]) {
         // A thread gives up its memory as soon as it begins to exit.
         Ok([memory, ..]) if !memory.is_empty() => Life::Running,
