@@ -21,7 +21,8 @@ files' attributes and let 125 ms pass, or a `stat` that had just found them cach
 
 ## The cost
 
-By reading: a lapse of over 125 ms, where it used to be a second, costs a repair of each open file's size. Stopping a node with open files takes 125 ms longer.
+By reading: a lapse of over 125 ms, where it used to be a second, costs a repair of each open file's size. So [an append under a size limit](hidden-end-kills-appender.md) and
+a lock counted from the end meet a hidden end in shorter lapses too. Stopping a node with open files takes 125 ms longer.
 
 ## What is left
 
