@@ -101,7 +101,6 @@ They are in the order of the [known issues](../README.md#known-issues).
 **Lost data**
 - [A store to a pinned page of a mapping is lost, though `msync` returns 0 after a direct read from another disk into the mapping, or a write through `/proc/PID/mem`](what-a-request-leaves-out.md)
 - [A repair is undone if the masters ran throughout it](repairing-a-volume.md)
-- [A read into a mapping is lost if a stranger's connections take all of a node's descriptors](what-a-request-leaves-out.md)
 - [A replay silently drops fsynced changes after one bad bit in a record's header](byte-range-journal.md)
 - [A replay is skipped, or nodes end or cannot mount after one bad sector of a slot](when-etcd-forgets.md)
 - [A device that is another farm's, or has gone back, is believed after a wrong path or a failover](fencing-on-a-san.md)
@@ -109,7 +108,6 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [An `RWF_APPEND` write overwrites another node's append if its `io_uring` entry is at once used for a write at the old end, or the kernel shows no stacks](reused-ring-entry-overwrites-append.md)
 - [A healthy node loses unsynced stores to a mapping if all masters are away for over 25 s; the next sync reports it](stores-lost-while-masters-away.md)
 - [A punch that starts or ends within a page can wipe a store that another thread makes during the call after that thread has seen its zeros](punch-edge-is-not-atomic.md)
-- [A fenced node's write can land with `weak-reservations`, if it was paused while the array restarted](weak-reservations-late-write.md)
 - [A file shows or overwrites another file's data if the disk puts its inode back to an older copy](old-inode-shows-other-file.md)
 - [An old copy of the disk is believed if all processes stop at once and the copy is under 5 s older, or over 32 nodes left together](recent-copy-of-disk-believed.md)
 - [Fsynced changes are lost silently if a crashed node's last journal record rots](rot-in-last-record.md)
@@ -126,10 +124,10 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A running program can be written to from another node if its execute bits are cleared, or set while it is open for writing](running-program-opened-for-writing.md)
 
 **Stale or wrong data**
-- [Mappings and `sendfile` show old data for seconds if a node with gigabytes mapped crashes or is cut off](the-supervisor.md)
-- [Mappings show old data for good if a node's daemon, supervisor and undertaker are killed together](killed-node-stale-mapping.md)
+- [Mappings and `sendfile` show old data for seconds if a node with gigabytes mapped crashes or is cut off, on a farm with no fence agent](the-supervisor.md)
+- [Mappings show old data for good if a node's daemon, supervisor and undertaker are killed together, on a farm with no fence agent](killed-node-stale-mapping.md)
 - [Mappings show old data for good if root aborts a mount's connection by hand, or a purge outlasts the 60 s of `umount -f` or the 10 s of `down`](aborted-connection-stale-mapping.md)
-- [A machine shows old pages for a second, and believes an old reply when it wakes from a freeze past its lease](frozen-machine-stale-mapping.md)
+- [A machine shows old pages for a second, and believes an old reply when it wakes from a freeze past its lease, on a farm with no fence agent](frozen-machine-stale-mapping.md)
 - [Reads are stale for 2 s after suspend to RAM](suspend-gives-stale-reads.md)
 - [`sendfile` shows an old page for up to 25 s if the daemon freezes just as it has read that page's writeback](frozen-daemon-keeps-page.md)
 - [An `RWF_APPEND` write lands in a hole at an old end if its `io_uring` entry is used again at once](ring-append-lands-in-hole.md)
@@ -139,9 +137,9 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A cached read shows zeros in place of an append if its thread gets no processor for 3 s at one point in the kernel](starved-reader-sees-zeros.md)
 - [A cached read shows zeros past the end if this node writes to a file that another has just shortened](zeros-past-the-end.md)
 - [`stat` or `SEEK_END` gives 2^62, or an old size for 50 ms if its thread stands still as the node's lease ends, or a reply is overtaken](hidden-end-is-seen.md)
-- [`FIONREAD` counts from an old size after another node has shortened the file](telling-readers-of-growth.md)
+- [`O_PATH` or a working directory shows old attributes for 250 ms if its caller took over 1 s to bring in an inode that the kernel had just dropped](slow-lookup-sees-old-attributes.md)
+- [`FIONREAD` counts from an old size after another node has shortened the file](fionread-gives-old-size.md)
 - [A write to a hot file takes effect after it has given `EIO` when its host can be reached again](failed-write-lands-later.md)
-- [A directory stays dead on one node if a fencing undoes its removal](removed-but-still-held.md)
 - [`getcwd` gives `ENOENT` or tildes, and mounts beneath a directory are detached in some races with another node's move of it](getcwd-fails-beside-moves.md)
 - [`getcwd` keeps a removed or old path if its node was slow or fenced, or the remover crashed](getcwd-keeps-removed-path.md)
 - [`getcwd` gives an old path for up to a second after another node's rename, and during its `rmdir`](getcwd-lags-behind-rename.md)
@@ -149,29 +147,23 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [`statfs` is up to 3 s late, and briefly counts a deleted, open file as free when other nodes make the changes](statfs-is-late.md)
 
 **What one user can do to others**
-- [A node is fenced if a niced program frees a large cached file](a-hostile-user.md)
-- [The daemon aborts if many starved threads look up names in a busy directory](a-hostile-user.md)
-- [A user keeps real-time priority, or sheds niceness after the node has lent a starved thread a processor](a-hostile-user.md)
-- [A node is fenced if a user keeps hundreds of its threads waiting](a-hostile-user.md)
 - [A user reads rescued files if that user made `/lost+found` before a repair](repairing-a-volume.md)
 - [A user can swap the configuration, which names a command that root runs, if that user owns a folder above the configuration's own](configuration-under-users-folder.md)
 - [A user who may only read makes other users' calls give `EIO` by keeping them slow for 11 s while posing as an overdue call](reader-fails-others-calls.md)
 - [Everybody's record locks give `ENOLCK` if somebody with a range of user numbers uses up the masters' memory](many-user-numbers-deny-locks.md)
 - [A user holds up a directory on all nodes, 3 s at a time by starving calls that have had to start over](starved-second-pass-holds-directory.md)
 - [A starved reader slows a log's appends on all nodes by up to 1 s, or 15 s if the daemon may not lend it a processor](starved-reader-holds-up-appends.md)
-- [A starved program's `sched_setscheduler` gives `EPERM`, and it keeps real-time priority if the daemon is killed, while the node is lending it a processor](a-hostile-user.md)
+- [A starved program's `sched_setscheduler` gives `EPERM`, its child can shed niceness, and it keeps real-time priority if the daemon is killed, while the node is lending it a processor](loan-refuses-scheduler-calls.md)
 - [A user slows a node for its other users with many starved threads or a flood of closes](starved-threads-slow-a-node.md)
 - [A flood of reads ahead gets a node fenced if `fusectl` cannot be mounted](flood-without-fusectl.md)
+- [A stranger can use up a port's bandwidth, fill the log, or displace a member's handshake by flooding it](stranger-keeps-port-busy.md)
 - [A user can delay the start of a supervisor or an undertaker, or the reopening of a SAN device, by holding the lock of `/proc` itself](user-delays-supervisors-start.md)
 
 **Hangs, crashes and healthy nodes that are fenced**
-- [Half of the nodes are fenced if one write on the store's own disk takes 8 s](the-stores-threads.md)
 - [Calls wait 25 s and give `EIO` after a crash of a node that made files in a very large directory](young-files-in-a-hot-directory.md)
 - [The farm hangs if it goes on syncing after the store's own disk has filled](a-store-that-fills.md)
 - [The right disk is marked as an old copy if a node was joining as it replaced a real one](when-etcd-forgets.md)
-- [A master with a slow link is never replaced if two are slow, or the nodes are busy](health-is-progress.md)
-- [A node is fenced if the store is away for ten minutes while another node wants its lock](blame-for-a-late-demote.md)
-- [Every node empties its cache, and a busy farm stalls for 16 s, if the store is away for over a second](store-restart-empties-caches.md)
+- [Every node empties its cache, which stalled a busy farm for 16 s, if the store is away for over a second](store-restart-empties-caches.md)
 - [A crashed node's locks are held until the farm is unmounted for a repair, which discards its journal, if that journal has rotted](rotten-journal-holds-locks.md)
 - [Programs cannot be killed if a node's daemon, supervisor and undertaker are killed together](killed-node-leaves-unkillable-programs.md)
 - [Calls give `EIO` if a master dies, or a holder is stuck, while etcd is out of reach](dead-master-stays-without-etcd.md)
@@ -186,6 +178,8 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A poor link slows the farm, and nobody is fenced, if it is a SAN's, is under 70 ms late, or drops only packets over 16 KiB](poor-links-are-not-graded.md)
 - [One failure has cost other nodes 12.6 s, and 22.5 s on a SAN, at the farm's peak or on busy machines](failure-costs-over-ten-seconds.md)
 - [A node is fenced if a thread keeps a page locked for 5 s, and no loan of a processor reaches it](locked-page-fences-node.md)
+- [A node can stand still, and be fenced, while a starved program frees an inode or reclaims memory, if no loan of a processor reaches it](event-loop-waits-for-starved-program.md)
+- [A node is fenced if the disk renews leases but completes no flush for ten minutes, while another node wants its lock](stalled-flushes-fence-holder.md)
 - [A healthy node may be fenced when faults overlap, all masters are away, or a thousand members leave together](overlapping-faults-fence-nodes.md)
 - [A healthy node is fenced if it gets no processor for 5 s, writes on a new SAN path, or a starting master finds etcd empty](paused-node-is-fenced.md)
 - [Writeback could wait for good if hundreds of held requests come just before it, and none after](held-writeback-may-wait.md)
@@ -195,19 +189,15 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A wait of 10.9 s, 270 broken connections, an abort of the store and a soak that did not end were each seen once under heavy load](untraced-failures.md)
 
 **False errors**
-- [A program outside the daemon's process namespace gets `EIO`, `ESTALE` or fewer rights](late-replies-and-old-modes.md)
-- [A young call gives `EIO` if a sleeping thread is taken for an old call](outages-and-jams.md)
-- [A rename waits 2.5 s, and many together give `EIO`, beside truncates of the same file](notice-of-a-truncate.md)
-- [`chown` gives `EIO` while `bench locks` runs](late-replies-and-old-modes.md)
 - [A volume counts as mounted for good if a node dies while it joins](repairing-a-volume.md)
-- [`link` gives `ENOENT`, or `rename` `EISDIR`, in a race with another node](a-second-pass-that-cannot-lose.md)
-- [A call gives `EIO` before its 25 s, or though it needs no master, in an outage, or beside other slow calls](early-eio-in-outage.md)
+- [A call gives `EIO` before its 25 s, or though it needs no master, in an outage, beside other slow calls, or as a suspended job resumes then](early-eio-in-outage.md)
 - [A call gives `EIO` as the store comes back from a pause of 12 s if another node had just changed its directory's mode](late-replies-and-old-modes.md)
 - [An `exec` gives `ETXTBSY` while an open for writing on its node is being refused](locks-that-end-with-a-close.md)
 - [A rename gives `ESTALE` as its node is fenced](a-second-pass-that-cannot-lose.md)
 - [A healthy node's rename or `stat` gives `ESTALE` after waiting over 3 s for a fencing or a processor, or rarely after a lost race](rename-behind-fencing-gives-estale.md)
 - [`getxattr` gives `ESTALE` and then `ENOENT`, in place of `EIO`, on an open file that was freed while its node was fenced](freed-file-gives-estale-after-fencing.md)
 - [A rename, `unlink` or `chmod` is refused wrongly in a race with other nodes' changes of owners, modes or names](permission-refused-wrongly.md)
+- [`link` gives `ENOENT` in a rare race with the removal of a name that another node has just made](link-count-too-low.md)
 - [Both the old and the new owner are refused during a `chown`, and the new one just after a fencing](chown-refuses-both-owners.md)
 - [A punch gives `EBUSY` or `EOPNOTSUPP`, and a slow punch or shrink fails a fault or the next sync, while threads of its node fault on the range](punch-beside-faults-gives-ebusy.md)
 - [An append under `RLIMIT_FSIZE` gets `SIGXFSZ`, and a lock from `SEEK_END` an error, while its node has no lease](hidden-end-kills-appender.md)
@@ -229,27 +219,43 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 
 - [A restart uncovered the mount point](bare-mount-point.md)
 - [The lease queued behind the node's own data](busy-store-link-fences-writers.md)
+- [Recalls queued behind waits that a user controlled](busy-threads-fence-node.md)
+- [`chown` waited for a member that served no calls](chown-waits-for-lock-client.md)
 - [A `close` that failed and kept its locks](close-that-fails-keeps-lock.md)
 - [Closes that each had a deadline of their own](exit-outlasts-deadline.md)
 - [`fstat` gave a size of 2^62 after a fencing](fenced-fstat-gives-huge-size.md)
+- [`FIONREAD` gave nothing for a log that was left open](fionread-of-idle-reader.md)
 - [A lock that the close of an earlier file undid](flock-two-holders.md)
 - [A full or stalled log ended or froze any process](full-log-disk.md)
 - [A long recall was taken for a hang](large-file-recall-fences-node.md)
+- [Late threads overflowed the daemon's stack](late-threads-abort-daemon.md)
+- [A `link` that found its file without a name](link-beside-unlink-gives-enoent.md)
+- [A user could keep a loan of real-time priority](loan-kept-for-good.md)
+- [A bystander's children lost their niceness](loan-resets-niceness.md)
 - [The connection was aborted before the kernel's cache was empty](lone-daemon-stale-mapping.md)
+- [A store outage of ten minutes fenced a node](long-outage-fences-holder.md)
 - [An `mmap` that deadlocked with a write](mmap-beside-write-deadlocks.md)
+- [`nice rm` of a cached file got the node fenced](nice-rm-fences-node.md)
 - [A lock that outlived its close when a node was slow](ofd-lock-outlives-close.md)
 - [The daemon reached its own mount by path](old-node-renames-for-real.md)
+- [One slow write at the store got half of the nodes fenced](one-slow-write-fences-nodes.md)
 - [The daemon guessed for callers that it could not see](outsiders-are-refused.md)
+- [Any sleep in state D was taken for an old call](own-thread-taken-for-overdue-call.md)
 - [A user could lock a folder of `/proc`, and the daemon waited for it](proc-read-stops-daemon.md)
 - [A short page that lowered the kernel's size unseen](punch-beside-shrink.md)
 - [A replay that put an old page over another node's](punch-replayed-over-others.md)
 - [A punch that failed after it had returned 0](punch-undone-by-outage.md)
 - [Silent nodes kept dead masters in office](rack-loss-stops-farm.md)
+- [A rename waited for a truncate that had landed](rename-beside-truncate-stalls.md)
+- [A rename that was judged by a directory which had moved](rename-onto-moved-directory-gives-eisdir.md)
 - [A node without a lease kept its locks](slow-disk-path-freezes-farm.md)
+- [Slow masters were excused](slow-master-kept.md)
 - [A small punch that wiped a later store](small-punch-wipes-later-store.md)
 - [The ends of open files were hidden late, or never](stopped-node-gives-old-end.md)
 - [A stranger could take every descriptor](stranger-takes-descriptors.md)
 - [A node's trial lasted for its whole life](trial-never-ends.md)
 - [A truncate that kept what was set aside](truncate-keeps-preallocation.md)
 - [`umount` succeeded after changes had been lost](umount-hides-lost-changes.md)
+- [A removed directory came back, but stayed dead on its node](undone-rmdir-stays-dead.md)
 - [A thread that could not be looked at was taken to have ended](unreadable-thread-taken-for-ended.md)
+- [A fenced node's write could land, and a failed agent was ignored](weak-reservations-late-write.md)

@@ -4,7 +4,7 @@
 
 ## How it shows
 
-A call gives `EIO` before its 25 s, or though it needs no master, in an outage, or beside other slow calls. Try again.
+A call gives `EIO` before its 25 s, or though it needs no master, in an outage, beside other slow calls, or as a suspended job resumes then. Try again.
 
 ## The cause
 

@@ -4,7 +4,7 @@
 
 ## How it shows
 
-A machine shows old pages for a second, and believes an old reply when it wakes from a freeze past its lease. Have a fence agent power it off.
+A machine shows old pages for a second, and believes an old reply when it wakes from a freeze past its lease, on a farm with no fence agent. Configure a fence agent that powers it off.
 
 ## The cause
 
@@ -14,7 +14,7 @@ The background is in [Late replies and old modes](late-replies-and-old-modes.md)
 
 ## What was tried
 
-No cure is possible inside the machine. Holding its locks until a fence agent has powered it off cures it, and is done whenever an agent is configured. The bug remains on farms that have none.
+No cure is possible inside the machine. If a fence agent is configured, the node's locks now move only once that has succeeded.
 
 ## The test
 

@@ -4,7 +4,7 @@
 
 ## How it shows
 
-Mappings show old data for good if a node's daemon, supervisor and undertaker are killed together. Kill the volume's programs too.
+Mappings show old data for good if a node's daemon, supervisor and undertaker are killed together, on a farm with no fence agent. Configure a fence agent that powers it off.
 
 ## The cause
 

@@ -1,10 +1,10 @@
-# Every node empties its cache, and a busy farm stalls for 16 s
+# Every node empties its cache, which stalled a busy farm for 16 s
 
 **This bug is open.**
 
 ## How it shows
 
-Every node empties its cache, and a busy farm stalls for 16 s, if the store is away for over a second. Restart the store at a quiet time.
+Every node empties its cache, which stalled a busy farm for 16 s, if the store is away for over a second. Restart the store at a quiet time.
 
 ## The cause
 
