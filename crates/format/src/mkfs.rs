@@ -56,8 +56,7 @@ pub async fn mkfs(disk: &dyn Disk, options: MkfsOptions) -> Result<Geometry, Mkf
 
 /// The header that disowns whatever is in the journal.
 pub(crate) fn empty_journal(geometry: &Geometry, slot: u32) -> (u64, Bytes) {
-    let ring = Ring::empty(geometry, slot, random());
-    let header = ring.header(ring.head());
+    let header = Ring::empty(geometry, slot, random()).idle_header();
     (header.address, header.bytes)
 }
 

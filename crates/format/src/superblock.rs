@@ -6,7 +6,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 use crate::block::{checksum, view, view_mut};
 use crate::{Geometry, LayoutError};
 
-pub const FORMAT_VERSION: u32 = 3;
+pub const FORMAT_VERSION: u32 = 4;
 /// How much to read from the start of the disk for [`Geometry::from_superblock`].
 pub const SUPERBLOCK_BYTES: usize = 4096;
 

@@ -11,7 +11,7 @@ use glockworks_cluster::Incarnation;
 use glockworks_cluster::records::Target;
 use glockworks_cluster::{Holder, Kind, LockId, Member, Mode, Recovery};
 use glockworks_disk::Disk;
-use glockworks_format::journal::Ring;
+use glockworks_format::journal::{Ring, Write};
 use glockworks_format::{VolumeError, read_geometry, replay};
 use glockworks_runtime::{Tasks, sleep, timeout};
 
@@ -103,6 +103,8 @@ impl Filesystem {
         let slot_holder = Some(holder.map_err(Error::from)?).into();
         let header = node.read_verified(geometry.journal_place(slot)).await?;
         let ring = Ring::open(&geometry, slot, &header).map_err(Error::from)?;
+        let Write { address, bytes } = ring.header(ring.tail());
+        node.member.disk().write_forced(address, bytes).await.map_err(Error::from)?;
 
         node.member.set_demoter(Rc::new(Demotions(Rc::downgrade(&node))));
         node.start_serving();

@@ -8,6 +8,7 @@
 //! 3. The tail moves past a change only when the block is durable in place, as new or newer.
 //! 4. Before a block is changed by another node or holds file data, its changes here are behind
 //!    the tail, or cancelled by a durable [`RecordBuilder::forget`].
+//! 5. Before its first record, a durable header says that the journal is in use.
 
 mod record;
 mod replay;

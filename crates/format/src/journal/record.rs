@@ -148,6 +148,14 @@ pub(super) fn claimed_length(bytes: &[u8], identity: Identity) -> Option<u64> {
         .then_some(length as u64)
 }
 
+/// Whether `sector` starts a record that comes after that of `identity`, under the same salt.
+pub(super) fn starts_later_record(sector: &[u8], identity: Identity) -> bool {
+    let RecordHeader { magic, identity: found, .. } = view(sector);
+    *magic == MAGIC
+        && Identity { sequence: identity.sequence, ..*found } == identity
+        && found.sequence.get() > identity.sequence.get()
+}
+
 /// The entries of a record that has been cut to its claimed length, unless it is torn.
 pub(super) fn intact_entries(record: &[u8]) -> Option<&[u8]> {
     let header: &RecordHeader = view(record);

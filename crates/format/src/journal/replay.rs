@@ -40,8 +40,7 @@ pub async fn replay(disk: &dyn Disk, slot: u32) -> Result<Replayed, VolumeError>
         disk.flush().await?;
     }
     // An empty journal gets a new salt too, since parts of an unfinished record may lie in it.
-    let ring = Ring::empty(&geometry, slot, random());
-    let header = ring.header(ring.head());
+    let header = Ring::empty(&geometry, slot, random()).idle_header();
     disk.write_forced(header.address, header.bytes).await?;
     Ok(Replayed { records: backlog.records, blocks: backlog.blocks() })
 }

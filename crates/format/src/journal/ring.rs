@@ -3,7 +3,7 @@
 //! A record is never split: one that does not fit before the end goes to the start instead.
 
 use bytes::Bytes;
-use zerocopy::little_endian::U64;
+use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use super::RecordBuilder;
@@ -20,6 +20,8 @@ struct JournalHeader {
     salt: U64,
     tail_offset: U64,
     tail_sequence: U64,
+    /// Not zero from before a writer's first record until it stops or is replayed.
+    in_use: U32,
 }
 
 /// A point between two records. Later points compare greater.
@@ -65,6 +67,11 @@ impl Ring {
             return Err(place.damage("impossible tail"));
         }
         Ok(ring)
+    }
+
+    /// Whether a `header` that [`Self::open`] has taken says that a writer has the journal.
+    pub(super) fn is_in_use(header: &[u8]) -> bool {
+        view::<JournalHeader>(header).in_use != 0
     }
 
     /// A ring that owns none of the records on the disk, given a `salt` never used before.
@@ -117,7 +124,17 @@ impl Ring {
     }
 
     /// The header that makes replay start at `mark`. Once it is durable, call [`Self::move_tail`].
+    /// A writer begins with one, since it also says that the journal is in use.
     pub fn header(&self, mark: Mark) -> Write {
+        self.encode_header(mark, true)
+    }
+
+    /// The header of a journal that holds nothing and has no writer.
+    pub fn idle_header(&self) -> Write {
+        self.encode_header(self.head, false)
+    }
+
+    fn encode_header(&self, mark: Mark, in_use: bool) -> Write {
         assert!((self.tail..=self.head).contains(&mark), "the mark is outside the journal");
         let place = self.geometry.journal_place(self.slot);
         let mut sector = vec![0; self.geometry.sector_bytes()];
@@ -126,6 +143,7 @@ impl Ring {
             salt: self.salt.into(),
             tail_offset: (mark.position % self.capacity_bytes()).into(),
             tail_sequence: mark.sequence.into(),
+            in_use: u32::from(in_use).into(),
         };
         seal(&mut sector);
         Write { address: place.address, bytes: sector.into() }

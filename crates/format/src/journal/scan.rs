@@ -41,17 +41,17 @@ impl Backlog {
         let mut mark = ring.tail();
         let mut reader = Reader { disk, ring, start: 0, bytes: Bytes::new(), read_ahead_bytes: 0 };
         let mut backlog = Self::default();
+        let mut was_written = Ring::is_in_use(&header);
         while let Some((bytes, next)) = reader.record_at(mark).await? {
-            let Some(entries) = record::intact_entries(&bytes) else {
-                // Only the last record can be torn. To stop at any other would drop changes that
-                // were confirmed, and bring back ones that had been cancelled.
-                if reader.record_at(next).await?.is_some() {
-                    return Err(place.damage("a committed record has a bad checksum").into());
-                }
-                break;
-            };
+            was_written = true;
+            let Some(entries) = record::intact_entries(&bytes) else { break };
             backlog.add(entries, geometry).map_err(|problem| place.damage(problem))?;
             mark = next;
+        }
+        // Only the last record can be torn or missing. To stop at any other would drop changes
+        // that were confirmed, and bring back ones that had been cancelled.
+        if was_written && reader.has_record_beyond(mark).await? {
+            return Err(place.damage("a committed record is damaged or missing").into());
         }
         Ok(backlog)
     }
@@ -154,6 +154,24 @@ impl Reader<'_> {
             self.read_ahead_bytes = 0;
         }
         Ok(None)
+    }
+
+    /// Whether a record later than the one that should follow `mark` is anywhere in the rest of
+    /// the ring. Nothing says where: the damaged record's length may be what was lost.
+    async fn has_record_beyond(&self, mark: Mark) -> Result<bool, DiskError> {
+        let ring = &self.ring;
+        let (identity, sector_bytes) = (ring.identity(mark.sequence), ring.padded(1) as usize);
+        let (mut position, end) = (mark.position, ring.tail().position + ring.capacity_bytes());
+        while position < end {
+            let length =
+                READ_AHEAD_BYTES_MAX.min(ring.bytes_before_end(position)).min(end - position);
+            let bytes = self.disk.read(ring.address_of(position), length as usize).await?;
+            if bytes.chunks(sector_bytes).any(|it| record::starts_later_record(it, identity)) {
+                return Ok(true);
+            }
+            position += length;
+        }
+        Ok(false)
     }
 
     /// Positions must not go back.

@@ -213,6 +213,36 @@ fn rot_in_a_committed_record_is_not_taken_for_the_end() {
 }
 
 #[test]
+fn no_damage_to_a_records_first_sector_is_taken_for_the_end() {
+    let (disk, geometry) = small_disk(512);
+    let mut ring = open_ring(&*disk, &geometry, 0);
+    let record = filling(geometry.group_place(1).address, 1);
+    // The four records that count lie on both sides of the ring's end.
+    while ring.used_bytes() + 3 * record.len() as u64 <= ring.capacity_bytes() {
+        force(&*disk, ring.place(&record).unwrap());
+    }
+    force(&*disk, ring.header(ring.head()));
+    ring.move_tail(ring.head());
+    let writes = [(); 4].map(|()| ring.place(&record).unwrap());
+    assert!(writes[3].address < writes[0].address);
+    writes.iter().for_each(|write| force(&*disk, write.clone()));
+
+    for Write { address, bytes } in &writes[..3] {
+        let flipped = (0..40).map(|offset| {
+            let mut sector = bytes[..512].to_vec();
+            sector[offset] ^= 0x10;
+            sector
+        });
+        for sector in flipped.chain([vec![0; 512]]) {
+            let copy = disk.medium().fork().open();
+            block_on(copy.write(*address, sector.into())).unwrap();
+            assert!(!block_on(fsck(&*copy, |_| {})).unwrap().unreadable_slots.is_empty());
+            assert!(matches!(block_on(replay(&*copy, 0)), Err(VolumeError::Damaged(_))));
+        }
+    }
+}
+
+#[test]
 fn a_record_cannot_change_the_superblock() {
     let (disk, geometry) = small_disk(512);
     force(&*disk, open_ring(&*disk, &geometry, 0).place(&filling(0, 1)).unwrap());

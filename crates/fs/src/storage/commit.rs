@@ -89,7 +89,7 @@ impl<'a> Committer<'a> {
                 return error;
             }
             if emptying {
-                if let Err(error) = self.place_everything().await {
+                if let Err(error) = self.empty_for_good().await {
                     return error;
                 }
                 self.storage.demand.borrow_mut().emptying = false;
@@ -295,6 +295,12 @@ impl<'a> Committer<'a> {
         self.ring.move_tail(mark);
         self.starts.drain(..self.starts.partition_point(|&(earlier, _)| earlier < commit));
         self.storage.cache.borrow_mut().note_tail(commit);
+    }
+
+    /// Leaves the journal so that nobody has to search it for records.
+    async fn empty_for_good(&mut self) -> Result<(), DiskError> {
+        self.place_everything().await?;
+        self.write_forced((self.ring.used_bytes() == 0).then(|| self.ring.idle_header())).await
     }
 
     /// Empties the journal of all durable commits.
