@@ -55,6 +55,10 @@ pub enum Finding {
 pub struct Fencing {
     step: Step,
     slot: Option<u32>,
+    /// The view's word for it, should the ledger have none.
+    lease: Duration,
+    /// It has told a master that it had emptied its journal and given everything back.
+    has_left: bool,
     /// No renewal that counted began after this.
     last_renewal: Instant,
 }
@@ -66,8 +70,8 @@ pub fn lease_end(last_renewal: Instant, lease: Duration) -> Instant {
 }
 
 impl Fencing {
-    pub fn new(slot: Option<u32>) -> Self {
-        Self { step: Step::Preempt, slot, last_renewal: Instant::ORIGIN }
+    pub fn new(slot: Option<u32>, lease: Duration, has_left: bool) -> Self {
+        Self { step: Step::Preempt, slot, lease, has_left, last_renewal: Instant::ORIGIN }
     }
 
     pub fn step(&self) -> Step {
@@ -93,8 +97,12 @@ impl Fencing {
             (Step::RunAgent { slot, lease }, _) => {
                 Step::WaitOutLease { slot, until: lease_end(self.last_renewal, lease) }
             }
-            // It never took a lock, or it had given them all back, or this has been done before.
-            (Step::Anchor { .. }, Finding::Slot(Use::Free)) => Step::Done,
+            (Step::Anchor { .. }, Finding::Slot(Use::Free)) if self.has_left => Step::Done,
+            // Most likely it never took a lock, or this has been done before. But a lost write or
+            // a wiped sector looks the same, and replaying a clean journal does no harm.
+            (Step::Anchor { slot }, Finding::Slot(Use::Free)) => {
+                Step::WaitOutLease { slot, until: lease_end(self.last_renewal, self.lease) }
+            }
             (Step::WaitOutLease { slot, until }, _) if now >= until => Step::Replay { slot },
             (step @ (Step::Anchor { .. } | Step::WaitOutLease { .. }), _) => step,
             (Step::Replay { slot }, _) => Step::Free { slot },
@@ -125,7 +133,7 @@ mod tests {
     #[test]
     fn the_replay_waits_a_whole_lease_from_the_end_of_the_preempt() {
         let at = |seconds| Instant::ORIGIN + Duration::from_secs(seconds);
-        let mut fencing = Fencing::new(Some(3));
+        let mut fencing = Fencing::new(Some(3), Duration::from_secs(2), false);
         fencing.advance(Finding::Nothing, at(10));
         fencing.advance(Finding::Nothing, at(10));
         fencing.advance(Finding::Slot(Use::Taken { lease: Duration::from_secs(2) }), at(11));
@@ -137,10 +145,25 @@ mod tests {
     }
 
     #[test]
+    fn a_free_record_alone_spares_the_agent_but_not_the_lease_or_the_replay() {
+        let (now, lease) = (Instant::ORIGIN + Duration::from_secs(10), Duration::from_secs(2));
+        let after_the_anchor = |has_left| {
+            let mut fencing = Fencing::new(Some(3), lease, has_left);
+            for found in [Finding::Nothing, Finding::Nothing, Finding::Slot(Use::Free)] {
+                fencing.advance(found, now);
+            }
+            fencing.step()
+        };
+        let until = lease_end(now, lease);
+        assert_eq!(after_the_anchor(false), Step::WaitOutLease { slot: 3, until });
+        assert_eq!(after_the_anchor(true), Step::Done);
+    }
+
+    #[test]
     fn an_unanswered_notice_dates_the_lease() {
         let at = |seconds| Instant::ORIGIN + Duration::from_secs(seconds);
         let lease = Duration::from_secs(2);
-        let mut fencing = Fencing::new(Some(3));
+        let mut fencing = Fencing::new(Some(3), Duration::from_secs(2), false);
         fencing.advance(Finding::Nothing, at(10));
         fencing.advance(Finding::UnansweredSince(at(9)), at(10));
         fencing.advance(Finding::Slot(Use::Taken { lease }), at(10));

@@ -11,7 +11,7 @@ use glockworks_cluster::Incarnation;
 use glockworks_cluster::records::Target;
 use glockworks_cluster::{Holder, Kind, LockId, Member, Mode, Recovery};
 use glockworks_disk::Disk;
-use glockworks_format::journal::{Ring, Write};
+use glockworks_format::journal::{Ring, Write, journals_in_use};
 use glockworks_format::{VolumeError, read_geometry, replay};
 use glockworks_runtime::{Tasks, sleep, timeout};
 
@@ -52,6 +52,13 @@ impl Recovery for JournalRecovery {
         slot: u32,
     ) -> LocalBoxFuture<'static, std::result::Result<(), Box<dyn std::error::Error>>> {
         async move { Ok(replay(&*disk, slot).await.map(drop)?) }.boxed_local()
+    }
+
+    fn journals_in_use(
+        &self,
+        disk: Rc<dyn Disk>,
+    ) -> LocalBoxFuture<'static, std::result::Result<Vec<u32>, Box<dyn std::error::Error>>> {
+        async move { Ok(journals_in_use(&*disk).await?) }.boxed_local()
     }
 }
 

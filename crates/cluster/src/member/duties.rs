@@ -2,7 +2,7 @@
 //! and at the dawn of an era it may be the one to sweep the disk.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::error::Error;
 use std::rc::Rc;
 
@@ -16,8 +16,8 @@ use super::Core;
 use super::anchor::AnchorError;
 use crate::fencing::{Fencing, Finding, Step, lease_end};
 use crate::ledger::Use;
-use crate::timing::STORE_POLL;
-use crate::{MemberEntry, MemberState, View};
+use crate::timing::{LEASE, STORE_POLL};
+use crate::{Cause, MemberEntry, MemberState, View};
 
 /// After a crash of the whole farm, the first to come back may be given every journal.
 const REPLAYS_AT_ONCE: usize = 8;
@@ -85,9 +85,10 @@ impl Core {
     ) {
         let MemberState::Dead { cause, .. } = entry.state else { return };
         let (node, member, slot, began) = (&entry.name, victim.0, entry.slot, now());
+        let mut fencing = Fencing::new(slot, entry.lease, cause == Cause::LeftDuringRebuild);
         let (by, cause) = (&self.candidate.name, cause.to_string());
         tracing::warn!(node, member, slot, by, cause, "fencing a dead member");
-        let (mut fencing, mut step_began, mut times) = (Fencing::new(slot), began, BTreeMap::new());
+        let (mut step_began, mut times) = (began, BTreeMap::new());
         while fencing.step() != Step::Done {
             let step = fencing.step();
             self.register.fencings.borrow_mut().insert(victim, (began, step.name()));
@@ -206,13 +207,19 @@ impl Core {
 
         let checked = &self.check_whole_ledger().await?;
         let ledger = &checked.ledger;
-        let slots = || [0].into_iter().chain(ledger.used_slots().filter(|&slot| slot != 0));
-        try_join_all(slots().map(|slot| self.write_record(checked, slot, ledger.usage(slot))))
-            .await?;
+        // A record can be lost, so the journals are asked too.
+        let written = self.environment.recovery.journals_in_use(Rc::clone(&self.disk)).await?;
+        let usage = |slot| match ledger.usage(slot) {
+            Use::Free if written.contains(&slot) => Use::Taken { lease: LEASE },
+            usage => usage,
+        };
+        let used: BTreeSet<_> = ledger.used_slots().chain([0]).chain(written.clone()).collect();
+        let slots = || used.iter().copied();
+        try_join_all(slots().map(|slot| self.write_record(checked, slot, usage(slot)))).await?;
         self.confirm_view().await;
 
         let clean = async |slot| {
-            if let Use::Taken { lease } = ledger.usage(slot) {
+            if let Use::Taken { lease } = usage(slot) {
                 sleep_until(lease_end(preempted_at, lease)).await;
                 self.replay(slot).await?;
                 self.write_record(checked, slot, Use::Free).await?;

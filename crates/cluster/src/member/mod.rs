@@ -81,6 +81,14 @@ pub trait Recovery {
         disk: Rc<dyn Disk>,
         slot: u32,
     ) -> LocalBoxFuture<'static, Result<(), Box<dyn Error>>>;
+
+    /// The slots whose journals say that they have a writer, whatever the ledger says.
+    fn journals_in_use(
+        &self,
+        _disk: Rc<dyn Disk>,
+    ) -> LocalBoxFuture<'static, Result<Vec<u32>, Box<dyn Error>>> {
+        Box::pin(std::future::ready(Ok(Vec::new())))
+    }
 }
 
 /// For how long a member has waited in vain for each of the things that all its work depends on.

@@ -2,6 +2,7 @@
 //! that need a network of their own, and the timings, are the simulator's to check.
 
 mod calls;
+mod damage;
 mod etcd;
 mod leaving;
 mod membership;

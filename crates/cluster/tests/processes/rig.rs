@@ -15,7 +15,10 @@ pub const LOOPBACK: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
 const PROMISE: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
-pub struct Replays(pub RefCell<Vec<u32>>);
+pub struct Replays {
+    done: RefCell<Vec<u32>>,
+    pub journals_in_use: RefCell<Vec<u32>>,
+}
 
 impl Recovery for Replays {
     fn replay(
@@ -23,8 +26,15 @@ impl Recovery for Replays {
         _: Rc<dyn Disk>,
         slot: u32,
     ) -> LocalBoxFuture<'static, Result<(), Box<dyn Error>>> {
-        self.0.borrow_mut().push(slot);
+        self.done.borrow_mut().push(slot);
         Box::pin(ready(Ok(())))
+    }
+
+    fn journals_in_use(
+        &self,
+        _: Rc<dyn Disk>,
+    ) -> LocalBoxFuture<'static, Result<Vec<u32>, Box<dyn Error>>> {
+        Box::pin(ready(Ok(self.journals_in_use.borrow().clone())))
     }
 }
 
@@ -111,7 +121,7 @@ impl Rig {
     }
 
     pub fn replayed(&self) -> Vec<u32> {
-        let mut slots = self.replays.0.borrow().clone();
+        let mut slots = self.replays.done.borrow().clone();
         slots.sort();
         slots
     }

@@ -16,6 +16,6 @@ mod ring;
 mod scan;
 
 pub use record::RecordBuilder;
-pub use replay::{Replayed, replay};
+pub use replay::{Replayed, journals_in_use, replay};
 pub use ring::{Mark, Ring, Write};
 pub(crate) use scan::Backlog;

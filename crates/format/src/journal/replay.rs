@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use futures::{TryFutureExt, TryStreamExt};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use glockworks_disk::Disk;
 use glockworks_runtime::random;
 
@@ -10,6 +10,7 @@ use super::{Backlog, Ring};
 use crate::{VolumeError, read_geometry};
 
 const WRITES_IN_FLIGHT: usize = 256;
+const HEADERS_IN_FLIGHT: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Replayed {
@@ -43,4 +44,17 @@ pub async fn replay(disk: &dyn Disk, slot: u32) -> Result<Replayed, VolumeError>
     let header = Ring::empty(&geometry, slot, random()).idle_header();
     disk.write_forced(header.address, header.bytes).await?;
     Ok(Replayed { records: backlog.records, blocks: backlog.blocks() })
+}
+
+/// The slots whose headers are sound, and say that a writer has the journal.
+pub async fn journals_in_use(disk: &dyn Disk) -> Result<Vec<u32>, VolumeError> {
+    let geometry = read_geometry(disk).await?;
+    let ask = async |slot| {
+        let address = geometry.journal_place(slot).address;
+        let header = disk.read(address, geometry.sector_bytes()).await?;
+        let is_in_use = Ring::open(&geometry, slot, &header).is_ok() && Ring::is_in_use(&header);
+        Ok::<_, VolumeError>(is_in_use.then_some(slot))
+    };
+    let answers = stream::iter(0..geometry.slots()).map(ask).buffered(HEADERS_IN_FLIGHT);
+    Ok(answers.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
 }

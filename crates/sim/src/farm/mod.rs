@@ -254,6 +254,13 @@ impl Recovery for WatchedRecovery {
             Ok(())
         })
     }
+
+    fn journals_in_use(
+        &self,
+        disk: Rc<dyn Disk>,
+    ) -> LocalBoxFuture<'static, Result<Vec<u32>, Box<dyn Error>>> {
+        self.farm.plan.recovery.journals_in_use(disk)
+    }
 }
 
 /// Fails the run unless `condition` comes true within `limit`.
