@@ -3,12 +3,16 @@
 //! A record says whether the slot's journal needs replay, and which view its writer had. A disk
 //! has no compare-and-swap, so each record has one writer at a time: the slot's member, or whoever
 //! has preempted that member's key.
+//!
+//! The disk's age is told by the highest serial, which one record alone may hold. So each record
+//! is also written to a table of copies, lest one bad sector make the right disk look old.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
-use futures::future::try_join_all;
+use futures::TryFutureExt;
+use futures::future::{try_join, try_join_all};
 use glockworks_disk::{Disk, DiskError, DiskFuture};
 use glockworks_lock::Incarnation;
 use serde::{Deserialize, Serialize};
@@ -21,6 +25,9 @@ const TABLE_BYTES: u64 = 5 << 20;
 const RECORDS_OFFSET: u64 = 64 << 10;
 const LEASES_OFFSET: u64 = RECORDS_OFFSET + TABLE_BYTES;
 const NOTICES_OFFSET: u64 = LEASES_OFFSET + TABLE_BYTES;
+const COPIES_OFFSET: u64 = NOTICES_OFFSET + TABLE_BYTES;
+/// What is left of the cluster's area. With large sectors, slots share their copies' places.
+const COPIES_BYTES: u64 = 896 << 10;
 const MAGIC: [u8; 8] = *b"GLKSLOT1";
 
 pub fn capacity(disk: &dyn Disk) -> u32 {
@@ -88,9 +95,18 @@ fn record_offset(disk: &dyn Disk, slot: u32) -> u64 {
     RECORDS_OFFSET + u64::from(slot) * disk.sector_bytes() as u64
 }
 
+/// The highest serial among the copies. The disk has come at least that far.
+async fn copied_serial(disk: &dyn Disk, slots: u32) -> Result<u64, DiskError> {
+    let length = (slots as usize * disk.sector_bytes()).min(COPIES_BYTES as usize);
+    Ok(Ledger::decode(&disk.read(COPIES_OFFSET, length).await?, disk.sector_bytes()).serial())
+}
+
 impl Record {
     pub fn write(&self, disk: &dyn Disk, slot: u32) -> DiskFuture<()> {
-        disk.write_forced(record_offset(disk, slot), self.encode(disk.sector_bytes()))
+        let sector = self.encode(disk.sector_bytes());
+        let copy_offset = COPIES_OFFSET + u64::from(slot) * sector.len() as u64 % COPIES_BYTES;
+        let original = disk.write_forced(record_offset(disk, slot), sector.clone());
+        Box::pin(try_join(original, disk.write_forced(copy_offset, sector)).map_ok(drop))
     }
 
     fn encode(&self, sector_bytes: usize) -> Bytes {
@@ -136,7 +152,11 @@ pub struct Ledger(BTreeMap<u32, Sector>);
 impl Ledger {
     pub async fn read(disk: &dyn Disk, slots: u32) -> Result<Self, DiskError> {
         let bytes = disk.read(RECORDS_OFFSET, slots as usize * disk.sector_bytes()).await?;
-        Ok(Self((0..).zip(bytes.chunks(disk.sector_bytes()).map(Sector::decode)).collect()))
+        Ok(Self::decode(&bytes, disk.sector_bytes()))
+    }
+
+    fn decode(table: &[u8], sector_bytes: usize) -> Self {
+        Self((0..).zip(table.chunks(sector_bytes).map(Sector::decode)).collect())
     }
 
     pub async fn read_only(disk: &dyn Disk, slots: &[u32]) -> Result<Self, DiskError> {
@@ -151,6 +171,28 @@ impl Ledger {
 
     pub fn serial(&self) -> u64 {
         self.records().map(|record| record.serial).max().unwrap_or(0)
+    }
+
+    /// How far the disk has come, by the whole ledger. If that is short of `expected`, the newest
+    /// record may be damaged, and the copies are asked.
+    pub async fn serial_or_copy(&self, disk: &dyn Disk, expected: u64) -> Result<u64, DiskError> {
+        let serial = self.serial();
+        if serial >= expected {
+            return Ok(serial);
+        }
+        let copied = copied_serial(disk, self.0.len() as u32).await?;
+        if copied > serial {
+            tracing::error!(
+                serial,
+                copied,
+                "the ledger's newest record is damaged; using its copy"
+            );
+        }
+        Ok(serial.max(copied))
+    }
+
+    pub fn is_damaged(&self, slot: u32) -> bool {
+        self.0.get(&slot) == Some(&Sector::Damaged)
     }
 
     pub fn usage(&self, slot: u32) -> Use {

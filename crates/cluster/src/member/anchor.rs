@@ -142,7 +142,16 @@ impl Core {
         };
         let checked = self.check_ledger(slot, decided).await?;
         if written.is_none() && checked.ledger.usage(slot) != Use::Free {
-            return Err(self.report_fork());
+            // The view has given this slot out as clean, and a bad sector does not contradict it.
+            if !checked.ledger.is_damaged(slot) {
+                return Err(self.report_fork());
+            }
+            let node = &self.candidate.name;
+            tracing::error!(
+                node,
+                slot,
+                "this slot's record in the ledger is damaged; writing it anew"
+            );
         }
         *written = Some(usage);
         self.write_record(&checked, slot, usage).await
@@ -186,8 +195,9 @@ impl Core {
     pub(super) async fn check_whole_ledger(&self) -> Result<Checked, AnchorError> {
         let (mark, expected) = (self.view.borrow().mark(), self.view.borrow().disk_serial);
         let ledger = Ledger::read(&*self.disk, self.candidate.volume_slots).await?;
-        if ledger.serial() < expected {
-            self.give_up(&JoinError::StaleDisk { found: ledger.serial(), expected }.to_string());
+        let found = ledger.serial_or_copy(&*self.disk, expected).await?;
+        if found < expected {
+            self.give_up(&JoinError::StaleDisk { found, expected }.to_string());
             return Err(AnchorError::Ending);
         }
         if !ledger.is_explained_by(&self.view()) {
@@ -197,7 +207,7 @@ impl Core {
                 return Err(self.report_fork());
             }
         }
-        Ok(Checked { serial: ledger.serial().max(self.anchor.serial.get()) + 1, mark, ledger })
+        Ok(Checked { serial: found.max(self.anchor.serial.get()) + 1, mark, ledger })
     }
 
     fn report_fork(&self) -> AnchorError {

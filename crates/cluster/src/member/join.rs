@@ -177,7 +177,8 @@ impl Member {
         let mut found =
             Ledger::read_only(&*disk, &[view.elders_slot().unwrap_or(0)]).await?.serial();
         if found < view.disk_serial {
-            found = Ledger::read(&*disk, settings.slots).await?.serial();
+            let ledger = Ledger::read(&*disk, settings.slots).await?;
+            found = ledger.serial_or_copy(&*disk, view.disk_serial).await?;
         }
         if found < view.disk_serial {
             return Err(JoinError::StaleDisk { found, expected: view.disk_serial });

@@ -70,7 +70,7 @@ impl Core {
         let ledger = Ledger::read(&*self.disk, self.candidate.volume_slots).await?;
         let may_have_caches = ledger.used_slots().any(|slot| ledger.usage(slot) != Use::Free);
         // On a new volume, nobody has ever had a slot.
-        let may_write = agent.stops_writes() && ledger.serial() > 0;
+        let may_write = agent.stops_writes() && ledger.serial_or_copy(&*self.disk, 1).await? > 0;
         if !may_have_caches && !may_write {
             return Ok(());
         }
