@@ -50,4 +50,4 @@ pub use store::{
     EtcdSettings, EtcdStore, EtcdTls, MemoryStore, StoreError, StoreFuture, ViewStore, read_view,
 };
 pub use trace::{ModeTrace, TraceEvent, TraceFile};
-pub use view::{Cause, Era, MasterEntry, MemberEntry, MemberState, View};
+pub use view::{Cause, Era, MasterEntry, MemberEntry, MemberState, SHUNNED_SLOTS_MAX, View};

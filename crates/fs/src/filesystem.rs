@@ -12,8 +12,8 @@ use glockworks_cluster::records::Target;
 use glockworks_cluster::{Holder, Kind, LockId, Member, Mode, Recovery};
 use glockworks_disk::Disk;
 use glockworks_format::journal::{Ring, Write, journals_in_use};
-use glockworks_format::{VolumeError, read_geometry, replay};
-use glockworks_runtime::{Tasks, sleep, timeout};
+use glockworks_format::{Geometry, VolumeError, read_geometry, replay};
+use glockworks_runtime::{Tasks, random, sleep, timeout};
 
 use crate::Settings;
 use crate::access::{Credentials, Protection, Rights};
@@ -38,6 +38,11 @@ const LAST_REAPING: Duration = Duration::from_secs(5);
 pub enum StartError {
     #[error(transparent)]
     Volume(#[from] VolumeError),
+    /// Another slot would do.
+    #[error(
+        "slot {slot} is damaged: {damage}; unmount everywhere, and run `glockworks fsck --repair`"
+    )]
+    DamagedSlot { slot: u32, damage: String },
     #[error(transparent)]
     Failed(#[from] Error),
 }
@@ -108,10 +113,11 @@ impl Filesystem {
         let slot_lock = LockId::new(Kind::Slot, slot.into(), 0);
         let holder = node.member.acquire(slot_lock, patient(Mode::Exclusive)).await;
         let slot_holder = Some(holder.map_err(Error::from)?).into();
-        let header = node.read_verified(geometry.journal_place(slot)).await?;
-        let ring = Ring::open(&geometry, slot, &header).map_err(Error::from)?;
-        let Write { address, bytes } = ring.header(ring.tail());
-        node.member.disk().write_forced(address, bytes).await.map_err(Error::from)?;
+        match node.read_verified(geometry.inode_place(geometry.slot_inode(slot))).await {
+            Err(Error::Damaged(damage)) => return Err(StartError::DamagedSlot { slot, damage }),
+            read => drop(read?),
+        }
+        let ring = begin_journal(&*node.member.disk(), &geometry, slot).await?;
 
         node.member.set_demoter(Rc::new(Demotions(Rc::downgrade(&node))));
         node.start_serving();
@@ -166,6 +172,18 @@ impl Filesystem {
     fn node(&self) -> &Rc<Node> {
         &self.0.node
     }
+}
+
+/// A slot is given out only with an empty journal, so a damaged header loses nothing.
+async fn begin_journal(disk: &dyn Disk, geometry: &Geometry, slot: u32) -> Result<Ring> {
+    let header = disk.read(geometry.journal_place(slot).address, geometry.sector_bytes()).await?;
+    let ring = Ring::open(geometry, slot, &header).unwrap_or_else(|damage| {
+        tracing::error!(%damage, "the header of an empty journal is damaged; writing it anew");
+        Ring::empty(geometry, slot, random())
+    });
+    let Write { address, bytes } = ring.header(ring.tail());
+    disk.write_forced(address, bytes).await?;
+    Ok(ring)
 }
 
 async fn write_commits(node: Rc<Node>, ring: Ring) {

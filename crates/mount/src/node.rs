@@ -4,7 +4,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use glockworks_cluster::{Environment, JoinError, Member, MemberSettings, RecordLocks, Silences};
+use glockworks_cluster::{
+    Environment, JoinError, Member, MemberSettings, RecordLocks, SHUNNED_SLOTS_MAX, Silences,
+};
 use glockworks_fs::interface::Error;
 use glockworks_fs::{Filesystem, StartError};
 use glockworks_runtime::{Tasks, now, sleep};
@@ -125,8 +127,9 @@ impl Incarnation {
         mount: &Mount,
         stop: impl Future<Output = ()> + Clone,
     ) -> Result<Option<Self>, MountError> {
+        let mut member_settings = settings.member.clone();
         loop {
-            let joining = Member::join_unless(environment, settings.member.clone(), stop.clone());
+            let joining = Member::join_unless(environment, member_settings.clone(), stop.clone());
             let member = match joining.await {
                 Err(JoinError::Stopped) => return Ok(None),
                 joined => joined?,
@@ -146,6 +149,14 @@ impl Incarnation {
                     return Ok(None);
                 }
             };
+            if let StartError::DamagedSlot { slot, .. } = error
+                && member_settings.shunned_slots.len() < SHUNNED_SLOTS_MAX
+            {
+                tracing::error!(%error, "joining again, for another slot");
+                member_settings.shunned_slots.push(slot);
+                member.leave().await;
+                continue;
+            }
             let may_pass = matches!(error, StartError::Failed(Error::Unavailable(_)));
             if !may_pass && member.end_reason().is_none() {
                 member.leave().await;

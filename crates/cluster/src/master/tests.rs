@@ -40,8 +40,13 @@ impl Farm {
             let (id, address) = (MasterId(number), ([10, 0, 0, number as u8], 1).into());
             let mut evidence = Evidence::new(id, &view, now);
             for member in 0..members {
-                let candidate =
-                    Candidate { name: "n".into(), address, lease: LEASE, volume_slots: 99 };
+                let candidate = Candidate {
+                    name: "n".into(),
+                    address,
+                    lease: LEASE,
+                    volume_slots: 99,
+                    shunned_slots: Vec::new(),
+                };
                 evidence.linked(Incarnation(member), candidate);
             }
             (Judge { id, name: "m".into(), address, intent: Default::default() }, evidence)

@@ -1,6 +1,7 @@
 //! How an incarnation begins, and how it ends by choice.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::future::pending;
 use std::net::{IpAddr, SocketAddr};
 use std::pin::pin;
@@ -78,13 +79,22 @@ pub struct MemberSettings {
     pub ip: IpAddr,
     /// How many journal slots the volume has. Every member takes one, and all must agree on this.
     pub slots: u32,
+    /// Slots that it cannot use, and at most [`SHUNNED_SLOTS_MAX`](crate::SHUNNED_SLOTS_MAX).
+    pub shunned_slots: Vec<u32>,
     pub lease: Duration,
     pub locks: ClientSettings,
 }
 
 impl MemberSettings {
     pub fn new(name: impl Into<String>, ip: IpAddr, slots: u32) -> Self {
-        Self { name: name.into(), ip, slots, lease: LEASE, locks: ClientSettings::default() }
+        Self {
+            name: name.into(),
+            ip,
+            slots,
+            shunned_slots: Vec::new(),
+            lease: LEASE,
+            locks: ClientSettings::default(),
+        }
     }
 }
 
@@ -196,6 +206,7 @@ impl Member {
                 address: listener.address(),
                 lease: settings.lease,
                 volume_slots: settings.slots,
+                shunned_slots: settings.shunned_slots.clone(),
             },
             environment: environment.clone(),
             disk,
@@ -244,8 +255,9 @@ impl Member {
         let ready = || core.anchor.epoch().is_some() && !core.lease.left().is_zero();
         while timeout(SLOT_PATIENCE, core.until(|| core.is_over() || ready())).await.is_err() {
             let view = core.view();
-            let taken = view.live().filter(|(_, entry)| entry.slot.is_some()).count();
-            if core.slot().is_none() && taken >= settings.slots as usize {
+            let taken = view.live().filter_map(|(_, entry)| entry.slot);
+            let barred: BTreeSet<_> = taken.chain(settings.shunned_slots.clone()).collect();
+            if core.slot().is_none() && barred.len() >= settings.slots as usize {
                 core.give_up("there is no slot for it");
                 return Err(JoinError::NoSlot(settings.slots));
             }

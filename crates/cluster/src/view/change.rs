@@ -1,13 +1,16 @@
 //! The view's transitions. Applying the same changes to the same view gives the same result
 //! everywhere, so changes travel in place of whole views.
 
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 
 use glockworks_lock::{Epoch, Incarnation, MasterId};
 use serde::{Deserialize, Serialize};
 
 use super::history::Step;
-use super::{Candidate, Cause, MasterEntry, MemberEntry, MemberState, View, shards};
+use super::{
+    Candidate, Cause, MasterEntry, MemberEntry, MemberState, SHUNNED_SLOTS_MAX, View, shards,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
@@ -163,13 +166,14 @@ impl View {
     }
 
     fn admit(&mut self, member: Incarnation, candidate: Candidate) {
-        let Candidate { name, address, lease, volume_slots } = candidate;
+        let Candidate { name, address, lease, volume_slots, shunned_slots } = candidate;
         self.roster_epoch = self.epoch;
         self.members.entry(member).or_insert(MemberEntry {
             name,
             address,
             lease,
             volume_slots,
+            shunned_slots,
             joined_epoch: self.epoch,
             slot: None,
             state: MemberState::Live,
@@ -184,18 +188,19 @@ impl View {
             return;
         }
         // There is room for everyone in the first so many.
-        let mut is_free = vec![true; self.members.len()];
+        let mut is_free = vec![true; self.members.len() + SHUNNED_SLOTS_MAX];
         for slot in self.members.values().filter_map(|entry| entry.slot) {
             is_free.get_mut(slot as usize).into_iter().for_each(|is_free| *is_free = false);
         }
-        let free = (0..).zip(is_free).filter_map(|(slot, is_free)| is_free.then_some(slot));
+        let mut free: VecDeque<u32> =
+            (0..).zip(is_free).filter_map(|(slot, is_free)| is_free.then_some(slot)).collect();
         let mut waiting: Vec<_> = self.members.values_mut().filter(|it| is_waiting(it)).collect();
         waiting.sort_by_key(|entry| entry.joined_epoch);
-        for (entry, slot) in waiting.into_iter().zip(free) {
-            if slot >= entry.volume_slots {
-                break;
-            }
-            entry.slot = Some(slot);
+        for entry in waiting {
+            let suits =
+                |slot: &u32| *slot < entry.volume_slots && !entry.shunned_slots.contains(slot);
+            let Some(index) = free.iter().position(suits) else { break };
+            entry.slot = free.remove(index);
         }
     }
 }

@@ -64,12 +64,18 @@ pub(crate) struct Candidate {
     pub address: SocketAddr,
     pub lease: Duration,
     pub volume_slots: u32,
+    pub shunned_slots: Vec<u32>,
 }
+
+/// How many slots one member may refuse to be given.
+pub const SHUNNED_SLOTS_MAX: usize = 64;
 
 impl Candidate {
     /// Every view would carry its name, and a survivor would have to wait out its lease.
     pub fn is_well_formed(&self) -> bool {
-        self.name.len() <= 255 && self.lease <= Duration::from_secs(3600)
+        self.name.len() <= 255
+            && self.lease <= Duration::from_secs(3600)
+            && self.shunned_slots.len() <= SHUNNED_SLOTS_MAX
     }
 }
 
@@ -80,6 +86,8 @@ pub struct MemberEntry {
     pub address: SocketAddr,
     pub lease: Duration,
     pub volume_slots: u32,
+    /// It has found these damaged, and is given none of them.
+    pub shunned_slots: Vec<u32>,
     pub joined_epoch: u64,
     /// Without one, a member takes no locks. It can still fence others, and so free a slot.
     pub slot: Option<u32>,

@@ -1,4 +1,4 @@
-//! One sector of the ledger is wiped, or rots.
+//! One sector of a slot is wiped, or rots.
 
 use glockworks_cluster::*;
 
@@ -65,5 +65,15 @@ fn a_bad_record_does_not_excuse_an_old_disk() {
         spoil_record(&rig, 0, ROTTEN);
         let refusal = rig.join_with(rig.environment()).await.err();
         assert!(matches!(refusal, Some(JoinError::StaleDisk { .. })), "{refusal:?}");
+    });
+}
+
+#[test]
+fn a_member_is_not_given_a_slot_that_it_shuns_but_another_may_be() {
+    run(async |rig| {
+        let settings = MemberSettings::new("wary", LOOPBACK, rig.slots);
+        let settings = MemberSettings { shunned_slots: vec![0, 1], ..settings };
+        let wary = Member::join(&rig.environment(), settings).await.unwrap();
+        assert_eq!([wary.slot(), rig.join().await.slot()], [2, 0]);
     });
 }

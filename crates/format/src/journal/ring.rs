@@ -75,7 +75,7 @@ impl Ring {
     }
 
     /// A ring that owns none of the records on the disk, given a `salt` never used before.
-    pub(crate) fn empty(geometry: &Geometry, slot: u32, salt: u64) -> Self {
+    pub fn empty(geometry: &Geometry, slot: u32, salt: u64) -> Self {
         let start = Mark { sequence: 0, position: 0 };
         Self { geometry: *geometry, slot, salt, tail: start, head: start }
     }

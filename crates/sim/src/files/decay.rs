@@ -49,7 +49,7 @@ pub async fn simulate() {
         assert!(read.map(Answer::data) == Ok(contents), "{inode:x?} has been written over");
         world().count("files that outlived damage", 1);
     }
-    // No node mounts a damaged slot or journal.
+    // A simulated node does not ask for another slot if its own is damaged.
     for _ in 0..ROUNDS {
         scene.round(|place| !scene.vandal.is_of_slot(place)).await;
     }

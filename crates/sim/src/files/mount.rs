@@ -64,7 +64,9 @@ impl Mount {
         };
         match served {
             Ok(()) => {}
-            Err(StartError::Failed(Error::Damaged(damage))) => panic!("cannot mount: {damage}"),
+            Err(
+                StartError::Failed(Error::Damaged(damage)) | StartError::DamagedSlot { damage, .. },
+            ) => panic!("cannot mount: {damage}"),
             Err(error) => member.give_up(&format!("cannot mount: {error}")),
         }
     }

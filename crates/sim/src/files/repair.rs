@@ -49,7 +49,7 @@ pub async fn simulate() {
     simulation.stop().await;
     let vandal = Vandal::new(&simulation).await;
     let metadata = vandal.metadata().await;
-    // No node mounts a damaged slot or journal.
+    // A simulated node does not ask for another slot if its own is damaged.
     let mountable: Vec<_> = metadata.iter().copied().filter(|&it| !vandal.is_of_slot(it)).collect();
     let is_used_damaged = dice.one_in(2);
     for _ in 0..dice.magnitude(1..64) {
