@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use glockworks_cluster::{Kind, LockId, Member, Mode, Request, Wait};
 use glockworks_disk::StoreClient;
-use glockworks_format::{Geometry, read_geometry};
+use glockworks_format::{Geometry, check_cluster, read_geometry};
 use glockworks_runtime::{block_on, now, sleep, timeout};
 use indicatif::HumanBytes;
 
@@ -31,6 +31,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     let (before, after) = block_on(async {
         let wiring = Wiring::new(&config, None)?;
         let disk = wiring.reach_disk().await?;
+        check_cluster(&*disk, config.cluster_id).await?;
         let (geometry, now) = (read_geometry(&*disk).await?, Size(disk.size_bytes()));
         if let Some(size) = arguments.size {
             let limit = Size(geometry.volume_bytes_max() >> 20 << 20);

@@ -6,8 +6,8 @@ use std::rc::Rc;
 use anyhow::{Context, Result, ensure};
 use glockworks_disk::{Disk, Store, StoreClient, StoreSettings};
 use glockworks_format::{
-    CLUSTER_AREA, Layout, MkfsError, MkfsOptions, Report, SuperblockError, VolumeError, mkfs,
-    read_geometry,
+    CLUSTER_AREA, Layout, MkfsError, MkfsOptions, Report, SuperblockError, VolumeError,
+    check_cluster, mkfs, read_geometry,
 };
 use glockworks_runtime::block_on;
 use serde::Serialize;
@@ -58,6 +58,7 @@ pub fn format(arguments: &FormatArguments) -> Result<()> {
                 (disk, Some(store))
             }
         };
+        check_cluster(&*disk, config.cluster_id).await?;
         let users = users(&config, &*disk).await?;
         ensure!(
             users == 0,
@@ -76,7 +77,8 @@ pub fn format(arguments: &FormatArguments) -> Result<()> {
             let length = (CLUSTER_AREA.end - CLUSTER_AREA.start) as usize;
             ledger = Some(disk.read(CLUSTER_AREA.start, length).await?);
         }
-        let geometry = mkfs(&*disk, MkfsOptions { force: arguments.force, layout }).await?;
+        let options = MkfsOptions { force: arguments.force, layout, cluster_id: config.cluster_id };
+        let geometry = mkfs(&*disk, options).await?;
         if let Some(ledger) = ledger {
             disk.write_forced(CLUSTER_AREA.start, ledger).await?;
         }
@@ -108,8 +110,8 @@ async fn users(config: &Config, disk: &dyn Disk) -> Result<usize> {
     }
 }
 
-pub async fn format_if_blank(disk: &dyn Disk) -> Result<()> {
-    match mkfs(disk, MkfsOptions::default()).await {
+pub async fn format_if_blank(disk: &dyn Disk, cluster_id: u128) -> Result<()> {
+    match mkfs(disk, MkfsOptions { cluster_id, ..MkfsOptions::default() }).await {
         Ok(_) | Err(MkfsError::HoldsVolume) => Ok(()),
         Err(error) => Err(error).context("cannot format the volume"),
     }
@@ -134,6 +136,7 @@ pub fn fsck(arguments: &FsckArguments) -> Result<()> {
             }
             Err(_) => own_store(&config, None).await.map(|(disk, store)| (disk, Some(store)))?,
         };
+        check_cluster(&*disk, config.cluster_id).await?;
         let users = users(&config, &*disk).await?;
         if arguments.repair.repair {
             repair::run(&arguments.repair, arguments.json, &*disk, users).await

@@ -9,7 +9,8 @@ use glockworks_cluster::{
     ClusterStatus, CommandAgent, Environment, EtcdSettings, EtcdStore, EtcdTls, MemberSettings,
     OpenDisk, survey,
 };
-use glockworks_disk::{DeviceClient, Disk, StoreClient};
+use glockworks_disk::{DeviceClient, Disk, DiskError, StoreClient};
+use glockworks_format::{VolumeError, check_cluster, read_geometry};
 use glockworks_fs::JournalRecovery;
 use glockworks_net::{Credentials, Network, TcpNetwork, Tls, Transport};
 use glockworks_runtime::{sleep, timeout};
@@ -90,15 +91,32 @@ impl Wiring {
         Ok(survey(&*self.network(), &self.view_store()?, masters, lock_limit).await)
     }
 
+    /// Checks each new handle, since a device's path may lead elsewhere after a fencing.
+    fn open_own_volume(&self) -> OpenDisk {
+        let (open_disk, cluster_id) = (Rc::clone(&self.open_disk), self.config.cluster_id);
+        Rc::new(move || {
+            let opening = open_disk();
+            Box::pin(async move {
+                let disk = opening.await?;
+                match check_cluster(&*disk, cluster_id).await {
+                    Ok(()) => Ok(disk),
+                    Err(VolumeError::Disk(error)) => Err(error),
+                    Err(refusal) => Err(DiskError::WrongVolume(refusal.to_string())),
+                }
+            })
+        })
+    }
+
     /// What `Member::join` needs. It waits for the store, to learn how many may join.
     pub async fn membership(&self, name: &str) -> Result<(Environment, MemberSettings)> {
-        let slots = glockworks_format::read_geometry(&*(self.open_disk)().await?).await?.slots();
+        let open_disk = self.open_own_volume();
+        let slots = read_geometry(&*open_disk().await?).await?.slots();
         let ip = self.transport.source.map_or_else(|| own_address(&self.config), Ok)?;
 
         let mut environment = Environment::new(
             self.network(),
             Rc::new(self.view_store()?),
-            Rc::clone(&self.open_disk),
+            open_disk,
             Rc::new(JournalRecovery),
         );
         if !self.config.nodes.fence_agent.is_empty() {

@@ -19,6 +19,9 @@ pub enum DiskError {
          cluster and run fsck"
     )]
     Replaced(String),
+    /// Final: the disk works, but what it holds is not for this process to use.
+    #[error("{0}")]
+    WrongVolume(String),
     #[error(
         "refusing a device that cannot fence: {0}; use one with SCSI-3 or NVMe persistent \
          reservations, or configure a fence agent and set fencing = \"agent\""

@@ -44,6 +44,8 @@ pub enum LayoutError {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Geometry {
     pub(crate) volume_id: u64,
+    /// Of the one cluster whose locks cover the volume.
+    pub(crate) cluster_id: u128,
     pub(crate) sector_bytes: u32,
     pub(crate) slots: u32,
     pub(crate) journal_bytes: u64,
@@ -71,6 +73,7 @@ impl Geometry {
         let journal_share = disk_bytes / 32 / u64::from(slots.max(1)) / MIB;
         let mut geometry = Self {
             volume_id,
+            cluster_id: 0,
             sector_bytes,
             slots,
             journal_bytes: layout.journal_bytes.unwrap_or(journal_share.clamp(1, 32) * MIB),

@@ -19,6 +19,8 @@ pub struct MkfsOptions {
     /// Destroy what the disk holds.
     pub force: bool,
     pub layout: Layout,
+    /// No other cluster will use the volume.
+    pub cluster_id: u128,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -35,8 +37,9 @@ pub enum MkfsError {
 
 /// Formats `disk`. If that is cut short, the disk holds the old volume whole, or none.
 pub async fn mkfs(disk: &dyn Disk, options: MkfsOptions) -> Result<Geometry, MkfsError> {
-    let geometry =
+    let plan =
         Geometry::plan(random(), disk.size_bytes(), disk.sector_bytes() as u32, options.layout)?;
+    let geometry = Geometry { cluster_id: options.cluster_id, ..plan };
     match Geometry::from_superblock(&disk.read(0, SUPERBLOCK_BYTES).await?) {
         Err(SuperblockError::Blank) => {}
         _ if options.force => disk.write_forced(0, vec![0; SUPERBLOCK_BYTES].into()).await?,

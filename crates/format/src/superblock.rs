@@ -1,6 +1,6 @@
 //! The first block of the disk, which says that it holds a volume and gives its [`Geometry`].
 
-use zerocopy::little_endian::{U32, U64};
+use zerocopy::little_endian::{U32, U64, U128};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use crate::block::{checksum, view, view_mut};
@@ -30,6 +30,7 @@ struct Superblock {
     group_inodes: U32,
     /// Not zero from the first write of a repair to its last.
     under_repair: U32,
+    cluster_id: U128,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,6 +47,11 @@ pub enum SuperblockError {
         "the disk holds something that is not a Glockworks volume; check that it is the right disk"
     )]
     Foreign,
+    #[error(
+        "refusing another cluster's volume: it belongs to {theirs:032x}, and this is {ours:032x}; \
+         check that it is the right disk. To destroy it on purpose, zero the disk's first 4 KiB"
+    )]
+    OtherCluster { ours: u128, theirs: u128 },
     #[error("the volume has format {0}, and this program knows only {FORMAT_VERSION}; upgrade it")]
     Newer(u32),
     #[error(
@@ -93,6 +99,7 @@ impl Geometry {
         }
         let geometry = Self {
             volume_id: stored.volume_id.get(),
+            cluster_id: stored.cluster_id.get(),
             sector_bytes: stored.sector_bytes.get(),
             slots: stored.slots.get(),
             journal_bytes: stored.journal_bytes.get(),
@@ -105,6 +112,14 @@ impl Geometry {
         geometry.check()?;
         let usable = stored.under_repair == 0;
         Ok((geometry, if usable { Condition::Usable } else { Condition::UnderRepair }))
+    }
+
+    /// Refuses a superblock that names another cluster. One that cannot be read names none.
+    pub(crate) fn check_cluster(superblock: &[u8], ours: u128) -> Result<(), SuperblockError> {
+        match Self::with_condition(superblock).map(|(geometry, _)| geometry.cluster_id) {
+            Ok(theirs) if theirs != ours => Err(SuperblockError::OtherCluster { ours, theirs }),
+            Ok(_) | Err(_) => Ok(()),
+        }
     }
 
     /// Checks that a disk can carry this volume.
@@ -137,6 +152,7 @@ impl Geometry {
             group_blocks: self.group_blocks.into(),
             group_inodes: self.group_inodes.into(),
             under_repair: u32::from(condition == Condition::UnderRepair).into(),
+            cluster_id: self.cluster_id.into(),
         };
         let sum = checksum(&bytes[..CHECKED_BYTES]);
         view_mut::<Superblock>(&mut bytes).checksum.set(sum);

@@ -36,6 +36,11 @@ pub async fn read_geometry(disk: &dyn Disk) -> Result<Geometry, VolumeError> {
     Ok(geometry)
 }
 
+/// Refuses the volume of another cluster, whose nodes take locks that this one knows nothing of.
+pub async fn check_cluster(disk: &dyn Disk, cluster_id: u128) -> Result<(), VolumeError> {
+    Ok(Geometry::check_cluster(&disk.read(0, SUPERBLOCK_BYTES).await?, cluster_id)?)
+}
+
 /// Takes addresses and bytes. If it is cut short, any of the sectors may have been written.
 pub(crate) async fn write_durably(
     disk: &dyn Disk,

@@ -6,7 +6,19 @@ use glockworks_format::*;
 use proptest::prelude::*;
 
 const FORCE: MkfsOptions =
-    MkfsOptions { force: true, layout: Layout { slots: None, journal_bytes: None } };
+    MkfsOptions { force: true, layout: Layout { slots: None, journal_bytes: None }, cluster_id: 0 };
+
+#[test]
+fn a_volume_is_refused_to_any_cluster_but_its_own() {
+    let disk = MemoryMedium::new(1 << 28, 512).open();
+    block_on(check_cluster(&*disk, 8)).expect("a blank disk is nobody's");
+    block_on(mkfs(&*disk, MkfsOptions { cluster_id: 7, ..MkfsOptions::default() })).unwrap();
+    block_on(check_cluster(&*disk, 7)).unwrap();
+    assert!(matches!(
+        block_on(check_cluster(&*disk, 8)),
+        Err(VolumeError::Superblock(SuperblockError::OtherCluster { ours: 8, theirs: 7 }))
+    ));
+}
 
 #[test]
 fn a_new_volume_is_clean_at_any_size() {

@@ -54,7 +54,9 @@ impl Volume {
     pub(super) async fn format(&self) -> MemoryMedium {
         let medium = MemoryMedium::new(self.size_bytes, self.sector_bytes);
         let layout = Layout { slots: Some(self.slots), journal_bytes: Some(self.journal_bytes) };
-        mkfs(&*medium.open(), MkfsOptions { force: false, layout }).await.expect("cannot format");
+        mkfs(&*medium.open(), MkfsOptions { layout, ..MkfsOptions::default() })
+            .await
+            .expect("cannot format");
         medium
     }
 }

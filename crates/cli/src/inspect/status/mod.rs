@@ -107,6 +107,7 @@ async fn gather(config: &Config) -> Result<Status> {
     let (mut space, mut headroom) = (None, None);
     let store = ask(async {
         let disk = wiring.reach_disk().await?;
+        glockworks_format::check_cluster(&*disk, config.cluster_id).await?;
         let volume = glockworks_format::read_geometry(&*disk).await?;
         space = glockworks_fs::read_usage(&*disk).await.ok().map(Space::from);
         headroom = disk.headroom().await.ok().flatten();
