@@ -119,6 +119,7 @@ impl Wiring {
             open_disk,
             Rc::new(JournalRecovery),
         );
+        environment.hindsight = self.config.device.is_some().then(Rc::default);
         if !self.config.nodes.fence_agent.is_empty() {
             let agent = CommandAgent {
                 command: self.config.nodes.fence_agent.clone(),

@@ -15,19 +15,21 @@ use futures::TryFutureExt;
 use futures::future::{try_join, try_join_all};
 use glockworks_disk::{Disk, DiskError, DiskFuture};
 use glockworks_lock::Incarnation;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::View;
 use crate::timing::LEASE;
 use crate::view::Mark;
+use crate::{Era, View};
 
 const TABLE_BYTES: u64 = 5 << 20;
 const RECORDS_OFFSET: u64 = 64 << 10;
 const LEASES_OFFSET: u64 = RECORDS_OFFSET + TABLE_BYTES;
 const NOTICES_OFFSET: u64 = LEASES_OFFSET + TABLE_BYTES;
 const COPIES_OFFSET: u64 = NOTICES_OFFSET + TABLE_BYTES;
-/// What is left of the cluster's area. With large sectors, slots share their copies' places.
+/// Nearly all that is left of the cluster's area. With large sectors, slots share their copies' places.
 const COPIES_BYTES: u64 = 896 << 10;
+const VERDICT_OFFSET: u64 = COPIES_OFFSET + COPIES_BYTES;
 const MAGIC: [u8; 8] = *b"GLKSLOT1";
 
 pub fn capacity(disk: &dyn Disk) -> u32 {
@@ -40,11 +42,47 @@ pub async fn slots_taken(disk: &dyn Disk, slots: u32) -> Result<usize, DiskError
     Ok(ledger.used_slots().filter(|&slot| ledger.usage(slot) != Use::Free).count())
 }
 
+/// What a member writes in its slot to renew its lease.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Renewal {
+    pub by: Incarnation,
+    pub number: u64,
+}
+
+fn lease_offset(disk: &dyn Disk, slot: u32) -> u64 {
+    LEASES_OFFSET + u64::from(slot) * disk.sector_bytes() as u64
+}
+
 /// If this succeeds, the handle's key was not yet preempted when it was called.
-pub fn renew_lease(disk: &dyn Disk, slot: u32, renewals: u64) -> DiskFuture<()> {
-    let mut sector = renewals.to_le_bytes().to_vec();
-    sector.resize(disk.sector_bytes(), 0);
-    disk.write(LEASES_OFFSET + u64::from(slot) * sector.len() as u64, sector.into())
+pub fn renew_lease(disk: &dyn Disk, slot: u32, renewal: Renewal) -> DiskFuture<()> {
+    disk.write(lease_offset(disk, slot), seal(&renewal, disk.sector_bytes()))
+}
+
+/// `None` if the sector is blank or damaged.
+pub async fn read_renewal(disk: &dyn Disk, slot: u32) -> Result<Option<Renewal>, DiskError> {
+    Ok(unseal(&disk.read(lease_offset(disk, slot), disk.sector_bytes()).await?))
+}
+
+/// Tells every member of `era` that this disk is an old copy.
+pub fn condemn(disk: &dyn Disk, era: Era) -> DiskFuture<()> {
+    disk.write_forced(VERDICT_OFFSET, seal(&era, disk.sector_bytes()))
+}
+
+pub async fn is_condemned(disk: &dyn Disk, era: Era) -> Result<bool, DiskError> {
+    Ok(unseal(&disk.read(VERDICT_OFFSET, disk.sector_bytes()).await?) == Some(era))
+}
+
+fn seal(contents: &impl Serialize, sector_bytes: usize) -> Bytes {
+    let mut sector = postcard::to_stdvec(&(MAGIC, contents)).expect("a sector can be encoded");
+    sector.resize(sector_bytes - size_of::<u32>(), 0);
+    sector.extend(crc32c::crc32c(&sector).to_le_bytes());
+    sector.into()
+}
+
+fn unseal<T: DeserializeOwned>(sector: &[u8]) -> Option<T> {
+    let (body, checksum) = sector.split_at(sector.len() - size_of::<u32>());
+    let (magic, contents): ([u8; 8], T) = postcard::from_bytes(body).ok()?;
+    (magic == MAGIC && crc32c::crc32c(body).to_le_bytes() == checksum).then_some(contents)
 }
 
 /// A challenge to a slot's member, which takes it down to show that it is alive. Each is unique.
@@ -103,17 +141,10 @@ async fn copied_serial(disk: &dyn Disk, slots: u32) -> Result<u64, DiskError> {
 
 impl Record {
     pub fn write(&self, disk: &dyn Disk, slot: u32) -> DiskFuture<()> {
-        let sector = self.encode(disk.sector_bytes());
+        let sector = seal(self, disk.sector_bytes());
         let copy_offset = COPIES_OFFSET + u64::from(slot) * sector.len() as u64 % COPIES_BYTES;
         let original = disk.write_forced(record_offset(disk, slot), sector.clone());
         Box::pin(try_join(original, disk.write_forced(copy_offset, sector)).map_ok(drop))
-    }
-
-    fn encode(&self, sector_bytes: usize) -> Bytes {
-        let mut sector = postcard::to_stdvec(&(MAGIC, self)).expect("a record can be encoded");
-        sector.resize(sector_bytes - size_of::<u32>(), 0);
-        sector.extend(crc32c::crc32c(&sector).to_le_bytes());
-        sector.into()
     }
 }
 
@@ -129,13 +160,7 @@ impl Sector {
         if sector.iter().all(|&byte| byte == 0) {
             return Self::Blank;
         }
-        let (body, checksum) = sector.split_at(sector.len() - size_of::<u32>());
-        match postcard::from_bytes(body) {
-            Ok((MAGIC, record)) if crc32c::crc32c(body).to_le_bytes() == checksum => {
-                Self::Sound(record)
-            }
-            _ => Self::Damaged,
-        }
+        unseal(sector).map_or(Self::Damaged, Self::Sound)
     }
 
     fn record(&self) -> Option<&Record> {

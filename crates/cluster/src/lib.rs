@@ -41,8 +41,8 @@ pub use glockworks_lock::{
 pub use ledger::slots_taken;
 pub use master::{MasterSettings, run_master, run_master_until};
 pub use member::{
-    CallError, CallHandler, DemoteFailed, Demoter, Environment, Holder, JoinError, Keeper, LongJob,
-    Member, MemberSettings, OpenDisk, RecordCall, RecordLocks, Recovery, Silences,
+    CallError, CallHandler, DemoteFailed, Demoter, Environment, Hindsight, Holder, JoinError,
+    Keeper, LongJob, Member, MemberSettings, OpenDisk, RecordCall, RecordLocks, Recovery, Silences,
 };
 pub use orders::{Order, give_order};
 pub use status::{ClusterStatus, MasterReport, ask_master_for_hosts, ask_member, inspect, survey};

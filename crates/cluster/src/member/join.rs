@@ -15,7 +15,8 @@ use glockworks_runtime::{Tasks, now, random, sleep, timeout};
 use tokio::sync::Notify;
 
 use super::{
-    Anchor, Calls, Core, Duties, Health, Lease, Locks, Masters, Member, Notices, Recovery, Register,
+    Anchor, Calls, Core, Duties, Health, Hindsight, Lease, Locks, Masters, Member, Notices,
+    Recovery, Register,
 };
 use crate::gauge::Grade;
 use crate::ledger::{self, Ledger, Use};
@@ -43,6 +44,8 @@ pub struct Environment {
     pub open_disk: OpenDisk,
     pub recovery: Rc<dyn Recovery>,
     pub fence_agent: Option<Rc<dyn FenceAgent>>,
+    /// For a disk whose every write is durable, and that can go back without a sign.
+    pub hindsight: Option<Rc<Hindsight>>,
     pub trace: Option<Rc<dyn ModeTrace>>,
     pub observer: Rc<Observer>,
     /// When the last incarnation ended. If so, the next is not admitted until they have proved
@@ -64,6 +67,7 @@ impl Environment {
             open_disk,
             recovery,
             fence_agent: None,
+            hindsight: None,
             trace: None,
             observer,
             had_troubled_links,
@@ -107,6 +111,12 @@ pub enum JoinError {
          and master, empty etcd and run fsck"
     )]
     StaleDisk { found: u64, expected: u64 },
+    #[error(
+        "refusing an old or empty disk: it has lost writes that it had confirmed to a running \
+         node; attach the right disk, or, to go back to this one on purpose, stop every node and \
+         master, empty etcd and run fsck"
+    )]
+    DiskWentBack,
     #[error("all {0} journal slots are taken; stop another node, or format with more slots")]
     NoSlot(u32),
     #[error("{0} journal slots are more than the ledger can hold")]
@@ -180,19 +190,10 @@ impl Member {
         if settings.slots > ledger::capacity(&*disk) {
             return Err(JoinError::TooManySlots(settings.slots));
         }
+        refuse_old_disk(environment, &*disk, &view, settings.slots).await?;
         let incarnation = view.era.incarnation(random());
         registered.set(Some((Rc::clone(&disk), Key(incarnation.0))));
         disk.register(Key(incarnation.0)).await?;
-        // The elder keeps the serial up to date, so its record is usually proof enough.
-        let mut found =
-            Ledger::read_only(&*disk, &[view.elders_slot().unwrap_or(0)]).await?.serial();
-        if found < view.disk_serial {
-            let ledger = Ledger::read(&*disk, settings.slots).await?;
-            found = ledger.serial_or_copy(&*disk, view.disk_serial).await?;
-        }
-        if found < view.disk_serial {
-            return Err(JoinError::StaleDisk { found, expected: view.disk_serial });
-        }
 
         let lease_disk = open_for_lease(environment, &disk, Key(incarnation.0)).await?;
 
@@ -285,6 +286,30 @@ async fn open_for_lease(
     let second = (environment.open_disk)().await?;
     second.register(key).await?;
     Ok(second)
+}
+
+/// Comes before the key is registered, which would already be a change to the wrong disk.
+async fn refuse_old_disk(
+    environment: &Environment,
+    disk: &dyn Disk,
+    view: &View,
+    slots: u32,
+) -> Result<(), JoinError> {
+    // The elder keeps the serial up to date, so its record is usually proof enough.
+    let mut found = Ledger::read_only(disk, &[view.elders_slot().unwrap_or(0)]).await?.serial();
+    if found < view.disk_serial {
+        let ledger = Ledger::read(disk, slots).await?;
+        found = ledger.serial_or_copy(disk, view.disk_serial).await?;
+    }
+    if found < view.disk_serial {
+        return Err(JoinError::StaleDisk { found, expected: view.disk_serial });
+    }
+    if let Some(hindsight) = &environment.hindsight
+        && hindsight.has_gone_back(disk, view.era, slots).await?
+    {
+        return Err(JoinError::DiskWentBack);
+    }
+    Ok(())
 }
 
 /// A key that has no member is never fenced by anyone else. If the disk is away, it has to stay.

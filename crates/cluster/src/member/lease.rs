@@ -17,8 +17,10 @@ use glockworks_disk::{Disk, DiskError};
 use glockworks_runtime::{Instant, now, timeout_at};
 
 use super::Core;
+use super::hindsight::Footprint;
+use crate::JoinError;
 use crate::gauge::Grade;
-use crate::ledger::{self, Ledger};
+use crate::ledger::{self, Ledger, Renewal};
 use crate::pace::{Moment, Pace};
 use crate::timing::RENEWALS_PER_LEASE;
 
@@ -100,8 +102,20 @@ impl Core {
     /// Returns whether the renewal counts.
     async fn renew_once(&self, slot: u32) -> Result<bool, DiskError> {
         let (lease, disk) = (&self.lease, &*self.lease.disk);
-        let proof = ledger::renew_lease(disk, slot, lease.renewals());
+        let (era, slots) = (self.view.borrow().era, self.candidate.volume_slots);
+        let hindsight = self.environment.hindsight.as_deref();
+        if let Some(hindsight) = hindsight
+            && hindsight.has_gone_back(disk, era, slots).await?
+        {
+            self.give_up(&JoinError::DiskWentBack.to_string());
+            return Ok(false);
+        }
+        let renewal = Renewal { by: self.incarnation, number: lease.renewals() };
+        let proof = ledger::renew_lease(disk, slot, renewal);
         let ((), notice) = try_join(proof, ledger::read_notice(disk, slot)).await?;
+        if let Some(hindsight) = hindsight {
+            hindsight.remember(Footprint { slot, renewal, serial: self.anchor.serial.get() });
+        }
         lease.on_notice.set(lease.on_notice.get() || notice.is_some());
         // One that has lost most masters will be fenced for it, and should not make them wait.
         if lease.on_notice.get() && !self.masters.has_lost_most(&self.view()) {

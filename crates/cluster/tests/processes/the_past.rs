@@ -1,9 +1,11 @@
 //! A view store or a disk comes back empty or old.
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use glockworks_cluster::*;
-use glockworks_disk::MemoryMedium;
+use glockworks_disk::{Disk, MemoryMedium};
+use glockworks_runtime::sleep;
 
 use crate::rig::*;
 
@@ -65,5 +67,39 @@ fn an_old_or_empty_disk_is_refused_and_the_right_one_is_taken_back() {
         }
         rig.medium = right;
         rig.join().await;
+    });
+}
+
+fn on_a_device(rig: &Rig) -> Environment {
+    Environment { hindsight: Some(Rc::default()), ..rig.environment() }
+}
+
+#[test]
+fn a_device_that_loses_a_renewal_is_refused_by_all_until_the_view_store_is_emptied() {
+    run(async |mut rig| {
+        let environment = on_a_device(&rig);
+        let witness = rig.join_with(environment.clone()).await.unwrap();
+        let other = rig.join_with(on_a_device(&rig)).await.unwrap();
+        let lease = (64 << 10) + (5 << 20) + u64::from(witness.slot()) * 512;
+        let old = rig.medium.open().read(lease, 512).await.unwrap();
+
+        rig.medium.decay(lease, &[1; 512]);
+        sleep(timing::LEASE).await;
+        assert_eq!(witness.end_reason(), None, "a bad sector is no proof");
+
+        rig.medium.decay(lease, &old);
+        for member in [witness, other] {
+            member.fenced().await;
+            assert_eq!(member.end_reason(), Some(JoinError::DiskWentBack.to_string()));
+        }
+        for environment in [environment, on_a_device(&rig)] {
+            let refusal = rig.join_with(environment).await.err();
+            assert!(matches!(refusal, Some(JoinError::DiskWentBack)), "{refusal:?}");
+        }
+
+        rig.masters.clear();
+        rig.store = MemoryStore::default();
+        rig.start_masters(3).await;
+        rig.join_with(on_a_device(&rig)).await.unwrap();
     });
 }

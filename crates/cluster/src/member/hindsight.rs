@@ -1,0 +1,68 @@
+//! Noticing that a device has gone back, as when an array fails over to a replica that lags.
+//!
+//! The block store's client notices that by itself, but a device gives no sign. The ledger would
+//! show it only after seconds, and only if the replica were seconds behind. So before each renewal
+//! a process reads back its last one. Every write to a device is durable, so it must still be there.
+//!
+//! Whoever finds an older one condemns the disk, for the sake of those who cannot tell: processes
+//! that start later, and those whose renewal has just covered the evidence. The verdict lasts for
+//! the era, so it ends when an operator empties the view store to go back on purpose.
+
+use std::cell::Cell;
+
+use futures::future::try_join;
+use glockworks_disk::{Disk, DiskError};
+
+use crate::Era;
+use crate::ledger::{self, Ledger, Renewal};
+
+/// What a process remembers of its device, through all its incarnations.
+#[derive(Default)]
+pub struct Hindsight {
+    last: Cell<Option<Footprint>>,
+    has_seen_it_go_back: Cell<bool>,
+}
+
+/// What the device had confirmed by the end of one renewal.
+#[derive(Clone, Copy)]
+pub(super) struct Footprint {
+    pub slot: u32,
+    pub renewal: Renewal,
+    pub serial: u64,
+}
+
+impl Hindsight {
+    pub(super) fn remember(&self, footprint: Footprint) {
+        self.last.set(Some(footprint));
+    }
+
+    /// Once true, it stays so: this process may have read from the old copy, or written to it.
+    pub(super) async fn has_gone_back(
+        &self,
+        disk: &dyn Disk,
+        era: Era,
+        slots: u32,
+    ) -> Result<bool, DiskError> {
+        if !self.has_seen_it_go_back.get() {
+            let (is_condemned, is_behind) =
+                try_join(ledger::is_condemned(disk, era), self.is_behind(disk, era, slots)).await?;
+            self.has_seen_it_go_back.update(|had| had || is_condemned || is_behind);
+        }
+        Ok(self.has_seen_it_go_back.get())
+    }
+
+    async fn is_behind(&self, disk: &dyn Disk, era: Era, slots: u32) -> Result<bool, DiskError> {
+        let Some(Footprint { slot, renewal, serial }) = self.last.get() else { return Ok(false) };
+        match ledger::read_renewal(disk, slot).await? {
+            Some(found) if found.by == renewal.by => {
+                let is_behind = found.number < renewal.number;
+                if is_behind && let Err(error) = ledger::condemn(disk, era).await {
+                    tracing::warn!(%error, "cannot mark the disk as an old copy");
+                }
+                Ok(is_behind)
+            }
+            // The slot has a later member, or the sector is damaged, or it is from before the join.
+            _ => Ok(Ledger::read(disk, slots).await?.serial_or_copy(disk, serial).await? < serial),
+        }
+    }
+}
