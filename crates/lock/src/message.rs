@@ -22,7 +22,8 @@ pub struct Session {
 
 /// A copy of a little of what a lock covers, which spares its next readers a trip to the disk.
 pub type Value = Bytes;
-pub const VALUE_BYTES_MAX: usize = 4096;
+/// The largest sector, and a word that dates it.
+pub const VALUE_BYTES_MAX: usize = 4096 + 8;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ToMaster {

@@ -183,7 +183,8 @@ impl Repair {
         if !self.is_current(disk).await? {
             return Err(RepairError::InUse);
         }
-        let set = |condition| disk.write_forced(0, self.geometry.superblock_in(condition).into());
+        let geometry = Geometry { repairs: self.geometry.repairs.wrapping_add(1), ..self.geometry };
+        let set = |condition| disk.write_forced(0, geometry.superblock_in(condition).into());
         set(Condition::UnderRepair).await?;
         // A node registers and then reads the superblock, so it sees the mark or is seen here.
         if !disk.keys().await?.is_empty() || read_cluster_area(disk).await? != self.cluster_area {

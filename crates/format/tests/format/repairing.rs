@@ -123,6 +123,13 @@ fn a_sound_volume_is_left_alone() {
 }
 
 #[test]
+fn a_repair_makes_a_new_edition_of_the_volume() {
+    let Outcome { sample, .. } = repaired(|it| vec![it.frame.root()]);
+    let after = block_on(read_geometry(&*sample.volume.disk)).unwrap();
+    assert_ne!(after.edition(), sample.volume.geometry.edition());
+}
+
+#[test]
 fn counts_and_bitmaps_are_made_anew() {
     is_undone(|it| it.volume.inode(it.frame).links += 1);
     is_undone(|it| it.volume.inode(it.frame).links.set(0));

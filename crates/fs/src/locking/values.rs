@@ -1,6 +1,10 @@
 //! An inode's sector as its lock's value, so that a first look at a file which other nodes are
 //! reading costs one round trip, and none to the disk.
+//!
+//! A repair takes no locks, and masters keep a value for as long as a dead node holds its lock. So
+//! each value begins with the volume's edition, and one of any other is replaced.
 
+use bytes::Bytes;
 use glockworks_cluster::{Kind, Mode, Told};
 use glockworks_format::{BlockKind, Place};
 
@@ -13,23 +17,29 @@ impl Node {
     pub(crate) async fn load(&self, place: Place) -> Result<()> {
         let inode = InodeId(place.owner);
         let lock = lock_of(Kind::Inode, inode);
-        match (place.kind == BlockKind::Inode).then(|| self.member.take_value(lock)).flatten() {
-            None => self.storage.load(place, None).await,
-            Some(Told::Value(copy)) => self.storage.load(place, Some(copy)).await,
-            Some(Told::Wanted) => {
-                self.storage.load(place, None).await?;
-                if self.member.cached_mode(lock) == Mode::Shared {
-                    self.offer_value(inode);
-                }
-                Ok(())
-            }
+        let told = (place.kind == BlockKind::Inode).then(|| self.member.take_value(lock)).flatten();
+        let copy = match &told {
+            Some(Told::Value(value)) => self.sector_in(value),
+            Some(Told::Wanted) | None => None,
+        };
+        let is_wanted = told.is_some() && copy.is_none();
+        self.storage.load(place, copy).await?;
+        if is_wanted && self.member.cached_mode(lock) == Mode::Shared {
+            self.offer_value(inode);
         }
+        Ok(())
+    }
+
+    fn sector_in(&self, value: &Bytes) -> Option<Bytes> {
+        let sector = value.strip_prefix(&self.geometry.edition().to_le_bytes())?;
+        Some(value.slice_ref(sector))
     }
 
     /// The inode must be in place on the disk, and this node unable to change it.
     pub(super) fn offer_value(&self, inode: InodeId) {
         if let Some(sector) = self.storage.durable_inode(inode) {
-            self.member.offer_value(lock_of(Kind::Inode, inode), sector);
+            let value = [&self.geometry.edition().to_le_bytes(), &sector[..]].concat();
+            self.member.offer_value(lock_of(Kind::Inode, inode), value.into());
         }
     }
 }

@@ -193,7 +193,7 @@ impl Table {
                 Removal::OthersRemain => {}
                 Removal::WasLast => {
                     entry.remove();
-                    // With every node gone, a repair may change the disk without any lock.
+                    // Nobody may ever ask for it again.
                     self.forget_value(lock);
                 }
             }
