@@ -11,12 +11,18 @@ use crate::directory::Target;
 use crate::fsck::READS_IN_FLIGHT;
 
 const LOST_AND_FOUND: &str = "lost+found";
+/// The permissions of all but the owner.
+const OTHERS_ACCESS: u32 = 0o077;
 
 /// Where inodes without a name go: the root itself, if there is no inode left for a directory.
 struct Refuge {
     directory: u64,
     path: String,
     prefix: &'static str,
+}
+
+fn variants_of(name: &str) -> impl Iterator<Item = String> {
+    std::iter::once(name.to_owned()).chain((1_u64..).map(move |suffix| format!("{name}.{suffix}")))
 }
 
 impl Mender<'_> {
@@ -89,6 +95,10 @@ impl Mender<'_> {
             let name =
                 self.add_name(*directory, &format!("{prefix}{}", inode.id), inode.id).await?;
             self.mend(format_args!("inode {}: has no name; make it {path}/{name}", inode.id));
+            if *directory == root {
+                self.change(inode.id).await?.inode_mut().mode &= !OTHERS_ACCESS;
+                self.mend(format_args!("inode {}: close it to all but its owner", inode.id));
+            }
         }
         if deleted > 0 {
             self.mend(format_args!("free {deleted} inodes that had been deleted"));
@@ -140,19 +150,24 @@ impl Mender<'_> {
         Ok(())
     }
 
-    /// It gets another name if a file has the usual one.
+    /// Its files may come from directories that shielded them, so only root may have any access.
+    /// It gets another name if anything else has the usual one.
     async fn lost_and_found(&mut self) -> Result<Refuge, RepairError> {
         let root = self.geometry.root_inode();
-        let refuge = |directory, name| Refuge { directory, path: format!("/{name}"), prefix: "" };
-        if let Some(found) = self.change(root).await?.entries.get(LOST_AND_FOUND.as_bytes())
-            && found.file_type == FileType::Directory
-        {
-            return Ok(refuge(found.inode, LOST_AND_FOUND));
+        let refuge =
+            |directory, name: &str| Refuge { directory, path: format!("/{name}"), prefix: "" };
+        for name in variants_of(LOST_AND_FOUND) {
+            let Some(&found) = self.change(root).await?.entries.get(name.as_bytes()) else { break };
+            if found.file_type == FileType::Directory {
+                let inode = self.change(found.inode).await?.inode();
+                if inode.user == 0 && inode.mode.get() & OTHERS_ACCESS == 0 {
+                    return Ok(refuge(found.inode, &name));
+                }
+            }
         }
         let Some(id) = self.unused_inode() else {
             return Ok(Refuge { directory: root, path: String::new(), prefix: "lost+found-" });
         };
-        // Its files may come from directories that shielded them.
         self.make_directory(id, 0o700);
         let name = self.add_name(root, LOST_AND_FOUND, id).await?;
         self.mend(format_args!("make the directory /{name}"));
@@ -163,8 +178,7 @@ impl Mender<'_> {
     async fn add_name(&mut self, parent: u64, name: &str, id: u64) -> Result<String, RepairError> {
         let file_type = self.census.at(id).and_then(|it| it.file_type).expect("it is alive");
         let contents = self.change(parent).await?;
-        let name = std::iter::once(name.to_owned())
-            .chain((1_u64..).map(|suffix| format!("{name}.{suffix}")))
+        let name = variants_of(name)
             .find(|name| !contents.entries.contains_key(name.as_bytes()))
             .expect("a directory has only so many names");
         contents.entries.insert(name.clone().into(), Target { inode: id, file_type });

@@ -200,6 +200,27 @@ fn a_file_called_lost_and_found_is_kept() {
 }
 
 #[test]
+fn only_a_lost_and_found_that_is_roots_alone_is_used() {
+    for (user, permissions, name) in
+        [(0, 0o700, "lost+found"), (0, 0o705, "lost+found.1"), (1002, 0o700, "lost+found.1")]
+    {
+        let it = repaired(|it| {
+            let directory = it.volume.create(it.root, "lost+found", FileType::Directory);
+            let inode = it.volume.inode(directory);
+            inode.user.set(user);
+            inode.mode.set(FileType::Directory.mode_bits() | permissions);
+            unlink(it, it.root, "link");
+            vec![]
+        });
+        assert!(
+            it.after.contains_key(&format!("/{name}/{}", id(it.sample.link))),
+            "{:?}",
+            it.after
+        );
+    }
+}
+
+#[test]
 fn the_children_of_a_lost_directory_survive_it() {
     let it = repaired(|it| vec![it.root.root()]);
     let expected = moved(&moved(&it.before, "/shots", it.sample.shots), "/link", it.sample.link);
