@@ -119,6 +119,8 @@ pub struct Attach {
     pub connection_number: u64,
     pub key: Option<Key>,
     pub witness: Option<Witness>,
+    /// A client that has only read may have seen the wrong disk, so it cannot condemn this one.
+    pub has_written: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -36,11 +36,12 @@ pub struct StoreClient {
     transport: Transport,
     address: SocketAddr,
     witness: Rc<Cell<Option<Witness>>>,
+    has_written: Rc<Cell<bool>>,
 }
 
 impl StoreClient {
     pub fn new(transport: Transport, address: SocketAddr) -> Self {
-        Self { transport, address, witness: Rc::default() }
+        Self { transport, address, witness: Rc::default(), has_written: Rc::default() }
     }
 
     /// A new handle, without a key. Waits for as long as the store is away, but fails if what

@@ -86,6 +86,9 @@ impl Session {
             self.bulk_bytes.update(|bytes| bytes + operation.transfer_bytes());
             self.signs.streaming.fetch_or(self.bulk_bytes.get() >= STREAM_BYTES, Relaxed);
         }
+        if matches!(operation, Operation::Change { .. }) {
+            self.client.has_written.set(true);
+        }
         let (caller, answer) = oneshot::channel();
         self.step(|requests| requests.submit(operation, caller, now()));
         answer.map(|answer| answer.unwrap_or_else(|_| Err(closed())))
@@ -149,7 +152,7 @@ impl Session {
 
     /// Tries until the store answers.
     pub async fn connect(&self) -> Result<(Stream, Attached), DiskError> {
-        let StoreClient { transport, address, witness } = &self.client;
+        let StoreClient { transport, address, witness, has_written } = &self.client;
         let mut pause = FIRST_RETRY_PAUSE;
         let mut next_complaint = now() + COMPLAINT_INTERVAL / 5;
         loop {
@@ -160,6 +163,7 @@ impl Session {
                 connection_number: self.connections_made.get(),
                 key: self.key.get(),
                 witness: witness.get(),
+                has_written: has_written.get(),
             };
             let attempt =
                 timeout(HANDSHAKE_TIMEOUT, handshake::attach(transport, *address, attach));

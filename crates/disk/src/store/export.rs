@@ -77,7 +77,7 @@ impl Export {
         }
         let gate = self.access.open_gate(Some(attach));
         match attach.witness.map_or(Ok(()), |seen| self.volume.account_for(seen)) {
-            Err(Refusal::OldCopy) => self.withdraw(),
+            Err(Refusal::OldCopy) if attach.has_written => self.withdraw(),
             other => other?,
         }
         if self.is_old_copy() {

@@ -124,6 +124,26 @@ fn an_old_copy_is_refused_even_after_newcomers_have_written_to_it() {
 }
 
 #[test]
+fn a_client_that_has_only_read_an_old_copy_cannot_condemn_the_right_disk() {
+    run(async {
+        let mut rig = Rig::new(64 * MIB);
+        let right = rig.settings.directory.clone();
+        copy_directory(&right, &rig.path("copy"));
+        rig.open().await.write_forced(0, filled(1, 512)).await.unwrap();
+
+        rig.settings.directory = rig.path("copy");
+        rig.restart();
+        let reader = rig.client().open().await.unwrap();
+        rig.settings.directory = right;
+        rig.restart();
+
+        assert!(matches!(reader.read(0, 512).await, Err(DiskError::Replaced(_))));
+        rig.restart();
+        assert_eq!(rig.open().await.read(0, 512).await.unwrap(), filled(1, 512));
+    });
+}
+
+#[test]
 fn an_empty_store_is_refused() {
     run(async {
         let mut rig = Rig::new(64 * MIB);
