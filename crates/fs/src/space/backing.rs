@@ -68,9 +68,16 @@ impl Node {
         let (spent, unwritten) = (backing.spent.get(), self.storage.unwritten_bytes());
         backing.asked.set((now(), spent));
         let headroom = self.member.disk().headroom().await?;
+        let members = self.member.view().members.len().max(1) as u64;
+        // A journal takes storage all through its first lap, and no commit can be refused for that.
+        let journal = self.geometry.journal(self.member.slot());
+        let headroom = headroom.map(|headroom| Headroom {
+            free_bytes: headroom.free_bytes.saturating_sub(members * (journal.end - journal.start)),
+            ..headroom
+        });
         let share = headroom.map_or(u64::MAX, |Headroom { free_bytes, .. }| {
             // Half is left over, since every node may ask again before the others have written.
-            let share = free_bytes / (2 * self.member.view().members.len().max(1) as u64);
+            let share = free_bytes / (2 * members);
             share.max(needed_bytes).min(free_bytes)
         });
         backing.limit.set(spent.saturating_add(share.saturating_sub(unwritten)));

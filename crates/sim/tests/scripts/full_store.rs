@@ -18,9 +18,9 @@ fn writers_are_refused_in_time_and_deleting_makes_room() {
         let (medium, [a, b, c]) = (&simulation.farm.plan.medium, &nodes);
         let precious = a.make_file("precious", bytes(1, 5000)).await;
         let limit = medium.stored_bytes() + 4 * MIB;
-        medium.run_short(4 * MIB, 2 * MIB);
+        medium.run_short(4 * MIB + 3 * ROOMY.volume.journal_bytes, 0);
         // A real store's reserve covers what nodes take before they hear of a sudden shortage.
-        // This one is far smaller, to show how little they overshoot once they know.
+        // Here they have only their journals' room, to show how little they overshoot once they know.
         seconds(1).await;
         join_all(nodes.iter().map(|node| node.make_directory(node.host))).await;
         seconds(1).await;

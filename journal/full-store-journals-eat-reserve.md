@@ -1,0 +1,25 @@
+# Journals used up the store's reserve
+
+## How it showed
+
+The store's own disk filled, and programs went on overwriting and syncing files that they had. After a while no node could commit, not even a deletion, and the farm hung for good.
+
+## The cause
+
+Journals are sparse, so each takes up to 32 MiB of the host's disk during its first lap. Nothing counted that, and it came out of a reserve that may have only 64 MiB.
+
+## The fix
+
+A node takes one journal for each member off the headroom that the disk reports, before it works out its share. So new data is refused while the journals still have room to fill.
+
+## The test
+
+`tests/bugs/stuck/full-store-journals-eat-reserve.py`. The simulator's `writers_are_refused_in_time_and_deleting_makes_room` now gives the disk room for the journals too, and fails if data takes it.
+
+## The cost
+
+A node cannot know how much of a journal has storage already, so all are counted in full. With 96 nodes, `ENOSPC` comes up to 3 GiB earlier, while `status` still shows that room.
+
+## What is left
+
+Nodes that first mount after the store has filled bring journals that nobody has counted, and those still come out of the reserve.
