@@ -50,8 +50,14 @@ pub async fn run(arguments: &Arguments, json: bool, disk: &dyn Disk, users: usiz
     }
 
     let is_needed = !repair.actions.is_empty();
-    let repaired = is_needed && (arguments.yes || !json && is_confirmed()?);
-    if repaired {
+    // A node that was killed while it joined leaves a key that no member will ever preempt.
+    let fences = arguments.fence_crashed && !disk.keys().await?.is_empty();
+    if fences && !json {
+        println!("mend: fence the {users} nodes that crashed");
+    }
+    let goes_ahead = (is_needed || fences) && (arguments.yes || !json && is_confirmed()?);
+    let repaired = is_needed && goes_ahead;
+    if goes_ahead {
         // A live node renews its lease on the disk several times in this while.
         sleep_until(planned + LEASE).await;
         if !repair.is_current(disk).await? {
@@ -69,9 +75,9 @@ pub async fn run(arguments: &Arguments, json: bool, disk: &dyn Disk, users: usiz
     if json {
         let outcome = Outcome { clean, repaired, found: &repair.found, actions: &repair.actions };
         println!("{}", serde_json::to_string(&outcome)?);
-    } else if repaired {
+    } else if goes_ahead {
         println!("Repaired.");
-    } else if is_needed {
+    } else if is_needed || fences {
         println!("Nothing was changed. To make these repairs, add --yes.");
     }
     if clean { Ok(()) } else { Err(crate::AlreadyReported.into()) }

@@ -62,8 +62,8 @@ pub fn format(arguments: &FormatArguments) -> Result<()> {
         let users = users(&config, &*disk).await?;
         ensure!(
             users == 0,
-            "{users} nodes are using the disk; unmount it everywhere first. If they crashed, mount \
-             and unmount it once, which fences them"
+            "{users} nodes are using the disk; unmount it everywhere first. If they crashed, \
+             fence them: mount and unmount it once, or run `glockworks fsck --repair --fence-crashed`"
         );
         // The cluster's ledger outlives the volume. etcd and the masters remember how far it had
         // come, and would take a blank one for a disk that has gone back in time.
