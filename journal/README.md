@@ -74,7 +74,6 @@ After them come the bugs, [open](#open-bugs) and [fixed](#fixed-bugs).
 - [A busy host goes first](a-busy-host-goes-first.md)
 - [An inode's sector comes with its lock](a-value-with-the-lock.md)
 - [Moves between directories: one host for both](moves-between-hot-directories.md)
-- [Young files in a hot directory: no commit before asking the host](young-files-in-a-hot-directory.md)
 - [Fewer requests for each task](fewer-requests-for-each-task.md)
 - [An event loop of our own](an-event-loop-of-our-own.md)
 - [Streaming one file](streaming-one-file.md)
@@ -143,7 +142,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [`getcwd` gives `ENOENT` or tildes, and mounts beneath a directory are detached in some races with another node's move of it](getcwd-fails-beside-moves.md)
 - [`getcwd` keeps a removed or old path if its node was slow or fenced, or the remover crashed](getcwd-keeps-removed-path.md)
 - [`getcwd` gives an old path for up to a second after another node's rename, and during its `rmdir`](getcwd-lags-behind-rename.md)
-- [A new file's times are up to 2 s early if it was made in a hot directory just before its node crashed](young-files-in-a-hot-directory.md)
+- [A new file's times are up to 2 s early if it was made in a hot directory just before its node crashed](crash-in-big-directory.md)
 - [`statfs` is up to 3 s late, and briefly counts a deleted, open file as free when other nodes make the changes](statfs-is-late.md)
 
 **What one user can do to others**
@@ -160,7 +159,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A user can delay the start of a supervisor or an undertaker, or the reopening of a SAN device, by holding the lock of `/proc` itself](user-delays-supervisors-start.md)
 
 **Hangs, crashes and healthy nodes that are fenced**
-- [Calls wait 25 s and give `EIO` after a crash of a node that made files in a very large directory](young-files-in-a-hot-directory.md)
+- [Calls wait 25 s and give `EIO` after a crash of a node that made files in a very large directory](crash-in-big-directory.md)
 - [The farm hangs if it goes on syncing after the store's own disk has filled](a-store-that-fills.md)
 - [The right disk is marked as an old copy if a node was joining as it replaced a real one](when-etcd-forgets.md)
 - [Every node empties its cache, which stalled a busy farm for 16 s, if the store is away for over a second](store-restart-empties-caches.md)

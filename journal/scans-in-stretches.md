@@ -20,7 +20,7 @@ The tests' files were all small.
 | Freeing a deleted file | Linear, locked | Its extents go in one step. For the rest, it lets go when the lock is called back |
 | A rename's search for loops | Quadratic in the depth, under the one rename lock | Linear in the distance between the two directories. After 1 s it gives way to other nodes |
 | Truncate | Linear, locked, with no excuse | One step: see [cutting whole branches](cutting-whole-branches.md). So is a punch |
-| Listing, the search for loose inodes, the reaper's lists | In bounded steps | The same |
+| Listing, the reaper's lists | In bounded steps | The same |
 
 On real mounts, `grep` on a log of 500,000 extents now takes 1.0 s, listing 1,000 attributes of 64 KiB takes 0.6 s, and a rename 80,000 directories
 down takes 0.04 s. Each got its node fenced before.

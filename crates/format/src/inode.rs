@@ -90,8 +90,7 @@ pub struct Inode {
     pub device: U32,
     pub flags: U32,
     pub accessed: Time,
-    /// For a directory, the one that names it. The root is its own parent. For a
-    /// [`Self::LOOSE`] file, the only one that may.
+    /// For a directory, the one that names it. The root is its own parent.
     pub parent: U64,
     /// In a slot inode: the blocks marked in bitmaps through this slot, less those cleared.
     pub slot_blocks: I64,
@@ -104,9 +103,6 @@ impl Inode {
     pub const UNSURE: u32 = 1;
     /// A flag: the inode has no links, is among some slot's orphans, and may have lost any items.
     pub const DYING: u32 = 2;
-    /// A flag: whatever its count and unsure links say, the file has one link if `parent` has a
-    /// name for it, and otherwise none. It is among some slot's [`crate::LOOSE_INODES`].
-    pub const LOOSE: u32 = 4;
 
     pub fn has_flag(&self, flag: u32) -> bool {
         self.flags.get() & flag != 0

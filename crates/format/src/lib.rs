@@ -31,7 +31,7 @@ pub use group::{GroupHeader, Run};
 pub use group_map::GroupMap;
 pub use grow::grow;
 pub use inode::{FileType, Inode, Time};
-pub use items::inode_lists::{InodeList, LOOSE_INODES, ORPHANS, PENDING_INODES};
+pub use items::inode_lists::{InodeList, ORPHANS, PENDING_INODES};
 pub use items::{
     ItemKind, NAME_BYTES_MAX, directory, extended_attributes, extents, inline, offcuts,
     pending_frees, receipts, unsure_links,

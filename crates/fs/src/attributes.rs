@@ -25,7 +25,7 @@ use crate::storage::{Step, Transaction, View};
 
 /// The longest list of names that `listxattr` can return.
 const NAME_LIST_BYTES_MAX: usize = 64 << 10;
-/// A hot directory's size decides whether loose inodes are made for it, so it must not get too old.
+/// Nothing keeps a hot directory's size and times up to date here, so they must not get too old.
 const OUTLINE_LIFE: Duration = Duration::from_secs(1);
 
 pub(crate) fn now() -> Time {

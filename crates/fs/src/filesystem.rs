@@ -100,7 +100,6 @@ impl Filesystem {
             storage: Storage::new(disk, geometry, &settings),
             space: Space::new(&geometry, slot),
             inodes: Default::default(),
-            abandoned: Default::default(),
             latest_turn: Default::default(),
             lost_directories: Default::default(),
             lingering: Default::default(),
@@ -127,8 +126,6 @@ impl Filesystem {
         let housekeeping = Tasks::default();
         housekeeping.spawn(Rc::clone(&node).keep_backing());
         housekeeping.spawn(Rc::clone(&node).keep_spare_group());
-        housekeeping.spawn(Rc::clone(&node).keep_spares());
-        housekeeping.spawn(Rc::clone(&node).settle_what_the_reaper_finds());
         housekeeping.spawn(Rc::clone(&node).let_go_of_the_unused());
         housekeeping.spawn(Rc::clone(&node).reap_own_slot());
         housekeeping.spawn(Rc::clone(&node).reap_vacant_slots());
@@ -141,11 +138,7 @@ impl Filesystem {
     pub async fn stop(&self) -> Result<()> {
         let Running { node, slot_holder, housekeeping } = &*self.0;
         node.end_all_uses();
-        let last_reaping = async {
-            node.fasten_all().await;
-            node.reap_everything().await;
-        };
-        _ = timeout(LAST_REAPING, last_reaping).await;
+        _ = timeout(LAST_REAPING, node.reap_everything()).await;
         housekeeping.stop();
         let release = |state: &Rc<crate::locking::InodeState>| {
             node.member.release(lock_of(Kind::Inode, state.id))

@@ -13,7 +13,6 @@ use crate::Settings;
 use crate::durability::Refusals;
 use crate::interface::{Deadline, Error, Result, UpperCache};
 use crate::locking::{InodeTable, Lingering, LostDirectories, Recalls};
-use crate::names::loose::Abandoned;
 use crate::names::{LatestTurn, SlowListeners};
 use crate::setback::{Attempt, Setback};
 use crate::signal::Signal;
@@ -31,7 +30,6 @@ pub(crate) struct Node {
     pub(crate) storage: Storage,
     pub(crate) space: Space,
     pub(crate) inodes: InodeTable,
-    pub(crate) abandoned: Abandoned,
     pub(crate) latest_turn: LatestTurn,
     pub(crate) lost_directories: LostDirectories,
     pub(crate) lingering: Lingering,

@@ -76,7 +76,6 @@ impl Tally<'_, '_> {
             ItemKind::Orphan
             | ItemKind::PendingFree
             | ItemKind::PendingInode
-            | ItemKind::LooseInode
             | ItemKind::Offcut => is_slot,
             ItemKind::UnsureLink | ItemKind::Receipt | ItemKind::ExtendedAttribute => !is_slot,
             ItemKind::Entry => file_type == FileType::Directory,
@@ -107,7 +106,6 @@ impl Tally<'_, '_> {
             | ItemKind::Orphan
             | ItemKind::PendingFree
             | ItemKind::PendingInode
-            | ItemKind::LooseInode
             | ItemKind::Offcut => {
                 visit(kind, key.number, value);
             }
@@ -158,7 +156,5 @@ impl Tally<'_, '_> {
             self.inode.has_flag(Inode::UNSURE) != self.unsure_links.is_empty(),
             "its flags disagree with its unsure links",
         );
-        let is_file = self.inode.file_type() == Some(FileType::Regular);
-        self.require(is_file || !self.inode.has_flag(Inode::LOOSE), "is loose, but is no file");
     }
 }

@@ -29,7 +29,6 @@ pub(super) struct Summary {
     pub(super) id: u64,
     pub(super) state: State,
     pub(super) unsure: bool,
-    pub(super) loose: bool,
     pub(super) links: u32,
     /// The directory entries found for it.
     pub(super) names: u32,
@@ -51,8 +50,6 @@ pub(super) struct Census {
     pub(super) unsure_links: BTreeMap<u64, Vec<UnsureLink>>,
     /// The inode, directory and name of each entry for an inode that is flagged as unsure.
     pub(super) names_of_unsure: BTreeSet<(u64, u64, Vec<u8>)>,
-    /// The one directory that may name each loose inode.
-    pub(super) parents_of_loose: BTreeMap<u64, u64>,
 }
 
 impl Census {
@@ -66,7 +63,6 @@ impl Census {
 #[derive(Default)]
 pub(super) struct Listed {
     pub(super) orphans: BTreeSet<u64>,
-    pub(super) loose_inodes: BTreeSet<u64>,
     pub(super) pending_inodes: BTreeSet<u64>,
 }
 
@@ -160,8 +156,6 @@ impl Checker<'_> {
     ) {
         if kind == ItemKind::Orphan {
             listed.orphans.insert(number);
-        } else if kind == ItemKind::LooseInode {
-            listed.loose_inodes.insert(number);
         } else if kind == ItemKind::PendingFree {
             self.claim_pending(slot_inode, pending_frees::decode(number, value));
         } else if kind == ItemKind::PendingInode && !listed.pending_inodes.insert(number) {
@@ -183,9 +177,6 @@ impl Checker<'_> {
                     census
                         .directories
                         .insert(summary.id, Directory { parent, ..Directory::default() });
-                }
-                if summary.loose {
-                    census.parents_of_loose.insert(summary.id, parent);
                 }
                 if !unsure_links.is_empty() {
                     census.unsure_links.insert(summary.id, unsure_links);
@@ -211,14 +202,7 @@ impl Checker<'_> {
     /// Only the sector number of `id` counts.
     async fn examine_inode(&self, id: u64, sector: Bytes) -> Result<Examined, DiskError> {
         if !self.verified(&sector, self.geometry.inode_place(id)) {
-            let summary = Summary {
-                id,
-                state: State::Damaged,
-                unsure: false,
-                loose: false,
-                links: 0,
-                names: 0,
-            };
+            let summary = Summary { id, state: State::Damaged, unsure: false, links: 0, names: 0 };
             return Ok(Examined { summary, parent: 0, unsure_links: Vec::new() });
         }
         let inode = Inode::view(&sector);
@@ -234,9 +218,7 @@ impl Checker<'_> {
             self.examine_contents(&sector, |_, _, _| {}).await?
         };
         let unsure = inode.has_flag(Inode::UNSURE);
-        let loose = inode.has_flag(Inode::LOOSE);
-        let summary =
-            Summary { id: inode.id(), state, unsure, loose, links: inode.links.get(), names: 0 };
+        let summary = Summary { id: inode.id(), state, unsure, links: inode.links.get(), names: 0 };
         Ok(Examined { summary, parent: inode.parent.get(), unsure_links })
     }
 }

@@ -101,10 +101,7 @@ impl Checker<'_> {
     }
 
     fn check_link_count(&self, census: &Census, listed: &Listed, inode: &Summary) {
-        let links = match inode.loose {
-            true => u64::from(inode.names.min(1)),
-            false => u64::from(inode.links) + census.true_unsure_links(inode.id),
-        };
+        let links = u64::from(inode.links) + census.true_unsure_links(inode.id);
         // The superblock stands in for the root's name.
         let names = u64::from(inode.names) + u64::from(inode.id == self.geometry.root_inode());
         let directory = census.directories.get(&inode.id);
@@ -122,9 +119,7 @@ impl Checker<'_> {
             report.directories += 1;
         } else if names > 0 {
             report.files += 1;
-        } else if listed.orphans.contains(&inode.id)
-            || inode.loose && listed.loose_inodes.contains(&inode.id)
-        {
+        } else if listed.orphans.contains(&inode.id) {
             report.orphans += 1;
         } else {
             drop(report);
@@ -184,8 +179,6 @@ impl Census {
         if inode.unsure {
             self.names_of_unsure.insert((inode.id, directory, name.to_vec()));
         }
-        let is_astray = inode.loose && self.parents_of_loose[&inode.id] != directory;
-        require(!is_astray, "points at a file that is loose in another directory")?;
         if file_type == FileType::Directory {
             let named_by = &mut self.directories.entry(inode.id).or_default().named_by;
             require(named_by.replace(directory).is_none(), "is a second name for a directory")?;

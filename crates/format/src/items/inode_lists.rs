@@ -9,8 +9,6 @@ use crate::{Blocks, BlocksMut, Geometry, Tree};
 pub const ORPHANS: InodeList = InodeList(ItemKind::Orphan);
 /// Inodes that have mode 0 and an empty tree, but that their group's bitmap still marks.
 pub const PENDING_INODES: InodeList = InodeList(ItemKind::PendingInode);
-/// Inodes that may be [`crate::Inode::LOOSE`]. Any of them may turn out not to be.
-pub const LOOSE_INODES: InodeList = InodeList(ItemKind::LooseInode);
 
 #[derive(Clone, Copy, Debug)]
 pub struct InodeList(ItemKind);

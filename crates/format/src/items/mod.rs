@@ -32,12 +32,11 @@ pub enum ItemKind {
     Orphan,
     PendingFree,
     PendingInode,
-    LooseInode,
     Offcut,
 }
 
 impl ItemKind {
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 10] = [
         Self::UnsureLink,
         Self::Receipt,
         Self::ExtendedAttribute,
@@ -47,7 +46,6 @@ impl ItemKind {
         Self::Orphan,
         Self::PendingFree,
         Self::PendingInode,
-        Self::LooseInode,
         Self::Offcut,
     ];
 
@@ -91,7 +89,7 @@ pub(crate) fn check(key: Key, value: &[u8], geometry: &Geometry) -> Check {
         ItemKind::Inline => inline::check(key.number, value),
         ItemKind::Entry => directory::check(key.number, value, geometry),
         ItemKind::Extent => extents::check(key.number, value, geometry),
-        ItemKind::Orphan | ItemKind::PendingInode | ItemKind::LooseInode => {
+        ItemKind::Orphan | ItemKind::PendingInode => {
             inode_lists::check(key.number, value, geometry)
         }
         ItemKind::Offcut => offcuts::check(key.number, value, geometry),

@@ -196,7 +196,7 @@ impl Sifter<'_> {
             let inode = contents.inode_mut();
             (inode.blocks, inode.entries) = (blocks.into(), entries.into());
         }
-        contents.needs_new_tree |= inode.has_flag(Inode::UNSURE | Inode::LOOSE);
+        contents.needs_new_tree |= inode.has_flag(Inode::UNSURE);
         contents
     }
 }

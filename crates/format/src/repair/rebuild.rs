@@ -83,7 +83,7 @@ impl Mender<'_> {
         let tree = self.geometry.tree(contents.inode().id());
         let inode = contents.inode_mut();
         (inode.blocks, inode.entries) = (0.into(), 0.into());
-        inode.set_flag(Inode::UNSURE | Inode::LOOSE, false);
+        inode.set_flag(Inode::UNSURE, false);
         contents.sector[size_of::<Inode>()..].fill(0);
         contents.nodes.iter().for_each(|&run| self.space.release(run));
 

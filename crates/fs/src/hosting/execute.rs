@@ -59,7 +59,6 @@ impl<'a> Site<'a> {
             Work::Locate(pages) => self.locate(pages).await.map(Answer::Layout),
             Work::Move(work) => Box::pin(self.move_name(work)).await,
             Work::Attract(directory) => Box::pin(self.attract(*directory)).await,
-            Work::Search { .. } => self.inspect(View::Current, |at| self.step(at, work)).await,
             Work::Find(name) if self.hosting.is_some() => {
                 self.find_settled(name).await.map(Answer::Found)
             }
@@ -111,9 +110,6 @@ impl<'a> Site<'a> {
             }
             Work::List { position, limit } => {
                 Answer::Listed(names::entries::list(at, inode, *position, *limit)?)
-            }
-            Work::Search { inodes, position } => {
-                names::loose::search(at, inode, inodes, *position)?
             }
             Work::Insert { name, child } => names::entries::insert_once(at, inode, name, *child)?,
             Work::Remove { name, child } => names::entries::remove_once(at, inode, name, *child)?,

@@ -37,7 +37,6 @@ pub(crate) use self::work::{Answer, Message, Move, Segment, Serial, Work, answer
 use crate::data::Guesses;
 use crate::interface::InodeId;
 use crate::locking::PageLocks;
-use crate::names::Stock;
 use crate::signal::{Pass, Turnstile};
 
 /// What a node keeps about an inode while it holds the inode's lock deferred.
@@ -63,7 +62,6 @@ pub(crate) struct Deferred {
     pub(crate) is_watched: Cell<bool>,
     /// When the host last described the inode to this node.
     pub(crate) described_at: Cell<Instant>,
-    pub(crate) stock: Stock,
     pub(crate) since: Instant,
     /// When this node last moved a file between this directory and one that was not hot.
     pub(crate) last_cold_move: Cell<Option<Instant>>,
@@ -88,7 +86,6 @@ impl Deferred {
             last_seen: LastSeen::default(),
             is_watched: Cell::default(),
             described_at: Cell::new(now()),
-            stock: Stock::default(),
             since: now(),
             last_cold_move: Cell::default(),
             name_hints: RefCell::default(),

@@ -1,6 +1,5 @@
 //! What one node can ask of an inode's host, and what it gets back.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -101,11 +100,6 @@ pub(crate) enum Work {
         position: u64,
         limit: usize,
     },
-    /// Which of these have names, in a stretch of the directory. See [`crate::names::loose`].
-    Search {
-        inodes: BTreeSet<InodeId>,
-        position: u64,
-    },
     Insert {
         name: Bytes,
         child: Child,
@@ -157,7 +151,7 @@ impl Work {
     /// Data has no durable view, because it is changed in place. A search must see the last
     /// changes of a node that has died, which may not be durable yet.
     pub(super) fn is_answered_after_a_commit(&self) -> bool {
-        self.changes_inode() || matches!(self, Self::Read { .. } | Self::Search { .. })
+        self.changes_inode() || matches!(self, Self::Read { .. })
     }
 
     pub(super) fn locks_pages(&self) -> bool {
@@ -174,8 +168,6 @@ pub(crate) enum Answer {
     Names((Vec<Bytes>, Option<u64>)),
     Found(Option<Child>),
     Listed(Vec<Listed>),
-    /// Those that have names, and where the next stretch starts.
-    Searched((Vec<InodeId>, Option<u64>)),
     /// A rename was not done, because its new name stands for this instead.
     Occupied(Option<Child>),
     /// A move was not done, because the host could not get the other directory.

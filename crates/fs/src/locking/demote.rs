@@ -103,7 +103,6 @@ impl Node {
             self.drop_refused_pages(&state, ALL_PAGES).await;
             self.tell_own_kernel(&state).await;
             self.finish_telling(&state).await;
-            self.fasten_for_others(inode).await?;
             self.upper.refresh_attributes(inode);
             state.lower_mode(Mode::Shared);
             self.storage.settle(owner, Settling::ForReaders).await?;
@@ -122,7 +121,6 @@ impl Node {
         }
         self.tell_own_kernel(&state).await;
         self.finish_telling(&state).await;
-        self.fasten_for_others(inode).await?;
         self.forget_name(&state);
         let (settled, protected) =
             join(self.hand_over(owner), self.protect_if_in_use(&state)).await;

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use glockworks_cluster::{Deferral, Mode};
 use glockworks_format::{FileType, Inode, inline};
 
-use super::{Child, check_name, entries, links, loose, require_sure};
+use super::{Child, check_name, entries, links, require_sure};
 use crate::access::Credentials;
 use crate::attributes::{attributes_of, is_directory, now, touch};
 use crate::hosting::Work;
@@ -18,7 +18,7 @@ use crate::space;
 use crate::storage::{Step, Transaction, View};
 
 /// Makes an inode whose count does not yet include its name.
-pub(super) fn make_inode(
+fn make_inode(
     change: &mut Transaction,
     inode: InodeId,
     new: &NewInode,
@@ -52,20 +52,6 @@ fn set_attributes(stored: &mut Inode, new: &NewInode, parent: &Attributes) {
     }
 }
 
-/// As [`make_inode`], from a [`loose`] spare, unless that has been given up meanwhile.
-fn use_spare(
-    change: &mut Transaction,
-    inode: InodeId,
-    new: &NewInode,
-    parent: &Attributes,
-) -> Step<()> {
-    if !change.space.spares.is_loose_here(inode) || !change.inode(inode)?.has_flag(Inode::LOOSE) {
-        return Err(Setback::Changed.into());
-    }
-    set_attributes(change.inode_mut(inode)?, new, parent);
-    Ok(())
-}
-
 /// Both halves of a new name.
 fn add_name(
     change: &mut Transaction,
@@ -86,9 +72,7 @@ fn prepare_to_link(change: &mut Transaction, inode: InodeId) -> Step<()> {
         stored if stored.links == 0 => Err(Error::NotFound.into()),
         stored if stored.links == u32::MAX => Err(Error::TooManyLinks.into()),
         _ => {
-            let stored = change.inode_mut(inode)?;
-            stored.changed = now();
-            loose::fasten(stored);
+            change.inode_mut(inode)?.changed = now();
             Ok(())
         }
     }
@@ -113,42 +97,29 @@ impl Node {
             return Err(Error::NameTooLong.into());
         }
         let _gate = self.pass_gate(parent).await?;
-        let spare = self.take_spare(parent, new);
-        let inode = match spare {
-            Some(spare) => spare,
-            None => self.next_inode().await?,
-        };
-        let make = if spare.is_some() { use_spare } else { make_inode };
+        let inode = self.next_inode().await?;
         // Nobody else knows of this lock, so it is outside the order.
         let held = self.lock_exactly(inode, Mode::Exclusive).await?;
         let directory = self.lock(parent, Mode::Exclusive).await?;
-        if spare.is_none() {
-            held.only_here.set(true);
-        }
+        held.only_here.set(true);
         let new = &match caller.may_create(&self.protection(&directory).await?, new) {
             Ok(new) => new,
             Err(refusal) => {
-                if spare.is_none() {
-                    self.return_unused_inode(inode);
-                }
+                self.return_unused_inode(inode);
                 return Err(self.explain_refusal(caller, &directory, name, refusal).await?.into());
             }
         };
         let attributes = if directory.is_deferred() {
-            let make = |change: &mut Transaction, above: &_| make(change, inode, new, above);
-            let created = self.create_through_host(&directory, name, inode, make);
-            let attributes = Box::pin(created).await?;
-            self.note_hosted_create(&directory.state, new);
-            attributes
+            Box::pin(self.create_through_host(&directory, name, inode, new)).await?
         } else {
             let created = self.transact(|change| {
                 require_vacant(change, parent, name)?;
                 let above = attributes_of(&change.inode(parent)?);
-                make(change, inode, new, &above)?;
+                make_inode(change, inode, new, &above)?;
                 add_name(change, (parent, name), inode)
             });
             created.await.inspect_err(|setback| {
-                if spare.is_none() && matches!(setback, Setback::Failed(_)) {
+                if matches!(setback, Setback::Failed(_)) {
                     self.return_unused_inode(inode);
                 }
             })?
@@ -180,14 +151,14 @@ impl Node {
         parent: &InodeState,
         name: &[u8],
         inode: InodeId,
-        make: impl Fn(&mut Transaction, &Attributes) -> Step<()>,
+        new: &NewInode,
     ) -> Attempt<Attributes> {
         let above = match parent.deferred().and_then(|deferred| deferred.last_seen.get()) {
             Some(seen) => seen,
             None => self.describe(parent).await?,
         };
         let made = self.transact(|change| {
-            make(change, &above)?;
+            make_inode(change, inode, new, &above)?;
             // Read first, since a long unsure link takes a block for the moment.
             let made = change.inode(inode)?;
             links::add_unsure(change, inode, (parent.id, name))?;

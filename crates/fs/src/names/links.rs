@@ -10,7 +10,7 @@ use std::rc::Rc;
 use glockworks_cluster::{Deferral, Kind};
 use glockworks_format::{Inode, ORPHANS, unsure_links};
 
-use super::{Child, entries, loose};
+use super::{Child, entries};
 use crate::attributes::{is_directory, now};
 use crate::hosting::{Answer, Work};
 use crate::interface::{Error, InodeId};
@@ -22,11 +22,7 @@ use crate::storage::{Owner, Step, Transaction, View};
 /// The inode, unless its link count is in doubt.
 pub(crate) fn require_sure(reading: &mut Transaction, inode: InodeId) -> Step<Inode> {
     let stored = reading.inode(inode)?;
-    if stored.has_flag(Inode::UNSURE) || loose::is_abandoned(reading, &stored) {
-        Err(Setback::Unsure(inode).into())
-    } else {
-        Ok(stored)
-    }
+    if stored.has_flag(Inode::UNSURE) { Err(Setback::Unsure(inode).into()) } else { Ok(stored) }
 }
 
 /// Has the reaper look at the inode, here or after a crash.
@@ -35,12 +31,11 @@ fn list_as_orphan(change: &mut Transaction, inode: InodeId) -> Step<()> {
     ORPHANS.add(change, change.slot_tree(), inode.0)
 }
 
-pub(super) fn orphan_if_nameless(change: &mut Transaction, inode: InodeId) -> Step<()> {
+fn orphan_if_nameless(change: &mut Transaction, inode: InodeId) -> Step<()> {
     let stored = change.inode_mut(inode)?;
     // A directory's link to itself does not keep it alive.
     if stored.links.get() <= u32::from(is_directory(stored)) {
         stored.links.set(0);
-        loose::fasten(stored);
         list_as_orphan(change, inode)?;
     }
     Ok(())
@@ -108,9 +103,7 @@ impl Node {
         work: Work,
         names_child: bool,
     ) -> Attempt<Answer> {
-        if !self.is_durably_loose(child, parent.id) {
-            self.storage.commit(Owner::Inode(child)).await?;
-        }
+        self.storage.commit(Owner::Inode(child)).await?;
         let outcome = self.perform(parent, work).await;
         let done = match &outcome {
             Ok(answer) => matches!(answer, Answer::Done),
@@ -125,13 +118,6 @@ impl Node {
 
     /// Settles a doubt that was left by a crash, or by a call that ran out of time.
     pub(crate) async fn settle_link_count(self: &Rc<Self>, inode: InodeId) -> Attempt<()> {
-        match self.parent_if_abandoned(inode).await? {
-            Some(parent) => self.settle_abandoned(parent, &[inode].into()).await,
-            None => self.settle_unsure_link(inode).await,
-        }
-    }
-
-    async fn settle_unsure_link(self: &Rc<Self>, inode: InodeId) -> Attempt<()> {
         let unsure_link = |reading: &mut Transaction| {
             let (is_unsure, tree) =
                 (reading.inode(inode)?.has_flag(Inode::UNSURE), reading.tree(inode));

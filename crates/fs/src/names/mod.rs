@@ -3,7 +3,7 @@
 //! A change to a name has two halves: the directory's ([`entries`]) and the named inode's
 //! ([`links`]). It needs both inodes' locks. If both are here, one transaction does both halves.
 //! If the directory is hot, its host does the one half and this node the other, and [`links`]
-//! keeps them consistent through a crash of either. [`loose`] is a shortcut for young files.
+//! keeps them consistent through a crash of either.
 
 mod announce;
 mod create;
@@ -12,7 +12,6 @@ mod keeping;
 mod known;
 mod links;
 mod lookup;
-pub(crate) mod loose;
 mod remove;
 mod rename;
 mod scout;
@@ -26,7 +25,6 @@ pub(crate) use self::announce::SlowListeners;
 pub(crate) use self::keeping::{LatestTurn, Turn};
 pub(crate) use self::known::KnownName;
 pub(crate) use self::links::require_sure;
-pub(crate) use self::loose::{Spares, Stock};
 pub(crate) use self::scout::Scout;
 use crate::interface::{Error, InodeId, Result};
 use crate::locking::LockSet;

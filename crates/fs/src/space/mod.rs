@@ -27,7 +27,6 @@ use self::survey::Bearings;
 use self::usage::OthersUsage;
 pub use self::usage::read_usage;
 use crate::interface::{Error, InodeId, Result};
-use crate::names::Spares;
 use crate::signal::Signal;
 use crate::storage::{Step, Stop, Transaction, Want};
 
@@ -73,7 +72,6 @@ pub(crate) struct Space {
     ran_low: Signal,
     pool: InodePool,
     pub(crate) backing: Backing,
-    pub(crate) spares: Spares,
     reaper: Reaper,
     others_usage: OthersUsage,
 }
@@ -94,7 +92,6 @@ impl Space {
             ran_low: Signal::default(),
             pool: InodePool::new(),
             backing: Backing::default(),
-            spares: Spares::default(),
             reaper: Reaper::default(),
             others_usage: OthersUsage::default(),
         }

@@ -4,13 +4,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use glockworks_format::Inode;
 
 use super::Rename;
 use crate::hosting::{Answer, Move, Work};
 use crate::interface::InodeId;
 use crate::locking::{InodeState, LockSet};
-use crate::names::{Child, links, loose, require_sure};
+use crate::names::{Child, links, require_sure};
 use crate::node::Node;
 use crate::setback::Attempt;
 use crate::storage::{Owner, View};
@@ -86,9 +85,7 @@ impl Node {
         let Rename { from, to, child, other: replaced, .. } = *rename;
         let is_a_move = from.0 != to.0;
         self.transact(|change| {
-            if require_sure(change, child.inode)?.has_flag(Inode::LOOSE) && is_a_move {
-                loose::fasten(change.inode_mut(child.inode)?);
-            }
+            require_sure(change, child.inode)?;
             replaced.map_or(Ok(()), |replaced| links::make_unsure(change, replaced.inode, to))
         })
         .await?;

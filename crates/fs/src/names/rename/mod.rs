@@ -13,7 +13,7 @@ use glockworks_cluster::{Deferral, Mode};
 use self::ancestry::Ancestry;
 use self::hosted::{SentRename, whose_host, worth_attracting};
 use super::remove::{check_expected, check_type};
-use super::{Child, check_name, entries, links, loose, require_sure};
+use super::{Child, check_name, entries, links, require_sure};
 use crate::access::Credentials;
 use crate::attributes::now;
 use crate::hosting::{Answer, Work};
@@ -91,8 +91,6 @@ fn note_moved(change: &mut Transaction, child: Child, parent: InodeId) -> Step<(
     stored.changed = now();
     if child.is_directory() {
         stored.parent.set(parent.0);
-    } else if stored.parent != parent.0 {
-        loose::fasten(stored);
     }
     Ok(())
 }

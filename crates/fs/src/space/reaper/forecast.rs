@@ -26,7 +26,7 @@ impl Node {
             // One that is not cached has gone to another node, which is using it.
             if let Ok(stored) = at.inode(orphan)
                 && stored.links == 0
-                && !stored.has_flag(Inode::UNSURE | Inode::LOOSE)
+                && !stored.has_flag(Inode::UNSURE)
                 && !self.is_known_to_stay(orphan)
             {
                 blocks = blocks.saturating_add(stored.blocks.get());

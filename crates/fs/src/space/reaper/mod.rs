@@ -136,7 +136,6 @@ impl Node {
         // Work on a vacant slot cannot be left to go on after its turn.
         let patience = turn.unwrap_or(ORPHAN_PATIENCE);
         let mut done = take_turn(turn, self.reap_orphans(slot, orphans, patience)).await;
-        done &= take_turn(Some(CARETAKER_TURN), self.reap_loose_inodes(slot)).await;
         done &= take_turn(turn, self.clear_pending_inodes(slot, &mut groups)).await;
         done &= take_turn(turn, self.free_blocks(slot, &mut groups)).await;
         // Nodes in search of room read the headers and the counters in place.

@@ -1,4 +1,4 @@
-//! Young files in a hot directory, whose maker asks the host without committing first.
+//! Young files in a hot directory, whose names are committed by the host, and whose maker dies.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -11,7 +11,7 @@ use glockworks_sim::world::world;
 
 use crate::stage::{Node, ROOMY, bytes, seconds, tell, tell_once};
 
-/// Leaves `maker` with durable spares for a directory that `host` hosts, and with its file `young`.
+/// Leaves `maker` with its file `young`, in a directory that `host` hosts.
 async fn start_a_run(maker: &Node, host: &Node, name: &str) -> (InodeId, InodeId) {
     let directory = host.make_directory(name).await;
     for (index, node) in [maker, host, maker, host].into_iter().enumerate() {
@@ -47,18 +47,13 @@ fn crash(simulation: &Simulation, node: &Node) {
 }
 
 #[test]
-fn names_change_without_the_makers_disk_and_stay_changed_when_it_dies() {
+fn names_stay_changed_when_their_maker_dies() {
     tell_once(ROOMY, async |simulation, [a, b, c]| {
         let (directory, _) = start_a_run(&a, &b, "hot").await;
-        let route = (a.host.address(), Host::Disk.address());
         simulation.farm.alibis.suspect(a.host);
-        simulation.farm.links.cut(route);
-        let started = world().now();
         a.create(directory, "new").await;
         a.does(Call::Unlink(Name::new(directory, "young"))).await;
-        assert!(world().now() - started < Duration::from_millis(500));
         simulation.farm.kill(a.host);
-        simulation.farm.links.mend(route);
 
         assert_eq!(links(&c, directory, "new").await, Some(1));
         assert_eq!(links(&c, directory, "young").await, None);
@@ -96,7 +91,7 @@ fn a_crash_at_any_write_leaves_every_count_right() {
                 simulation.farm.kill(host);
                 simulation.farm.start(host);
             }
-            // Either a lookup or the reaper finds the abandoned inodes first.
+            // Either a lookup or the reaper finds the unsure links first.
             seconds(round % 2 * 15).await;
 
             let mut names = Vec::new();
@@ -130,7 +125,7 @@ fn a_file_that_others_have_seen_or_that_has_grown_old_is_deleted_safely() {
 }
 
 #[test]
-fn a_search_counts_what_the_host_has_done_for_the_dead_and_not_yet_committed() {
+fn a_count_includes_what_the_host_has_done_for_the_dead_and_not_yet_committed() {
     // The host must not be the one to replay the journal, so each node takes each part.
     for parts in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
         tell_once(ROOMY, async move |simulation, nodes| {
@@ -186,7 +181,7 @@ fn so_does_one_that_a_host_has_moved_to_another_hot_directory() {
 }
 
 #[test]
-fn a_search_goes_through_all_of_a_large_directory() {
+fn every_young_file_of_a_large_directory_outlives_its_maker() {
     tell_once(ROOMY, async |simulation, [a, b, c]| {
         let (directory, _) = start_a_run(&a, &b, "hot").await;
         let other = b.create(directory, "other").await;
@@ -215,9 +210,9 @@ fn a_live_makers_file_can_be_used_without_its_directory() {
 }
 
 #[test]
-fn a_name_never_stands_for_a_spare_that_is_not_durable_or_has_another_mode() {
+fn a_name_never_stands_for_an_inode_that_is_not_durable_or_has_another_mode() {
     tell_once(ROOMY, async |simulation, [a, b, c]| {
-        // One of these follows an order for spares at once, and the last is unlike all before it.
+        // The last of these is unlike all before it.
         for (round, more_permissions) in (0..20).map(|round| (round, 0)).chain([(20, 0o007)]) {
             let a = Node::on(simulation, a.host).await;
             let (directory, _) = start_a_run(&a, &b, &format!("hot-{round}")).await;
