@@ -122,11 +122,15 @@ impl Node {
     /// Ends when all that can be freed has been.
     pub(crate) async fn reap_everything(&self) {
         let reaper = &self.space.reaper;
-        // The second round clears what orphans left, if they outlasted the first.
-        for _ in 0..2 {
-            let round = reaper.start_round();
+        // The second round clears what orphans left, if they outlasted the first. Any round that
+        // frees something may leave more, since the slot's own tree shrinks with its lists.
+        for number in 1.. {
+            let (round, freed) = (reaper.start_round(), reaper.freed());
             reaper.changed.until(|| reaper.rounds_ended.get() >= round).await;
             reaper.orphan_ended.until(|| reaper.under_way.borrow().is_empty()).await;
+            if number >= 2 && reaper.freed() == freed {
+                return;
+            }
         }
     }
 
