@@ -198,21 +198,27 @@ impl Config {
         // Reading a device or a pipe might never end.
         let is_odd = path.metadata().is_ok_and(|found| !found.is_file() || found.len() > 1 << 20);
         ensure!(!is_odd, "{name} is not a configuration; pass --config DIR/{FILE_NAME}");
-        let text = fs::read_to_string(path).map_err(|error| {
+        let unreadable = |error: std::io::Error| {
             if error.kind() == ErrorKind::PermissionDenied {
                 return anyhow!("cannot read {name}: {error}; run this as root");
             }
             anyhow!("cannot read {name}: {error}; pass --config DIR/{FILE_NAME}")
-        })?;
+        };
+        // It names a command that root runs, and whom to trust. So it is read only through a path
+        // that has no links, and that no stranger can change between the check and the reading.
+        let real_path = path.canonicalize().map_err(unreadable)?;
+        let folder = real_path.parent().context("no folder")?;
+        ownership::require_trusted(folder)?;
+        ownership::require_trusted(&real_path)?;
+        ownership::require_trusted_ancestors(&real_path)?;
+        ownership::require_trusted_ancestors(path)?;
+        let text = fs::read_to_string(&real_path).map_err(unreadable)?;
         let mut config: Self = toml::from_str(&text).map_err(|error| {
             let before = &text[..error.span().map_or(0, |span| span.start)];
             let line = before.matches('\n').count() + 1;
             anyhow!("{name}, line {line}: {}; {}", error.message(), advice(error.message()))
         })?;
-        config.folder = path.canonicalize()?.parent().context("no folder")?.to_owned();
-        // It names a command that root runs, and whom to trust.
-        ownership::require_trusted(&config.folder)?;
-        ownership::require_trusted(path)?;
+        config.folder = folder.to_owned();
         config.validate().with_context(|| name.to_string())?;
         Ok(config)
     }

@@ -10,6 +10,17 @@ use nix::unistd::{getegid, geteuid};
 
 /// Refuses a file or folder that anyone could have changed but root and whoever runs this.
 pub fn require_trusted(path: &Path) -> Result<()> {
+    require_owner_and_mode(path, false)
+}
+
+/// Refuses a path that such a user could make lead elsewhere, by renaming a folder on the way.
+pub fn require_trusted_ancestors(path: &Path) -> Result<()> {
+    let path = std::path::absolute(path)?;
+    path.ancestors().skip(1).try_for_each(|folder| require_owner_and_mode(folder, true))
+}
+
+/// In a sticky folder, such as `/var/tmp`, strangers can add names but not replace those of others.
+fn require_owner_and_mode(path: &Path, may_be_sticky: bool) -> Result<()> {
     let name = path.display();
     let found = path.metadata().with_context(|| format!("cannot use {name}"))?;
     let before_sudo = |variable| std::env::var(variable).ok()?.parse().ok();
@@ -22,7 +33,7 @@ pub fn require_trusted(path: &Path) -> Result<()> {
     );
     let strangers = if groups.contains(&Some(found.gid())) { 0o002 } else { 0o022 };
     ensure!(
-        found.mode() & strangers == 0,
+        found.mode() & strangers == 0 || (may_be_sticky && found.mode() & 0o1000 != 0),
         "other users can change {name}, and so take over the cluster; use a place of your own, or \
          `chmod go-w` it"
     );
