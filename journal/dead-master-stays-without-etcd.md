@@ -4,17 +4,17 @@
 
 ## How it shows
 
-Calls give `EIO` if a master dies, or a holder is stuck, while etcd is out of reach. Run three members of etcd.
+Calls give `EIO` if a master dies, or a holder is stuck, while etcd has no quorum. Run three members of etcd.
 
 ## The cause
 
-Moving shards and fencing a node both change the view, which etcd holds. A master that cannot reach etcd does not ask another to do so.
+Moving shards and fencing a node both change the view, which etcd holds.
 
 The background is in [Who writes the view, and how it spreads](who-writes-the-view.md).
 
 ## What was tried
 
-Nothing has been tried.
+A master that alone cannot reach etcd now [asks to be relieved](stuck-holder-without-etcd.md). Nothing has been tried for the loss of the quorum, where no view can be agreed.
 
 ## The test
 

@@ -60,5 +60,5 @@ when run alone, with a different trace hash each time. It is a plain `Notify` no
 
 ## What it costs
 
-- A master that cannot reach etcd cannot act on a holder that ignores its callbacks. The waiters time out.
+- A master that cannot reach etcd cannot act on a holder that ignores its callbacks, and must [ask to be relieved](stuck-holder-without-etcd.md).
 - Each change still costs each node a copy of the view, which is linear in nodes.

@@ -87,6 +87,8 @@ pub struct Echo {
     pub grade: Grade,
     /// Another member's link to the disk is bad. Find out whether this one's is too.
     pub wants_comparison: bool,
+    /// The master must have a member fenced, and cannot change the view. Ask another to take over.
+    pub wants_relief: bool,
 }
 
 /// All that a member wants and has seen. It is repeated in full, so a lost one, or a new master,
@@ -102,6 +104,8 @@ pub struct Pulse {
     pub lost_masters: Vec<Loss>,
     /// The links to masters that are not good, each by the worse of its two directions.
     pub troubled_links: Vec<(MasterId, Grade)>,
+    /// The masters whose last echoes asked for relief.
+    pub masters_to_relieve: Vec<MasterId>,
     pub disk_link: Grade,
     /// Dead members that it has fenced and replayed.
     pub recovered: Vec<Incarnation>,
@@ -129,7 +133,9 @@ impl Pulse {
 
     /// False for what no member sends, and would be slow to judge.
     pub fn is_well_formed(&self) -> bool {
-        self.lost_masters.len().max(self.troubled_links.len()) <= MOST_MASTERS
+        [self.lost_masters.len(), self.troubled_links.len(), self.masters_to_relieve.len()]
+            .iter()
+            .all(|&count| count <= MOST_MASTERS)
     }
 
     /// Whether a master should think again at once. What merely grows with time can wait for its

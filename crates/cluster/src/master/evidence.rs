@@ -122,6 +122,8 @@ pub struct Evidence {
     last_served_at: Option<Instant>,
     /// A live member's link to the disk has just gone bad.
     pub wants_comparison: bool,
+    /// A blame has lapsed with its member still live, so this master cannot be writing the view.
+    pub wants_relief: bool,
 }
 
 impl Evidence {
@@ -133,6 +135,7 @@ impl Evidence {
             sign_of_life: (view.disk_serial, now),
             last_served_at: None,
             wants_comparison: false,
+            wants_relief: false,
         };
         evidence.follow(view, now);
         evidence
@@ -253,6 +256,8 @@ impl Evidence {
         let with_disk = self.heard(now).filter(|(_, witness)| witness.has_disk(now)).count();
         self.wants_comparison =
             live().any(|it| it.disk_link_bad_since.is_some_and(|since| now - since < COMPARISON));
+        let has_lapsed = |(_, at): (Cause, Instant)| (LATE..2 * LATE).contains(&(now - at));
+        self.wants_relief = live().any(|it| it.is_heard(now) && it.blamed.is_some_and(has_lapsed));
         let patient = passed / CROWD_PATIENCE;
 
         // `None` wipes the slate. One who hears nobody is probably the one who is cut off, and a

@@ -158,11 +158,16 @@ impl Hearing<'_> {
             };
             let preferring = voters.iter().filter(prefers_me).count();
             let bad_link = bad_link || preferring * 2 > voters.len();
+            let wants_relief = (voters.iter())
+                .any(|it| it.is_heard(self.now) && it.pulse.masters_to_relieve.contains(&master));
             if !entry.serving {
                 if most_say(|loss| loss.silence >= FORGET_MASTER) {
                     self.draft.push(Change::RemoveMaster(master));
                 }
-            } else if bad_link || most_say(|loss| loss.refused || loss.silence >= MASTER_SILENCE) {
+            } else if bad_link
+                || wants_relief
+                || most_say(|loss| loss.refused || loss.silence >= MASTER_SILENCE)
+            {
                 self.draft.push(Change::Bench(master));
             }
         }

@@ -170,7 +170,9 @@ fn handle(server: &Server, state: &mut State, member: Incarnation, message: ToMa
 fn echo(state: &mut State, member: Incarnation) {
     let State { view, links, evidence, .. } = state;
     let (grade, wants_comparison) = (evidence.gauge(member).grade(), evidence.wants_comparison);
-    links[&member].send(&ToMember::Echo(Echo { epoch: view.epoch, grade, wants_comparison }));
+    let echo =
+        Echo { epoch: view.epoch, grade, wants_comparison, wants_relief: evidence.wants_relief };
+    links[&member].send(&ToMember::Echo(echo));
 }
 
 /// Reads every link once in a pulse, and those in trouble as often as they are probed.

@@ -41,6 +41,7 @@ struct Link {
     /// Grades the way there. The master's echoes bring the grade of the way back.
     gauge: Gauge,
     way_back: Grade,
+    wants_relief: bool,
     said_farewell: bool,
     task: AbortHandle,
 }
@@ -123,6 +124,15 @@ impl Masters {
         grades.filter(|&(_, grade)| grade != Grade::Good).collect()
     }
 
+    fn wanting_relief(&self) -> Vec<MasterId> {
+        self.links
+            .borrow()
+            .iter()
+            .filter(|(_, link)| link.wants_relief)
+            .map(|(&id, _)| id)
+            .collect()
+    }
+
     /// Takes a reading of each link, and probes those in trouble. Returns whether it probed any.
     pub fn probe(&self, even_if_good: bool, slight_delay: SlightDelay) -> bool {
         let (now, mut has_probed) = (self.clock.now(), false);
@@ -185,6 +195,7 @@ impl Core {
                     refused: false,
                     gauge: if is_admitted { Gauge::default() } else { self.health.new_gauge() },
                     way_back: Grade::Good,
+                    wants_relief: false,
                     said_farewell: false,
                     task,
                 }
@@ -338,6 +349,7 @@ impl Core {
             }
             link.epoch = link.epoch.max(Some(echo.epoch));
             link.way_back = echo.grade;
+            link.wants_relief = echo.wants_relief;
             link.heard_at = now;
             link.refused = false;
         });
@@ -372,6 +384,7 @@ impl Core {
             disk_serial: self.anchor.serial.get(),
             lost_masters: self.masters.losses(),
             troubled_links: self.masters.grades(),
+            masters_to_relieve: self.masters.wanting_relief(),
             disk_link: self.health.disk_link().max(self.pace_of_renewals()),
             recovered: self.duties.recovered(),
             anchoring: self.owes_anchor(view.shard_epoch()),

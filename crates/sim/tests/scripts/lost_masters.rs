@@ -10,7 +10,7 @@ use glockworks_sim::files::Simulation;
 use glockworks_sim::files::call::Call;
 use glockworks_sim::world::world;
 
-use crate::stage::{Node, ROOMY, seconds, tell};
+use crate::stage::{Node, ROOMY, bytes, seconds, tell};
 
 const OUTAGE: Duration = Duration::from_secs(120);
 const RECOVERY: Duration = Duration::from_secs(60);
@@ -65,4 +65,26 @@ fn a_node_whose_link_was_once_bad_outlasts_a_restart_of_all_the_masters() {
         let restart = |master| Fault::Kill(master).inflict(farm, Duration::from_millis(500));
         farm.episode(Vec::new(), false, join_all(farm.masters().map(restart))).await;
     });
+}
+
+#[test]
+fn a_master_without_etcd_is_relieved_so_that_a_hung_node_can_be_fenced() {
+    // One of them is the lock's.
+    for master in (0..3).map(Host::Master) {
+        tell(ROOMY, async move |simulation, [a, b, _]| {
+            let farm = &simulation.farm;
+            seconds(5).await;
+            let file = a.make_file("file", bytes(1, 100)).await;
+            a.does(Call::Sync(file)).await;
+            let faults = [Fault::CutLink(master, Host::ViewStore), Fault::Hang(a.host)];
+            let trouble = join_all(faults.map(|fault| fault.inflict(farm, RECOVERY)));
+            let write = async {
+                seconds(1).await;
+                let start = world().now();
+                b.write(file, 0, bytes(2, 100)).await;
+                assert!(world().now() - start < Duration::from_secs(18));
+            };
+            join!(farm.episode(vec![a.host], true, trouble), write);
+        });
+    }
 }
