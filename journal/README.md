@@ -127,7 +127,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [Mappings show old data for good if a node's daemon, supervisor and undertaker are killed together, on a farm with no fence agent](killed-node-stale-mapping.md)
 - [Mappings show old data for good if root aborts a mount's connection by hand, or a purge outlasts the 60 s of `umount -f` or the 10 s of `down`](aborted-connection-stale-mapping.md)
 - [A machine shows old pages for a second, and believes an old reply when it wakes from a freeze past its lease, on a farm with no fence agent](frozen-machine-stale-mapping.md)
-- [Reads are stale for 2 s after suspend to RAM](suspend-gives-stale-reads.md)
+- [Cached names, attributes and mappings are briefly stale after suspend to RAM](suspend-gives-stale-reads.md)
 - [`sendfile` shows an old page for up to 25 s if the daemon freezes just as it has read that page's writeback](frozen-daemon-keeps-page.md)
 - [An `RWF_APPEND` write lands in a hole at an old end if its `io_uring` entry is used again at once](ring-append-lands-in-hole.md)
 - [An append of over 1 MiB or 256 segments is torn by other nodes' appends](long-append-is-torn.md)
@@ -194,7 +194,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [An `exec` gives `ETXTBSY` while an open for writing on its node is being refused](locks-that-end-with-a-close.md)
 - [A rename gives `ESTALE` as its node is fenced](a-second-pass-that-cannot-lose.md)
 - [A healthy node's rename or `stat` gives `ESTALE` after waiting over 3 s for a fencing or a processor, or rarely after a lost race](rename-behind-fencing-gives-estale.md)
-- [`getxattr` gives `ESTALE` and then `ENOENT`, in place of `EIO`, on an open file that was freed while its node was fenced](freed-file-gives-estale-after-fencing.md)
+- [`getxattr` gives `ESTALE` and then `ENOENT`, in place of `EIO`, on a file that is open only for writing, and was freed while its node was fenced](freed-file-gives-estale-after-fencing.md)
 - [A rename, `unlink` or `chmod` is refused wrongly in a race with other nodes' changes of owners, modes or names](permission-refused-wrongly.md)
 - [`link` gives `ENOENT` in a rare race with the removal of a name that another node has just made](link-count-too-low.md)
 - [Both the old and the new owner are refused during a `chown`, and the new one just after a fencing](chown-refuses-both-owners.md)
@@ -216,6 +216,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 Earlier ones have no file of their own, and are told in the entries above: see first those found by [the simulator](bugs-found-by-the-simulator.md),
 [the audit](bugs-found-by-the-audit.md) and [the races](racing-every-pair-of-calls.md), and [what FUSE only seemed to forbid](what-fuse-leaves-no-way-to-do.md#since-mended).
 
+- [A node that was killed whole could not be started again](abandoned-mount-blocks-restart.md)
 - [A restart uncovered the mount point](bare-mount-point.md)
 - [The lease queued behind the node's own data](busy-store-link-fences-writers.md)
 - [Recalls queued behind waits that a user controlled](busy-threads-fence-node.md)
@@ -252,6 +253,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [A small punch that wiped a later store](small-punch-wipes-later-store.md)
 - [The ends of open files were hidden late, or never](stopped-node-gives-old-end.md)
 - [A stranger could take every descriptor](stranger-takes-descriptors.md)
+- [A daemon trusted its lease after suspend to RAM](suspended-daemon-trusts-lease.md)
 - [A node's trial lasted for its whole life](trial-never-ends.md)
 - [A truncate that kept what was set aside](truncate-keeps-preallocation.md)
 - [`umount` succeeded after changes had been lost](umount-hides-lost-changes.md)

@@ -4,7 +4,7 @@
 
 ## How it shows
 
-`getxattr` gives `ESTALE` and then `ENOENT`, in place of `EIO`, on an open file that was freed while its node was fenced. Treat them as `EIO`.
+`getxattr` gives `ESTALE` and then `ENOENT`, in place of `EIO`, on a file that is open only for writing, and was freed while its node was fenced. Treat them as `EIO`.
 
 ## The cause
 
@@ -14,7 +14,7 @@ The background is in [Inodes that are removed but still held](removed-but-still-
 
 ## What was tried
 
-Nothing has been tried.
+A file that is open for reading now gives `EIO`, as a side effect of [another fix](fenced-fstat-gives-huge-size.md).
 
 ## The test
 

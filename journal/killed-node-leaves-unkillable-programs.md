@@ -4,7 +4,7 @@
 
 ## How it shows
 
-Programs cannot be killed if a node's daemon, supervisor and undertaker are killed together. Run `umount -f`.
+Programs cannot be killed if a node's daemon, supervisor and undertaker are killed together. Start the node again, or run `umount -f`.
 
 ## The cause
 

@@ -1,10 +1,10 @@
-# Reads are stale for 2 s
+# Cached names, attributes and mappings are briefly stale
 
 **This bug is open.**
 
 ## How it shows
 
-Reads are stale for 2 s after suspend to RAM. Do not suspend a node.
+Cached names, attributes and mappings are briefly stale after suspend to RAM. Do not suspend a node.
 
 ## The cause
 
