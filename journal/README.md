@@ -99,16 +99,13 @@ They are in the order of the [known issues](../README.md#known-issues).
 
 **Lost data**
 - [A store to a pinned page of a mapping is lost, though `msync` returns 0 after a direct read from another disk into the mapping, or a write through `/proc/PID/mem`](what-a-request-leaves-out.md)
-- [A repair is undone if the masters ran throughout it](repairing-a-volume.md)
-- [A replay silently drops fsynced changes after one bad bit in a record's header](byte-range-journal.md)
-- [A replay is skipped, or nodes end or cannot mount after one bad sector of a slot](when-etcd-forgets.md)
-- [A device that is another farm's, or has gone back, is believed after a wrong path or a failover](fencing-on-a-san.md)
 - [`sync` and `syncfs` return 0 and confirm nothing before Linux 6.18, or without loop devices](syncfs-without-loop-device.md)
 - [An `RWF_APPEND` write overwrites another node's append if its `io_uring` entry is at once used for a write at the old end, or the kernel shows no stacks](reused-ring-entry-overwrites-append.md)
 - [A healthy node loses unsynced stores to a mapping if all masters are away for over 25 s; the next sync reports it](stores-lost-while-masters-away.md)
 - [A punch that starts or ends within a page can wipe a store that another thread makes during the call after that thread has seen its zeros](punch-edge-is-not-atomic.md)
 - [A file shows or overwrites another file's data if the disk puts its inode back to an older copy](old-inode-shows-other-file.md)
 - [An old copy of the disk is believed if all processes stop at once and the copy is under 5 s older, or over 32 nodes left together](recent-copy-of-disk-believed.md)
+- [A SAN device that has gone back is believed until the next renewal if it made no pause, or for good if it has every node's last renewal](device-goes-back-unnoticed.md)
 - [Fsynced changes are lost silently if a crashed node's last journal record rots](rot-in-last-record.md)
 - [The volume is lost if its superblock is damaged](superblock-has-no-copy.md)
 - [A repair is refused, or damages the volume if it is interrupted when no block is free](repair-of-full-volume.md)
@@ -127,6 +124,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [Mappings show old data for good if a node's daemon, supervisor and undertaker are killed together, on a farm with no fence agent](killed-node-stale-mapping.md)
 - [Mappings show old data for good if root aborts a mount's connection by hand, or a purge outlasts the 60 s of `umount -f` or the 10 s of `down`](aborted-connection-stale-mapping.md)
 - [A machine shows old pages for a second, and believes an old reply when it wakes from a freeze past its lease, on a farm with no fence agent](frozen-machine-stale-mapping.md)
+- [A frozen machine is not powered off, and shows old pages when it wakes, if its record in the ledger reads as zeros](blank-record-spares-fence-agent.md)
 - [Cached names, attributes and mappings are briefly stale after suspend to RAM](suspend-gives-stale-reads.md)
 - [`sendfile` shows an old page for up to 25 s if the daemon freezes just as it has read that page's writeback](frozen-daemon-keeps-page.md)
 - [An `RWF_APPEND` write lands in a hole at an old end if its `io_uring` entry is used again at once](ring-append-lands-in-hole.md)
@@ -142,12 +140,9 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [`getcwd` gives `ENOENT` or tildes, and mounts beneath a directory are detached in some races with another node's move of it](getcwd-fails-beside-moves.md)
 - [`getcwd` keeps a removed or old path if its node was slow or fenced, or the remover crashed](getcwd-keeps-removed-path.md)
 - [`getcwd` gives an old path for up to a second after another node's rename, and during its `rmdir`](getcwd-lags-behind-rename.md)
-- [A new file's times are up to 2 s early if it was made in a hot directory just before its node crashed](crash-in-big-directory.md)
 - [`statfs` is up to 3 s late, and briefly counts a deleted, open file as free when other nodes make the changes](statfs-is-late.md)
 
 **What one user can do to others**
-- [A user reads rescued files if that user made `/lost+found` before a repair](repairing-a-volume.md)
-- [A user can swap the configuration, which names a command that root runs, if that user owns a folder above the configuration's own](configuration-under-users-folder.md)
 - [A user who may only read makes other users' calls give `EIO` by keeping them slow for 11 s while posing as an overdue call](reader-fails-others-calls.md)
 - [Everybody's record locks give `ENOLCK` if somebody with a range of user numbers uses up the masters' memory](many-user-numbers-deny-locks.md)
 - [A user holds up a directory on all nodes, 3 s at a time by starving calls that have had to start over](starved-second-pass-holds-directory.md)
@@ -159,13 +154,12 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A user can delay the start of a supervisor or an undertaker, or the reopening of a SAN device, by holding the lock of `/proc` itself](user-delays-supervisors-start.md)
 
 **Hangs, crashes and healthy nodes that are fenced**
-- [Calls wait 25 s and give `EIO` after a crash of a node that made files in a very large directory](crash-in-big-directory.md)
-- [The farm hangs if it goes on syncing after the store's own disk has filled](a-store-that-fills.md)
-- [The right disk is marked as an old copy if a node was joining as it replaced a real one](when-etcd-forgets.md)
 - [Every node empties its cache, which stalled a busy farm for 16 s, if the store is away for over a second](store-restart-empties-caches.md)
 - [A crashed node's locks are held until the farm is unmounted for a repair, which discards its journal, if that journal has rotted](rotten-journal-holds-locks.md)
+- [Commits can wait for good if nodes first mount after the store's own disk has filled](late-journals-eat-reserve.md)
+- [A dead member cannot be recovered until a repair if it was given a slot with a damaged journal header, and had not yet written a new one](damaged-header-stops-replay.md)
 - [Programs cannot be killed if a node's daemon, supervisor and undertaker are killed together](killed-node-leaves-unkillable-programs.md)
-- [Calls give `EIO` if a master dies, or a holder is stuck, while etcd is out of reach](dead-master-stays-without-etcd.md)
+- [Calls give `EIO` if a master dies, or a holder is stuck, while etcd has no quorum](dead-master-stays-without-etcd.md)
 - [A node aborts if another member sends a well-formed message that breaks the protocol](members-message-aborts-node.md)
 - [Others get `EIO` for up to a minute if a node is stuck on a lock while it also waits for another, or for its disk](stuck-holder-is-excused.md)
 - [A `flock` or a description's lock can outlive its `close` if several hundred reads ahead are waiting in the kernel](close-behind-reads-keeps-lock.md)
@@ -182,13 +176,12 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A healthy node may be fenced when faults overlap, all masters are away, or a thousand members leave together](overlapping-faults-fence-nodes.md)
 - [A healthy node is fenced if it gets no processor for 5 s, writes on a new SAN path, or a starting master finds etcd empty](paused-node-is-fenced.md)
 - [Writeback could wait for good if hundreds of held requests come just before it, and none after](held-writeback-may-wait.md)
-- [An overloaded machine can collapse if it runs many nodes, and all of their jobs have a niceness of 10 or more](a-hostile-user.md)
+- [An overloaded machine can collapse if it runs many nodes, and all of their jobs have a niceness of 10 or more](nice-farm-collapses.md)
 - [A node passes its memory budget by 5%, and a rebuilt master can too, when it scans millions of files](scan-exceeds-memory-budget.md)
 - [A call waits until a frozen daemon wakes before Linux 6.9](old-kernels-frozen-call.md)
 - [A wait of 10.9 s, 270 broken connections, an abort of the store and a soak that did not end were each seen once under heavy load](untraced-failures.md)
 
 **False errors**
-- [A volume counts as mounted for good if a node dies while it joins](repairing-a-volume.md)
 - [A call gives `EIO` before its 25 s, or though it needs no master, in an outage, beside other slow calls, or as a suspended job resumes then](early-eio-in-outage.md)
 - [A call gives `EIO` as the store comes back from a pause of 12 s if another node had just changed its directory's mode](late-replies-and-old-modes.md)
 - [An `exec` gives `ETXTBSY` while an open for writing on its node is being refused](locks-that-end-with-a-close.md)
@@ -217,24 +210,32 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 [the audit](bugs-found-by-the-audit.md) and [the races](racing-every-pair-of-calls.md), and [what FUSE only seemed to forbid](what-fuse-leaves-no-way-to-do.md#since-mended).
 
 - [A node that was killed whole could not be started again](abandoned-mount-blocks-restart.md)
+- [A bad sector in a free slot kept nodes from working](bad-free-slot-blocks-mounts.md)
 - [A restart uncovered the mount point](bare-mount-point.md)
+- [A blank record in the ledger skipped a replay](blank-ledger-skips-replay.md)
 - [The lease queued behind the node's own data](busy-store-link-fences-writers.md)
 - [Recalls queued behind waits that a user controlled](busy-threads-fence-node.md)
 - [`chown` waited for a member that served no calls](chown-waits-for-lock-client.md)
 - [A `close` that failed and kept its locks](close-that-fails-keeps-lock.md)
+- [A user could swap the configuration, which names a command that root runs](configuration-under-users-folder.md)
+- [After a crash, young files needed a search of their whole directory](crash-in-big-directory.md)
 - [Closes that each had a deadline of their own](exit-outlasts-deadline.md)
 - [`fstat` gave a size of 2^62 after a fencing](fenced-fstat-gives-huge-size.md)
 - [`FIONREAD` gave nothing for a log that was left open](fionread-of-idle-reader.md)
 - [A lock that the close of an earlier file undid](flock-two-holders.md)
 - [A full or stalled log ended or froze any process](full-log-disk.md)
+- [Journals used up the store's reserve](full-store-journals-eat-reserve.md)
+- [A key with no member was never preempted](key-outlives-its-node.md)
 - [A long recall was taken for a hang](large-file-recall-fences-node.md)
 - [Late threads overflowed the daemon's stack](late-threads-abort-daemon.md)
+- [One bad bit in the ledger ended every daemon, or fenced every node](ledger-bit-ends-every-node.md)
 - [A `link` that found its file without a name](link-beside-unlink-gives-enoent.md)
 - [A user could keep a loan of real-time priority](loan-kept-for-good.md)
 - [A bystander's children lost their niceness](loan-resets-niceness.md)
 - [The connection was aborted before the kernel's cache was empty](lone-daemon-stale-mapping.md)
 - [A store outage of ten minutes fenced a node](long-outage-fences-holder.md)
 - [An `mmap` that deadlocked with a write](mmap-beside-write-deadlocks.md)
+- [A node mounted another farm's disk](mount-of-other-farms-disk.md)
 - [`nice rm` of a cached file got the node fenced](nice-rm-fences-node.md)
 - [A lock that outlived its close when a node was slow](ofd-lock-outlives-close.md)
 - [The daemon reached its own mount by path](old-node-renames-for-real.md)
@@ -248,15 +249,22 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [Silent nodes kept dead masters in office](rack-loss-stops-farm.md)
 - [A rename waited for a truncate that had landed](rename-beside-truncate-stalls.md)
 - [A rename that was judged by a directory which had moved](rename-onto-moved-directory-gives-eisdir.md)
+- [A repair put rescued files into a user's `/lost+found`](repair-into-users-lost-found.md)
+- [Masters kept inodes from before a repair](repair-undone-by-master.md)
+- [Replay took a bad record header for the end of the journal](replay-stops-at-bad-header.md)
+- [Any reader could condemn the right disk](right-disk-condemned.md)
+- [A device went back under running nodes, and nobody noticed](san-reverts-under-nodes.md)
 - [A node without a lease kept its locks](slow-disk-path-freezes-farm.md)
 - [Slow masters were excused](slow-master-kept.md)
 - [A small punch that wiped a later store](small-punch-wipes-later-store.md)
 - [The ends of open files were hidden late, or never](stopped-node-gives-old-end.md)
 - [A stranger could take every descriptor](stranger-takes-descriptors.md)
+- [A master without etcd could not have a stuck holder fenced](stuck-holder-without-etcd.md)
 - [A daemon trusted its lease after suspend to RAM](suspended-daemon-trusts-lease.md)
 - [A node's trial lasted for its whole life](trial-never-ends.md)
 - [A truncate that kept what was set aside](truncate-keeps-preallocation.md)
 - [`umount` succeeded after changes had been lost](umount-hides-lost-changes.md)
 - [A removed directory came back, but stayed dead on its node](undone-rmdir-stays-dead.md)
+- [An unmount left a few blocks waiting to be freed](unmount-leaves-blocks-pending.md)
 - [A thread that could not be looked at was taken to have ended](unreadable-thread-taken-for-ended.md)
 - [A fenced node's write could land, and a failed agent was ignored](weak-reservations-late-write.md)

@@ -8,7 +8,7 @@ One failure has cost other nodes 12.6 s, and 22.5 s on a SAN, at the farm's peak
 
 ## The cause
 
-It is not traced. The promise is 10 s.
+It is not traced. The promise is 10 s. In the simulator, a node that lost a quarter of the store's answers also cost the others 10.1 and 10.3 s, in 2 of 120 seeds.
 
 The background is in [Checking the SAN from outside](checking-the-san-from-outside.md).
 

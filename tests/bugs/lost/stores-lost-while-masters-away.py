@@ -7,7 +7,8 @@ def main():
     view, masters = mmap.mmap(file, SIZE), [pid(f"master-{n}") for n in range(3)]
     view[:] = b"x" * SIZE
     signal_all(masters, signal.SIGSTOP); threading.Timer(28, signal_all, (masters, signal.SIGCONT)).start(); began = time.time()
-    print("msync gives", attempt(view.flush)); time.sleep(max(0, began + 31 - time.time())); attempt(view.flush)
+    print("msync gives", attempt(view.flush)); time.sleep(max(0, began + 28 - time.time()))
+    until(lambda: not attempt(os.utime, M[0]) and not attempt(os.utime, M[1])), attempt(view.flush)
     if logged("incarnation is over", "node-0"): return print("the node was fenced, which may lose unsynced stores")
     lost = open(M[1] + "/tiles", "rb").read().count(0); print(lost, "bytes are lost")
     return lost

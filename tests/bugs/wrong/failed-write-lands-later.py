@@ -10,7 +10,7 @@ def main():
     subprocess.run(["nft", f"add table ip t; add chain ip t c {{ type filter hook input priority 0; }}; add rule ip t c ip saddr {{ {peers} }} ip daddr {{ {peers} }} drop"], check=True)
     threads = [threading.Thread(target=lambda n=n: answers.update({n: attempt(os.write, files[n], b"<%d>" % n)})) for n in range(3)]
     [thread.start() for thread in threads], [thread.join() for thread in threads]
-    subprocess.run(["nft", "delete table ip t"], check=True), signal_all(away, signal.SIGCONT), time.sleep(5)
+    subprocess.run(["nft", "delete table ip t"], check=True), signal_all(away, signal.SIGCONT), until(lambda: not any(attempt(os.utime, top) for top in M)), time.sleep(3)
     log = open(M[3] + "/log", "rb").read().strip(b"."); print("the appends gave", answers, "while no node could reach another; the file now has", log)
     return any(answer == "EIO" and b"<%d>" % n in log for n, answer in answers.items())
 run(main)

@@ -1,0 +1,21 @@
+# A dead member cannot be recovered until a repair
+
+**This bug is open.**
+
+## How it shows
+
+A dead member cannot be recovered until a repair if it was given a slot with a damaged journal header, and had not yet written a new one. Use a disk that checks its own data.
+
+## The cause
+
+Replay cannot tell such a header from one that rotted in use. A lock client never writes a new one. This is by reading.
+
+The background is in [A bad sector in a free slot kept nodes from working](bad-free-slot-blocks-mounts.md).
+
+## What was tried
+
+A node writes the header anew as it mounts, which leaves only that moment.
+
+## The test
+
+None has been written yet. It needs a bad bit in a free slot's header, and a lock client that takes that slot and is killed.
