@@ -15,6 +15,7 @@ Reads had a second cause. Read-ahead that had been on its way for a second was d
 ## The fix
 
 - A member opens a second handle with the same key, if the disk allows that. It carries the lease and the probes, and the link is graded there.
+- The lease is not renewed while the data's connection is down. Otherwise a node that could not replace that one would keep its locks, unable to write back.
 - A probe is padded to a full-size packet in both directions, so every node finds a link that loses those. At most three are open at a time.
   With one, the simulator took over 10 s to fence a node that lost a quarter of the store's answers.
 - While most members' links to the disk are bad, one that fails to renew gets three times as long.
@@ -24,6 +25,7 @@ Reads had a second cause. Read-ahead that had been on its way for a second was d
 
 `a_node_keeps_its_lease_while_its_data_queues_on_a_full_link` in the simulator, with the new fault `FillDiskLink`. In `tests/bugs/stuck`:
 `busy-store-link-fences-writers`, `busy-store-link-fails-reads` and `bad-store-link-fences-farm`. In the second, 480 of the 601 MiB sent are now of use.
+`lease-outlives-data-connection` covers the loss of only the data's connection.
 
 ## The cost
 

@@ -102,6 +102,11 @@ pub trait Disk {
     /// How long the disk has left the oldest open request unanswered. Zero when idle.
     fn silent_for(&self) -> Duration;
 
+    /// Whether the handle has lost its connection, and has yet to make another.
+    fn is_reconnecting(&self) -> bool {
+        false
+    }
+
     /// Whether the handle has failed for good, so that only a new one can reach the disk.
     fn is_broken(&self) -> bool {
         false

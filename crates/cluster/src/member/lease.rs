@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use futures::future::try_join;
 use glockworks_disk::{Disk, DiskError};
-use glockworks_runtime::{Instant, now, timeout_at};
+use glockworks_runtime::{Instant, now, sleep, timeout_at};
 
 use super::Core;
 use super::hindsight::Footprint;
@@ -22,7 +22,7 @@ use crate::JoinError;
 use crate::gauge::Grade;
 use crate::ledger::{self, Ledger, Renewal};
 use crate::pace::{Moment, Pace};
-use crate::timing::RENEWALS_PER_LEASE;
+use crate::timing::{PROBING, RENEWALS_PER_LEASE};
 
 pub struct Lease {
     /// It has the member's key.
@@ -61,8 +61,12 @@ impl Core {
         let (lease, length) = (&self.lease, self.candidate.lease);
         let node = &self.candidate.name;
         while !lease.revoked.get() {
-            let (began, slot) = (now(), self.slot());
             lease.pace.borrow_mut().begin_renewal(self.moment());
+            // A member that cannot write back must look cut off, or it would keep its locks.
+            while self.disk.is_reconnecting() {
+                sleep(PROBING).await;
+            }
+            let (began, slot) = (now(), self.slot());
             let answer = match slot {
                 Some(slot) => self.renew_once(slot).await,
                 // It has no caches yet, but must show that it is fit to fence others.

@@ -185,6 +185,10 @@ impl Disk for StoreDisk {
         self.session.silent_for()
     }
 
+    fn is_reconnecting(&self) -> bool {
+        self.session.is_reconnecting()
+    }
+
     fn is_broken(&self) -> bool {
         self.session.has_failed()
     }

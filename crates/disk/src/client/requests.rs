@@ -142,6 +142,10 @@ impl<Caller> Requests<Caller> {
         self.actions.pop_front()
     }
 
+    pub fn is_down(&self) -> bool {
+        matches!(self.link, Link::Down)
+    }
+
     pub fn failure(&self) -> Option<&DiskError> {
         if let Link::Failed(error) = &self.link { Some(error) } else { None }
     }

@@ -102,6 +102,10 @@ impl Session {
         self.requests.borrow().answered_bytes()
     }
 
+    pub fn is_reconnecting(&self) -> bool {
+        self.requests.borrow().is_down()
+    }
+
     pub fn has_failed(&self) -> bool {
         self.requests.borrow().failure().is_some()
     }
