@@ -98,7 +98,12 @@ impl<F: Operations> Session<F> {
         if let Some(lapsed) = self.cache.lapsed_in(call.inode) {
             Box::pin(self.see_past(call.inode, lapsed)).await?;
         }
-        let attributes = self.attributes_to_judge_by(call, handle != 0).await;
+        let mut attributes = self.attributes_to_judge_by(call, handle != 0).await;
+        if attributes.as_ref().is_ok_and(|it| it.value.mode & libc::S_ISVTX != 0)
+            && Box::pin(self.check_names_under_sticky_bit(call)).await?
+        {
+            attributes = Box::pin(self.attributes_to_judge_by(call, handle != 0)).await;
+        }
         // A cached read comes here first. Its file may have been freed while this node was fenced.
         if let Err(Error::Stale) = attributes {
             self.handles.borrow().check(handle)?;

@@ -46,6 +46,8 @@ pub struct Trail {
     answers: [Option<Answer>; 2],
     /// It comes with the directory's attributes withheld, so that the kernel must ask for them.
     refusal: Option<(Refusal, Withheld)>,
+    /// The names that it had just found in the directory whose attributes it is now asking for.
+    to_be_judged: Vec<(Name, InodeId)>,
     last_seen: Instant,
 }
 
@@ -96,6 +98,10 @@ impl Trails {
         }
         if call.request.header.opcode == opcode::GETATTR {
             let trail = self.by_thread.get_mut(&call.thread())?;
+            let fresh = trail.answers.iter().flatten().filter(|answer| answer.is_fresh);
+            trail.to_be_judged = (fresh.filter(|answer| answer.name.0 == call.inode))
+                .filter_map(|answer| Some((answer.name.clone(), answer.child?)))
+                .collect();
             trail.answers.iter_mut().flatten().for_each(|answer| answer.is_fresh = false);
             trail.refusal.take_if(|(refusal, _)| matches!(refusal, Refusal::Given(_)));
         }
@@ -279,6 +285,27 @@ impl<F: Operations> Session<F> {
         let trail = trails.by_thread.entry(call.thread()).or_default();
         trail.refusal = Some((refusal, self.cache.withhold_attributes(call.inode)));
         trail.last_seen = now();
+    }
+
+    /// Call before a sticky directory's attributes are given. The kernel refuses a rename by itself,
+    /// by that mode and the owners of what it has found, and the two may never have been true together.
+    /// Returns whether it had to look, in which case the attributes must be read again.
+    pub(super) async fn check_names_under_sticky_bit(&self, call: &Call) -> Outcome<bool> {
+        let found = (self.trails.borrow_mut().by_thread.get_mut(&call.thread()))
+            .map_or_else(Vec::new, |trail| std::mem::take(&mut trail.to_be_judged));
+        if found.is_empty() || call.second_pass.is_some() {
+            return Ok(false);
+        }
+        let mut has_changed = false;
+        for ((parent, name), child) in &found {
+            has_changed |=
+                self.filesystem.resolve(*parent, name).await.is_ok_and(|now| now != Some(*child));
+        }
+        if has_changed && call.system_call().await == SystemCall::Rename {
+            let names = found.into_iter().rev().map(|(name, _)| name).collect();
+            return Err(self.start_over(call.thread(), Race::Change(names)).into());
+        }
+        Ok(true)
     }
 
     /// Call for every request for attributes. Fails if that is where a rename must start over.
