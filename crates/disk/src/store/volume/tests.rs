@@ -14,7 +14,7 @@ use glockworks_runtime::block_on;
 use rustix::fs::Advice;
 use tempfile::TempDir;
 
-use super::{Buffer, Content, LOG_FILE, Lane, Route, Volume};
+use super::{Buffer, Content, LOG_FILE, Lane, Record, Route, Volume};
 
 const MIB: usize = 1 << 20;
 /// A disk this small has one file, with every byte at its own offset, and a log of 32 MiB.
@@ -165,18 +165,27 @@ fn records_after_a_torn_one_are_never_replayed_even_by_a_later_run() {
 #[test]
 fn leases_are_renewed_while_bulk_waits_for_a_checkpoint() {
     run(&new_disk(), async |volume| {
-        let data = Content::Data(vec![1; 128 << 10].into());
-        let bulk = || {
-            tokio::task::unconstrained(volume.change(0, data.clone(), Lane::Bulk, Route::Direct))
+        let data = vec![1; 128 << 10];
+        let has_room = || {
+            let record = Record::Write { offset: 0, data: &data };
+            let room = volume.log.reserve(Lane::Bulk, &record);
+            tokio::task::unconstrained(room).now_or_never().is_some()
         };
         let mut accepted = 0;
-        while let Some(position) = bulk().now_or_never() {
-            volume.commit(position.unwrap()).await;
-            accepted += data.length();
+        while has_room() {
+            write(volume, 0, data.len(), 1, Lane::Bulk).await;
+            accepted += data.len();
         }
         assert!(accepted > 16 << 20);
-        for _ in 0..200 {
-            write(volume, 8 * MIB, 512, 2, Lane::Urgent).await;
+        let leases = async {
+            for _ in 0..200 {
+                write(volume, 8 * MIB, 512, 2, Lane::Urgent).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            _ = write(volume, 0, data.len(), 1, Lane::Bulk) => panic!("the bulk did not wait"),
+            () = leases => {}
         }
     });
 }
