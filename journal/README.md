@@ -113,14 +113,14 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [SQLite in WAL mode loses sight of a committed transaction when its node crashes while another has the database open](sqlite-wal-hides-commit.md)
 
 **Two holders of one lock**
-- [An `fcntl` lock from `SEEK_END` covers the wrong bytes after another node has changed the file's size](telling-readers-of-growth.md)
-- [A lock from `SEEK_CUR`, as `lockf` takes, covers the wrong bytes after an append that followed another node's](telling-readers-of-growth.md)
+- [An `fcntl` lock from `SEEK_END` covers the wrong bytes after another node has changed the file's size](lock-from-end-two-holders.md)
+- [A lock from `SEEK_CUR`, as `lockf` takes, covers the wrong bytes after an append that followed another node's](lock-after-append-two-holders.md)
 - [A `flock` on a directory holds only within one node](directory-lock-two-holders.md)
 - [A lease (`F_SETLEASE`) can have a holder on each node](lease-two-holders.md)
 - [A running program can be written to from another node if its execute bits are cleared, or set while it is open for writing](running-program-opened-for-writing.md)
 
 **Stale or wrong data**
-- [Mappings and `sendfile` show old data for seconds if a node with gigabytes mapped crashes or is cut off, on a farm with no fence agent](the-supervisor.md)
+- [Mappings and `sendfile` show old data for seconds if a node with gigabytes mapped crashes or is cut off, on a farm with no fence agent](big-cache-stale-mapping.md)
 - [Mappings show old data for good if a node's daemon, supervisor and undertaker are killed together, on a farm with no fence agent](killed-node-stale-mapping.md)
 - [Mappings show old data for good if root aborts a mount's connection by hand, or a purge outlasts the 60 s of `umount -f` or the 10 s of `down`](aborted-connection-stale-mapping.md)
 - [A machine shows old pages for a second, and believes an old reply when it wakes from a freeze past its lease, on a farm with no fence agent](frozen-machine-stale-mapping.md)
@@ -139,6 +139,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A write to a hot file takes effect after it has given `EIO` when its host can be reached again](failed-write-lands-later.md)
 - [`getcwd` gives `ENOENT` or tildes, and mounts beneath a directory are detached in some races with another node's move of it](getcwd-fails-beside-moves.md)
 - [`getcwd` keeps a removed or old path if its node was slow or fenced, or the remover crashed](getcwd-keeps-removed-path.md)
+- [A directory may stay dead on one node if its `rmdir` gave `EIO` in an outage, and a fencing then undid it](timed-out-rmdir-stays-removed.md)
 - [`getcwd` gives an old path for up to a second after another node's rename, and during its `rmdir`](getcwd-lags-behind-rename.md)
 - [`statfs` is up to 3 s late, and briefly counts a deleted, open file as free when other nodes make the changes](statfs-is-late.md)
 
@@ -163,12 +164,12 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A node aborts if another member sends a well-formed message that breaks the protocol](members-message-aborts-node.md)
 - [Others get `EIO` for up to a minute if a node is stuck on a lock while it also waits for another, or for its disk](stuck-holder-is-excused.md)
 - [A `flock` or a description's lock can outlive its `close` if several hundred reads ahead are waiting in the kernel](close-behind-reads-keeps-lock.md)
-- [An `fcntl` deadlock is never found if it spans two files, or over 8,192 locks](record-locks-only-rise-at-the-master.md)
+- [An `fcntl` deadlock is never found if it spans two files, or over 8,192 locks](fcntl-deadlock-of-two-files.md)
 - [A rename, write, sync or page fault outlasts 30 s if the disk is over 100 ms away, or behind writeback in an outage](slow-disk-outlasts-deadline.md)
 - [A starved program holds up other nodes for up to 3.6 s, or 25 s for a `chown`](starved-caller-holds-up-other-nodes.md)
 - [A `chown` takes effect, and gives `EIO` after 25 s, if a node hangs but keeps its lease and holds up no lock](hung-node-holds-up-chown.md)
 - [A node stops, and gives `ENOTCONN`, if its supervisor dies](supervisor-is-not-replaced.md)
-- [A poor link slows the farm, and nobody is fenced, if it is a SAN's, is under 70 ms late, or drops only packets over 16 KiB](poor-links-are-not-graded.md)
+- [A poor link slows the farm, and nobody is fenced, if it is a SAN's, is under 70 ms late, drops only packets over 16 KiB, slows only the data connection, or makes the disk take 1 to 1.5 s](poor-links-are-not-graded.md)
 - [One failure has cost other nodes 12.6 s, and 22.5 s on a SAN, at the farm's peak or on busy machines](failure-costs-over-ten-seconds.md)
 - [A node is fenced if a thread keeps a page locked for 5 s, and no loan of a processor reaches it](locked-page-fences-node.md)
 - [A node can stand still, and be fenced, while a starved program frees an inode or reclaims memory, if no loan of a processor reaches it](event-loop-waits-for-starved-program.md)
@@ -183,9 +184,9 @@ They are in the order of the [known issues](../README.md#known-issues).
 
 **False errors**
 - [A call gives `EIO` before its 25 s, or though it needs no master, in an outage, beside other slow calls, or as a suspended job resumes then](early-eio-in-outage.md)
-- [A call gives `EIO` as the store comes back from a pause of 12 s if another node had just changed its directory's mode](late-replies-and-old-modes.md)
-- [An `exec` gives `ETXTBSY` while an open for writing on its node is being refused](locks-that-end-with-a-close.md)
-- [A rename gives `ESTALE` as its node is fenced](a-second-pass-that-cannot-lose.md)
+- [A call gives `EIO` as the store comes back from a pause of 12 s if another node had just changed its directory's mode](chmod-in-outage-gives-eio.md)
+- [An `exec` gives `ETXTBSY` while an open for writing on its node is being refused](refused-writer-refuses-exec.md)
+- [A rename gives `ESTALE` as its node is fenced](fenced-rename-gives-estale.md)
 - [A healthy node's rename or `stat` gives `ESTALE` after waiting over 3 s for a fencing or a processor, or rarely after a lost race](rename-behind-fencing-gives-estale.md)
 - [`getxattr` gives `ESTALE` and then `ENOENT`, in place of `EIO`, on a file that is open only for writing, and was freed while its node was fenced](freed-file-gives-estale-after-fencing.md)
 - [A rename, `unlink` or `chmod` is refused wrongly in a race with other nodes' changes of owners, modes or names](permission-refused-wrongly.md)
@@ -257,6 +258,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [A node without a lease kept its locks](slow-disk-path-freezes-farm.md)
 - [Slow masters were excused](slow-master-kept.md)
 - [A small punch that wiped a later store](small-punch-wipes-later-store.md)
+- [A rename was refused by a new sticky bit and an old name](sticky-bit-judges-an-old-name.md)
 - [The ends of open files were hidden late, or never](stopped-node-gives-old-end.md)
 - [A stranger could take every descriptor](stranger-takes-descriptors.md)
 - [A master without etcd could not have a stuck holder fenced](stuck-holder-without-etcd.md)

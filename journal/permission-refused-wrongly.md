@@ -8,13 +8,13 @@ A rename, `unlink` or `chmod` is refused wrongly in a race with other nodes' cha
 
 ## The cause
 
-It is not traced. The simulator shows it in about 1 of 1,000 seeds of `permissions`.
+The kernel can judge a name from before another node's change by a mode from after it. Not every case is traced. The simulator has shown it in about 1 of 1,000 seeds of `permissions`.
 
 The background is in [A model of the kernel](a-model-of-the-kernel.md).
 
 ## What was tried
 
-Nothing has been tried.
+[One case is cured](sticky-bit-judges-an-old-name.md): a rename in a sticky directory whose names were just looked up.
 
 ## The test
 

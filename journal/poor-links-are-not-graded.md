@@ -4,7 +4,7 @@
 
 ## How it shows
 
-A poor link slows the farm, and nobody is fenced, if it is a SAN's, is under 70 ms late, or drops only packets over 16 KiB. Watch `glockworks top`, and fence or drain by hand.
+A poor link slows the farm, and nobody is fenced, if it is a SAN's, is under 70 ms late, drops only packets over 16 KiB, slows only the data connection, or makes the disk take 1 to 1.5 s. Watch `glockworks top`, and fence or drain by hand.
 
 ## The cause
 

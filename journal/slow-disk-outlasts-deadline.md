@@ -18,4 +18,4 @@ No small cure is known.
 
 ## The test
 
-The simulator has shown it with `queues` 1310, 71635, 71794, 821966448, 821971294. Any change of timing can make a seed pass, and that is no cure.
+The simulator has shown it with `queues` 583, 1310, 71635, 71794, 821966448, 821971294. Any change of timing can make a seed pass, and that is no cure.
