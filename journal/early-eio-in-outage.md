@@ -18,4 +18,4 @@ Nothing has been tried.
 
 ## The test
 
-The simulator has shown it with `queues` 163, 71232. Any change of timing can make a seed pass, and that is no cure.
+The simulator has shown it with `queues` 163, 71232. Any change of timing can make a seed pass, and that is no cure. No script has been written yet. The seeds have passed since timing changed, and a few thousand others did not show it. It needs a script of the simulator that forces the order of events.
