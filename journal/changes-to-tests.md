@@ -453,8 +453,8 @@ No exception was removed. None of the new ones allows lost data, a way past perm
 
 ## A test that fails on a noisy host, and stays
 
-**`no_size_that_comes_late_costs_a_byte` can fail with "a store to the header was lost", and it is right to.** It writes its counter through `/proc/self/mem`. By reading, the kernel
-pins the page for such a write and then copies, and a recall in between drops the page. That is the known loss of [a pinned page](what-a-request-leaves-out.md#reads-from-other-file-systems).
+**`no_size_that_comes_late_costs_a_byte` could fail with "a store to the header was lost", and it was right to.** It writes its counter through `/proc/self/mem`. By reading, the kernel
+pins the page for such a write and then copies, and a recall in between drops the page. That was the loss of [a pinned page](pinned-page-loses-store.md), which is fixed.
 It seems to need the thread to lose its processor just then, as when a virtual machine's host is busy.
 
 | Trial | Through `/proc` | By a page fault |

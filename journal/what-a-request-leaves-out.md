@@ -3,7 +3,7 @@
 **When the right answer to a read or write depends on something that its request does not carry, the mount looks up what the
 caller asked for. If that cannot be found, it does what destroys nothing, or fails with `EAGAIN`.** This ended overwrites by
 `RWF_APPEND`, made `RWF_NOAPPEND` work, and made our own reads into shared mappings exact. Direct reads from *other* file systems into
-our mappings can still be lost, and the last section shows why.
+our mappings needed [another cure](pinned-page-loses-store.md), and the last section shows why.
 
 ## The problem
 
@@ -93,5 +93,7 @@ of a mapping, and its neighbour was the control. This was on Linux 7.3, as root.
 So a recall could find a pin only in a page that at most one process maps, and only by finding that process. That would not be enough, as the last row shows. The kernel's own
 drop tells us nothing but an ordinary write-back, and goes ahead however that is answered.
 
+So the page is now [retained at its write-back](pinned-page-loses-store.md), as the pipe's row suggests.
+
 GFS2 loses such a read too, by its source. When a node gives up a file's lock, `inode_go_inval` calls `truncate_inode_pages`, which
-takes no notice of pins. That was not run. On one node alone it drops nothing, so there we are worse.
+takes no notice of pins. That was not run.

@@ -52,17 +52,11 @@ Read the caller's arguments, as is done for `RWF_APPEND`, and count from the tru
 The size may have been put right since the kernel looked, so the simplest safe rule is to look at every record lock.
 Only one wrong error is beyond us: a range that would start before zero by the old size gets `EINVAL` before we are asked.
 
-### A direct read from elsewhere into a shared mapping: there is no way
+### A direct read from elsewhere into a shared mapping: the page cannot be kept, but its store can
 
 `invalidate_inode_pages2_range` drops a page whoever has pinned it, and `fuse_launder_folio` lets it go whatever we answer. `fuse_file_mmap` drops all pages at
 every mapping of a direct handle, and `fuse_direct_io` those in the range of every write. A backing file would keep its pages, but we would hear of no fault on it, and so could not keep nodes coherent.
-GFS2 loses the read too, in `inode_go_inval`, but only when another node takes the file's lock. Three things can still be done.
-
-- **The loss at an `fstat` is our own choice.** `fuse_change_attributes` drops pages for a new time only because we ask for `FUSE_AUTO_INVAL_DATA`, and every write-back makes a new time. Without that flag, and with
-  `FUSE_EXPLICIT_INVAL_DATA`, neither a new time nor growth drops the file's pages. Cached reads would then rely on the supervisor's purge when a lease ends, as mappings do.
-- **The loss could be reported.** A pinned page passes through write-back before it is dropped. Hold it in a pipe then, and at the next sync or close compare it with what
-  was written. If it was dropped and has changed, give `EIO`. Nobody need know when the transfer ended. Memory limits how long pages can be held, so this is no proof.
-- **Only refusing shared writable mappings meets the rule in full.** That could be an option of the mount.
+But a pinned page passes through write-back before it is dropped, and [is retained then](pinned-page-loses-store.md).
 
 ### Killing all of a node's processes at once: there is no way without a survivor
 

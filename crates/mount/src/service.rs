@@ -155,6 +155,7 @@ impl Service {
             never = when_woken(keep_house(&session, &link, membership)) => match never {},
             never = when_woken(session.keep_deadlines(&silences)) => match never {},
             never = when_woken(session.follow_moves()) => match never {},
+            never = when_woken(session.tend_retained_pages()) => match never {},
             outcome = self.serve_until(&session, membership, stop, detach) => outcome,
         };
         session.abandon();

@@ -17,6 +17,7 @@ mod protections;
 mod punches;
 mod receipts;
 mod removed;
+mod retained;
 mod sizes;
 mod stacks;
 mod streams;
@@ -55,6 +56,7 @@ use self::punches::Punches;
 pub use self::punches::{Loan, Phase, Punch};
 use self::receipts::Receipts;
 use self::removed::Holds;
+pub use self::retained::{FrameId, Retained};
 pub use self::sizes::{Bounds, Effect, Pending, SizeWatch};
 use self::sizes::{Readers, Sizes};
 pub use self::stacks::Stack;
@@ -92,6 +94,7 @@ pub struct KernelCache {
     pub transfers: Rc<Transfers>,
     pub readers: RefCell<Readers>,
     pub protections: RefCell<Protections>,
+    pub retained: RefCell<Retained>,
     pub streams: RefCell<Streams>,
     pub tree: RefCell<Tree>,
     pub moves: RefCell<Errands>,
@@ -128,7 +131,7 @@ struct Cached {
 }
 
 impl KernelCache {
-    pub fn new(machine: Rc<dyn Machine>, link: Link, stream_bytes: u64) -> Rc<Self> {
+    pub fn new(machine: Rc<dyn Machine>, link: Link, buffer_bytes: u64) -> Rc<Self> {
         Rc::new_cyclic(|this| Self {
             this: Weak::clone(this),
             machine,
@@ -146,7 +149,8 @@ impl KernelCache {
             protections: RefCell::default(),
             receipts: Receipts::default(),
             holds: Holds::default(),
-            streams: Streams::new(stream_bytes).into(),
+            retained: Retained::new(buffer_bytes).into(),
+            streams: Streams::new(buffer_bytes).into(),
             tree: RefCell::default(),
             moves: RefCell::default(),
             recalls: Cell::new(0),

@@ -5,11 +5,17 @@
 
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
 
 use glockworks_fs::interface::{Attributes, InodeId};
+use glockworks_runtime::timeout;
+use tokio::sync::oneshot;
 
 use super::KernelCache;
-use crate::machine::{OwnFile, Worker};
+use crate::machine::{Lane, OwnFile, Worker};
+
+/// For reaching a file system that has lost its mount point.
+const LONGEST_DETOUR: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
 pub enum Purpose {
@@ -19,6 +25,8 @@ pub enum Purpose {
     Lower(Attributes),
     /// To have the kernel take the file's present attributes.
     Refresh,
+    /// To have pages filled, and so their late stores merged. The kernel is not given them.
+    Merge,
     /// To rename the directory in the kernel's tree, and not on the volume, by the plan with this number.
     Move(u64),
     /// To have the kernel discard the directory's entry.
@@ -88,5 +96,39 @@ impl KernelCache {
         let (own, file) = (self.own_calls.clone(), (inode, self.node_of(inode)));
         self.machine
             .start(async move |worker| own.make(worker, file, (purpose, libc::O_PATH), work).await)
+    }
+
+    /// The same for work that reads the file, and that a `syncfs` may be waiting for. It fails if a
+    /// program has a lease that forbids reading, and times out if the mount point has gone and a `syncfs` is in the way.
+    pub async fn through_own_handle<T, W>(
+        &self,
+        inode: InodeId,
+        (purpose, lane): (Purpose, Lane),
+        work: W,
+    ) -> io::Result<T>
+    where
+        T: Send + 'static,
+        W: AsyncFnOnce(&dyn OwnFile) -> io::Result<T> + Send + 'static,
+    {
+        const FLAGS: i32 = libc::O_RDONLY | libc::O_NONBLOCK;
+        let (own, node) = (self.own_calls.clone(), self.node_of(inode));
+        let ((detours, detour), (arrives, arrival)) =
+            (oneshot::channel(), oneshot::channel::<()>());
+        let outcome = self.machine.start_in(lane, async move |worker| {
+            let _own = own.enter(worker, inode, purpose);
+            let file = match worker.open_during_syncfs(node, FLAGS).await {
+                Err(error) if error.raw_os_error().is_none() => {
+                    let _nobody_waits = detours.send(());
+                    worker.open(node, FLAGS).await
+                }
+                opened => opened,
+            };
+            drop(arrives);
+            work(&*file?).await
+        });
+        if detour.await.is_ok() && timeout(LONGEST_DETOUR, arrival).await.is_err() {
+            return Err(io::ErrorKind::TimedOut.into());
+        }
+        outcome.await
     }
 }

@@ -203,6 +203,7 @@ impl Drop for UnansweredRead {
 
 impl KernelCache {
     pub fn read_arrived(&self, inode: InodeId, read: Range<u64>) -> UnansweredRead {
+        self.retained.borrow_mut().note_fill(inode, &read);
         self.change_pages(inode, |pages| {
             pages.read_only.remove(read.clone());
             pages.writable.remove(read.clone());
@@ -319,6 +320,7 @@ impl KernelCache {
     /// The supervisor has emptied the kernel's cache.
     pub fn all_pages_gone(&self) {
         self.streams.borrow_mut().drop_all();
+        self.retained.borrow_mut().note_fencing();
         let inodes: Vec<_> = self.inodes.borrow().keys().copied().collect();
         for inode in inodes {
             self.change_pages(inode, Pages::clear);

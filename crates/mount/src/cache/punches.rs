@@ -66,6 +66,7 @@ pub struct Punch {
     /// All that the range touches, and those that lie wholly within it.
     pub pages: Range<u64>,
     whole: Range<u64>,
+    bytes: Range<u64>,
     /// A clone is held by each request that keeps the wipe from the last page.
     last_page_requests: Rc<()>,
     /// The sleep of the wipe during which the last page was lent, and then came free.
@@ -125,6 +126,11 @@ impl Punch {
 
     pub fn has_taken_effect(&self) -> bool {
         matches!(self.phase.get(), Phase::Held | Phase::Released)
+    }
+
+    /// The range, once the reply has set the kernel to wiping it.
+    pub fn being_wiped(&self) -> Option<Range<u64>> {
+        (self.answered.get() != u64::MAX).then(|| self.bytes.clone())
     }
 
     pub async fn effect(&self) {
@@ -187,6 +193,7 @@ impl KernelCache {
             thread,
             pages,
             whole,
+            bytes: bytes.clone(),
             last_page_requests: Rc::new(()),
             slept_through_last_page: Cell::new(None),
             faulters: RefCell::default(),

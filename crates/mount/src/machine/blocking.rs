@@ -24,6 +24,8 @@ const STACK_BYTES: usize = 256 << 10;
 pub enum Lane {
     /// Notifications about pages and sizes, which other nodes wait for. They block only on pages.
     Recall,
+    /// Retaining pages that are written back. Notifications wait for these, so they must not queue together.
+    Retain,
     /// Looks at threads, which no program can block.
     Look,
     /// Moving directories' entries. These wait for the kernel's locks, and other nodes bring them.
@@ -42,8 +44,8 @@ struct Pool {
     token: Option<Arc<()>>,
 }
 
-static POOLS: [(Mutex<Pool>, Condvar); 4] =
-    [const { (Mutex::new(Pool::EMPTY), Condvar::new()) }; 4];
+static POOLS: [(Mutex<Pool>, Condvar); 5] =
+    [const { (Mutex::new(Pool::EMPTY), Condvar::new()) }; 5];
 
 impl Pool {
     const EMPTY: Self = Self {
@@ -71,6 +73,7 @@ impl Lane {
             Self::Recall => 4096,
             Self::Look => EAGER_THREADS,
             Self::Move => 64,
+            Self::Retain => 64,
             Self::Call => 1024,
         }
     }

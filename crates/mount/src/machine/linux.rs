@@ -21,7 +21,7 @@ use rustix::fs::{
 };
 
 use super::procfs::{self, Unseen, read_about_thread, status_of};
-use super::{Blocking, Job, Lane, Machine, OwnFile, Requests, Worker};
+use super::{Blocking, Frame, Job, Lane, Machine, OwnFile, Requests, Worker, shelves};
 use crate::kernel::abi::Stat;
 use crate::kernel::{Device, OwnMount, Reader, handshake};
 
@@ -135,6 +135,10 @@ impl Worker for Linux {
         Box::pin(async move { read_about_thread(thread, file) })
     }
 
+    fn descriptors(&self, thread: u32) -> Blocking<'_, Vec<u32>> {
+        Box::pin(async move { procfs::descriptors_of(thread) })
+    }
+
     fn read_about_descriptor(&self, thread: u32, descriptor: u32) -> Blocking<'_, Option<Vec<u8>>> {
         Box::pin(async move { read_about_thread(thread, &format!("fdinfo/{descriptor}")).ok() })
     }
@@ -158,6 +162,23 @@ impl Worker for Linux {
                 .into_iter()
                 .filter(|&it| it != std::process::id());
             others.flat_map(procfs::threads_of).filter_map(sight).collect()
+        })
+    }
+
+    fn threads(&self) -> Blocking<'_, Vec<u32>> {
+        Box::pin(async { procfs::all_threads().collect() })
+    }
+
+    fn may_have_pinned_pages(&self) -> Blocking<'_, bool> {
+        // Each processor keeps a part of the counts to itself, until it is asked for that.
+        let count = |name| {
+            procfs::read("sys/vm/stat_refresh").ok()?;
+            procfs::field_of(&procfs::read("vmstat").ok()?, name)?.parse::<u64>().ok()
+        };
+        // In this order, a pin that comes and goes meanwhile cannot hide another.
+        Box::pin(async move {
+            let released = count("nr_foll_pin_released");
+            released.is_none() || released != count("nr_foll_pin_acquired")
         })
     }
 
@@ -327,6 +348,10 @@ impl OwnFile for Opened {
             }
             Ok(())
         })
+    }
+
+    fn frames(&self, pages: Range<u64>) -> Blocking<'_, io::Result<Vec<Box<dyn Frame>>>> {
+        Box::pin(async move { shelves::frames_of(self.as_fd(), pages) })
     }
 
     #[expect(unsafe_code, reason = "there is no safe wrapper for this call")]

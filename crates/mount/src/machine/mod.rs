@@ -18,6 +18,7 @@
 pub mod blocking;
 mod linux;
 pub mod procfs;
+mod shelves;
 pub mod starvation;
 
 use std::io;
@@ -143,6 +144,9 @@ pub trait Worker {
         file: &'static str,
     ) -> Blocking<'_, Result<Vec<u8>, Unseen>>;
 
+    /// The numbers of the thread's descriptors.
+    fn descriptors(&self, thread: u32) -> Blocking<'_, Vec<u32>>;
+
     /// What `fdinfo` says of one of the thread's descriptors.
     fn read_about_descriptor(&self, thread: u32, descriptor: u32) -> Blocking<'_, Option<Vec<u8>>>;
 
@@ -153,6 +157,13 @@ pub trait Worker {
     /// kernel lock, with how often it has ever gone to sleep. Ours are left out: a worker goes from
     /// one queue to the next, and would look like one very old call.
     fn blocked_threads(&self) -> Blocking<'_, Vec<(u32, u64)>>;
+
+    /// The ids of all the machine's threads.
+    fn threads(&self) -> Blocking<'_, Vec<u32>>;
+
+    /// False if no page of the machine is pinned in the way that the kernel counts, as it does for
+    /// direct reads from local disks.
+    fn may_have_pinned_pages(&self) -> Blocking<'_, bool>;
 
     /// The ids of all the machine's processes.
     fn processes(&self) -> Blocking<'_, io::Result<Vec<u32>>>;
@@ -219,4 +230,17 @@ pub trait OwnFile {
 
     /// Has every dirty page written back, and waits for our replies. It takes no lock on the inode.
     fn write_dirty_pages(&self) -> Blocking<'_, io::Result<()>>;
+
+    /// Those of the pages that lie within the kernel's size. It takes no lock on a page that is
+    /// cached, even while that is being written back and dropped. Any other is read.
+    fn frames(&self, pages: Range<u64>) -> Blocking<'_, io::Result<Vec<Box<dyn Frame>>>>;
+}
+
+/// The memory of one of the kernel's pages. It outlives the page's stay in the cache.
+pub trait Frame: Send {
+    /// How much of it lay within the file when it was found. No more can be seen.
+    fn length(&self) -> usize;
+
+    /// What it holds now. This never blocks.
+    fn contents(&self) -> io::Result<Vec<u8>>;
 }

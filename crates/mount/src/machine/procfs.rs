@@ -122,6 +122,10 @@ pub fn threads_of(process: u32) -> Vec<u32> {
     numbers_in(&format!("{process}/task")).unwrap_or_default()
 }
 
+pub fn descriptors_of(thread: u32) -> Vec<u32> {
+    numbers_in(&format!("{thread}/task/{thread}/fdinfo")).unwrap_or_default()
+}
+
 fn numbers_in(directory: &str) -> io::Result<Vec<u32>> {
     let mut numbers = Vec::new();
     for entry in Dir::new(open_with(directory, OFlags::DIRECTORY)?)? {

@@ -17,8 +17,7 @@ use super::Session;
 use super::appends::{Placed, Write};
 use super::call::{Call, Outcome};
 use super::deadlines::in_time;
-use crate::cache::Found;
-use crate::kernel::Request;
+use crate::cache::{Found, Purpose};
 use crate::kernel::abi::{self, LengthOut, SeekIn, TransferIn};
 
 /// A raise of the kernel's size that takes longer is waiting for a caller that has no processor.
@@ -37,7 +36,7 @@ impl<F: Operations> Session<F> {
         }
         let mut passed = Vec::new();
         let (reader, mut loan) = ((call.thread(), self.cache.number()), None);
-        let [data, more] = loop {
+        let (mut parts, writable) = loop {
             self.pass_punches((inode, &pages), reader, &mut loan).await?;
             let (parts, writable) = self.fetch_pages(inode, &pages).await?;
             if self.cache.punch_in_the_way((inode, &pages), writable, loan.as_ref()).is_some() {
@@ -68,16 +67,24 @@ impl<F: Operations> Session<F> {
                 self.cache.readers.borrow_mut().note_last_page(inode, end);
             }
             if given == 0 || end <= self.cache.size_bounds(inode).floor {
-                break parts;
+                break (parts, writable);
             }
             // A recall that comes meanwhile blocks on the pages, so this must not take long.
             let mut raise = self.cache.raise_size(inode, end);
             if timeout(USUAL_RAISE, &mut raise).await.is_ok() {
-                break parts;
+                break (parts, writable);
             }
             read = self.cache.read_arrived(inode, pages.clone());
             Box::pin(self.await_raise(inode, raise)).await?;
         };
+        if writable {
+            self.merge_into_fill(inode, &pages, &mut parts).await?;
+        }
+        // A page that nobody has asked for could be in the cache when the next late store lands, and hide it.
+        if let Some(Purpose::Merge) = self.cache.own_calls.purpose(call.thread(), inode) {
+            call.fail(Errno::EIO);
+            return Ok(());
+        }
         // Checked last: either the supervisor has seen these pages listed, or we see it covering.
         if self.cache.link.is_covering() {
             self.cache.link.pass_on(&call.request);
@@ -85,6 +92,7 @@ impl<F: Operations> Session<F> {
             return Ok(());
         }
         // At the very last offset, the kernel asks for one byte less than a page.
+        let [data, more] = parts;
         call.deliver(&data[..data.len().min(length as usize)], &more);
         Ok(())
     }
@@ -135,12 +143,13 @@ impl<F: Operations> Session<F> {
     /// The kernel is never told of a failure, since its next `close` would then send no flush, and
     /// so keep the process's locks. The flush and the syncs report the loss instead.
     pub(super) async fn write_back(&self, call: &mut Call) -> Outcome {
-        let TransferIn { length, .. } = call.request.peek()?;
+        let mut request = call.request.clone();
+        let TransferIn { offset, length, .. } = request.take()?;
         let _listing =
             self.cache.link.list_write_back(call.inode.0, call.request.header.unique, length);
-        self.write_backs.update(|count| count + 1);
-        let _shows_at_the_next_sync = self.store_pages(call.request.clone()).await;
-        self.write_backs.update(|count| count - 1);
+        let unretained = self.note_written(call.inode, offset, &request.body);
+        let _shows_at_the_next_sync = self.store_pages(call.inode, offset, request.body).await;
+        self.retain(unretained).await;
         call.reply(&LengthOut { length, padding: 0 })
     }
 
@@ -151,22 +160,30 @@ impl<F: Operations> Session<F> {
             sleep(Duration::from_millis(1)).await;
         }
         let mut spoiled = FxHashSet::default();
-        while let Some(request) = self.cache.link.next_kept() {
+        while let Some(mut request) = self.cache.link.next_kept() {
             let inode = self.cache.inode_of(request.header.node);
-            let page = request.peek().map_or(0, |it: TransferIn| it.offset / PAGE_BYTES);
-            if !self.cache.may_be_dirty(inode, page) && spoiled.insert(inode) {
+            let Ok(TransferIn { offset, .. }) = request.take() else { continue };
+            if !self.cache.may_be_dirty(inode, offset / PAGE_BYTES) && spoiled.insert(inode) {
                 // A fencing has lost it, which nobody knew when the files were opened again.
                 let broken = self.handles.borrow_mut().break_writers(inode);
                 (0..broken).for_each(|_| self.filesystem.close(inode));
             }
-            let _shows_at_the_next_sync = self.store_pages(request).await;
+            for too_late in self.note_written(inode, offset, &request.body) {
+                self.cache.retained.borrow_mut().attach(too_late, None);
+            }
+            let _shows_at_the_next_sync = self.store_pages(inode, offset, request.body).await;
         }
     }
 
     /// Applies a write from the page cache. A failure also shows at the next sync or close.
-    async fn store_pages(&self, mut request: Request) -> Result<(), Errno> {
-        let inode = self.cache.inode_of(request.header.node);
-        let TransferIn { offset, length, .. } = request.take()?;
+    pub(super) async fn store_pages(
+        &self,
+        inode: InodeId,
+        offset: u64,
+        data: Bytes,
+    ) -> Result<(), Errno> {
+        self.write_backs.update(|count| count + 1);
+        scopeguard::defer!(self.write_backs.update(|count| count - 1));
         self.handles.borrow_mut().note_write_back(inode);
         // The supervisor may have told the kernel that these are written. So they count as lost
         // however this ends short of success, even if a fencing drops it.
@@ -177,9 +194,9 @@ impl<F: Operations> Session<F> {
             let fencing = scopeguard::guard((), |()| {
                 self.handles.borrow_mut().note_fenced_with_changes(inode);
             });
-            let pages = offset / PAGE_BYTES..(offset + u64::from(length)).div_ceil(PAGE_BYTES);
+            let pages = offset / PAGE_BYTES..(offset + data.len() as u64).div_ceil(PAGE_BYTES);
             self.order_among_punches(inode, &pages).await;
-            let stored = self.filesystem.write_back(inode, offset, request.body).await;
+            let stored = self.filesystem.write_back(inode, offset, data).await;
             if stored != Err(Error::Fenced) {
                 ScopeGuard::into_inner(fencing);
             }
@@ -204,6 +221,7 @@ impl<F: Operations> Session<F> {
         let (user, data) = (call.request.header.user, std::mem::take(&mut call.request.body));
         let (data, _room) = self.shares.admit_write(user, data, appends)?;
         let length = data.len() as u32;
+        self.merge_late_stores(call.inode, offset..offset + u64::from(length)).await?;
         let drop_privileges = transfer_flags & abi::WRITE_DROPS_PRIVILEGES != 0;
         if let Some(install) = self.cache.install_under_way(call.inode) {
             in_time(install).await?;

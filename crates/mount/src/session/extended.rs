@@ -7,6 +7,7 @@ use nix::errno::Errno;
 use super::Session;
 use super::call::{Call, Outcome};
 use super::deadlines::in_time;
+use super::late_stores::WHOLE_FILE;
 use crate::kernel::abi::{GetExtendedAttributeIn, LengthOut, SetExtendedAttributeIn};
 
 const CAPABILITIES: &[u8] = b"security.capability";
@@ -82,6 +83,7 @@ impl<F: Operations> Session<F> {
 
     pub(super) async fn remove_extended(&self, call: &mut Call) -> Outcome {
         if is_about_capabilities(call) {
+            self.merge_late_stores(call.inode, WHOLE_FILE).await?;
             in_time(self.cache.give_notice(call.inode, call.thread())).await?;
             self.deadlines.will_go_on(call.thread());
         }

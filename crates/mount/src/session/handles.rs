@@ -211,6 +211,14 @@ impl Handles {
         self.files.get(&inode).is_some_and(|file| file.mappable > 0)
     }
 
+    pub fn can_map(&self, handle: u64) -> bool {
+        self.handles.get(&handle).is_some_and(|handle| handle.access == Access::Both)
+    }
+
+    pub fn is_last_to_map(&self, handle: u64) -> bool {
+        self.can_map(handle) && self.files[&self.handles[&handle].inode].mappable == 1
+    }
+
     pub fn check(&self, handle: u64) -> Result<(), Errno> {
         let broken = self.handles.get(&handle).is_some_and(|handle| handle.broken);
         if broken { Err(Errno::EIO) } else { Ok(()) }

@@ -13,6 +13,7 @@ mod extended;
 mod handles;
 mod intents;
 mod jams;
+mod late_stores;
 mod lockers;
 mod locks;
 mod losses;
@@ -56,6 +57,7 @@ pub use self::deadlines::Deadlines;
 use self::deadlines::Timing;
 use self::entries::Departures;
 pub use self::handles::Handles;
+use self::late_stores::LateStores;
 use self::moves::Attempts;
 use self::pairs::Trails;
 use self::placing::Plans;
@@ -87,6 +89,7 @@ pub struct Session<F> {
     stand_ins: StandIns,
     /// When the log last said that an outsider was refused.
     last_complaint: Cell<Option<Instant>>,
+    late_stores: LateStores,
     /// By request. Sending tells the wait of a signal, and dropping the sender just ends it.
     lock_waiters: RefCell<FxHashMap<u64, oneshot::Sender<()>>>,
     /// The calls that could not be answered at once.
@@ -126,6 +129,7 @@ impl<F: Operations> Session<F> {
             recounts: Recounts::default(),
             stand_ins: StandIns::default(),
             last_complaint: Cell::new(None),
+            late_stores: LateStores::default(),
             lock_waiters: RefCell::default(),
             parked: Tasks::default(),
             parked_count: Cell::new(0),

@@ -18,6 +18,7 @@ use super::attributes::has_type;
 use super::call::{Call, Outcome};
 use super::deadlines::in_time;
 use super::handles::Access;
+use super::late_stores::WHOLE_FILE;
 use super::lockers::Locker;
 use super::names::new_inode;
 use super::programs::EXECUTE_BITS;
@@ -234,6 +235,9 @@ impl<F: Operations> Session<F> {
         let locker = Locker { family: Family::Fcntl, owner };
         let locker = self.handles.borrow_mut().remove_locker(call.inode, locker);
         let _the_unlock_goes_on = in_time(self.drop_locks(call.inode, locker)).await;
+        if self.handles.borrow().can_map(handle) {
+            self.merge_late_stores(call.inode, WHOLE_FILE).await?;
+        }
         self.collect_losses();
         self.handles.borrow().check_on_closing(handle)?;
         call.reply(&())
@@ -243,7 +247,13 @@ impl<F: Operations> Session<F> {
         let handle = call.request.take()?;
         let lockers = self.handles.borrow_mut().take_lockers(call.inode, handle);
         let unlocked = self.drop_locks(call.inode, lockers);
+        if self.handles.borrow().is_last_to_map(handle) {
+            self.merge_for_the_last_time(call.inode).await;
+        }
         self.drop_handle(handle);
+        if !self.handles.borrow().is_mappable(call.inode) {
+            self.cache.retained.borrow_mut().forget(call.inode);
+        }
         if !self.handles.borrow().is_open(call.inode) {
             self.cache.ends().forget(call.inode);
         }

@@ -35,7 +35,7 @@ impl<F: Operations> Session<F> {
                     &[],
                 );
             }
-            (opcode::GETATTR, Purpose::Probe | Purpose::Move(_)) => {
+            (opcode::GETATTR, Purpose::Probe | Purpose::Merge | Purpose::Move(_)) => {
                 // This makes the kernel disregard the reply, except for the file's type.
                 let _not_cached = self.cache.machine.invalidate_attributes(node);
                 let is_directory =

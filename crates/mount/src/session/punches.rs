@@ -33,6 +33,7 @@ impl<F: Operations> Session<F> {
         if defers && !in_time(self.cache.can_follow_wipe(thread)).await? {
             return Err(Errno::EOPNOTSUPP.into());
         }
+        self.merge_late_stores(inode, bytes.clone()).await?;
         self.drop_privileges(call).await?;
         let admit_size = async || match keep_size {
             true => Ok(()),

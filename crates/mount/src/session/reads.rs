@@ -75,6 +75,7 @@ impl<F: Operations> Session<F> {
         let TransferIn { handle, offset, length, .. } = call.request.take()?;
         self.handles.borrow().check(handle)?;
         let _room = self.shares.admit_read(call.request.header.user, length).await?;
+        self.merge_late_stores(call.inode, offset..offset + u64::from(length)).await?;
         let data = self.filesystem.read(call.inode, offset, length).await?;
         if !data.is_empty() {
             self.admit_read(call.inode, offset + data.len() as u64).await?;
@@ -109,8 +110,10 @@ impl<F: Operations> Session<F> {
         match self.look_into_caller(call, arguments, piece, find).await?.ok_or(Errno::EIO)? {
             Destination::Known(parts) => {
                 for Part { of_the_data, file, offset } in parts {
+                    let bytes = offset..offset + of_the_data.len() as u64;
                     let (at, data) = (WriteAt::Within(offset), data.slice(of_the_data));
                     self.filesystem.write(file, at, data, false).await?;
+                    self.cache.retained.borrow_mut().excuse(file, &bytes);
                     self.cache.attributes_changed(file);
                     self.handles.borrow_mut().losses.note_author(file, call.thread());
                 }

@@ -6,6 +6,7 @@ use nix::errno::Errno;
 use super::Session;
 use super::call::{Call, Outcome};
 use super::deadlines::in_time;
+use super::late_stores::WHOLE_FILE;
 use crate::cache::SystemCall;
 use crate::machine::procfs::field_of;
 use crate::machine::{Unseen, Worker};
@@ -22,6 +23,7 @@ impl<F: Operations> Session<F> {
     pub(super) async fn sync(&self, call: &mut Call) -> Outcome {
         let handle = call.request.take()?;
         self.handles.borrow().check(handle)?;
+        self.merge_late_stores(call.inode, WHOLE_FILE).await?;
         let synced = self.make_durable(call.inode).await;
         // Afterwards, since it may be another call that learns of a loss meanwhile.
         self.handles.borrow_mut().report_loss(call.inode, handle, call.thread())?;
@@ -32,6 +34,7 @@ impl<F: Operations> Session<F> {
     pub(super) async fn sync_all(&self, call: &mut Call) -> Outcome {
         // Newer kernels only start their own writeback of a FUSE mount, and may skip pages.
         in_time(self.cache.write_dirty_pages()).await?;
+        self.merge_all_late_stores().await?;
         self.await_punches(None).await?;
         let synced = self.filesystem.sync_all().await;
         self.collect_losses();

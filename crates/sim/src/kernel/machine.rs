@@ -10,11 +10,14 @@ use futures::StreamExt;
 use glockworks_fs::access::Protection;
 use glockworks_fs::interface::{InodeId, PAGE_BYTES};
 use glockworks_mount::abi;
-use glockworks_mount::machine::{Blocking, Job, Lane, Machine, OwnFile, Requests, Unseen, Worker};
+use glockworks_mount::machine::{
+    Blocking, Frame, Job, Lane, Machine, OwnFile, Requests, Unseen, Worker,
+};
 use glockworks_runtime::Instant;
 use nix::errno::Errno;
 
 use super::file::File;
+use super::frames::frame_of;
 use super::inode::{Inode, part};
 use super::scheduler::Activity;
 use super::walk::{Path, Trust, with_one_retry};
@@ -186,6 +189,10 @@ impl Worker for Thread {
         Box::pin(async { None })
     }
 
+    fn descriptors(&self, _: u32) -> Blocking<'_, Vec<u32>> {
+        Box::pin(async { Vec::new() })
+    }
+
     fn read_memory(&self, _: u32, _: Range<u64>) -> Blocking<'_, Option<Vec<u8>>> {
         Box::pin(async { None })
     }
@@ -201,6 +208,15 @@ impl Worker for Thread {
     /// Each thread is a process of its own.
     fn processes(&self) -> Blocking<'_, io::Result<Vec<u32>>> {
         Box::pin(async { Ok(self.kernel.threads.borrow().keys().copied().collect()) })
+    }
+
+    fn threads(&self) -> Blocking<'_, Vec<u32>> {
+        Box::pin(async { self.kernel.threads.borrow().keys().copied().collect() })
+    }
+
+    /// The model's programs pin nothing.
+    fn may_have_pinned_pages(&self) -> Blocking<'_, bool> {
+        Box::pin(async { false })
     }
 
     fn blocked_threads(&self) -> Blocking<'_, Vec<(u32, u64)>> {
@@ -328,6 +344,22 @@ impl OwnFile for Opened {
         Box::pin(self.thread.enter(async move |thread| {
             thread.write_and_wait(&inode, 0..u64::MAX).await;
             Ok(())
+        }))
+    }
+
+    fn frames(&self, pages: Range<u64>) -> Blocking<'_, io::Result<Vec<Box<dyn Frame>>>> {
+        let (inode, file) = (Rc::clone(&self.inode), self.file.clone());
+        Box::pin(self.thread.enter(async move |thread| {
+            let (file, mut frames) = (file.ok_or(Errno::EBADF)?, Vec::new());
+            for (index, start) in pages.map(|page| (page, page * PAGE_BYTES)) {
+                if !inode.pages.get(index).is_some_and(|page| page.is_filled()) {
+                    thread.read_cached(&file, start..start + 1).await?;
+                }
+                let length = inode.size().saturating_sub(start).min(PAGE_BYTES) as usize;
+                let Some(page) = inode.pages.get(index).filter(|_| length > 0) else { break };
+                frames.push(frame_of(page, length));
+            }
+            Ok(frames)
         }))
     }
 

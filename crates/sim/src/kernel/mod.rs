@@ -16,6 +16,7 @@ mod attributes;
 mod connection;
 pub(crate) mod dentries;
 pub(crate) mod file;
+mod frames;
 pub(crate) mod inode;
 mod lock;
 mod machine;

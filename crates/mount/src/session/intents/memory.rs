@@ -9,6 +9,7 @@ use glockworks_fs::interface::InodeId;
 
 use crate::kernel::mount_table::device_number;
 use crate::machine::Worker;
+use crate::machine::procfs::field_of;
 
 /// That of the largest submission queue.
 const LONGEST_READ: u64 = 4 << 20;
@@ -25,6 +26,7 @@ pub struct Region {
     /// The place in the file of its first byte.
     pub offset: u64,
     pub(super) is_submission_queue: bool,
+    pub(super) is_aio_ring: bool,
 }
 
 impl Region {
@@ -34,13 +36,15 @@ impl Region {
         let (start, end) = fields.next()?.split_once('-')?;
         let (rights, offset) = (fields.next()?, hexadecimal(fields.next()?)?);
         let (major, minor) = fields.next()?.split_once(':')?;
+        let (inode, name) = (InodeId(fields.next()?.parse().ok()?), fields.next());
         Some(Self {
             addresses: hexadecimal(start)?..hexadecimal(end)?,
             is_shared_and_writable: rights.contains('w') && rights.contains('s'),
             device: device_number(hexadecimal(major)?, hexadecimal(minor)?),
-            inode: InodeId(fields.next()?.parse().ok()?),
+            inode,
             offset,
-            is_submission_queue: fields.next() == Some("anon_inode:[io_uring]")
+            is_aio_ring: name == Some("/[aio]"),
+            is_submission_queue: name == Some("anon_inode:[io_uring]")
                 && offset == SUBMISSION_ENTRIES,
         })
     }
@@ -55,6 +59,10 @@ impl Process<'_> {
     pub async fn about(&self, file: &'static str) -> Option<String> {
         let text = self.worker.read_about_thread(self.thread, file).await.ok()?;
         Some(String::from_utf8_lossy(&text).into_owned())
+    }
+
+    pub async fn field(&self, file: &'static str, name: &str) -> Option<String> {
+        field_of(self.about(file).await?.as_bytes(), name).map(str::to_owned)
     }
 
     pub async fn about_descriptor(&self, descriptor: u32, field: &str) -> Option<u64> {

@@ -16,6 +16,7 @@
 
 mod decode;
 mod memory;
+mod pins;
 
 use std::collections::hash_map::Entry;
 use std::ops::Range;
@@ -29,6 +30,7 @@ use rustc_hash::FxHashMap;
 use self::decode::{Arguments, Shape};
 use self::memory::Process;
 pub use self::memory::Region;
+pub use self::pins::Pins;
 use super::Session;
 use super::call::Call;
 use super::deadlines::in_time;
@@ -85,9 +87,23 @@ impl Intent {
         buffers: Buffers::InKernel,
     };
 
+    const UNKNOWN: Self = Self { buffers: Buffers::Unknown, ..Self::OF_THE_KERNEL };
+
     pub fn appends(&self, direction: Direction) -> bool {
         let Direction::Write { handle_appends } = direction else { return false };
         self.flags & libc::RWF_APPEND != 0 || handle_appends && self.flags & libc::RWF_NOAPPEND == 0
+    }
+
+    async fn buffers_in(&self, process: &Process<'_>) -> Option<Vec<Range<u64>>> {
+        let buffer = |address: u64, length| Some(address..address.checked_add(length)?);
+        match self.buffers {
+            Buffers::One(address) => Some(vec![buffer(address, self.length?)?]),
+            Buffers::List { address, count, word } if count <= libc::UIO_MAXIOV as u64 => {
+                let words = process.words(address, 2 * count, word).await?;
+                words.chunks_exact(2).map(|pair| buffer(pair[0], pair[1])).collect()
+            }
+            Buffers::List { .. } | Buffers::InKernel | Buffers::Unknown => None,
+        }
     }
 
     /// Whether it could have led to the piece, as far as its own fields tell.
@@ -147,19 +163,7 @@ impl Look<'_> {
             None => self.process.about_descriptor(intent.descriptor?, "pos:").await?,
         };
         let Range { start: from, end: to } = self.piece.bytes;
-        part_of(&self.buffers(intent).await?, from.checked_sub(start)?..to - start)
-    }
-
-    async fn buffers(&self, intent: &Intent) -> Option<Vec<Range<u64>>> {
-        let buffer = |address: u64, length| Some(address..address.checked_add(length)?);
-        match intent.buffers {
-            Buffers::One(address) => Some(vec![buffer(address, intent.length?)?]),
-            Buffers::List { address, count, word } if count <= libc::UIO_MAXIOV as u64 => {
-                let words = self.process.words(address, 2 * count, word).await?;
-                words.chunks_exact(2).map(|pair| buffer(pair[0], pair[1])).collect()
-            }
-            Buffers::List { .. } | Buffers::InKernel | Buffers::Unknown => None,
-        }
+        part_of(&intent.buffers_in(&self.process).await?, from.checked_sub(start)?..to - start)
     }
 
     async fn queued(&self, regions: &[Region]) -> Option<Vec<Intent>> {
@@ -180,7 +184,7 @@ impl Look<'_> {
         for at in self.process.words(address, count, word).await? {
             let block = self.process.read(at..at.checked_add(decode::ENTRY_BYTES as u64)?).await?;
             if let Some(mut intent) = decode::control_block(&block, self.piece.direction, word) {
-                let buffers = self.buffers(&intent).await?;
+                let buffers = intent.buffers_in(&self.process).await?;
                 let lengths = buffers.iter().map(|buffer| buffer.end - buffer.start);
                 intent.length = Some(lengths.fold(0, u64::saturating_add));
                 intents.push(intent);

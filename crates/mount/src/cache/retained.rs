@@ -1,0 +1,299 @@
+//! Pages that have been written back, and that a pin may still change.
+//!
+//! A direct read into a mapping, or a write through `/proc/PID/mem`, *pins* the page and stores to it
+//! later. The kernel drops a page whoever has pinned it, and such a *late store* then lands in a page
+//! that belongs to no file. But pinning makes the page dirty, so it is always written back first. At
+//! that moment we *retain* its [`Frame`], and the bytes that were written. Where a dropped frame
+//! differs from those, there has been a late store.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use glockworks_fs::interface::{InodeId, PAGE_BYTES};
+use glockworks_runtime::{Instant, now};
+use rangemap::RangeSet;
+
+use crate::machine::Frame;
+
+const PAGE: usize = PAGE_BYTES as usize;
+/// A smaller limit would be reached by one write-back, and a greater one take too many descriptors.
+const LIMITS: Range<usize> = 1 << 10..1 << 14;
+
+/// A page can be dropped and filled again any number of times, and each has a frame of its own.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct FrameId {
+    pub inode: InodeId,
+    pub page: u64,
+    number: u64,
+}
+
+pub struct Retained {
+    frames: BTreeMap<FrameId, Entry>,
+    next_number: u64,
+    limit: usize,
+    /// How many searches for pins have begun.
+    searches: u64,
+}
+
+struct Entry {
+    /// `None` until the write-back is answered.
+    frame: Option<Box<dyn Frame>>,
+    written: Vec<u8>,
+    /// The bytes whose changes reach the file in another way, or are not stores.
+    excused: RangeSet<usize>,
+    /// No fill of the page has come since. The kernel may have dropped it all the same.
+    may_be_cached: bool,
+    /// It may have stores that a fencing has lost, which must not land afterwards.
+    is_fenced: bool,
+    merges: u64,
+    written_at: Instant,
+    searches_before: u64,
+    is_unpinned: bool,
+}
+
+impl Entry {
+    /// `None` if the frame is as it was written. One that cannot be read has lost everything.
+    fn difference(&self) -> Option<Option<Vec<u8>>> {
+        let Ok(mut stored) = self.frame.as_ref()?.contents() else { return Some(None) };
+        let known = stored.len().min(self.written.len());
+        stored.truncate(known);
+        stored.extend(&self.written[known..]);
+        for bytes in self.excused.iter() {
+            stored[bytes.clone()].copy_from_slice(&self.written[bytes.clone()]);
+        }
+        (stored != self.written).then_some(Some(stored))
+    }
+
+    fn excuse(&mut self, page: u64, bytes: &Range<u64>) {
+        let length = self.written.len() as u64;
+        let within = |byte: u64| byte.saturating_sub(page * PAGE_BYTES).min(length) as usize;
+        if within(bytes.start) < within(bytes.end) {
+            self.excused.insert(within(bytes.start)..within(bytes.end));
+        }
+    }
+}
+
+/// What one dropped frame has that its file has not been given.
+pub struct LateStore {
+    pub page: u64,
+    before: Vec<u8>,
+    /// `None` if it cannot be kept.
+    after: Option<Vec<u8>>,
+}
+
+impl LateStore {
+    /// Puts it into the page as the file has it now, and returns a span of the bytes that changed.
+    /// `None`, with nothing changed, if that would overwrite what has been written since.
+    /// Whatever lies past the file's end has been cut off, as any other store would have been.
+    pub fn merge_into(&self, page: &mut [u8]) -> Option<Range<usize>> {
+        let after = self.after.as_ref()?;
+        let is_missing = |&at: &usize| after[at] != self.before[at] && after[at] != page[at];
+        let missing = Vec::from_iter((0..page.len().min(after.len())).filter(is_missing));
+        missing.iter().all(|&at| page[at] == self.before[at]).then_some(())?;
+        missing.iter().for_each(|&at| page[at] = after[at]);
+        Some(missing.first().zip(missing.last()).map_or(0..0, |(&first, &last)| first..last + 1))
+    }
+}
+
+/// A frame that was seen to differ from what was written.
+#[derive(Clone, Copy)]
+pub struct Difference {
+    pub id: FrameId,
+    merges: u64,
+}
+
+fn ids(inode: InodeId, pages: &Range<u64>) -> Range<FrameId> {
+    let first_of = |page| FrameId { inode, page, number: 0 };
+    first_of(pages.start)..first_of(pages.end.max(pages.start))
+}
+
+impl Retained {
+    /// It counts as full with more than about this many bytes.
+    pub fn new(bytes: u64) -> Self {
+        let limit = ((bytes / PAGE_BYTES) as usize).clamp(LIMITS.start, LIMITS.end);
+        Self { frames: BTreeMap::new(), next_number: 0, limit, searches: 0 }
+    }
+
+    /// Call as a write-back comes. Returns the entries that need [`Self::attach`].
+    pub fn note_written(&mut self, inode: InodeId, first: u64, data: &[u8]) -> Vec<FrameId> {
+        let mut wanted = Vec::new();
+        for (page, written) in (first..).zip(data.chunks(PAGE)) {
+            let latest = self.frames.range(ids(inode, &(page..page + 1))).next_back();
+            let same_frame = latest.filter(|(_, entry)| entry.may_be_cached).map(|(&id, _)| id);
+            self.next_number += 1;
+            let id = same_frame.unwrap_or(FrameId { inode, page, number: self.next_number });
+            let (frame, merges, is_fenced) = match self.frames.remove(&id) {
+                Some(entry) => (entry.frame, entry.merges, entry.is_fenced),
+                None => (None, 0, false),
+            };
+            if frame.as_ref().is_none_or(|frame| frame.length() < written.len()) {
+                wanted.push(id);
+            }
+            let entry = Entry {
+                frame,
+                written: written.to_vec(),
+                excused: RangeSet::new(),
+                may_be_cached: true,
+                is_fenced,
+                merges,
+                written_at: now(),
+                searches_before: self.searches,
+                is_unpinned: false,
+            };
+            self.frames.insert(id, entry);
+        }
+        wanted
+    }
+
+    pub fn attach(&mut self, id: FrameId, frame: Option<Box<dyn Frame>>) {
+        let Some(entry) = self.frames.get_mut(&id) else { return };
+        // After a fill, the frame that was found may be the next one.
+        entry.frame = frame.filter(|_| entry.may_be_cached).or(entry.frame.take());
+        if entry.frame.is_none() {
+            self.frames.remove(&id);
+        }
+    }
+
+    /// Call as a fill comes. It proves that all earlier frames of its pages have been dropped.
+    pub fn note_fill(&mut self, inode: InodeId, pages: &Range<u64>) {
+        self.frames.range_mut(ids(inode, pages)).for_each(|(_, it)| it.may_be_cached = false);
+    }
+
+    pub fn note_fencing(&mut self) {
+        self.frames.values_mut().for_each(|entry| entry.is_fenced = true);
+    }
+
+    /// No change to these bytes of the present frames is a late store.
+    pub fn excuse(&mut self, inode: InodeId, bytes: &Range<u64>) {
+        let pages = bytes.start / PAGE_BYTES..bytes.end.div_ceil(PAGE_BYTES);
+        self.frames.range_mut(ids(inode, &pages)).for_each(|(id, it)| it.excuse(id.page, bytes));
+    }
+
+    /// The same, but only for those among `pages` that have just been written back.
+    pub fn excuse_cached(&mut self, inode: InodeId, pages: &Range<u64>, bytes: &Range<u64>) {
+        let cached = self.frames.range_mut(ids(inode, pages)).filter(|(_, it)| it.may_be_cached);
+        cached.for_each(|(id, entry)| entry.excuse(id.page, bytes));
+    }
+
+    /// For a fill, which must merge the result or report its loss. A page's oldest come first.
+    pub fn take_late_stores(&mut self, inode: InodeId, pages: &Range<u64>) -> Vec<LateStore> {
+        let take = |(id, entry): (&FrameId, &mut Entry)| {
+            entry.merges += 1;
+            let after = entry.difference()?;
+            let before = entry.written.clone();
+            match &after {
+                Some(stored) => entry.written.clone_from(stored),
+                None => entry.frame = None,
+            }
+            Some(LateStore { page: id.page, before, after: after.filter(|_| !entry.is_fenced) })
+        };
+        self.frames.range_mut(ids(inode, pages)).filter_map(take).collect()
+    }
+
+    /// These are late stores, or ordinary ones to frames that are still cached.
+    pub fn differences(&self, inode: InodeId, pages: &Range<u64>) -> Vec<Difference> {
+        let changed =
+            self.frames.range(ids(inode, pages)).filter(|(_, it)| it.difference().is_some());
+        changed.map(|(&id, entry)| Difference { id, merges: entry.merges }).collect()
+    }
+
+    /// Whether its frame is known to have been dropped, and no fill has merged it since it was seen.
+    pub fn awaits_a_merge(&self, Difference { id, merges }: Difference) -> bool {
+        self.frames.get(&id).is_some_and(|entry| !entry.may_be_cached && entry.merges == merges)
+    }
+
+    pub fn files(&self) -> Vec<InodeId> {
+        let mut files = Vec::from_iter(self.frames.keys().map(|id| id.inode));
+        files.dedup();
+        files
+    }
+
+    pub fn frames_of_page(&self, inode: InodeId, page: u64) -> usize {
+        self.frames.range(ids(inode, &(page..page + 1))).count()
+    }
+
+    pub fn has_older_than(&self, age: Duration) -> bool {
+        self.frames.values().any(|entry| entry.written_at.elapsed() >= age)
+    }
+
+    pub fn is_filling_up(&self) -> bool {
+        self.frames.len() > self.limit / 2
+    }
+
+    /// Those that are unpinned do not count, since their merges may be waiting for write-backs.
+    pub fn is_full(&self) -> bool {
+        self.frames.len() > self.limit
+            && self.frames.values().filter(|entry| !entry.is_unpinned).count() > self.limit
+    }
+
+    /// Returns its number.
+    pub fn begin_search(&mut self) -> u64 {
+        self.searches += 1;
+        self.searches
+    }
+
+    /// Lets go of the frames that two searches have looked at, since a thread that is running shows
+    /// nothing. `suspected_since` gives the first search that saw a call that may still pin a page.
+    /// A frame that differs stays until [`Self::let_go`].
+    pub fn end_search(&mut self, suspected_since: impl Fn(InodeId, u64) -> Option<u64>) {
+        self.frames.retain(|id, entry| {
+            let second_look = entry.searches_before + 2;
+            entry.is_unpinned |= second_look <= self.searches
+                && suspected_since(id.inode, id.page).is_none_or(|first| first > second_look);
+            !entry.is_unpinned || entry.difference().is_some()
+        });
+    }
+
+    pub fn unpinned(&self, inode: InodeId) -> Vec<FrameId> {
+        let all = self.frames.range(ids(inode, &(0..u64::MAX)));
+        all.filter(|(_, entry)| entry.is_unpinned).map(|(&id, _)| id).collect()
+    }
+
+    /// Spares those that have been written back again since they were found [`Self::unpinned`].
+    pub fn let_go(&mut self, unpinned: &[FrameId]) {
+        for id in unpinned {
+            if self.frames.get(id).is_some_and(|entry| entry.is_unpinned) {
+                self.frames.remove(id);
+            }
+        }
+    }
+
+    /// Gives up the file that has most frames that searches have found suspect, and returns it.
+    pub fn give_up_the_largest(&mut self) -> Option<InodeId> {
+        let searches = self.searches;
+        let is_suspect =
+            |entry: &Entry| !entry.is_unpinned && entry.searches_before + 2 <= searches;
+        let count = |inode| {
+            self.frames.range(ids(inode, &(0..u64::MAX))).filter(|(_, it)| is_suspect(it)).count()
+        };
+        let (count, inode) = self.files().into_iter().map(|inode| (count(inode), inode)).max()?;
+        self.frames.retain(|id, entry| id.inode != inode || !is_suspect(entry));
+        (count > 0).then_some(inode)
+    }
+
+    pub fn forget(&mut self, inode: InodeId) {
+        self.frames.extract_if(ids(inode, &(0..u64::MAX)), |_, _| true).for_each(drop);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn merged(before: &[u8], after: &[u8], file: &[u8]) -> Option<String> {
+        let store = LateStore { page: 0, before: before.into(), after: Some(after.into()) };
+        let mut page = file.to_vec();
+        let outcome = store.merge_into(&mut page);
+        assert!(outcome.is_some() || page == file, "half of a store was merged");
+        outcome.map(|_| String::from_utf8(page).unwrap())
+    }
+
+    #[test]
+    fn a_late_store_is_merged_unless_its_bytes_have_been_written_since() {
+        assert_eq!(merged(b"....", b"ab..", b"...xyz").as_deref(), Some("ab.xyz"));
+        assert_eq!(merged(b"....", b"ab..", b"a...").as_deref(), Some("ab.."));
+        assert_eq!(merged(b"....", b"abcd", b"..").as_deref(), Some("ab"));
+        assert_eq!(merged(b"....", b"ab..", b".x.."), None);
+    }
+}

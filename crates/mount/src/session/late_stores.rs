@@ -1,0 +1,273 @@
+//! Bringing late stores into their files, or reporting their loss. [`Retained`] says what they are.
+//!
+//! A store is merged by a fill of its page, because a fill has the page's lock and its present
+//! contents, and holds up any recall until it is answered. Every other call that must see the store
+//! first has a thread of ours cause such a fill.
+//!
+//! Frames are kept until no call can be found that may still pin them, or the file can no longer be
+//! mapped. If there is no room for those that are suspect, their file's next sync fails.
+
+use std::cell::{Cell, RefCell, RefMut};
+use std::convert::Infallible;
+use std::io;
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use glockworks_fs::interface::{InodeId, Operations, PAGE_BYTES, UpperCache};
+use glockworks_runtime::{now, timeout};
+use nix::errno::Errno;
+use rustc_hash::FxHashSet;
+use tokio::sync::Notify;
+
+use super::Session;
+use super::call::Outcome;
+use super::deadlines::in_time;
+use super::intents::Pins;
+use crate::cache::{FrameId, Purpose, Retained};
+use crate::machine::{Frame, Lane, OwnFile};
+
+pub const WHOLE_FILE: Range<u64> = 0..u64::MAX;
+
+/// Other nodes see a late store after this long, if no call on this one needs it sooner.
+const MERGE_INTERVAL: Duration = Duration::from_secs(1);
+/// Most files are closed sooner, and so cost no search.
+const SEARCH_AGE: Duration = Duration::from_secs(5);
+/// Each fill compares all of its page's frames.
+const USUAL_FRAMES_OF_A_PAGE: usize = 128;
+/// How long write-backs wait for suspects to end. Recalls wait for write-backs.
+const ROOM_PATIENCE: Duration = Duration::from_secs(1);
+/// Before Linux 6.16 a page can leave while it is written back. To ask for it then waits for our answer.
+const OLD_KERNEL_PATIENCE: Duration = Duration::from_millis(100);
+/// A fill of ours can be refused, or meet a punch.
+const MERGE_TRIES: usize = 3;
+
+#[derive(Default)]
+pub struct LateStores {
+    wants_a_search: Cell<bool>,
+    search_wanted: Notify,
+    room_made: Notify,
+    /// The files that are being merged in the background.
+    merging: RefCell<FxHashSet<InodeId>>,
+}
+
+impl<F: Operations> Session<F> {
+    fn retained(&self) -> RefMut<'_, Retained> {
+        self.cache.retained.borrow_mut()
+    }
+
+    /// Call as pages come from the kernel. Returns those that need [`Self::retain`].
+    pub(super) fn note_written(&self, inode: InodeId, offset: u64, data: &[u8]) -> Vec<FrameId> {
+        let pages = offset / PAGE_BYTES..(offset + data.len() as u64).div_ceil(PAGE_BYTES);
+        let wanted = self.retained().note_written(inode, pages.start, data);
+        // These were lent. The kernel is about to zero them, or to drop them with their stores.
+        if let Some(bytes) = self.cache.punch_over(inode, &pages).and_then(|it| it.being_wiped()) {
+            self.retained().excuse_cached(inode, &pages, &bytes);
+        }
+        wanted
+    }
+
+    /// Call before their write-back is answered, which keeps the pages in the cache until then.
+    pub(super) async fn retain(&self, wanted: Vec<FrameId>) {
+        let Some((&first, last)) = wanted.first().zip(wanted.last()) else { return };
+        let found = self.find_frames(first.inode, first.page..last.page + 1).await;
+        let frames = found.unwrap_or_else(|error| {
+            self.lose_late_stores(first.inode, &format!("its pages cannot be retained: {error}"));
+            Vec::new()
+        });
+        let mut frames = (first.page..).zip(frames);
+        for id in wanted {
+            let frame = frames.find(|(page, _)| *page == id.page).map(|(_, frame)| frame);
+            self.retained().attach(id, frame);
+        }
+        let LateStores { wants_a_search, search_wanted, room_made, .. } = &self.late_stores;
+        let frames_of_page = self.retained().frames_of_page(first.inode, first.page);
+        if frames_of_page > USUAL_FRAMES_OF_A_PAGE || self.retained().is_filling_up() {
+            wants_a_search.set(true);
+            search_wanted.notify_one();
+        }
+        if self.retained().is_full() {
+            room_made.notified().await;
+        }
+    }
+
+    async fn find_frames(
+        &self,
+        inode: InodeId,
+        pages: Range<u64>,
+    ) -> io::Result<Vec<Box<dyn Frame>>> {
+        // No sync will succeed any more.
+        if self.closing.get() {
+            return Ok(Vec::new());
+        }
+        let wanted = pages.clone();
+        let find = async |file: &dyn OwnFile| file.frames(wanted).await;
+        let found = self.cache.through_own_handle(inode, (Purpose::Probe, Lane::Retain), find);
+        let found = if self.cache.kernel.get().invalidation_awaits_writeback {
+            in_time(found).await?
+        } else {
+            timeout(OLD_KERNEL_PATIENCE, found).await.unwrap_or(Ok(Vec::new()))
+        };
+        match found {
+            // The supervisor has answered in our place, and the pages have gone.
+            Err(error) if matches!(error.raw_os_error(), Some(libc::EIO | libc::ESTALE)) => {
+                Ok(Vec::new())
+            }
+            Err(error) if error.kind() == io::ErrorKind::TimedOut => {
+                let mut pins = Pins::default();
+                pins.search(&self.cache.machine, self.cache.device.get(), 0).await;
+                let is_suspect = |page| pins.transfer_since(inode, page).is_some();
+                if pages.into_iter().any(is_suspect) { Err(error) } else { Ok(Vec::new()) }
+            }
+            found => found,
+        }
+    }
+
+    /// For a fill that has handed these pages out writable. Puts their late stores into both the
+    /// file and `parts`.
+    pub(super) async fn merge_into_fill(
+        &self,
+        inode: InodeId,
+        pages: &Range<u64>,
+        parts: &mut [Bytes; 2],
+    ) -> Outcome {
+        // A page that is lent must not be written before the kernel sends it.
+        if self.cache.punch_over(inode, pages).is_some() {
+            return Ok(());
+        }
+        let stores = self.retained().take_late_stores(inode, pages);
+        if stores.is_empty() {
+            return Ok(());
+        }
+        let (mut data, mut changed) = (parts.concat(), None::<Range<usize>>);
+        for store in stores {
+            let place = |page: u64| (((page - pages.start) * PAGE_BYTES) as usize).min(data.len());
+            let (start, end) = (place(store.page), place(store.page + 1));
+            match store.merge_into(&mut data[start..end]) {
+                None => self.lose_late_stores(inode, "its bytes have been written since"),
+                Some(span) if span.is_empty() => {}
+                Some(span) => {
+                    let so_far = changed.map_or((usize::MAX, 0), |it| (it.start, it.end));
+                    changed =
+                        Some(so_far.0.min(start + span.start)..so_far.1.max(start + span.end));
+                }
+            }
+        }
+        *parts = [data.into(), Bytes::new()];
+        if let Some(changed) = changed {
+            let offset = pages.start * PAGE_BYTES + changed.start as u64;
+            Box::pin(self.store_pages(inode, offset, parts[0].slice(changed))).await?;
+        }
+        Ok(())
+    }
+
+    /// Ends when each late store that these bytes have had so far is in the file, or noted as lost.
+    pub(super) async fn merge_late_stores(&self, inode: InodeId, bytes: Range<u64>) -> Outcome {
+        let pages = bytes.start / PAGE_BYTES..bytes.end.div_ceil(PAGE_BYTES);
+        let mut differences = self.retained().differences(inode, &pages);
+        for _ in 0..MERGE_TRIES {
+            if differences.is_empty() {
+                break;
+            }
+            self.await_punches(Some(inode)).await?;
+            let pages = Vec::from_iter(differences.iter().map(|it| it.id.page));
+            // A newer frame may be in the way. A page that stays has only had ordinary stores.
+            let dropped = differences.iter().filter(|&&it| self.retained().awaits_a_merge(it));
+            let recalls = dropped.map(|it| it.id.page..it.id.page + 1);
+            let recalls = recalls.map(|page| self.cache.recall_pages(inode, page, false));
+            in_time(join_all(Vec::from_iter(recalls))).await?;
+            let touch = async move |file: &dyn OwnFile| {
+                for page in pages {
+                    file.touch_pages(page..page + 1).await?;
+                }
+                Ok(())
+            };
+            let touched =
+                in_time(self.cache.through_own_handle(inode, (Purpose::Merge, Lane::Call), touch));
+            touched.await?.or(Err(Errno::EIO))?;
+            // No fill comes for a page that has been cut off.
+            let cut_off = self.cache.size_bounds(inode).ceiling.div_ceil(PAGE_BYTES)..u64::MAX;
+            differences.retain(|&it| self.retained().awaits_a_merge(it));
+            for it in differences.extract_if(.., |it| cut_off.contains(&it.id.page)) {
+                self.retained().take_late_stores(inode, &(it.id.page..it.id.page + 1));
+            }
+        }
+        if differences.is_empty() { Ok(()) } else { Err(Errno::EIO.into()) }
+    }
+
+    pub(super) async fn merge_all_late_stores(&self) -> Outcome {
+        let files = self.retained().files();
+        for inode in files {
+            self.merge_late_stores(inode, WHOLE_FILE).await?;
+        }
+        Ok(())
+    }
+
+    /// For frames that are about to be let go.
+    pub(super) async fn merge_for_the_last_time(&self, inode: InodeId) {
+        if self.merge_late_stores(inode, WHOLE_FILE).await.is_err() {
+            self.lose_late_stores(inode, "its page cannot be read");
+        }
+    }
+
+    fn lose_late_stores(&self, inode: InodeId, why: &str) {
+        tracing::warn!(inode = inode.0, why, "a store to a pinned page of a mapping may be lost");
+        self.handles.borrow_mut().note_loss(inode, Errno::EIO);
+    }
+
+    /// Merges late stores that no call asks for, and lets go of the frames that can have no more.
+    pub async fn tend_retained_pages(self: &Rc<Self>) -> Infallible {
+        let LateStores { wants_a_search, search_wanted, room_made, .. } = &self.late_stores;
+        let (mut pins, mut merged, mut full_since) = (Pins::default(), now(), None);
+        loop {
+            if full_since.is_none() {
+                let _or_it_is_time = timeout(MERGE_INTERVAL, search_wanted.notified()).await;
+            }
+            let is_crowded = self.retained().is_filling_up();
+            if wants_a_search.take() || is_crowded || self.retained().has_older_than(SEARCH_AGE) {
+                let number = self.retained().begin_search();
+                pins.search(&self.cache.machine, self.cache.device.get(), number).await;
+                // Some thread is starved on most busy machines, and hardly ever has a pin.
+                let starved = pins.starved_since().filter(|_| !is_crowded);
+                self.retained().end_search(|inode, page| {
+                    pins.transfer_since(inode, page).into_iter().chain(starved).min()
+                });
+            }
+            if self.retained().is_full()
+                && full_since.get_or_insert(now()).elapsed() > ROOM_PATIENCE
+            {
+                let given_up = self.retained().give_up_the_largest();
+                let why = "too many pages are pinned; read into a mapping in smaller pieces";
+                given_up.into_iter().for_each(|inode| self.lose_late_stores(inode, why));
+            }
+            if !self.retained().is_full() {
+                full_since = None;
+                room_made.notify_waiters();
+            }
+            let is_due = merged.elapsed() >= MERGE_INTERVAL;
+            merged = if is_due { now() } else { merged };
+            let files = self.retained().files();
+            files.into_iter().for_each(|inode| self.merge_in_the_background(inode, is_due));
+        }
+    }
+
+    fn merge_in_the_background(self: &Rc<Self>, inode: InodeId, is_due: bool) {
+        let unpinned = self.retained().unpinned(inode);
+        let has_work = (is_due || !unpinned.is_empty()) && !self.closing.get();
+        if !has_work || !self.late_stores.merging.borrow_mut().insert(inode) {
+            return;
+        }
+        let session = Rc::clone(self);
+        self.start(None, async move {
+            if unpinned.is_empty() {
+                let _tried_again_later = session.merge_late_stores(inode, WHOLE_FILE).await;
+            } else {
+                session.merge_for_the_last_time(inode).await;
+                session.retained().let_go(&unpinned);
+            }
+            session.late_stores.merging.borrow_mut().remove(&inode);
+        });
+    }
+}
