@@ -98,7 +98,7 @@ After them come the bugs, [open](#open-bugs) and [fixed](#fixed-bugs).
 They are in the order of the [known issues](../README.md#known-issues).
 
 **Lost data**
-- [A store to a pinned page of a mapping is lost, though `msync` returns 0 after a direct read from another disk into the mapping, or a write through `/proc/PID/mem`](what-a-request-leaves-out.md)
+- [A store to a pinned page of a mapping is lost, though `msync` returns 0, if a pin that the daemon cannot see, such as an `ioctl`'s, lasts over 5 s, or the lease lapses meanwhile](unseen-pin-loses-store.md)
 - [`sync` and `syncfs` return 0 and confirm nothing before Linux 6.18, or without loop devices](syncfs-without-loop-device.md)
 - [An `RWF_APPEND` write overwrites another node's append if its `io_uring` entry is at once used for a write at the old end, or the kernel shows no stacks](reused-ring-entry-overwrites-append.md)
 - [A healthy node loses unsynced stores to a mapping if all masters are away for over 25 s; the next sync reports it](stores-lost-while-masters-away.md)
@@ -127,6 +127,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A frozen machine is not powered off, and shows old pages when it wakes, if its record in the ledger reads as zeros](blank-record-spares-fence-agent.md)
 - [Cached names, attributes and mappings are briefly stale after suspend to RAM](suspend-gives-stale-reads.md)
 - [`sendfile` shows an old page for up to 25 s if the daemon freezes just as it has read that page's writeback](frozen-daemon-keeps-page.md)
+- [A store to a pinned page is seen a second late, can win over a later write of the old bytes, or fails a sync though it was kept, after a direct read into a mapping](late-store-is-merged-late.md)
 - [An `RWF_APPEND` write lands in a hole at an old end if its `io_uring` entry is used again at once](ring-append-lands-in-hole.md)
 - [An append of over 1 MiB or 256 segments is torn by other nodes' appends](long-append-is-torn.md)
 - [The file position is wrong after an append that followed another node's](append-position-is-wrong.md)
@@ -244,6 +245,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [One slow write at the store got half of the nodes fenced](one-slow-write-fences-nodes.md)
 - [The daemon guessed for callers that it could not see](outsiders-are-refused.md)
 - [Any sleep in state D was taken for an old call](own-thread-taken-for-overdue-call.md)
+- [A store to a pinned page was lost](pinned-page-loses-store.md)
 - [A user could lock a folder of `/proc`, and the daemon waited for it](proc-read-stops-daemon.md)
 - [A short page that lowered the kernel's size unseen](punch-beside-shrink.md)
 - [A replay that put an old page over another node's](punch-replayed-over-others.md)
