@@ -102,6 +102,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [`sync` and `syncfs` return 0 and confirm nothing before Linux 6.18, or without loop devices](syncfs-without-loop-device.md)
 - [An `RWF_APPEND` write overwrites another node's append if its `io_uring` entry is at once used for a write at the old end, or the kernel shows no stacks](reused-ring-entry-overwrites-append.md)
 - [A healthy node loses unsynced stores to a mapping if all masters are away for over 25 s; the next sync reports it](stores-lost-while-masters-away.md)
+- [Unsynced stores to a mapping are lost if a node's supervisor dies while the node has no lease, or its daemon is paused](supervisor-dies-with-kept-stores.md)
 - [A punch that starts or ends within a page can wipe a store that another thread makes during the call after that thread has seen its zeros](punch-edge-is-not-atomic.md)
 - [A file shows or overwrites another file's data if the disk puts its inode back to an older copy](old-inode-shows-other-file.md)
 - [An old copy of the disk is believed if all processes stop at once and the copy is under 5 s older, or over 32 nodes left together](recent-copy-of-disk-believed.md)
@@ -265,6 +266,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [The ends of open files were hidden late, or never](stopped-node-gives-old-end.md)
 - [A stranger could take every descriptor](stranger-takes-descriptors.md)
 - [A master without etcd could not have a stuck holder fenced](stuck-holder-without-etcd.md)
+- [A node that lost its supervisor in a short outage was killed](supervisor-dies-in-short-outage.md)
 - [A daemon trusted its lease after suspend to RAM](suspended-daemon-trusts-lease.md)
 - [A node's trial lasted for its whole life](trial-never-ends.md)
 - [A truncate that kept what was set aside](truncate-keeps-preallocation.md)

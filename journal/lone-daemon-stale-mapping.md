@@ -15,7 +15,7 @@ and `umount -f` at once. With the supervisor dead and the daemon alive, nobody e
 Only a finished purge aborts (`mount/src/supervisor/last_purge.rs`). Calls fail with `ENOTCONN` meanwhile, so nobody waits for it.
 
 - A daemon that ends runs that purge itself, whatever has become of its supervisor.
-- The undertaker runs it when one of the two has died and the lease is about to end. If that leaves the daemon, it kills it first, since it keeps no dirty pages for it.
+- The undertaker runs it when one of the two has died and the lease is about to end. A daemon that is left [still writes back what it has](supervisor-dies-in-short-outage.md).
 - `umount -f` has the supervisor run it (`forcing.rs`), and then detaches the mount. The daemon still writes back what it has, and leaves.
 - The abort goes through the connection's own file, which is opened at the start. It used to go by the path, which may lead to the next mount by then.
 
@@ -25,7 +25,7 @@ Only a finished purge aborts (`mount/src/supervisor/last_purge.rs`). Calls fail 
 
 ## The cost
 
-By reading: a node that loses both its supervisor and its lease now loses its unsynced changes, as in a crash. `umount -f` takes as long as the purge.
+By reading: the undertaker keeps no dirty pages, so a paused daemon whose supervisor dies now [loses unsynced stores to mappings](supervisor-dies-with-kept-stores.md). `umount -f` takes as long as the purge.
 
 ## What is left
 
@@ -33,3 +33,8 @@ By reading: a node that loses both its supervisor and its lease now loses its un
 - An operator's commands must end. So `umount -f` aborts after 60 s and says so, and `glockworks up` and `down` do after 10 s.
 - Root can still abort at once, with `umount --internal-only -f` or the `abort` file. Mappings then keep old data.
 - Locks move when the lease has ended, whether or not the purge has.
+
+## Attempts to break it
+
+At first the undertaker killed a daemon that had neither a supervisor nor a lease, and the semantics were narrowed to allow that. It was not needed, and
+[lost data](supervisor-dies-in-short-outage.md) that the older code had kept. Both have been taken back.

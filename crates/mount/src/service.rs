@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::LocalBoxFuture;
+use futures::future::{LocalBoxFuture, join};
 use glockworks_cluster::observer::Observer;
 use glockworks_cluster::{RecordLocks, Silences};
 use glockworks_fs::interface::{Error, Operations, UpperCache};
@@ -198,10 +198,16 @@ impl Service {
             if was_asked {
                 detach.await;
             }
+            // The calls in progress may outlast the lease, and the undertaker keeps no dirty page.
+            let save_stores = async {
+                if !was_asked {
+                    self.cache.recall_all_pages().await;
+                }
+            };
             tokio::select! {
                 biased;
                 () = membership.fenced() => return Err(MountError::Stop(Error::Fenced)),
-                () = session.wind_down() => {}
+                _ = join(session.wind_down(), save_stores) => {}
             }
             membership.leave().await
         };
@@ -216,7 +222,7 @@ impl Service {
     }
 }
 
-/// Ends when the file system has been unmounted.
+/// Ends when the file system has been unmounted, or the undertaker has ended its connection.
 async fn serve_requests<F: Operations>(
     reader: &mut Requests,
     session: &Rc<Session<F>>,
@@ -228,15 +234,22 @@ async fn serve_requests<F: Operations>(
         tokio::select! {
             biased;
             () = when_woken(link.covering()) => {}
-            outcome = dispatch_requests(reader, session, link) => if outcome.is_err() { return },
+            outcome = dispatch_requests(reader, session, link) => {
+                if outcome.is_err() && !link.is_forsaken() {
+                    return;
+                }
+            }
         }
         session.note_cover();
-        while membership.lease_left() < 2 * LEASE_MARGIN {
-            session.drop_refused_calls();
-            sleep(ANXIOUS_INTERVAL).await;
+        tokio::select! {
+            biased;
+            () = take_back(session, link, membership) => {}
+            () = link.forsaken() => {
+                session.store_kept_pages().await;
+                link.write_off();
+                return session.drop_refused_calls();
+            }
         }
-        link.publish_lease(|| membership.lease_left());
-        link.take_back().await;
         session.note_hidden_ends();
         session.drop_refused_calls();
         session.store_kept_pages().await;
@@ -246,6 +259,16 @@ async fn serve_requests<F: Operations>(
         link.resume().into_iter().for_each(|request| session.dispatch(request));
         tracing::info!("serving calls again");
     }
+}
+
+/// Ends when there is a lease again, and the supervisor has handed the mount back.
+async fn take_back<F: Operations>(session: &Session<F>, link: &Link, membership: &impl Membership) {
+    while membership.lease_left() < 2 * LEASE_MARGIN {
+        session.drop_refused_calls();
+        sleep(ANXIOUS_INTERVAL).await;
+    }
+    link.publish_lease(|| membership.lease_left());
+    link.take_back().await;
 }
 
 /// Ends well when the supervisor has taken over.

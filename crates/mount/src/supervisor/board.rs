@@ -21,7 +21,8 @@ const ROWS_USED: usize = 2;
 const OLDEST_CALL: usize = 3;
 /// When the daemon last published its lease.
 const LAST_SEEN: usize = 4;
-const HEADER_WORDS: usize = 5;
+const FORSAKEN: usize = 5;
+const HEADER_WORDS: usize = 6;
 /// A node, or zero; then what [`Row`] has.
 const ROW_WORDS: usize = 3;
 /// Only the rows in use take memory.
@@ -96,6 +97,15 @@ impl Board {
 
     pub fn set_covering(&self, covering: bool) {
         self.words()[COVERING].store(covering.into(), SeqCst);
+    }
+
+    /// Whether the undertaker has failed all calls and emptied the cache, so that the cover never ends.
+    pub fn is_forsaken(&self) -> bool {
+        self.words()[FORSAKEN].load(SeqCst) != 0
+    }
+
+    pub fn forsake(&self) {
+        self.words()[FORSAKEN].store(1, SeqCst);
     }
 
     pub fn set_row(&self, index: usize, node: u64, row: &Row) {

@@ -10,7 +10,7 @@ use std::path::Path;
 use std::rc::Rc;
 use std::time::Duration;
 
-use glockworks_runtime::spawn;
+use glockworks_runtime::{sleep, spawn};
 use slab::Slab;
 use tokio::sync::Notify;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
@@ -20,6 +20,9 @@ use super::channel::{self, Order, Passed, Report};
 use super::{ends, last_purge};
 use crate::kernel::{Device, Request};
 use crate::machine::Machine;
+
+/// The undertaker has no socket to the daemon.
+const LOOK_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Clone)]
 pub struct Link(Rc<State>);
@@ -31,6 +34,8 @@ struct State {
     reports_awaited: Cell<usize>,
     /// From asking for the mount back until the kept pages are in the file system.
     catching_up: Cell<bool>,
+    /// Whatever pages have not come by now never will, and no caller hears our replies.
+    has_written_off: Cell<bool>,
     held: RefCell<VecDeque<Request>>,
     kept: RefCell<VecDeque<Request>>,
     hidden: RefCell<Vec<u64>>,
@@ -59,6 +64,7 @@ impl Link {
             orders: RefCell::new(Some(orders)),
             reports_awaited: Cell::new(0),
             catching_up: Cell::new(false),
+            has_written_off: Cell::new(false),
             held: RefCell::default(),
             kept: RefCell::default(),
             hidden: RefCell::default(),
@@ -196,11 +202,30 @@ impl Link {
     }
 
     pub fn has_caught_up(&self) -> bool {
-        !self.is_covering() && !self.0.catching_up.get()
+        self.0.has_written_off.get() || !self.is_covering() && !self.0.catching_up.get()
     }
 
     pub async fn gone(&self) {
         self.until(|| self.0.gone.get()).await;
+    }
+
+    /// Whether the undertaker is ending the mount, in place of a supervisor that has died.
+    pub fn is_forsaken(&self) -> bool {
+        self.0.board.is_forsaken()
+    }
+
+    pub async fn forsaken(&self) {
+        self.gone().await;
+        while !self.is_forsaken() {
+            sleep(LOOK_INTERVAL).await;
+        }
+    }
+
+    /// Gives up a forsaken mount's calls and missing pages, so that the node can write back the rest.
+    pub fn write_off(&self) {
+        self.0.refused.set(true);
+        self.0.has_written_off.set(true);
+        self.0.changed.notify_waiters();
     }
 
     /// Has the supervisor free what is left of the mount, and end.

@@ -15,8 +15,6 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use glockworks_runtime::{block_on, sleep};
-use nix::sys::signal::{Signal, kill};
-use nix::unistd::Pid;
 use serde::{Deserialize, Serialize};
 
 use super::board::Board;
@@ -93,6 +91,7 @@ pub fn run(socket: UnixStream) -> io::Result<()> {
         background.attach(charge.connection);
         background.widen();
         let mut cover = last_purge::run(&machine, &board).await;
+        board.forsake();
         switch.abort(&device)?;
         // Without a switch, a mount that is out of the tree ends only with the device.
         let is_any_stuck = || charge.processes.into_iter().any(|it| life_of(it) == Life::Stuck);
@@ -111,10 +110,9 @@ async fn await_deaths(device: &Device, board: &Board, processes: [u32; 2]) {
             [false, false] => return,
             // The supervisor may be paused. If it is at work, it is only helped.
             [false, true] if calm.is_zero() => return,
-            // We keep no dirty page for the daemon, so it must not go on as if it had had them all.
-            [true, false] if calm.is_zero() && device.is_connected() => {
-                let _just_ended = kill(Pid::from_raw(processes[0] as i32), Signal::SIGKILL);
-                return tracing::error!("no supervisor and no lease; the node has been killed");
+            // Nobody will hand a covered mount back. The daemon can still write back what it has.
+            [true, false] if (calm.is_zero() || board.is_covering()) && device.is_connected() => {
+                return tracing::error!("no supervisor and no lease; ending the mount");
             }
             _ => sleep(calm.clamp(SHORTEST_LOOK_INTERVAL, LOOK_INTERVAL)).await,
         }
