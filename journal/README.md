@@ -225,6 +225,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [After a crash, young files needed a search of their whole directory](crash-in-big-directory.md)
 - [Closes that each had a deadline of their own](exit-outlasts-deadline.md)
 - [`fstat` gave a size of 2^62 after a fencing](fenced-fstat-gives-huge-size.md)
+- [A fencing hid the ends of files under a running `stat`](fencing-hides-end-at-once.md)
 - [`FIONREAD` gave nothing for a log that was left open](fionread-of-idle-reader.md)
 - [A lock that the close of an earlier file undid](flock-two-holders.md)
 - [A full or stalled log ended or froze any process](full-log-disk.md)

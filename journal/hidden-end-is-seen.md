@@ -18,4 +18,4 @@ No cure is known. Not hiding the ends would give old ones in their place.
 
 ## The test
 
-None has been written yet. A thread must stand still in the kernel for over a second, just after its reply.
+None has been written yet. A thread must stand still in the kernel for over 125 ms, just after its reply.

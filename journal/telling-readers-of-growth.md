@@ -36,7 +36,7 @@ Only the last was built. The others were reasoned about.
 - **The grower's own kernel** takes a write's size in only when the writer next runs. So we raise it before the lock leaves, and before a direct read shows the bytes.
 - **An idle watcher** is told like any other. It [no longer hides the end](fionread-of-idle-reader.md).
 - **A watcher that fails** holds growth up until it has been fenced, which took 4.9 s for a paused one. Its supervisor hides the ends just before the lease
-  ends, or as soon as the daemon knows that it is fenced or has died. So `sendfile` waits or fails there, and does not report an old end.
+  ends, or 125 ms after the daemon has died or has learnt that it is fenced. So `sendfile` waits or fails there, and does not report an old end.
 - **A starved thread on a watcher** is lent a processor. If that does not help within 3.2 s, the size is raised ahead of its reply, and pages beyond the old size wait.
 
 ## What it costs

@@ -234,7 +234,8 @@ impl Supervisor {
                 Some(Order::Purge) => {
                     cover.purge_afresh(&self.board);
                     purges_owed += 1;
-                    hide_at = Some(now());
+                    // A node can learn that it is fenced just after it has served a `stat`.
+                    hide_at = hide_at.or(Some(now()));
                 }
                 Some(Order::Refuse) => refuse_at = now(),
                 Some(Order::HandBack) => is_handing_back = true,
@@ -255,7 +256,7 @@ impl Supervisor {
                 return Ok(());
             }
             let may_hide = hide_at.is_some() && cover.purge.is_done() && hiding.is_terminated();
-            if cover.purge.is_done() {
+            if cover.purge.is_done() && hide_at.is_none() {
                 (0..std::mem::take(&mut purges_owed)).for_each(|_| self.report(Report::Purged));
             }
             tokio::select! {

@@ -1,0 +1,26 @@
+# A fencing hid the ends of files under a running `stat`
+
+## How it showed
+
+Nine programs called `stat` and `lseek` in loops while their nodes were fenced eight times. Twice one of them got a size of 2^62.
+
+## The cause
+
+A `stat` that has found the attributes cached reads the size a moment later, so the supervisor [lets 125 ms pass](stopped-node-gives-old-end.md) between dropping them and hiding the ends.
+It skipped that wait when a daemon that still had its lease learnt that it was fenced.
+
+## The fix
+
+The wait is the same then (`cover` in `mount/src/supervisor/mod.rs`). It ends in time, since a fencing always waits out the lease. The daemon joins again only once the hiding has begun.
+
+## The test
+
+`fencing-hides-end-at-once` in `tests/bugs/wrong` measures the wait, since the wrong size is too rare to test for.
+
+## The cost
+
+By reading: such a node joins again up to 125 ms later.
+
+## What is left
+
+A thread that stands still for longer [can still see the hidden end](hidden-end-is-seen.md).
