@@ -22,3 +22,10 @@ and a later line says how many were. A panic's report and a role's last error ta
 ## The cost
 
 By reading: one more thread in each process, and a process that is killed can lose the lines of its last moment.
+
+## Attempts to break it
+
+A store whose disk has failed writes its last line straight to standard error, and then aborts. With a stalled log it waited for ever, and so was never started again.
+It now waits a second at most (`crash` in `disk/src/store/error.rs`, and `stalled-log-keeps-failed-store` in `tests/bugs/stuck`).
+
+By reading, every other way out of a daemon passes through the wait for the queue, except a signal, a stack overflow and a failed allocation.

@@ -2,6 +2,7 @@
 
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {
@@ -44,6 +45,10 @@ pub fn crash(doing: &str, error: &io::Error) -> ! {
     // Straight to the descriptor, since a logger or a test harness may be holding output back.
     let message =
         format!("the block store failed while {doing}: {error}; check its disk and restart it\n");
-    let _ = io::stderr().write_all(message.as_bytes());
+    let (written, is_written) = std::sync::mpsc::channel();
+    let write = move || _ = written.send(io::stderr().write_all(message.as_bytes()));
+    // A log that has stalled must not keep the store from being restarted.
+    let _ends_unheard = std::thread::Builder::new().spawn(write);
+    let _ends_unheard = is_written.recv_timeout(Duration::from_secs(1));
     std::process::abort()
 }
