@@ -24,3 +24,7 @@ By reading: a node that finds a mount at its mount point looks at the machine's 
 ## What is left
 
 [With nothing to restart the node](killed-node-leaves-unkillable-programs.md), the programs stay stuck. Mappings [keep old data](killed-node-stale-mapping.md) either way.
+
+## Attempts to break it
+
+It was only read. A paused keeper counts as living, and so does one that cannot be looked at, so neither has its purge cut short.

@@ -24,3 +24,7 @@ without the kernel's help.
 ## The cost
 
 By reading: before Linux 6.5, each crash leaves a dead mount in the table, with the names that the kernel had cached for it, until the node stops.
+
+## Attempts to break it
+
+Three crashes in a row of a node from fstab left one mount in the table, which then unmounted cleanly. Unmounting just after a crash left none. No kernel before 6.5 was tried.

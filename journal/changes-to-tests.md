@@ -475,6 +475,14 @@ So the change was taken back, and the test is as it was. The loss is in the READ
 Four additions to `docs/semantics.md` would have made bugs legal, and are now known bugs in the README. They were the 3.6 s that growth can wait for a starved caller, the 3 s that changes
 of names can, the failing of everybody's record locks when a master is two thirds full, and an exemption from the promise about `getcwd` for a node that is not answering.
 
+## Logs that are written by a thread, and the last purge
+
+| Change | Verdict |
+|---|---|
+| `an_operator_fences_a_node…` and `a_bad_checksum_fails_only_its_own_file` wait up to 5 s for their line in the log | As strict. Each still needs the same line with the same fields, and nothing promises a line before a call returns. |
+| `scripts/isolated` unmounts with `--internal-only` | It clears up after the verdict, and judges nothing. |
+| The semantics let a node with neither supervisor nor lease write nothing back | A weaker promise. It was taken out, and [the node mended](supervisor-dies-in-short-outage.md). |
+
 ## Failures that were not explained
 
 - At about 437b7dc, `a_call_ends_in_time_though…` and `each_call_ends_in_time…` of the mount's tests failed once, with a load average of about 1,000 just afterwards. The log was not kept.

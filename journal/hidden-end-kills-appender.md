@@ -9,6 +9,7 @@ An append under `RLIMIT_FSIZE` gets `SIGXFSZ`, and a lock from `SEEK_END` an err
 ## The cause
 
 A node without a lease hides its files' ends behind a size of 2^62. The kernel judges an append, and places a lock, by that size before it asks.
+That begins [just before the lease ends](stopped-node-gives-old-end.md), so a store that is away for 2 s is enough.
 
 The background is in [Telling readers of growth](telling-readers-of-growth.md).
 

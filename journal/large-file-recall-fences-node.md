@@ -20,3 +20,7 @@ and passes any rise on to the master as progress (`fs/src/locking/state.rs`).
 ## The cost
 
 By reading: a notification for each 16 MiB that a recall spans, and 4,096 at most. Beyond 64 GiB the slices grow.
+
+## Attempts to break it
+
+It was only read. A hung slice raises no count, and neither does a recall of one slice, so a hang is still noticed. No recall beyond 64 GiB was tried.

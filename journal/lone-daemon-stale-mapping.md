@@ -38,3 +38,7 @@ By reading: the undertaker keeps no dirty pages, so a paused daemon whose superv
 
 At first the undertaker killed a daemon that had neither a supervisor nor a lease, and the semantics were narrowed to allow that. It was not needed, and
 [lost data](supervisor-dies-in-short-outage.md) that the older code had kept. Both have been taken back.
+
+A user's 32 processes stored to a mapping and flooded the mount with calls, two of them at idle priority. The node was then killed, stopped, forced off, or lost its supervisor. Each time its processes ended
+within 0.3 s, and it was started again. `umount -f` took 0.2 s with daemon and supervisor paused, and 1.8 s with the daemon paused and the supervisor dead.
+A thread that is frozen while it holds a page's lock was not tried. By reading, the purge waits for it, and so does the end of a failed daemon.

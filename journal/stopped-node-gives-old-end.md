@@ -27,3 +27,20 @@ a lock counted from the end meet a hidden end in shorter lapses too. Stopping a 
 ## What is left
 
 Ends are hidden only once the pages have gone, so a purge that outlasts the lease delays both.
+
+## Attempts to break it
+
+Up to 180 programs called `stat` and `lseek` in loops on three cores, some at nice 19, through 24 pauses of the store of 2.1 or 3.5 s. None saw the hidden size.
+[A fencing did show it](fencing-hides-end-at-once.md), as it had before this fix.
+
+The cost is real. Programs that appended about once a second under `RLIMIT_FSIZE`, through handles that could also read, [were refused](hidden-end-kills-appender.md) in shorter outages than before.
+Each figure counts 12 programs, on a busy machine.
+
+| The store was | Refused before | Refused now |
+|---|---|---|
+| Killed and started again at once | 0 | 0 |
+| Paused for 1.3 or 1.6 s | 0 | 0 |
+| Paused for 2.0 s | 0 | 5 |
+| Paused for 2.4 s | 0 | 8 |
+
+The fix stays, since an old end is a wrong answer and this is an error. A node cannot tell a store that is away from a cut that will get it fenced.

@@ -24,3 +24,8 @@ By reading: with the store away, `umount` takes up to 25 s longer to fail.
 ## What is left
 
 It needs a kernel that passes `syncfs` on. `umount -l` and `umount -f` do not wait, and so report nothing.
+
+## Attempts to break it
+
+`umount` gave the right answer for a read-only mount, a busy one, a node that had just crashed, a daemon that was paused for 3 s, and a store that was away, which took 85 s.
+The handling of `sync` was only read.
