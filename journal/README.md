@@ -243,6 +243,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [A node mounted another farm's disk](mount-of-other-farms-disk.md)
 - [`nice rm` of a cached file got the node fenced](nice-rm-fences-node.md)
 - [A lock that outlived its close when a node was slow](ofd-lock-outlives-close.md)
+- [On old kernels, a recall went on without waiting for writeback](old-kernel-recall-goes-on.md)
 - [The daemon reached its own mount by path](old-node-renames-for-real.md)
 - [One slow write at the store got half of the nodes fenced](one-slow-write-fences-nodes.md)
 - [The daemon guessed for callers that it could not see](outsiders-are-refused.md)

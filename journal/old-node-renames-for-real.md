@@ -39,3 +39,9 @@ mounts and unmounts. No format or protocol has changed.
 
 By reading, and only while the mount point leads elsewhere or is read-only: the daemon's calls wait for a `syncfs`. If that is itself waiting
 for a truncate or a punch which needs such a call, they wait until their deadline and fail with `EIO`.
+
+## Attempts to break it
+
+- Each user of such a call was read for what it makes of a failure. The wait for writeback on old kernels [went on regardless](old-kernel-recall-goes-on.md), and is fixed.
+  The wait for closes also goes on, so a daemon with no descriptors can refuse a lock whose holder's close is still queued.
+- [The deadlock with `syncfs`](own-calls-wait-for-syncfs.md) did not show under load.

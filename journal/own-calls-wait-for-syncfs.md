@@ -14,7 +14,10 @@ The background is in [The daemon reached its own mount by path](old-node-renames
 
 ## What was tried
 
-Nothing has been tried.
+With only a bind left, about 80,000 calls of `syncfs` ran beside stores, truncates on two nodes, punches and zeroings. No call failed, or took over 0.2 s.
+
+By reading, the window is narrow: a `syncfs` must begin between the two calls that lower a size, and last until a zeroing of that file has begun.
+The likely cure is for it to wait only for punches that have been answered, since those end by a timer. That is not done, for want of a test.
 
 ## The test
 

@@ -39,6 +39,8 @@ const DEAR: Duration = Duration::from_millis(150);
 /// [`CUT_DELAY`] to end first, so that a flood of reads cannot take all the threads.
 const PROMPT_CUTS: u8 = 4;
 const CUT_DELAY: Duration = Duration::from_millis(20);
+/// Before a piece is sent again, if we could not wait for its writeback.
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// Beyond this many runs, one run that covers them all is remembered instead.
 const MOST_RUNS: usize = 1024;
 /// Dropping gigabytes that many programs have mapped takes seconds, and must not look like a hang.
@@ -405,16 +407,24 @@ impl KernelCache {
             if invalidate_in_slices(worker, node, pages.clone(), &slices_done).await.is_ok()
                 && let Some(barrier) = barrier
             {
-                await_writeback(&barrier, worker, (inode, node), pages).await;
+                return await_writeback(&barrier, worker, (inode, node), pages).await;
             }
+            Ok(())
         });
         let cache = self.shared();
         spawn(async move {
-            notified.await;
+            let outcome = notified.await;
+            if let Err(error) = &outcome {
+                tracing::warn!(node, %error, "cannot wait for writeback, so the file's lock stays here");
+                sleep(RETRY_PAUSE).await;
+            }
             // The supervisor may have taken the dirty pages in our place.
             cache.link.caught_up().await;
             cache.change_pages(inode, |pages| {
-                pages.pieces.retain(|piece| piece.notification != notification);
+                let sent = pages.pieces.extract_if(.., |it| it.notification == notification).last();
+                if let Some(piece) = sent.filter(|_| outcome.is_err()) {
+                    cache.plan(inode, pages, &piece);
+                }
                 pages.wake_finished();
             });
         });

@@ -91,7 +91,11 @@ impl OwnMount {
             let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::CLOEXEC;
             Ok(Root(openat(found, ".", flags, Mode::empty())?.into()))
         };
-        open().map_err(|error| io::Error::other(Unreachable(error)))
+        open().map_err(|error| {
+            let has_ended = self.0.get().is_some_and(|it| !it.device.is_connected());
+            let kind = if has_ended { io::ErrorKind::NotConnected } else { io::ErrorKind::Other };
+            io::Error::new(kind, Unreachable(error))
+        })
     }
 }
 
