@@ -23,7 +23,7 @@ its own threads. An outsider's `syncfs` fails once the node has lost any change,
 The kernel discards a directory's entry if a check of its name fails with `EACCES`, and `getcwd` would then fail for programs inside.
 So that one lookup gets `ENOMEM`, which leaves the entry, and the next try gets `EACCES` at the parent.
 
-A read, a write, a `syncfs` or a check of permissions that needs `/proc` now fails with `EIO` if that cannot be read.
+Any call whose answer needs `/proc` now fails with `EIO` if that cannot be read.
 
 ## The test
 
@@ -40,3 +40,11 @@ No speed, format or protocol has changed.
 
 An outsider can still use what the kernel has cached, such as a name, its attributes, or the pages of a file that it was handed, since no request comes for those.
 Its refused lookup of a file makes the kernel drop that name, so `/proc` shows the file as deleted for those who have it open, as after any failed lookup.
+
+## Attempts to break it
+
+- No user can become an outsider under a daemon in the machine's own namespace. There, a loop device on a file, a core dump, an append by a worker of an `io_uring`,
+  and the closes of a dying container all worked.
+- **A lookup still guessed if its caller's system call could not be read.** A rename that had lost a race was then judged by a name that had gone, and was not made to start over.
+  It now fails with `EIO`, as `a_rename_that_has_lost_a_race_fails_if_its_call_cannot_be_read` shows in the simulator. A walk through a hot directory still works, since asking the host is right for any call.
+  By reading, this and the transfers always fail where nobody may inspect a process, as with Yama's `ptrace_scope` at 3.

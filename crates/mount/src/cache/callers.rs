@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use glockworks_fs::interface::InodeId;
+use glockworks_fs::interface::{Error, InodeId};
 use glockworks_runtime::{Instant, now, sleep};
 
 use super::KernelCache;
@@ -185,24 +185,27 @@ const ANY_CALL: u64 = 426;
 const LOOKS_FOR_SLEEP: u32 = 8;
 
 /// What `/proc` says of the call of a thread that is waiting for our reply.
-pub async fn system_call_of(worker: &dyn Worker, thread: u32) -> Option<Vec<u8>> {
+async fn system_call_of(worker: &dyn Worker, thread: u32) -> Result<Option<Vec<u8>>, Error> {
     for look in 0..LOOKS_FOR_SLEEP {
         match worker.read_about_thread(thread, "syscall").await {
             Ok(text) if text.starts_with(b"running") => {}
-            text => return text.ok(),
+            Err(Unseen::Unreadable) => {
+                return Err(Error::Unavailable(
+                    "the caller's call cannot be read from /proc".into(),
+                ));
+            }
+            text => return Ok(text.ok()),
         }
         worker.sleep(Duration::from_micros(20 << look)).await;
     }
-    None
+    Ok(None)
 }
 
 impl SystemCall {
     /// For a thread that is waiting for our reply.
-    pub async fn of(worker: &dyn Worker, thread: u32) -> Self {
-        system_call_of(worker, thread)
-            .await
-            .and_then(|it| Self::parse(&it))
-            .unwrap_or(Self::Unknown)
+    pub async fn of(worker: &dyn Worker, thread: u32) -> Result<Self, Error> {
+        let text = system_call_of(worker, thread).await?;
+        Ok(text.and_then(|it| Self::parse(&it)).unwrap_or(Self::Unknown))
     }
 
     /// The text starts with the call's number, and ends with the place in the program that made it.

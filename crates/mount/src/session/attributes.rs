@@ -140,7 +140,7 @@ impl<F: Operations> Session<F> {
         // A `stat` and a `read` are not judged by the mode, so they need not fail.
         if in_time(Box::pin(self.cache.install_protection(inode))).await != Ok(true)
             && !(has_type(&attributes.value, libc::S_IFREG)
-                && (has_handle || call.system_call().await == SystemCall::Stat))
+                && (has_handle || call.system_call().await? == SystemCall::Stat))
         {
             return Err(Error::Unavailable(
                 "the kernel does not take in a new mode or owner".into(),
@@ -152,8 +152,8 @@ impl<F: Operations> Session<F> {
     /// Every walk through a hot directory asks for its attributes, and only a `stat` needs the host.
     async fn read_attributes(&self, call: &Call) -> Result<Cacheable<Attributes>> {
         let outline = || self.filesystem.outline(call.inode);
-        let is_only_a_check =
-            outline().is_some() && !call.system_call().await.may_be(SystemCall::Stat);
+        let is_only_a_check = outline().is_some()
+            && call.system_call().await.is_ok_and(|it| !it.may_be(SystemCall::Stat));
         let read = async || match outline().filter(|_| is_only_a_check) {
             Some(value) => Ok(Cacheable { value, keep_for: Duration::ZERO }),
             None => self.filesystem.attributes(call.inode).await,

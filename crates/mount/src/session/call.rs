@@ -62,7 +62,7 @@ impl Call {
         matches!(self.request.header.opcode, LOOKUP | GETATTR | READLINK | GETXATTR)
     }
 
-    pub async fn system_call(&self) -> SystemCall {
+    pub async fn system_call(&self) -> Result<SystemCall, Error> {
         let thread = self.thread();
         self.machine.start(async move |worker| SystemCall::of(worker, thread).await).await
     }
@@ -74,13 +74,13 @@ impl Call {
 
     /// As [`Self::system_call`], but `Other` for a thread that is seen to be still on its way along
     /// a path. Such a lookup is none of those that the call is about.
-    pub async fn system_call_past_walks(&self) -> SystemCall {
-        let system_call = self.system_call().await;
+    pub async fn system_call_past_walks(&self) -> Result<SystemCall, Error> {
+        let system_call = self.system_call().await?;
         let matters = matches!(system_call, SystemCall::Rename | SystemCall::Make);
         if matters && self.stack().await.is_some_and(|stack| stack.is_walking) {
-            return SystemCall::Other;
+            return Ok(SystemCall::Other);
         }
-        system_call
+        Ok(system_call)
     }
 
     /// Whether this seems to be from the second pass of a call that removes or renames.

@@ -151,7 +151,7 @@ impl<F: Operations> Session<F> {
         {
             let _ended_or_too_long = timeout(Duration::from_secs(1), rename).await;
         }
-        let is_renaming = !stack.is_walking && call.system_call().await == SystemCall::Rename;
+        let is_renaming = !stack.is_walking && call.system_call().await? == SystemCall::Rename;
         let Some((directory, true)) = self.entry_being_checked(call, place) else {
             return Ok(false);
         };

@@ -116,7 +116,7 @@ impl<F: Operations> Session<F> {
                 self.end_step(call);
                 self.start_over(call.thread(), Race::Change(names));
                 self.begin_step(call);
-                let system_call = call.system_call().await;
+                let system_call = call.system_call().await?;
                 call.second_pass.as_ref().inspect(|pass| pass.note_system_call(system_call));
                 // Unless this is `O_CREAT`, which asks between its two lookups of one name.
                 if !is_retraced && system_call.may_be(SystemCall::Open) {

@@ -130,7 +130,7 @@ impl<F: Operations> Session<F> {
                     }
                     Some(_) => {}
                     None => {
-                        system_call = Some(Box::pin(call.system_call_past_walks()).await);
+                        system_call = Some(Box::pin(call.system_call_past_walks()).await?);
                         continue;
                     }
                 }

@@ -225,7 +225,8 @@ impl<F: Operations> Session<F> {
         found: Option<InodeId>,
         names: Vec<(Name, InodeId)>,
     ) -> Outcome {
-        let system_call = call.system_call_past_walks().await;
+        // A failed lookup would discard an entry. So it is the refusal's own look that fails the call.
+        let system_call = call.system_call_past_walks().await.unwrap_or(SystemCall::Rename);
         if !system_call.may_be(SystemCall::Rename) {
             return Ok(());
         }
@@ -301,7 +302,7 @@ impl<F: Operations> Session<F> {
             has_changed |=
                 self.filesystem.resolve(*parent, name).await.is_ok_and(|now| now != Some(*child));
         }
-        if has_changed && call.system_call().await == SystemCall::Rename {
+        if has_changed && call.system_call().await? == SystemCall::Rename {
             let names = found.into_iter().rev().map(|(name, _)| name).collect();
             return Err(self.start_over(call.thread(), Race::Change(names)).into());
         }
@@ -314,7 +315,7 @@ impl<F: Operations> Session<F> {
             .and_then(|trail| trail.refusal.take());
         match refusal {
             Some((Refusal::Due(names), _withheld))
-                if Box::pin(call.system_call()).await == SystemCall::Rename =>
+                if Box::pin(call.system_call()).await? == SystemCall::Rename =>
             {
                 Err(self.start_over(call.thread(), Race::Change(names)).into())
             }

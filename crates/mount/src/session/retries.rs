@@ -315,7 +315,7 @@ impl<F: Operations> Session<F> {
             // A rename may be queueing for the kernel's locks. No other sleep is worth waiting for,
             // since a program can choose to sleep in any call for as long as it likes.
             cache.await_run(&mut Watch::new(caller, answered), &mut is_heard).await
-                && (cache.machine.start(look).await != SystemCall::Rename
+                && (cache.machine.start(look).await.is_ok_and(|it| it != SystemCall::Rename)
                     || cache.await_run(&mut blocked, &mut is_heard).await)
         };
         let (steps, pass) = (pass.steps_taken.get(), Rc::downgrade(&pass));

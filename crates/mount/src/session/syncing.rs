@@ -42,7 +42,7 @@ impl<F: Operations> Session<F> {
             self.handles.borrow().losses.latest()?;
         }
         // It would use up the error, and `sync; umount` would report nothing.
-        if self.handles.borrow().losses.has_any() && call.system_call().await == SystemCall::Sync {
+        if self.handles.borrow().losses.has_any() && call.system_call().await? == SystemCall::Sync {
             return call.reply(&());
         }
         let (thread, mut owed_to_process) = (call.thread(), Ok(()));

@@ -180,6 +180,9 @@ impl Worker for Thread {
     ) -> Blocking<'_, std::result::Result<Vec<u8>, Unseen>> {
         Box::pin(async move {
             world().sleep(world().dice.delay(LONGEST_PROC_READ)).await;
+            if file == "syscall" && self.kernel.hides_calls.get() {
+                return Err(Unseen::Unreadable);
+            }
             Ok(self.kernel.activity_of(thread).ok_or(Unseen::Ended)?.describe(thread, file).into())
         })
     }

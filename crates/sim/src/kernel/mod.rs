@@ -72,6 +72,8 @@ pub struct Kernel {
     /// How many pages a fault reads, around the one that it needs.
     read_around: u64,
     release: (u32, u32),
+    /// `/proc` refuses to say which call a thread is in, as under a strict security module.
+    pub(crate) hides_calls: Cell<bool>,
     /// Woken whenever the daemon has failed a write of dirty pages.
     pub(crate) stores_lost: Notify,
 }
@@ -101,6 +103,7 @@ impl Kernel {
             last_number: Cell::new(100),
             read_around,
             release: world().dice.pick(&[OLDER_RELEASE, RELEASE]),
+            hides_calls: Cell::new(false),
             stores_lost: Notify::new(),
         });
         let root = Stat { inode: abi::ROOT_NODE, mode: libc::S_IFDIR, links: 1, ..Stat::default() };

@@ -108,3 +108,25 @@ fn a_reply_from_a_daemon_that_has_since_frozen_is_not_believed() {
         join!(enter_twice, freeze, shut);
     });
 }
+
+/// The kernel would judge the rename by a first name that has gone, unless it is made to start over.
+#[test]
+fn a_rename_that_has_lost_a_race_fails_if_its_call_cannot_be_read() {
+    play(async |_, stage, [root, _]| {
+        let mover = stage.cast(0, 0, Temper::PROMPT);
+        for (is_hidden, error) in [(false, Errno::ENOENT), (true, Errno::EIO)] {
+            stage.hide_calls(0, is_hidden);
+            let frame = format!("/frame-{is_hidden}");
+            let create = Call::OpenAndClose(frame.clone(), libc::O_CREAT, 0o644);
+            stage.call(&root, create).await.unwrap();
+            stage.call(&mover, Call::Stat("/d".into())).await.unwrap();
+            mover.starve_after(opcode::LOOKUP, Duration::from_secs(3));
+            let remove = async {
+                world().sleep(MOMENT).await;
+                stage.call(&root, Call::Unlink(frame.clone())).await.unwrap();
+            };
+            let rename = stage.call(&mover, Call::Rename(frame.clone(), "/d".into(), 0));
+            assert_eq!(join!(rename, remove).0, Err(error));
+        }
+    });
+}

@@ -85,10 +85,18 @@ impl Stage {
         self.add_actor(node, user, self.new_thread(node, user, temper).unseen())
     }
 
+    /// Whether that node's `/proc` refuses to say which call a thread is in.
+    pub fn hide_calls(&self, node: usize, are_hidden: bool) {
+        self.kernel(node).hides_calls.set(are_hidden);
+    }
+
     fn new_thread(&self, node: usize, user: u32, temper: Temper) -> Thread {
+        self.kernel(node).new_thread(user, temper)
+    }
+
+    fn kernel(&self, node: usize) -> Rc<kernel::Kernel> {
         let mounts = self.simulation.mounts.borrow();
-        let mount = mounts.values().nth(node).expect("there is no such node");
-        mount.kernel().new_thread(user, temper)
+        mounts.values().nth(node).expect("there is no such node").kernel().clone()
     }
 
     fn add_actor(&self, node: usize, user: u32, thread: Thread) -> Actor {
