@@ -20,8 +20,8 @@ A daemon in the machine's own namespace sees every container, so those are not a
 Requests whose answers do not depend on the caller are still served: fills, write-backs, closes, unlocks, `statfs` and syncs. The kernel sends some of them from
 its own threads. An outsider's `syncfs` fails once the node has lost any change, and does not use up the error of a program inside.
 
-The kernel discards a directory's entry if a check of its name fails with `EACCES`, and `getcwd` would then fail for programs inside.
-So that one lookup gets `ENOMEM`, which leaves the entry, and the next try gets `EACCES` at the parent.
+Kernels before 7.3 discard an entry if a check of its name fails with `EACCES`. Programs inside would lose the mounts on it, and `getcwd` would fail.
+So there, the lookup of a name whose inode the kernel has gets `ENOMEM`, which leaves the entry, and the next try gets `EACCES` at the parent.
 
 Any call whose answer needs `/proc` now fails with `EIO` if that cannot be read.
 
@@ -39,7 +39,6 @@ No speed, format or protocol has changed.
 ## What is left
 
 An outsider can still use what the kernel has cached, such as a name, its attributes, or the pages of a file that it was handed, since no request comes for those.
-Its refused lookup of a file makes the kernel drop that name, so `/proc` shows the file as deleted for those who have it open, as after any failed lookup.
 
 ## Attempts to break it
 
@@ -48,3 +47,5 @@ Its refused lookup of a file makes the kernel drop that name, so `/proc` shows t
 - **A lookup still guessed if its caller's system call could not be read.** A rename that had lost a race was then judged by a name that had gone, and was not made to start over.
   It now fails with `EIO`, as `a_rename_that_has_lost_a_race_fails_if_its_call_cannot_be_read` shows in the simulator. A walk through a hot directory still works, since asking the host is right for any call.
   By reading, this and the transfers always fail where nobody may inspect a process, as with Yama's `ptrace_scope` at 3.
+- **Only directories' entries were spared.** By the source of older kernels, any outsider could detach a mount on a file, or make a running program seem deleted. Files are now spared too.
+  Linux 7.3 was seen to keep the entry, so it needs no `ENOMEM` at all. `tests/bugs/users/outsider-detaches-mounts.py` checks both answers; the harm itself needs an older kernel.

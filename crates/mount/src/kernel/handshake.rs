@@ -34,6 +34,8 @@ pub struct Kernel {
     pub invalidation_awaits_writeback: bool,
     /// Seen on Linux 7.3: the wipe of a punched range starts over even after dropping its last page.
     pub wipe_always_starts_over: bool,
+    /// Seen on Linux 7.3: a cached name whose check is refused is not discarded.
+    pub refusal_leaves_entry: bool,
 }
 
 /// Answers the first request of a mount.
@@ -66,6 +68,7 @@ pub fn answer(machine: &dyn Machine, mut request: Request) -> Result<Kernel, Err
         expires_names: offered & capability::EXPIRE_ONLY != 0,
         invalidation_awaits_writeback: machine.release().is_some_and(|release| release >= (6, 16)),
         wipe_always_starts_over: machine.release().is_some_and(|release| release >= (7, 3)),
+        refusal_leaves_entry: machine.release().is_some_and(|release| release >= (7, 3)),
     })
 }
 

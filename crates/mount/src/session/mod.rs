@@ -155,8 +155,8 @@ impl<F: Operations> Session<F> {
         let inode = self.cache.inode_of(request.header.node);
         let mut call = Call::new(request, inode, Rc::clone(&self.cache.machine));
         self.observer.note_call(code, inode.0);
-        if self.refuse_outsider(&mut call) {
-            return;
+        if call.is_from_outside() && !call.needs_no_caller() {
+            return self.refuse_outsider(call);
         }
         // A request from the background can come at any point in a later call of its thread, so it
         // says nothing of how far that thread has got.

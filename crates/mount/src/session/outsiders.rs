@@ -4,6 +4,7 @@
 //! they asked for, nor learn when they had taken a reply in, and every rule at the kernel's edge needs
 //! one of those. A daemon in the machine's own namespace has no outsiders: it sees every container.
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use glockworks_fs::interface::Operations;
@@ -24,7 +25,7 @@ impl Call {
 
     /// Whether the answer can be right whoever asks. The kernel sends some of these in nobody's name,
     /// or from a thread of its own, and to refuse others would lose data or keep locks.
-    fn needs_no_caller(&self) -> bool {
+    pub fn needs_no_caller(&self) -> bool {
         use opcode::{DESTROY, FSYNC, FSYNCDIR, STATFS, SYNCFS};
         self.request.may_be_in_background()
             || self.request.drops_locks()
@@ -33,11 +34,8 @@ impl Call {
 }
 
 impl<F: Operations> Session<F> {
-    /// Call before anything is learnt from the request. Returns whether it has answered.
-    pub(super) fn refuse_outsider(&self, call: &mut Call) -> bool {
-        if !call.is_from_outside() || call.needs_no_caller() {
-            return false;
-        }
+    /// Call before anything is learnt from the request.
+    pub(super) fn refuse_outsider(self: &Rc<Self>, mut call: Call) {
         let InHeader { opcode, node, user, .. } = call.request.header;
         if self.last_complaint.get().is_none_or(|it| it.elapsed() >= COMPLAINT_INTERVAL) {
             self.last_complaint.set(Some(now()));
@@ -47,15 +45,27 @@ impl<F: Operations> Session<F> {
                  machine's own namespace, or the program in the node's"
             );
         }
-        let name = (opcode == opcode::LOOKUP).then(|| call.request.take_name().ok()).flatten();
-        // Any other error would make the kernel discard a directory's entry, for those inside too.
-        if name.is_some_and(|name| self.threatens_entry(call, (call.inode, &name), None)) {
-            // So that the next try is refused in the usual way, before it gets this far.
-            let _not_cached = self.cache.machine.invalidate_attributes(node);
-            call.fail(LEAVES_THE_ENTRY);
-        } else {
-            call.fail(Errno::EACCES);
+        if opcode != opcode::LOOKUP || self.cache.kernel.get().refusal_leaves_entry {
+            return call.fail(Errno::EACCES);
         }
-        true
+        let (session, errand) = (Rc::clone(self), call.errand());
+        let timing = self.deadlines.start(&call.request, &errand);
+        self.start(Some((errand, timing)), async move {
+            // Any other error would make the kernel discard the entry, for those inside too.
+            if session.may_have_entry(&mut call).await {
+                // So that the next try is refused in the usual way, before it gets this far.
+                let _not_cached = session.cache.machine.invalidate_attributes(node);
+                return call.fail(LEAVES_THE_ENTRY);
+            }
+            call.fail(Errno::EACCES);
+        });
+    }
+
+    /// Whether a lookup may be the check of an entry that programs inside still have a use for.
+    async fn may_have_entry(&self, call: &mut Call) -> bool {
+        let Ok(name) = call.request.take_name() else { return false };
+        let Ok(found) = self.filesystem.resolve(call.inode, &name).await else { return true };
+        found.is_some_and(|inode| self.cache.protections.borrow().lookups(inode).is_some())
+            || self.threatens_entry(call, (call.inode, &name), None)
     }
 }
