@@ -451,6 +451,19 @@ No exception was removed. None of the new ones allows lost data, a way past perm
 | A starved program can hold up other uses of an inode whose mode or owners change, and a `chown`. | Wider, but a wait replaces a verdict by an old mode. |
 | A starved program can hold up another node's growth of a file for 3.6 s, and its changes of names for 3 s. | **Wider.** Each wait replaces a wrong answer, but both lengths are our own timers, and the journal does not show that FUSE leaves no other way. They also bound one wait and not one call: attacks at 80c5557 made appends wait 15 s, which the README lists, and changes of names 10 s. The freezes have since been narrowed, in 720e295. |
 
+## Programs outside the daemon's process namespace
+
+These are [now refused](outsiders-are-refused.md), so the tests of what they were served have lost their subject.
+
+| Change | Verdict |
+|---|---|
+| `one_of_two_renames_wins_outside…` and the unseen race of appends in `transfers` are deleted. | They stand. `outsiders-are-refused` asks that such renames and opens fail and change nothing. The same races still run inside. |
+| `programs_that_the_daemon_cannot_tell_apart_all_hear_of_a_loss` became `outsiders-syncfs-hears-of-loss`. | Stricter about a missed loss, and it also checks an insider. It no longer asks that later outsiders be spared the error, which is a recorded cost. |
+| The other unseen case in `transfers` runs inside, and allows no `EAGAIN`. | Stricter. |
+| The simulator's `verdicts` casts no outsiders. | As strict: it has as many actors, and the same judge. Its seeds now give other scenes, since one throw of the dice has gone. |
+| The outsider of `late_replies` expects `EACCES`, and an unchanged directory. | As strict. The insider's case is as it was. |
+| `outsider-chmod-hangs-directory` accepts `EACCES` from its first call. | As strict. If that call is served, the rest runs as before. |
+
 ## A test that fails on a noisy host, and stays
 
 **`no_size_that_comes_late_costs_a_byte` could fail with "a store to the header was lost", and it was right to.** It writes its counter through `/proc/self/mem`. By reading, the kernel

@@ -29,3 +29,8 @@ Each process needs a limit of well over 1,024 descriptors, and raises its own to
 
 A stranger can still use up a port's bandwidth, make the process spend time on handshakes, fill the log with refusals, and keep scrapers from the metrics.
 One who has a thousand addresses, or shares a member's, can displace that member's handshake by calling a thousand times before it ends.
+
+## Attempts to break it
+
+By reading only. A stranger who has filled the lobby from a thousand addresses, one each, makes any member with two handshakes under way the address that has the most.
+One more call then displaces the older of the two. The other goes on, and the member calls again, so this delays it and does not keep it out.

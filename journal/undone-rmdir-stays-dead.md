@@ -23,3 +23,10 @@ In `tests/bugs/wrong`: `undone-rmdir-stays-dead` and `undone-replacement-stays-d
 
 One commit for each directory that is removed or replaced. Measured with the store in memory, on a busy machine: an `rmdir` took about 0.35 ms in place of 0.13.
 While the disk is away, such a call now waits for it. No format or protocol has changed.
+
+## Attempts to break it
+
+By reading, a hot directory's host commits a removal before it answers, so that path is covered too.
+
+If the commit runs out of time, the call gives `EIO` with the removal still in memory. A `stat` that saw it then would leave the directory marked as removed in the daemon's
+tree, even after a fencing had undone it. Two scripts of the simulator tried this with stalled flushes, one asking during the `rmdir` and one after it. In both the `stat` got `EIO`, and saw nothing.
