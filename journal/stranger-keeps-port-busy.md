@@ -18,4 +18,4 @@ Unfinished handshakes are limited, so a flood no longer takes descriptors. No cu
 
 ## The test
 
-None has been written yet. It needs a thousand addresses, or a measure of slowness that holds on a busy machine.
+`tests/bugs/users/stranger-keeps-port-busy.py` displaces a slow handshake from a member's address.
