@@ -14,8 +14,10 @@ The background is in [Telling readers of growth](telling-readers-of-growth.md).
 
 ## What was tried
 
-No cure is known. Not hiding the ends would give old ones in their place.
+Not hiding the ends would give old ones in their place. [Hiding them in time](stopped-node-gives-old-end.md) made this bug easier to meet: a thread had to stand still for a second, and now for 125 ms.
+
+The board lists the files whose attributes a thread may not have taken in. Hiding just those later has not been tried, and would give their old ends for as long.
 
 ## The test
 
-None has been written yet. A thread must stand still in the kernel for over 125 ms, just after its reply.
+[`hidden-end-is-seen`](../tests/bugs/wrong/hidden-end-is-seen.py) is expected to fail. It takes the processor from 16 programs for 0.9 s, and 9 or 10 of them get the false size.

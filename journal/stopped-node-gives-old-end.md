@@ -32,6 +32,7 @@ Ends are hidden only once the pages have gone, so a purge that outlasts the leas
 
 Up to 180 programs called `stat` and `lseek` in loops on three cores, some at nice 19, through 24 pauses of the store of 2.1 or 3.5 s. None saw the hidden size.
 [A fencing did show it](fencing-hides-end-at-once.md), as it had before this fix.
+So did a real-time program that took the processor from callers for 0.9 s, which it had not before. [That is open](hidden-end-is-seen.md). Ordinary busy programs did not, in two tries.
 
 The cost is real. Programs that appended about once a second under `RLIMIT_FSIZE`, through handles that could also read, [were refused](hidden-end-kills-appender.md) in shorter outages than before.
 Each figure counts 12 programs, on a busy machine.
