@@ -76,11 +76,24 @@ pub fn open_direct(path: &Path) -> io::Result<File> {
     })
 }
 
+/// Threads for work that may wait for the host's disk. Work queues only behind that of its own set.
+pub struct Workers(Semaphore);
+
+impl Workers {
+    pub const fn new() -> Self {
+        Self(Semaphore::const_new(MOST_WORKERS))
+    }
+
+    pub async fn run<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        let _worker = self.0.acquire().await;
+        tokio::task::spawn_blocking(work).await.expect("a worker thread panicked")
+    }
+}
+
 /// Runs `work` off the event loop.
 pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    static WORKERS: Semaphore = Semaphore::const_new(MOST_WORKERS);
-    let _worker = WORKERS.acquire().await;
-    tokio::task::spawn_blocking(work).await.expect("a worker thread panicked")
+    static WORKERS: Workers = Workers::new();
+    WORKERS.run(work).await
 }
 
 pub fn checksum(bytes: &[u8]) -> u32 {

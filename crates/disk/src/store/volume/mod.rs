@@ -33,7 +33,7 @@ pub use self::stripes::Route;
 use self::stripes::{STRIPE_BYTES, Stripes};
 use super::buffer::{ALIGNMENT, Buffer};
 use super::error::{AtPath, StoreError};
-use super::host::{self, blocking};
+use super::host::{self, Workers, blocking};
 use super::reserve::{Need, Reserve, Space};
 use crate::Headroom;
 use crate::extents::{Content, split};
@@ -60,6 +60,8 @@ pub struct Volume {
     log: Log,
     regions: Regions,
     direct_transfers: Semaphore,
+    /// Writes to the page cache have their own, so that no lease queues behind reads from the disk.
+    cached_writers: Workers,
     /// Recent long reads, by a hash of the offset: half of that hash, and half of the reader's id.
     long_reads: Box<[AtomicU64]>,
 }
@@ -126,6 +128,7 @@ impl Volume {
             log: Log::new(ring, start),
             regions: Regions::default(),
             direct_transfers: Semaphore::new(MOST_DIRECT_TRANSFERS),
+            cached_writers: Workers::new(),
             long_reads: (0..REMEMBERED_READS).map(|_| AtomicU64::new(0)).collect(),
         })
     }
@@ -271,7 +274,7 @@ impl Volume {
         let (volume, cached) = (Arc::clone(self), data.clone());
         let write =
             move || volume.reserve.cover(need, || volume.stripes.write_cached(place, &cached));
-        let written = blocking(write).await;
+        let written = self.cached_writers.run(write).await;
         let position = written.map(|()| self.log.append(room, &record));
         self.regions.end_logged(place, *position.as_ref().unwrap_or(&0));
         position

@@ -7,14 +7,15 @@ use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
 use std::thread;
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
-use glockworks_runtime::block_on;
+use glockworks_runtime::{block_on, timeout};
 use rustix::fs::Advice;
 use tempfile::TempDir;
 
-use super::{Buffer, Content, LOG_FILE, Lane, Record, Route, Volume};
+use super::{Buffer, Content, LOG_FILE, Lane, Record, Route, Volume, blocking};
 
 const MIB: usize = 1 << 20;
 /// A disk this small has one file, with every byte at its own offset, and a log of 32 MiB.
@@ -160,6 +161,26 @@ fn records_after_a_torn_one_are_never_replayed_even_by_a_later_run() {
     // The next run's batch ends exactly where the stale third record starts.
     run(&directory, async |volume| write(volume, 1024, 512, 4, Lane::Bulk).await);
     assert!(recover(&directory)[..1536] == [[1; 512], [0; 512], [4; 512]].concat());
+}
+
+#[test]
+fn short_writes_pass_while_slow_reads_have_every_worker() {
+    run(&new_disk(), async |volume| {
+        let platter = Arc::new(tokio::sync::RwLock::new(()));
+        let seek = platter.write().await;
+        let read = |_| {
+            let platter = Arc::clone(&platter);
+            blocking(move || drop(platter.blocking_read()))
+        };
+        let reads = tokio::task::unconstrained(join_all((0..200).map(read)));
+        let writes = async {
+            let both = [Lane::Urgent, Lane::Bulk].map(|lane| write(volume, 0, 512, 1, lane));
+            let outcome = timeout(Duration::from_secs(20), join_all(both)).await;
+            drop(seek);
+            outcome
+        };
+        assert!(futures::join!(reads, writes).1.is_ok(), "they waited for the reads");
+    });
 }
 
 #[test]
