@@ -13,7 +13,7 @@ And a node that streams excused a slight delay on each link, although its own tr
 ## The fix
 
 Both now compare the masters. A master benches another that most voters grade as bad, if their links to itself are good (`Hearing::judge_masters`).
-A node excuses a slight delay only while no master's link is good (`Masters::probe`).
+A node excuses a slight delay only while most masters' links are not good (`Masters::probe`).
 
 ## The test
 
@@ -22,3 +22,11 @@ A node excuses a slight delay only while no master's link is good (`Masters::pro
 ## The cost
 
 One master may carry every shard while the other two are slow.
+
+## Attempts to break it
+
+**The fix caused a bug, which is mended.** At first one good link ended the excuse for all the others. But a master on the node's own machine is not behind the queue that the node fills.
+The other two then found its links bad, and fenced it for streaming. The excuse now ends only if at least half of the links are good, which leaves too few masters to fence it.
+`nor_is_it_if_one_master_is_spared_the_delay` failed without that.
+
+By reading, masters cannot bench each other in turn, since a standby does not return while its links are worse than those of the masters that serve.

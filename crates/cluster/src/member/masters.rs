@@ -136,10 +136,12 @@ impl Masters {
     /// Takes a reading of each link, and probes those in trouble. Returns whether it probed any.
     pub fn probe(&self, even_if_good: bool, slight_delay: SlightDelay) -> bool {
         let (now, mut has_probed) = (self.clock.now(), false);
-        // A queue that this member had filled itself would delay all of them.
+        // A queue that this member had filled itself would delay all of them, save one on its own
+        // machine. So a slight delay counts only on too few links to get the member fenced.
         let is_quick = |link: &Link| link.is_in_touch(now) && link.grade() == Grade::Good;
-        let has_quick_link = self.links.borrow().values().any(is_quick);
-        let slight_delay = if has_quick_link { SlightDelay::Counted } else { slight_delay };
+        let quick = self.links.borrow().values().filter(|link| is_quick(link)).count();
+        let has_few_slow = quick * 2 >= self.links.borrow().len();
+        let slight_delay = if has_few_slow { SlightDelay::Counted } else { slight_delay };
         for Link { sender, gauge, .. } in self.links.borrow_mut().values_mut() {
             if let Some(sender) = sender {
                 has_probed |= gauge.probe(

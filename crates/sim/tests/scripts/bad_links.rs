@@ -136,6 +136,25 @@ fn a_slight_delay_is_not_held_against_a_node_that_streams() {
     });
 }
 
+/// A master that runs on the node's own machine is not behind the queue that the node has filled.
+#[test]
+fn nor_is_it_if_one_master_is_spared_the_delay() {
+    tell_once(ROOMY, async |simulation, [a, ..]| {
+        let (farm, file) = (&simulation.farm, a.make_file("file", bytes(1, 1 << 20)).await);
+        let delay = |to| Fault::SpoilLink(VICTIM, to, Flaw::Delay(40)).inflict(farm, LENGTH / 2);
+        let trouble = join_all([Host::Master(1), Host::Master(2)].map(delay));
+        let stream = async {
+            let start = world().now();
+            while world().now() - start < LENGTH / 2 {
+                a.write(file, 0, bytes(2, 1 << 20)).await;
+                a.does(Call::Sync(file)).await;
+                world().sleep(Duration::from_millis(50)).await;
+            }
+        };
+        join!(farm.episode(Vec::new(), false, trouble), stream);
+    });
+}
+
 #[test]
 fn a_master_whose_link_is_bad_stands_by_and_nobody_is_fenced() {
     for direction in [Direction::Out, Direction::In, Direction::Both] {
