@@ -125,7 +125,6 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [Mappings show old data for good if a node's daemon, supervisor and undertaker are killed together, on a farm with no fence agent](killed-node-stale-mapping.md)
 - [Mappings show old data for good if root aborts a mount's connection by hand, or a purge outlasts the 60 s of `umount -f` or the 10 s of `down`](aborted-connection-stale-mapping.md)
 - [A machine shows old pages for a second, and believes an old reply when it wakes from a freeze past its lease, on a farm with no fence agent](frozen-machine-stale-mapping.md)
-- [A frozen machine is not powered off, and shows old pages when it wakes, if its record in the ledger reads as zeros](blank-record-spares-fence-agent.md)
 - [Cached names, attributes and mappings are briefly stale after suspend to RAM](suspend-gives-stale-reads.md)
 - [`sendfile` shows an old page for up to 25 s if the daemon freezes just as it has read that page's writeback](frozen-daemon-keeps-page.md)
 - [A store to a pinned page is seen a second late, can win over a later write of the old bytes, or fails a sync though it was kept, after a direct read into a mapping](late-store-is-merged-late.md)
@@ -217,6 +216,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [A bad sector in a free slot kept nodes from working](bad-free-slot-blocks-mounts.md)
 - [A restart uncovered the mount point](bare-mount-point.md)
 - [A blank record in the ledger skipped a replay](blank-ledger-skips-replay.md)
+- [A blank record in the ledger spared a machine the fence agent](blank-record-spares-fence-agent.md)
 - [The lease queued behind the node's own data](busy-store-link-fences-writers.md)
 - [Recalls queued behind waits that a user controlled](busy-threads-fence-node.md)
 - [`chown` waited for a member that served no calls](chown-waits-for-lock-client.md)

@@ -11,7 +11,7 @@ start of an era chose its journals in the same way. The slot's next node then wr
 
 ## The fix
 
-A dead member's lease is always waited out, and its journal is always replayed. A free record only spares it the fence agent. The one exception has
+A dead member's lease is always waited out, and its journal is always replayed. A free record only spares it the fence agent, [if its journal is idle too](blank-record-spares-fence-agent.md). The one exception has
 a second witness: a member that told a master that it had left cleanly, and was marked dead only because shards were moving.
 
 A sweep also reads every journal's header, and replays those that say that they are in use.
@@ -25,7 +25,3 @@ A sweep also reads every journal's header, and replays those that say that they 
 
 By reading, a fencing takes up to 2 s more if its member died before it had claimed its slot, or if an earlier survivor had just finished the same
 fencing. A sweep reads one more sector for each slot.
-
-## What is left
-
-Where the disk can fence, a blank record still spares its machine the agent. If that machine is frozen, it can show old pages when it wakes, as on a farm with no agent.

@@ -1,21 +1,24 @@
-# A frozen machine is not powered off, and shows old pages when it wakes
+# A blank record in the ledger spared a machine the fence agent
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-A frozen machine is not powered off, and shows old pages when it wakes, if its record in the ledger reads as zeros. Use a disk that checks its own data.
+A dead node's record in the ledger read as zeros. Its locks moved although the fence agent had not been run, so a machine that was only frozen
+could show old pages when it woke.
 
 ## The cause
 
-Where the disk can fence, a blank record is taken to mean that the fence agent is not needed. This is by reading.
-
+Where the disk can fence, a free record was taken to mean that the member had never used its slot, or had left. A blank sector says the same.
 The background is in [A blank record in the ledger skipped a replay](blank-ledger-skips-replay.md).
 
-## What was tried
+## The fix
 
-Its journal is now replayed all the same. Nothing has been tried for the agent.
+If there is an agent and the record is free, the survivor asks the slot's journal too. A mount marks that as in use before it caches anything.
+A new era does the same before it decides that no machine needs powering off.
 
 ## The test
 
-None has been written yet. It needs the rig of `blank-ledger-skips-replay`, with a fence agent.
+`a_blank_record_does_not_spare_a_machine_whose_journal_is_in_use` and `nor_does_it_in_a_new_era`, in `crates/cluster/tests/processes/power.rs`. Both failed without the fix.
+
+## The cost
+
+By reading, one more sector is read for each slot, only on a farm with an agent and only when the ledger shows nothing in use.

@@ -72,7 +72,8 @@ async fn grow_store(config: &Config, wiring: &Wiring, size: Size) -> Result<()> 
 async fn grow_volume(config: &Config, wiring: &Wiring) -> Result<(Geometry, Geometry)> {
     // An agent finds a member's machine by its name.
     let name = if config.relies_on_agent() { nix::unistd::gethostname()? } else { "grow".into() };
-    let (environment, settings) = wiring.membership(&name.to_string_lossy()).await?;
+    let (environment, mut settings) = wiring.membership(&name.to_string_lossy()).await?;
+    settings.has_mount = false;
     let joining = Member::join_unless(&environment, settings, sleep(PATIENCE)).await;
     let member = joining.context("cannot join the cluster; see `glockworks status`")?;
     member.answer_calls_with_nothing();

@@ -46,6 +46,7 @@ impl Farm {
                     lease: LEASE,
                     volume_slots: 99,
                     shunned_slots: Vec::new(),
+                    has_mount: true,
                 };
                 evidence.linked(Incarnation(member), candidate);
             }

@@ -52,7 +52,7 @@ impl Duties {
     }
 }
 
-type Failure = Box<dyn Error>;
+pub type Failure = Box<dyn Error>;
 
 impl Core {
     pub(super) fn take_up_duties(self: &Rc<Self>, view: &View) {
@@ -146,7 +146,12 @@ impl Core {
             Step::RunAgent { .. } => self.power_off_preempted(victim, entry).await,
             Step::Anchor { slot } => {
                 let checked = self.check_ledger(slot, decided).await?;
-                let usage = checked.ledger.usage(slot);
+                let usage = match checked.ledger.usage(slot) {
+                    Use::Free if self.needs_agent_despite_record(slot).await? => {
+                        Use::Taken { lease: entry.lease }
+                    }
+                    usage => usage,
+                };
                 self.write_record(&checked, slot, usage).await?;
                 self.confirm_view().await;
                 return Ok(Finding::Slot(usage));
@@ -160,6 +165,10 @@ impl Core {
             Step::Done => {}
         }
         Ok(Finding::Nothing)
+    }
+
+    pub(super) async fn journals_in_use(&self) -> Result<Vec<u32>, Failure> {
+        self.environment.recovery.journals_in_use(Rc::clone(&self.disk)).await
     }
 
     async fn replay(&self, slot: u32) -> Result<(), Failure> {
@@ -208,7 +217,7 @@ impl Core {
         let checked = &self.check_whole_ledger().await?;
         let ledger = &checked.ledger;
         // A record can be lost, so the journals are asked too.
-        let written = self.environment.recovery.journals_in_use(Rc::clone(&self.disk)).await?;
+        let written = self.journals_in_use().await?;
         let usage = |slot| match ledger.usage(slot) {
             Use::Free if written.contains(&slot) => Use::Taken { lease: LEASE },
             usage => usage,

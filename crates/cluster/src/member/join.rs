@@ -85,6 +85,8 @@ pub struct MemberSettings {
     pub slots: u32,
     /// Slots that it cannot use, and at most [`SHUNNED_SLOTS_MAX`](crate::SHUNNED_SLOTS_MAX).
     pub shunned_slots: Vec<u32>,
+    /// False for a command, which has no pages in a kernel that only a fence agent could stop.
+    pub has_mount: bool,
     pub lease: Duration,
     pub locks: ClientSettings,
 }
@@ -96,6 +98,7 @@ impl MemberSettings {
             ip,
             slots,
             shunned_slots: Vec::new(),
+            has_mount: true,
             lease: LEASE,
             locks: ClientSettings::default(),
         }
@@ -208,6 +211,7 @@ impl Member {
                 lease: settings.lease,
                 volume_slots: settings.slots,
                 shunned_slots: settings.shunned_slots.clone(),
+                has_mount: settings.has_mount,
             },
             environment: environment.clone(),
             disk,

@@ -7,11 +7,12 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use glockworks_disk::{DiskError, Key};
+use glockworks_disk::Key;
 use glockworks_lock::Incarnation;
 use glockworks_runtime::{sleep, timeout};
 
 use super::Core;
+use super::duties::Failure;
 use crate::ledger::{Ledger, Use};
 use crate::timing::{ABANDONED, STORE_POLL};
 use crate::{Cause, FenceAgent, MemberEntry, MemberState};
@@ -34,11 +35,18 @@ impl Core {
     }
 
     /// If the disk has fenced the member, returns only when its machine has no caches either.
+    /// A command has left none, and its name is not that of a machine that the agent could find.
     pub(super) async fn power_off_preempted(&self, victim: Incarnation, entry: &MemberEntry) {
-        if let Some(agent) = self.agent().filter(|agent| !agent.stops_writes()) {
+        if let Some(agent) = self.agent().filter(|agent| !agent.stops_writes() && entry.has_mount) {
             let is_back = || self.has_successor(entry);
             self.insist(agent, &entry.name, Some((victim, entry)), is_back).await;
         }
+    }
+
+    /// Whether the agent has a machine to power off, though the ledger calls its `slot` free. A
+    /// record can be lost, so the journal is asked too.
+    pub(super) async fn needs_agent_despite_record(&self, slot: u32) -> Result<bool, Failure> {
+        Ok(self.agent().is_some() && self.journals_in_use().await?.contains(&slot))
     }
 
     /// If the disk cannot fence, returns only when none of these members can write.
@@ -65,10 +73,11 @@ impl Core {
 
     /// The same for the members of earlier eras. Nothing says where they ran, so this goes for
     /// every listed machine that does not join the new era in good time.
-    pub(super) async fn power_off_strangers(&self) -> Result<(), DiskError> {
+    pub(super) async fn power_off_strangers(&self) -> Result<(), Failure> {
         let Some(agent) = self.agent() else { return Ok(()) };
         let ledger = Ledger::read(&*self.disk, self.candidate.volume_slots).await?;
-        let may_have_caches = ledger.used_slots().any(|slot| ledger.usage(slot) != Use::Free);
+        let may_have_caches = ledger.used_slots().any(|slot| ledger.usage(slot) != Use::Free)
+            || !self.journals_in_use().await?.is_empty();
         // On a new volume, nobody has ever had a slot.
         let may_write = agent.stops_writes() && ledger.serial_or_copy(&*self.disk, 1).await? > 0;
         if !may_have_caches && !may_write {

@@ -166,7 +166,7 @@ impl View {
     }
 
     fn admit(&mut self, member: Incarnation, candidate: Candidate) {
-        let Candidate { name, address, lease, volume_slots, shunned_slots } = candidate;
+        let Candidate { name, address, lease, volume_slots, shunned_slots, has_mount } = candidate;
         self.roster_epoch = self.epoch;
         self.members.entry(member).or_insert(MemberEntry {
             name,
@@ -174,6 +174,7 @@ impl View {
             lease,
             volume_slots,
             shunned_slots,
+            has_mount,
             joined_epoch: self.epoch,
             slot: None,
             state: MemberState::Live,

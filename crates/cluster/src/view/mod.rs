@@ -65,6 +65,7 @@ pub(crate) struct Candidate {
     pub lease: Duration,
     pub volume_slots: u32,
     pub shunned_slots: Vec<u32>,
+    pub has_mount: bool,
 }
 
 /// How many slots one member may refuse to be given.
@@ -88,6 +89,8 @@ pub struct MemberEntry {
     pub volume_slots: u32,
     /// It has found these damaged, and is given none of them.
     pub shunned_slots: Vec<u32>,
+    /// If so, its machine's kernel caches pages of the volume.
+    pub has_mount: bool,
     pub joined_epoch: u64,
     /// Without one, a member takes no locks. It can still fence others, and so free a slot.
     pub slot: Option<u32>,

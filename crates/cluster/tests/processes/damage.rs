@@ -4,10 +4,10 @@ use glockworks_cluster::*;
 
 use crate::rig::*;
 
-const WIPED: [u8; 512] = [0; 512];
+pub const WIPED: [u8; 512] = [0; 512];
 const ROTTEN: [u8; 512] = [1; 512];
 
-fn spoil_record(rig: &Rig, slot: u32, sector: [u8; 512]) {
+pub fn spoil_record(rig: &Rig, slot: u32, sector: [u8; 512]) {
     rig.medium.decay((64 << 10) + u64::from(slot) * 512, &sector);
 }
 

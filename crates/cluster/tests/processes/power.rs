@@ -8,6 +8,7 @@ use glockworks_cluster::*;
 use glockworks_runtime::sleep;
 use tempfile::TempDir;
 
+use crate::damage::{WIPED, spoil_record};
 use crate::rig::*;
 
 /// Notes what it is told, and fails for as long as the file `broken` exists.
@@ -85,6 +86,22 @@ fn locks_wait_for(switch: Switch) {
 }
 
 #[test]
+fn a_command_that_the_disk_has_fenced_needs_no_agent() {
+    run(async |rig| {
+        let switch = Switch::beside_reservations();
+        switch.break_down();
+        let survivor = switch.join(&rig, "a").await;
+        let settings = MemberSettings::new("grow", LOOPBACK, rig.slots);
+        let settings = MemberSettings { has_mount: false, ..settings };
+        let command = Member::join(&rig.environment(), settings).await.unwrap();
+        drop(take(&command, 1).await);
+        drop(command);
+        drop(take(&survivor, 1).await);
+        assert!(switch.calls().is_empty());
+    });
+}
+
+#[test]
 fn a_machine_that_joins_again_needs_no_agent() {
     a_return_replaces(Switch::new());
 }
@@ -127,5 +144,35 @@ fn a_new_era_runs(switch: Switch) {
         switch.join(&rig, "a").await;
         assert_eq!(switch.calls(), ["action=off nodename=b plug=2"]);
         assert_eq!(rig.replayed(), [0]);
+    });
+}
+
+#[test]
+fn a_blank_record_does_not_spare_a_machine_whose_journal_is_in_use() {
+    run(async |rig| {
+        let switch = Switch::beside_reservations();
+        let (survivor, victim) = (switch.join(&rig, "a").await, switch.join(&rig, "b").await);
+        drop(take(&victim, 1).await);
+        let _newer_record = switch.join(&rig, "c").await;
+        spoil_record(&rig, victim.slot(), WIPED);
+        rig.replays.journals_in_use.replace(vec![victim.slot()]);
+        drop(victim);
+        drop(take(&survivor, 1).await);
+        assert_eq!(switch.calls(), ["action=off nodename=b plug=2"]);
+    });
+}
+
+#[test]
+fn nor_does_it_in_a_new_era() {
+    run(async |mut rig| {
+        let switch = Switch::beside_reservations();
+        let slot = switch.join(&rig, "b").await.slot();
+        rig.masters.clear();
+        spoil_record(&rig, slot, WIPED);
+        rig.replays.journals_in_use.replace(vec![slot]);
+        rig.store = MemoryStore::default();
+        rig.start_masters(3).await;
+        switch.join(&rig, "a").await;
+        assert_eq!(switch.calls(), ["action=off nodename=b plug=2"]);
     });
 }

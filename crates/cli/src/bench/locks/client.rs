@@ -34,6 +34,7 @@ pub async fn run(plan: &'static Plan, number: u16, messages: &Sender<Message>) -
         file = Some(Rc::new(TraceFile::open(folder.join(format!("{name}.jsonl")))?));
     }
     let (environment, mut settings) = wiring.membership(&name).await?;
+    settings.has_mount = false;
     settings.locks.max_cached_locks += plan.held[usize::from(number)].keys.len();
     let join = async || {
         let joining = Member::join_unless(&environment, settings.clone(), sleep(JOIN_TIME)).await;
