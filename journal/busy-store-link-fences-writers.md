@@ -36,3 +36,9 @@ By reading, each sends and receives two more full-size packets a second, and for
 
 A fault that slows only the data's connection, such as one bad member of a bond, is not graded. If that connection falls silent, it is replaced as before.
 On a SAN the lease still shares the node's queue.
+
+## Attempts to break it
+
+These were by reading, and found nothing new. A preempt bars and drains every connection that has the key, and a connection that comes later is refused.
+Both handles share what the process has seen of the store, so neither can attach to an older copy than the other has seen.
+An idle data connection that has died is found out at its next request, which first sends again what was not yet flushed.

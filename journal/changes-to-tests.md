@@ -363,6 +363,16 @@ A second reader found that these, and those of the next section, only add.
 | `time_in_a_kernel_queue_counts_and_time_spent_otherwise_does_not` asks `oldest_queued` in place of `oldest`. | The same values. |
 | `waits` shares its setting up with the new `queues`. | It draws the same numbers in the same order. |
 
+## The lease's own connection, and the fence agent
+
+| Change | As strict? |
+|---|---|
+| `leases_are_renewed_while_bulk_waits_for_a_checkpoint` asks the log whether it has room, where it polled a write once. | Stricter. It has the same limits, and now checks that a bulk write stays waiting while the urgent ones pass. The old form could not tell a full log from a write on a worker. |
+| The store's fuzzer has the new option number, and pads its pings. | As strict. Without either, it would no longer reach the requests that it did. |
+| The three tests in `power.rs` also run with a disk that can fence, and the test of the configuration also with weak reservations. | Stricter. The old cases are unchanged. |
+| The simulated disk's probes are full-size packets, with at most three open, and a member has two handles. | As strict. The model follows the store's client, and no check changed. |
+| P12's exception says "no master can reach etcd", where it said "the lock's master cannot". | Narrower, since the first implies the second. |
+
 ## A late report of a loss
 
 | Change | As strict? |

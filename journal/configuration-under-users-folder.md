@@ -26,3 +26,7 @@ A configuration under a folder that another user owns or can change is now refus
 ## What is left
 
 A user's link in a sticky folder can still choose between configurations that are all root's, unless `fs.protected_symlinks` is on, as it usually is.
+
+## Attempts to break it
+
+It was only read. A chain of links can lead through a user's folder unchecked, but only to a configuration that is root's all the way down. Access control lists are not looked at.

@@ -27,3 +27,7 @@ By reading: a node that hangs during an outage is fenced only after it.
 
 A store that takes longer to start still empties every cache. A node cannot tell that from a cut in its own link, so it must drop its pages before its lease ends.
 A disk that renews leases but completes no flush for ten minutes still gets a holder fenced.
+
+## Attempts to break it
+
+It was only read. One node cannot stop the masters' patience by itself, since it stands still only while no member at all renews its lease.

@@ -25,3 +25,9 @@ All four failed without the fix.
 
 By reading: while the elder has lost most masters, etcd's record of the disk's state grows older than 5 s.
 Such a farm waits 15 s for the ledger, and then for the fencing of the silent nodes, so some calls fail before it works again.
+
+## Attempts to break it
+
+By reading, a takeover cannot give two holders, even if the silent nodes are working on behind a partition. A moved shard grants nothing until each of them has reported, or has been preempted and replayed.
+The price is theirs: if they lack etcd, and the elder is on the small side, they are all now fenced, as they already were if the elder was on their own side.
+686 fresh seeds of the simulator's `locks` passed, as did 525 of the same with the code from before these fixes.

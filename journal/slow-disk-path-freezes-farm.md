@@ -33,3 +33,7 @@ By reading: a node whose requests take over 0.5 s cannot join while most others'
 
 A node whose requests take between 1 and 1.5 s has a lease for only part of the time. It is slow to give up its locks, and is not fenced.
 The excuse for a SAN has only a unit test.
+
+## Attempts to break it
+
+A disk that is slow for everyone might have kept newcomers out. With requests of 0.49, 0.6 and 0.9 s it did not (`a_node_can_join_while_the_disk_is_slow_for_all`).

@@ -24,3 +24,7 @@ The echo and the pulse each have a new field. By reading, the two faults togethe
 ## What is left
 
 Nothing moves [while etcd has no quorum](dead-master-stays-without-etcd.md).
+
+## Attempts to break it
+
+With two of three masters cut off from etcd, the waiter's write still succeeded, whichever two they were (`so_are_two_in_turn`).

@@ -20,3 +20,7 @@ that it met later. With all masters new, it stood out as having bad links to mos
 ## The cost
 
 None.
+
+## Attempts to break it
+
+It was only read. A link that is still bad is graded so again within 2 s, so ending the trial hides nothing.

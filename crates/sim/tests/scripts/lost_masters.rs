@@ -88,3 +88,24 @@ fn a_master_without_etcd_is_relieved_so_that_a_hung_node_can_be_fenced() {
         });
     }
 }
+
+#[test]
+fn so_are_two_in_turn() {
+    for spared in (0..3).map(Host::Master) {
+        tell(ROOMY, async move |simulation, [a, b, _]| {
+            let farm = &simulation.farm;
+            seconds(5).await;
+            let file = a.make_file("file", bytes(1, 100)).await;
+            a.does(Call::Sync(file)).await;
+            let others = farm.masters().filter(|&master| master != spared);
+            let cuts = others.map(|master| Fault::CutLink(master, Host::ViewStore));
+            let faults = cuts.chain([Fault::Hang(a.host)]);
+            let trouble = join_all(faults.map(|fault| fault.inflict(farm, RECOVERY)));
+            let write = async {
+                seconds(1).await;
+                b.write(file, 0, bytes(2, 100)).await;
+            };
+            join!(farm.episode(vec![a.host], true, trouble), write);
+        });
+    }
+}

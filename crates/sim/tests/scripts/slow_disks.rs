@@ -84,3 +84,22 @@ fn an_outage_of_any_length_gets_no_holder_fenced() {
         assert_eq!(b.read(file).await, bytes(1, 100));
     });
 }
+
+#[test]
+fn a_node_can_join_while_the_disk_is_slow_for_all() {
+    for milliseconds in [490, 600, 900] {
+        tell_once(ROOMY, async move |simulation, [a, b, _]| {
+            let farm = &simulation.farm;
+            let slow = |host| Fault::SlowPath(host, milliseconds).inflict(farm, 2 * LENGTH);
+            let restart = async {
+                seconds(5).await;
+                Fault::Kill(a.host).inflict(farm, Duration::from_secs(1)).await;
+                seconds(40).await;
+                let member = b.mount.life.member().expect("it is running");
+                assert_eq!(member.view().live().count(), 3, "it was kept out");
+            };
+            let trouble = async { join!(join_all(farm.nodes().map(slow)), restart) };
+            farm.episode(vec![a.host], true, trouble).await;
+        });
+    }
+}
