@@ -13,7 +13,7 @@ nothing told the masters that the disk had changed.
 
 ## The fix
 
-The superblock counts repairs. That count and the volume's id make its *edition*, which a node reads when it starts, and no node outlives a repair.
+Each repair puts a random stamp in the superblock. That stamp and the volume's id make its *edition*, which a node reads when it starts, and no node outlives a repair.
 Each copy begins with the edition of the node that offered it. A node that is sent a copy of another edition reads the disk, and offers what it finds.
 So a volume that has been formatted again is covered too.
 
@@ -26,4 +26,12 @@ tried. It adds a read of the disk for each inode that another node hands on, so 
 
 ## The cost
 
-A copy is 8 bytes longer. The count is part of format 4.
+A copy is 8 bytes longer. The stamp is part of format 4.
+
+## Attempts to break it
+
+At first the stamp was a count of repairs. But the remedy for a damaged superblock is to put back a copy, which may be from before the last repair. The next repair
+then gave the volume the edition that it had had already, so the masters' copies would have been believed again. Two stamps now agree once in 2^32 times.
+`no_edition_comes_again_after_an_old_copy_of_the_superblock_is_put_back` failed with the count. The loss itself was not run on real mounts.
+
+By reading, an interrupted repair is safe, since its first write changes the stamp and keeps nodes out. So is a whole disk from a backup, which is refused until the masters have been stopped.

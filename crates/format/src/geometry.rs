@@ -46,8 +46,8 @@ pub struct Geometry {
     pub(crate) volume_id: u64,
     /// Of the one cluster whose locks cover the volume.
     pub(crate) cluster_id: u128,
-    /// How many repairs have changed the volume.
-    pub(crate) repairs: u32,
+    /// Drawn anew by each repair. A count would come again if an old superblock were put back.
+    pub(crate) repair_stamp: u32,
     pub(crate) sector_bytes: u32,
     pub(crate) slots: u32,
     pub(crate) journal_bytes: u64,
@@ -76,7 +76,7 @@ impl Geometry {
         let mut geometry = Self {
             volume_id,
             cluster_id: 0,
-            repairs: 0,
+            repair_stamp: 0,
             sector_bytes,
             slots,
             journal_bytes: layout.journal_bytes.unwrap_or(journal_share.clamp(1, 32) * MIB),
@@ -172,7 +172,7 @@ impl Geometry {
 
     /// Changes whenever the disk is rewritten without any lock, by a repair or by formatting.
     pub fn edition(&self) -> u64 {
-        self.volume_id.wrapping_add(self.repairs.into())
+        self.volume_id.wrapping_add(self.repair_stamp.into())
     }
 
     pub fn volume_id(&self) -> u64 {

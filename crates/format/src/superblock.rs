@@ -31,7 +31,7 @@ struct Superblock {
     /// Not zero from the first write of a repair to its last.
     under_repair: U32,
     cluster_id: U128,
-    repairs: U32,
+    repair_stamp: U32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -101,7 +101,7 @@ impl Geometry {
         let geometry = Self {
             volume_id: stored.volume_id.get(),
             cluster_id: stored.cluster_id.get(),
-            repairs: stored.repairs.get(),
+            repair_stamp: stored.repair_stamp.get(),
             sector_bytes: stored.sector_bytes.get(),
             slots: stored.slots.get(),
             journal_bytes: stored.journal_bytes.get(),
@@ -155,7 +155,7 @@ impl Geometry {
             group_inodes: self.group_inodes.into(),
             under_repair: u32::from(condition == Condition::UnderRepair).into(),
             cluster_id: self.cluster_id.into(),
-            repairs: self.repairs.into(),
+            repair_stamp: self.repair_stamp.into(),
         };
         let sum = checksum(&bytes[..CHECKED_BYTES]);
         view_mut::<Superblock>(&mut bytes).checksum.set(sum);

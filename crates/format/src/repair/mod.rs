@@ -21,6 +21,7 @@ use std::fmt::{self, Display};
 
 use bytes::Bytes;
 use glockworks_disk::{Disk, DiskError};
+use glockworks_runtime::random;
 use serde::Serialize;
 
 use crate::fsck::{Meter, Overlay, Reader, check};
@@ -183,7 +184,7 @@ impl Repair {
         if !self.is_current(disk).await? {
             return Err(RepairError::InUse);
         }
-        let geometry = Geometry { repairs: self.geometry.repairs.wrapping_add(1), ..self.geometry };
+        let geometry = Geometry { repair_stamp: random() as u32, ..self.geometry };
         let set = |condition| disk.write_forced(0, geometry.superblock_in(condition).into());
         set(Condition::UnderRepair).await?;
         // A node registers and then reads the superblock, so it sees the mark or is seen here.

@@ -130,6 +130,20 @@ fn a_repair_makes_a_new_edition_of_the_volume() {
 }
 
 #[test]
+fn no_edition_comes_again_after_an_old_copy_of_the_superblock_is_put_back() {
+    let (sample, _) = sample();
+    let disk = &*sample.volume.disk;
+    let copy = block_on(disk.read(0, SUPERBLOCK_BYTES)).unwrap();
+    let [first, second] = [sample.frame, sample.link].map(|inode| {
+        block_on(disk.write_forced(0, copy.clone())).unwrap();
+        block_on(disk.write_forced(inode.root().address, vec![0x5a; 512].into())).unwrap();
+        repair(disk);
+        block_on(read_geometry(disk)).unwrap().edition()
+    });
+    assert_ne!(first, second);
+}
+
+#[test]
 fn counts_and_bitmaps_are_made_anew() {
     is_undone(|it| it.volume.inode(it.frame).links += 1);
     is_undone(|it| it.volume.inode(it.frame).links.set(0));
