@@ -41,6 +41,7 @@ fn writers_are_refused_in_time_and_deleting_makes_room() {
         for filler in fillers {
             assert!(c.read(filler).await.iter().all(|&byte| byte == 0xff));
         }
+        assert!(medium.stored_bytes() <= limit + 2 * MIB, "all that must fit in a small reserve");
 
         for name in 0..3 {
             c.unlink(name).await;

@@ -51,8 +51,10 @@ fn names_stay_changed_when_their_maker_dies() {
     tell_once(ROOMY, async |simulation, [a, b, c]| {
         let (directory, _) = start_a_run(&a, &b, "hot").await;
         simulation.farm.alibis.suspect(a.host);
+        let started = world().now();
         a.create(directory, "new").await;
         a.does(Call::Unlink(Name::new(directory, "young"))).await;
+        assert!(world().now() - started < Duration::from_millis(500));
         simulation.farm.kill(a.host);
 
         assert_eq!(links(&c, directory, "new").await, Some(1));
