@@ -62,6 +62,10 @@ fn encode(view: &View) -> Bytes {
 fn decode(bytes: &[u8]) -> Result<View, StoreError> {
     match postcard::from_bytes(bytes) {
         Ok((ENCODING, view)) => Ok(view),
-        _ => Err(StoreError("its value is not a view of this version; check the key".into())),
+        _ => Err(StoreError(
+            "its value is not a view of this version; check the key. If another version of \
+             Glockworks wrote it, stop every node and master, and empty etcd"
+                .into(),
+        )),
     }
 }

@@ -148,8 +148,7 @@ impl Work {
     }
 
     /// Other work sees to it by itself that its answer is durable, and seldom waits for a commit.
-    /// Data has no durable view, because it is changed in place. A search must see the last
-    /// changes of a node that has died, which may not be durable yet.
+    /// Data has no durable view, because it is changed in place.
     pub(super) fn is_answered_after_a_commit(&self) -> bool {
         self.changes_inode() || matches!(self, Self::Read { .. })
     }
