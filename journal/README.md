@@ -219,6 +219,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [A blank record in the ledger spared a machine the fence agent](blank-record-spares-fence-agent.md)
 - [The lease queued behind the node's own data](busy-store-link-fences-writers.md)
 - [Recalls queued behind waits that a user controlled](busy-threads-fence-node.md)
+- [A change of owner had three deadlines](chown-outlasts-deadline.md)
 - [`chown` waited for a member that served no calls](chown-waits-for-lock-client.md)
 - [A `close` that failed and kept its locks](close-that-fails-keeps-lock.md)
 - [A user could swap the configuration, which names a command that root runs](configuration-under-users-folder.md)

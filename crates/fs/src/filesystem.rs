@@ -18,9 +18,9 @@ use glockworks_runtime::{Tasks, random, sleep, timeout};
 use crate::Settings;
 use crate::access::{Credentials, Protection, Rights};
 use crate::interface::{
-    AttributeChanges, Attributes, Cacheable, Entry, Error, Expected, ExtendedAttributeMode,
-    InodeId, Kept, Listed, NewInode, Opened, Operations, RenameMode, Renamed, Result, Seek,
-    SizeHold, SpaceChange, Unlinked, UpperCache, Usage, WriteAt,
+    AttributeChanges, Attributes, Cacheable, Deadline, Entry, Error, Expected,
+    ExtendedAttributeMode, InodeId, Kept, Listed, NewInode, Opened, Operations, RenameMode,
+    Renamed, Result, Seek, SizeHold, SpaceChange, Unlinked, UpperCache, Usage, WriteAt,
 };
 use crate::locking::{Demotions, lock_of, patient};
 use crate::node::Node;
@@ -261,13 +261,15 @@ impl Operations for Filesystem {
         inode: InodeId,
         changes: AttributeChanges,
     ) -> Result<Cacheable<Attributes>> {
+        // All three steps share it, even if the caller has set none.
+        let deadline = Deadline::current();
         let (attributes, is_news) = call!(self.set_attributes(caller, inode, changes))?;
         if !is_news {
             return Ok(attributes);
         }
-        Box::pin(async { call!(self.announce_protection(inode)) }).await?;
+        deadline.governs(Box::pin(async { call!(self.announce_protection(inode)) })).await?;
         // The lock has been away meanwhile, so the size may be out of date.
-        match Box::pin(self.attributes(inode)).await {
+        match deadline.governs(Box::pin(self.attributes(inode))).await {
             Err(Error::Stale) => Ok(Cacheable { keep_for: Duration::ZERO, ..attributes }),
             fresh => fresh,
         }

@@ -6,7 +6,7 @@ use glockworks_cluster::timing::LEASE;
 use glockworks_fs::interface::WriteAt;
 use glockworks_sim::devices::Host;
 use glockworks_sim::farm::Fault;
-use glockworks_sim::files::call::{Call, Data, Name};
+use glockworks_sim::files::call::{Call, Data, Name, Ownership};
 use glockworks_sim::world::world;
 
 use crate::stage::{Node, ROOMY, bytes, heat, seconds, tell, tell_once};
@@ -195,5 +195,37 @@ fn a_shrink_whose_recall_is_only_slow_is_not_busy() {
         };
         futures::join!(hang, shrink);
         a.does(Call::Close(file)).await;
+    });
+}
+
+/// Without etcd nobody is fenced, so the call waits first for its lock, and then for a listener.
+#[test]
+fn a_change_of_owner_and_its_announcement_share_one_deadline() {
+    tell_once(ROOMY, async |simulation, [a, b, c]| {
+        let (farm, file) = (&simulation.farm, b.make_file("file", bytes(1, 100)).await);
+        c.read(file).await;
+        b.write(file, 0, bytes(2, 100)).await;
+        let to_masters = [0, 1, 2].map(|index| (a.host.address(), Host::Master(index).address()));
+        let others = [a.host, b.host, Host::Master(0), Host::Master(1), Host::Master(2)];
+        let to_listener = others.map(|host| (host.address(), c.host.address()));
+        let change = async {
+            let (start, ownership) =
+                (world().now(), Ownership { permissions: 0o600, user: 7, group: 7 });
+            let outcome = a.mount.call(Call::SetOwnership(file, ownership)).await;
+            let waited = world().now() - start;
+            assert!(outcome.is_err() && waited < Duration::from_secs(26), "it took {waited:?}");
+        };
+        let mend = async {
+            seconds(10).await;
+            to_masters.iter().for_each(|&route| farm.links.mend(route));
+        };
+        let trouble = async {
+            farm.view_store.lose_quorum();
+            to_masters.iter().chain(&to_listener).for_each(|&route| farm.links.cut(route));
+            futures::join!(change, mend);
+            to_listener.iter().for_each(|&route| farm.links.mend(route));
+            farm.view_store.regain_quorum();
+        };
+        farm.episode(vec![a.host, b.host, c.host], true, trouble).await;
     });
 }
