@@ -29,3 +29,8 @@ A mount reads one more sector, and joins once more for each damaged slot that it
 ## What is left
 
 A member that dies after it is given a slot with a damaged header, and before it has written a new one, cannot be replayed until the volume is repaired. A lock client never writes one.
+
+## Attempts to break it
+
+The Rust test fails if shunned slots are given out. The case that is left [was shown with a lock client](damaged-header-stops-replay.md). With a view from the older program in etcd, nodes wait and log why.
+That message said only to check the key, and now says what to do.

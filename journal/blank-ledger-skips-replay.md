@@ -25,3 +25,8 @@ A sweep also reads every journal's header, and replays those that say that they 
 
 By reading, a fencing takes up to 2 s more if its member died before it had claimed its slot, or if an earlier survivor had just finished the same
 fencing. A sweep reads one more sector for each slot.
+
+## Attempts to break it
+
+Both Rust tests fail with their cure taken out. By reading, a needless replay cannot reach a slot's next member: a dead member keeps its slot until its own survivor reports that it is done,
+and a sweep ends before any slot is given out.

@@ -513,3 +513,13 @@ of names can, the failing of everybody's record locks when a master is two third
 - At 594b9fa, a soak on one machine had not ended after about 12 minutes, where about 10 were expected. It was stopped unread, so a hang is not ruled out.
 - Two new tests were eased before they were first committed. The test of a slight delay allows 1 slow call in 6, and not 1 in 20; the unfixed code gives all of them.
   The test of a starved caller beside growth starves one reply, since its random form met page locks that were held for over 5 s.
+
+## Tests that changed with recovery
+
+Read by someone who wrote none of the changes.
+
+| Change | Was the test wrong? | As strict? |
+|---|---|---|
+| a3cf6c0, `names_stay_changed_when_their_maker_dies` no longer cuts the maker off from the disk | Yes. It demanded that names change with no commit, which was the purpose of loose inodes, and no promise. | Its limit of 500 ms had gone too, without need, and is back. The maker still dies as soon as its calls return. The file's other scripts changed only in name. |
+| 84d4d5a, `writers_are_refused_in_time_and_deleting_makes_room` has 7 MiB of room and no reserve, for 4 and 2 | Yes. Room for the journals is now held back, so 4 MiB would leave 1 MiB for data. | Not quite: an overwrite and a fencing on the full disk had 3 MiB to spare, and not 2. It now asserts the 2. The limit on data is unchanged. |
+| e4469aa, a superblock of version 5 is the newer one | Yes, since 4 is now ours. | Yes. |

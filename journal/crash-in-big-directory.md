@@ -33,3 +33,7 @@ loose inodes were added, with 96 nodes on one 32-core machine:
 
 The cost is larger where the disk is far. Before loose inodes, a node on a separate machine, at 1.5 ms a round trip, could publish 15 or 16 tasks a second, and the peak asks for 21.
 The change is part of format 4 and protocol 9.
+
+## Attempts to break it
+
+On real mounts, a node was killed 14 times while it and another made files in one directory. Each of its last 100 synced files then had one link and a recent time, and `fsck` was clean.

@@ -8,7 +8,7 @@ A dead member cannot be recovered until a repair if it was given a slot with a d
 
 ## The cause
 
-Replay cannot tell such a header from one that rotted in use. A lock client never writes a new one. This is by reading.
+Replay cannot tell such a header from one that rotted in use. A lock client never writes a new one.
 
 The background is in [A bad sector in a free slot kept nodes from working](bad-free-slot-blocks-mounts.md).
 
@@ -18,4 +18,4 @@ A node writes the header anew as it mounts, which leaves only that moment.
 
 ## The test
 
-None has been written yet. It needs a bad bit in a free slot's header, and a lock client that takes that slot and is killed.
+[`damaged-header-stops-replay`](../tests/bugs/stuck/damaged-header-stops-replay.py) is expected to fail.

@@ -23,3 +23,7 @@ A node cannot know how much of a journal has storage already, so all are counted
 ## What is left
 
 Nodes that first mount after the store has filled bring journals that nobody has counted, and those still come out of the reserve.
+
+## Attempts to break it
+
+The simulator's script fails if the journals are not counted. It had been given 1 MiB more than before for what needs no new storage, and is [held to the old amount](changes-to-tests.md) again.

@@ -30,3 +30,7 @@ Each write of a record is two forced writes, side by side. The copies take space
 ## What is left
 
 With sectors of 4 KiB there are 224 places for copies. Slots beyond those share them, so a late writer can replace the newest copy with an older one.
+
+## Attempts to break it
+
+The first Rust test fails if the copies are not read. By reading, a torn copy fails its checksum and is ignored, and a copy that landed without its record is only as far ahead as a record that did.

@@ -22,3 +22,7 @@ The error names both clusters.
 
 The id is part of format 4. A join reads one more block. A volume can no longer be used under a new configuration unless that is given the old `cluster_id`, and
 formatting a retired farm's disk takes zeroing its first block.
+
+## Attempts to break it
+
+The Rust test fails without the comparison. A volume of format 3 names no cluster. `up` and `fsck` refused it for its format, and the older program could still read it afterwards.

@@ -20,3 +20,7 @@ directory, rescued files go in the root, which shields nothing, so they now lose
 ## The cost
 
 None.
+
+## Attempts to break it
+
+The Rust test fails without the check of the owner and the mode. Reading found no way round it.

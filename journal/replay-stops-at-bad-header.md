@@ -30,3 +30,9 @@ The format is now version 4, and older volumes are refused with a message that s
 ## What is left
 
 Rot in the very last record still cannot be told from a torn write. A refused journal keeps its locks until the volume is repaired.
+
+## Attempts to break it
+
+No good journal was refused in 450 new seeds of `files`, `repair` and `decay`, or in 14 kills of a node that was syncing new files on real mounts, some after a clean unmount had kept the salt.
+The Rust test fails with the search taken out. A kept salt would raise a false alarm if a node committed after it had emptied its journal for an unmount. An assertion against that held in 350 of those seeds.
+By reading, records of earlier laps have lower numbers, and a file's bytes cannot pass for a record without the salt, which is random and is never shown.

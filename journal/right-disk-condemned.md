@@ -22,3 +22,7 @@ and their next start is served.
 ## The cost
 
 One more flag when a client attaches. An old copy that only readers have seen through is not marked.
+
+## Attempts to break it
+
+The Rust test fails if a client that has only read may condemn. Reading found no way round it.

@@ -29,3 +29,8 @@ used to at one second. The block store is as before.
 
 A device that goes back with no pause is believed until the node's next renewal, and requests that were waiting for it are answered by the old copy. Only a check with every request could end that.
 A replica is not noticed if it has every node's last renewal, and lacks only later writes.
+
+## Attempts to break it
+
+The Rust test fails without the reading back. By reading, a healthy device is not condemned. A handle keeps overlapping requests in order, even those whose caller has given up. A renewal is remembered only once it
+has succeeded, and one in doubt can only be ahead of that. Another member's renewal is judged by the ledger, whose highest serial never falls. No real array was tried.
