@@ -14,7 +14,7 @@ The change, its announcement and the last look at the inode are three calls with
 
 ## The test
 
-`a_change_of_owner_and_its_announcement_share_one_deadline` in `crates/sim/tests/scripts/stalls.rs`, and that seed.
+That seed failed without the fix, and passed with it. `a_change_of_owner_and_its_announcement_share_one_deadline` in `crates/sim/tests/scripts/stalls.rs` sets up the same two waits.
 
 ## The cost
 
