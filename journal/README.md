@@ -178,6 +178,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A node is fenced if the disk renews leases but completes no flush for ten minutes, while another node wants its lock](stalled-flushes-fence-holder.md)
 - [A healthy node may be fenced when faults overlap, all masters are away, or a thousand members leave together](overlapping-faults-fence-nodes.md)
 - [A healthy node is fenced if it gets no processor for 5 s, writes on a new SAN path, or a starting master finds etcd empty](paused-node-is-fenced.md)
+- [A sync, read or close of a file with dirty mapped pages takes over 30 s while the disk's flushes stall for longer than that](writebacks-wait-in-turn.md)
 - [Writeback could wait for good if hundreds of held requests come just before it, and none after](held-writeback-may-wait.md)
 - [An overloaded machine can collapse if it runs many nodes, and all of their jobs have a niceness of 10 or more](nice-farm-collapses.md)
 - [A node passes its memory budget by 5%, and a rebuilt master can too, when it scans millions of files](scan-exceeds-memory-budget.md)
@@ -252,6 +253,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [A store to a pinned page was lost](pinned-page-loses-store.md)
 - [A user could lock a folder of `/proc`, and the daemon waited for it](proc-read-stops-daemon.md)
 - [A short page that lowered the kernel's size unseen](punch-beside-shrink.md)
+- [A writeback that waited for a punch through a whole outage](punch-holds-up-writeback.md)
 - [A replay that put an old page over another node's](punch-replayed-over-others.md)
 - [A punch that failed after it had returned 0](punch-undone-by-outage.md)
 - [Silent nodes kept dead masters in office](rack-loss-stops-farm.md)

@@ -33,3 +33,8 @@ synced can leave it done in part. A punch that had to write zeros frees none of 
 
 A fencing loses an unsynced punch, as it does an unsynced write. So does damage that appears between the two halves, or lies beyond the first stretch
 of a zeroing. The next sync or close reports either.
+
+## Attempts to break it
+
+Stalled flushes beside punches and stores showed that [a writeback waited for the punch without a limit](punch-holds-up-writeback.md). Other nodes' calls ended in time, and nobody was fenced.
+On a full volume, 740 random punches and zeroings of 60 files gave one `ENOSPC`, and another node read exactly what the others should have left.

@@ -195,8 +195,10 @@ impl<F: Operations> Session<F> {
                 self.handles.borrow_mut().note_fenced_with_changes(inode);
             });
             let pages = offset / PAGE_BYTES..(offset + data.len() as u64).div_ceil(PAGE_BYTES);
-            self.order_among_punches(inode, &pages).await;
-            let stored = self.filesystem.write_back(inode, offset, data).await;
+            let stored = match self.order_among_punches(inode, &pages).await {
+                Ok(()) => self.filesystem.write_back(inode, offset, data).await,
+                late => late,
+            };
             if stored != Err(Error::Fenced) {
                 ScopeGuard::into_inner(fencing);
             }

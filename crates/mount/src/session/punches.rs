@@ -5,7 +5,9 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use futures::future::join_all;
-use glockworks_fs::interface::{Error, InodeId, Operations, SizeHold, SpaceChange, UpperCache};
+use glockworks_fs::interface::{
+    Deadline, Error, InodeId, Operations, SizeHold, SpaceChange, UpperCache,
+};
 use glockworks_runtime::{spawn, timeout};
 use nix::errno::Errno;
 use scopeguard::ScopeGuard;
@@ -126,16 +128,34 @@ impl<F: Operations> Session<F> {
         Ok(())
     }
 
-    /// Ends when these dirty pages may go to the file.
-    pub(super) async fn order_among_punches(&self, inode: InodeId, pages: &Range<u64>) {
-        if let Some(punch) = self.cache.punch_over(inode, pages).filter(|it| !it.has_taken_effect())
-            // The supervisor answers writes in our place, and so lets the wipe go on.
-            && !(Box::pin(self.cache.wait_to_store(&punch, pages)).await
-                && self.cache.link.has_caught_up())
-        {
+    /// Ends when these dirty pages may go to the file. A punch outwaits any outage, but programs wait
+    /// in the kernel for a writeback. So this fails after as long as the write itself would have.
+    pub(super) async fn order_among_punches(
+        &self,
+        inode: InodeId,
+        pages: &Range<u64>,
+    ) -> Result<(), Error> {
+        let Some(punch) = self.cache.punch_over(inode, pages).filter(|it| !it.has_taken_effect())
+        else {
+            return Ok(());
+        };
+        let mut turn = Box::pin(self.cache.wait_to_store(&punch, pages));
+        // While the supervisor answers writes in our place, nobody waits, and the wipe goes on.
+        let is_ordered = loop {
+            match timeout(Deadline::LIMIT, &mut turn).await {
+                Ok(is_ordered) => break is_ordered && self.cache.link.has_caught_up(),
+                Err(_) if self.cache.link.is_covering() => {}
+                Err(late) => {
+                    drop(self.cache.recall_pages(inode, pages.clone(), false));
+                    return Err(late.into());
+                }
+            }
+        };
+        if !is_ordered {
             tracing::warn!(inode = inode.0, "a late punch may have wiped stores that followed it");
             self.handles.borrow_mut().note_loss(inode, Errno::EIO);
         }
+        Ok(())
     }
 
     /// For a call that takes no lock, and must see what has been punched in `inode`, or in any file.

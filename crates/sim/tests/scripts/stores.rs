@@ -166,3 +166,47 @@ fn a_truncate_whose_caller_is_starved_for_long_finds_no_dirty_page() {
         sync_and_close(stage, storers.into_iter().chain([cutter])).await;
     });
 }
+
+/// A punch cannot end once the commit is full, and a store that followed its wipe must wait for it.
+#[test]
+fn no_call_waits_for_as_long_as_an_outage_holds_up_a_punch() {
+    play(2, async |stage, _| {
+        let [puncher, storer] =
+            [map(stage, 0, Temper::PROMPT).await, map(stage, 0, Temper::PROMPT).await];
+        let far = map(stage, 1, Temper::PROMPT).await;
+        let fillers: Vec<_> = (0..16).map(|_| stage.cast(0, 0, Temper::PROMPT)).collect();
+        for (number, filler) in fillers.iter().enumerate() {
+            let create = Call::Open(format!("/filler{number}"), O_CREAT | O_RDWR, 0o666);
+            stage.call(filler, create).await.unwrap();
+        }
+        stage.call(&puncher, Call::Write(64, OLD)).await.unwrap();
+        stage.call(&puncher, Call::Sync).await.unwrap();
+        let fill = async |filler| {
+            for page in 0..1024 {
+                if stage.call(filler, Call::Write(page * PAGE, OLD)).await.is_err() {
+                    break;
+                }
+            }
+        };
+        let store = async {
+            stage.call(&storer, Call::Store(0, NEW)).await.unwrap();
+            world().sleep(Duration::from_secs(1)).await;
+            let ends = join(stage.call(&storer, Call::Sync), stage.call(&far, Call::Read(0))).await;
+            assert!(ends.0.is_err() && ends.1.is_err(), "the outage held nothing up: {ends:?}");
+        };
+        let others = async {
+            world().sleep(Duration::from_millis(100)).await;
+            join(join_all(fillers.iter().map(fill)), store).await;
+        };
+        let punch = async {
+            puncher.starve_after(opcode::FALLOCATE, Duration::from_secs(2));
+            stage.call(&puncher, Call::Allocate(PUNCH, 56, 32)).await.unwrap();
+        };
+        let farm = &stage.simulation.farm;
+        let outage = async {
+            world().sleep(Duration::from_millis(50)).await;
+            farm.disk.stall_flushes(0, world().sleep(Duration::from_secs(40))).await;
+        };
+        farm.episode(vec![], true, join3(outage, punch, others)).await;
+    });
+}
