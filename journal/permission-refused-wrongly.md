@@ -14,7 +14,7 @@ The background is in [A model of the kernel](a-model-of-the-kernel.md).
 
 ## What was tried
 
-[One case is cured](sticky-bit-judges-an-old-name.md): a rename in a sticky directory whose names were just looked up.
+[One case is cured](sticky-bit-judges-an-old-name.md): a rename or a removal in a sticky directory whose names were just looked up.
 
 ## The test
 

@@ -10,11 +10,12 @@ The kernel looks both names up, then asks for the directory's mode, and refuses 
 
 ## The fix
 
-Before a sticky directory's attributes go to a thread that has just looked names up in it, those names are resolved again. If one has changed and the thread is in a rename, the call starts over.
+Before a sticky directory's attributes go to a thread that has just looked names up in it, those names are resolved again. If one has changed and the thread is in a rename, an `unlink` or an `rmdir`, the call starts over.
 
 ## The test
 
-`racing_system_calls_give_the_answers_of_one_machine` in `crates/sim/tests/files.rs` met it with seed 0 of `permissions`. No script forces the order of events.
+`racing_system_calls_give_the_answers_of_one_machine` in `crates/sim/tests/files.rs` met it with seed 0 of `permissions`.
+`tests/bugs/wrong/sticky-bit-judges-an-old-name.py` forces the order on real mounts, and so does `a_new_sticky_bit_is_not_judged_together_with_the_owner_of_a_file_that_has_gone` in the simulator's scripts.
 
 ## The cost
 
@@ -22,4 +23,8 @@ By reading, up to two more lookups for such a request, in sticky directories onl
 
 ## What is left
 
-By reading, an unlink can be refused in the same way, and so can a rename whose names the kernel had cached.
+By reading, a rename can be refused in the same way if the kernel had its names cached, or if it is the second of two directories that has become sticky. So can a 32-bit program's removal.
+
+## Attempts to break it
+
+An `unlink` was still refused, in the simulator, and now starts over too. On real mounts, two trials with the source's name looked up beforehand gave no refusal.

@@ -288,7 +288,7 @@ impl<F: Operations> Session<F> {
         trail.last_seen = now();
     }
 
-    /// Call before a sticky directory's attributes are given. The kernel refuses a rename by itself,
+    /// Call before a sticky directory's attributes are given. The kernel refuses a rename or a removal
     /// by that mode and the owners of what it has found, and the two may never have been true together.
     /// Returns whether it had to look, in which case the attributes must be read again.
     pub(super) async fn check_names_under_sticky_bit(&self, call: &Call) -> Outcome<bool> {
@@ -302,7 +302,9 @@ impl<F: Operations> Session<F> {
             has_changed |=
                 self.filesystem.resolve(*parent, name).await.is_ok_and(|now| now != Some(*child));
         }
-        if has_changed && call.system_call().await? == SystemCall::Rename {
+        if has_changed
+            && matches!(call.system_call().await?, SystemCall::Rename | SystemCall::Remove)
+        {
             let names = found.into_iter().rev().map(|(name, _)| name).collect();
             return Err(self.start_over(call.thread(), Race::Change(names)).into());
         }

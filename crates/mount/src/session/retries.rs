@@ -118,7 +118,11 @@ impl SecondPass {
         match call {
             SystemCall::Stat | SystemCall::Make => self.reliance.set(Reliance::None),
             SystemCall::Open => self.reliance.set(Reliance::OnAbsence),
-            SystemCall::Rename | SystemCall::Sync | SystemCall::Other | SystemCall::Unknown => {}
+            SystemCall::Rename
+            | SystemCall::Remove
+            | SystemCall::Sync
+            | SystemCall::Other
+            | SystemCall::Unknown => {}
         }
     }
 

@@ -1,4 +1,4 @@
-//! A mode or an owner changes while a thread has yet to take in a reply that has the old one.
+//! A mode, an owner or a size changes while a thread has yet to take in a reply that has the old one.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -11,6 +11,7 @@ use glockworks_sim::files::races::{Actor, Stage};
 use glockworks_sim::files::{Simulation, Upper};
 use glockworks_sim::kernel::{Answer, Call, Temper};
 use glockworks_sim::world::{self, Detail, world};
+use libc::{O_CREAT, O_RDWR};
 use nix::errno::Errno;
 
 use crate::stage::{ROOMY, seconds};
@@ -129,4 +130,32 @@ fn a_rename_that_has_lost_a_race_fails_if_its_call_cannot_be_read() {
             assert_eq!(join!(rename, remove).0, Err(error));
         }
     });
+}
+
+async fn must(stage: &Stage, actor: &Actor, calls: impl IntoIterator<Item = Call>) {
+    for call in calls {
+        stage.call(actor, call).await.unwrap();
+    }
+}
+
+#[test]
+fn a_new_sticky_bit_is_not_judged_together_with_the_owner_of_a_file_that_has_gone() {
+    let calls: [fn() -> Call; 2] =
+        [|| Call::Unlink("name".into()), || Call::Rename("name".into(), "new".into(), 0)];
+    for call in calls {
+        play(async move |_, stage, [root, user]| {
+            let make = |path: &str| Call::OpenAndClose(path.into(), O_CREAT | O_RDWR, 0o644);
+            let give = Call::SetOwner("/d/own".into(), USER);
+            must(stage, &root, [make("/d/name"), make("/d/own"), give]).await;
+            must(stage, &root, [Call::SetMode("/d".into(), 0o777)]).await;
+            seconds(3).await;
+            let replace_and_protect = async {
+                world().sleep(MOMENT).await;
+                let replace = Call::Rename("/d/own".into(), "/d/name".into(), 0);
+                must(stage, &root, [replace, Call::SetMode("/d".into(), 0o1777)]).await;
+            };
+            user.starve_after(opcode::LOOKUP, Duration::from_secs(8));
+            assert_eq!(join!(stage.call(&user, call()), replace_and_protect).0, Ok(Answer::Done));
+        });
+    }
 }
