@@ -12,8 +12,8 @@ But during any other punch the kernel takes the end of a short page for the file
 
 ## The fix
 
-Such a page lowers the floor to its end, and no size that was on its way by then can raise the floor again. The ledger asserts that a look at the kernel's size never
-finds it below the floor, since a daemon that ends is replaced, and one that spins is not.
+Such a page lowers the floor to its end, and no size that was on its way by then can raise the floor again. A look that finds the kernel's size below the floor lowers that too,
+so the daemon cannot spin.
 
 ## The test
 
@@ -22,3 +22,9 @@ finds it below the floor, since a daemon that ends is replaced, and one that spi
 ## The cost
 
 None.
+
+## Attempts to break it
+
+The fix at first aborted the daemon when a look found the size below the floor, and an ordinary user could bring that about. One thread is starved with the reply to a lookup in hand. Another takes the file in under
+a second name after it has grown, and removes that name, so the kernel drops the inode. The first thread then brings it back with the old size, and the next shrink aborted the daemon.
+No page is at stake, since the inode had gone. `a_late_lookup_may_bring_a_file_back_with_an_old_size` in the simulator's scripts showed it. It was not tried on a real mount.

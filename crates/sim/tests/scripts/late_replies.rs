@@ -11,7 +11,7 @@ use glockworks_sim::files::races::{Actor, Stage};
 use glockworks_sim::files::{Simulation, Upper};
 use glockworks_sim::kernel::{Answer, Call, Temper};
 use glockworks_sim::world::{self, Detail, world};
-use libc::{O_CREAT, O_RDWR};
+use libc::{O_CREAT, O_RDONLY, O_RDWR};
 use nix::errno::Errno;
 
 use crate::stage::{ROOMY, seconds};
@@ -158,4 +158,29 @@ fn a_new_sticky_bit_is_not_judged_together_with_the_owner_of_a_file_that_has_gon
             assert_eq!(join!(stage.call(&user, call()), replace_and_protect).0, Ok(Answer::Done));
         });
     }
+}
+
+/// The kernel takes the file in under another name, is given a greater size, and drops it again.
+#[test]
+fn a_late_lookup_may_bring_a_file_back_with_an_old_size() {
+    play(async |_, stage, [root, user]| {
+        let (make, other) = (Call::Open("/d/file".into(), O_CREAT | O_RDWR, 0o644), "/other");
+        must(stage, &root, [make, Call::Link("/d/file".into(), other.into())]).await;
+        seconds(3).await;
+        let grow_and_shrink = async {
+            world().sleep(MOMENT).await;
+            must(stage, &root, [Call::Truncate(8192)]).await;
+            let neighbour = stage.cast(0, 0, Temper::PROMPT);
+            must(stage, &neighbour, [Call::Stat(other.into()), Call::Unlink(other.into())]).await;
+            must(stage, &root, [Call::Truncate(4096)]).await;
+        };
+        user.starve_after(opcode::LOOKUP, Duration::from_secs(12));
+        let (answer, ()) = join!(stage.call(&user, Call::Stat("file".into())), grow_and_shrink);
+        assert!(matches!(answer, Ok(Answer::Status(status)) if status.size <= 4096), "{answer:?}");
+        must(stage, &root, [Call::Truncate(6000)]).await;
+        must(stage, &user, [Call::Open("file".into(), O_RDONLY, 0)]).await;
+        assert_eq!(stage.call(&user, Call::SeekEnd).await, Ok(Answer::Number(6000)));
+        must(stage, &user, [Call::Close]).await;
+        must(stage, &root, [Call::Close]).await;
+    });
 }

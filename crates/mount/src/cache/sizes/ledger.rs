@@ -208,8 +208,8 @@ impl Ledger {
         let look = self.take(inode, |it| it.number == number);
         if let (Some(look), Some(size), Some(landed)) = (look, size, self.landed.get_mut(&inode)) {
             landed.ceiling = landed.ceiling.min(size.max(look.size));
-            // Otherwise writeback would be cut short unseen, and no size could ever be kept.
-            assert!(landed.floor <= landed.ceiling, "the kernel's size has fallen: {landed:?}");
+            // If the kernel drops an inode, a lookup that was answered long ago may bring it back.
+            landed.floor = landed.floor.min(landed.ceiling);
         }
     }
 
