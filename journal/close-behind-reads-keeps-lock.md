@@ -15,6 +15,7 @@ The background is in [A lock that outlived its close when a node was slow](ofd-l
 ## What was tried
 
 The daemon waits for the reads that it has been sent, but cannot see the others.
+Nine trials with 30,000 reads ahead of another file, queued while the daemon was stopped, did not show it.
 
 ## The test
 

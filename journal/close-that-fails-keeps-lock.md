@@ -24,3 +24,8 @@ By reading: `sync_file_range`, which sends us no request, no longer reports a pa
 ## What is left
 
 A writeback that a fencing cuts short still fails. The locks of that time are lost with the incarnation, but the kernel can keep the error for a later `close`.
+
+## Attempts to break it
+
+Stores to holes of a full volume were reported with `ENOSPC` by each of `fsync`, `fdatasync`, `msync`, `syncfs` and `close`, after an unmap too, and through a read-only handle and one that was opened later.
+The same held after two other nodes had written to the file in turn.
