@@ -37,6 +37,6 @@ Without an agent, [a frozen machine](frozen-machine-stale-mapping.md) still show
 **The fix caused a bug, which is mended.** `grow` and the clients of `bench locks` are members too, under names that are no machine's. If one was killed, the agent was asked to
 power off `grow`, failed, and was now run for ever. The dead member never left the view, so by reading the next move of shards would have waited for it too.
 A member now says whether it has a mount, and where the disk can fence, only those that do need the agent. That adds a field to the view and to a member's first message.
-`a_command_that_the_disk_has_fenced_needs_no_agent` failed without this.
+`a_command_that_the_disk_has_fenced_needs_no_agent` and `tests/bugs/stuck/killed-command-waits-for-agent.py` failed without this.
 
 Locks could also move with no agent [if the member's record was blank](blank-record-spares-fence-agent.md). Reading found no other way past it.
