@@ -98,7 +98,7 @@ After them come the bugs, [open](#open-bugs) and [fixed](#fixed-bugs).
 They are in the order of the [known issues](../README.md#known-issues).
 
 **Lost data**
-- [A store to a pinned page of a mapping is lost, though `msync` returns 0, if a pin that the daemon cannot see, such as an `ioctl`'s, lasts over 5 s, or the lease lapses meanwhile](unseen-pin-loses-store.md)
+- [A store to a pinned page of a mapping is lost, though `msync` returns 0, if a pin that the daemon cannot see, such as an `ioctl`'s, meets a flood of stores, or the page could not be retained, as when the node's lease lapses](unseen-pin-loses-store.md)
 - [`sync` and `syncfs` return 0 and confirm nothing before Linux 6.18, or without loop devices](syncfs-without-loop-device.md)
 - [An `RWF_APPEND` write overwrites another node's append if its `io_uring` entry is at once used for a write at the old end, or the kernel shows no stacks](reused-ring-entry-overwrites-append.md)
 - [A healthy node loses unsynced stores to a mapping if all masters are away for over 25 s; the next sync reports it](stores-lost-while-masters-away.md)
@@ -203,6 +203,8 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [`O_CREAT` with `O_TRUNC` empties a file and gives `EIO` if it loses a race for the name twice](create-empties-and-fails.md)
 - [A truncate or a punch gives `EIO` beside a `syncfs` if the mount point has been unmounted or made read-only while a bind is in use](own-calls-wait-for-syncfs.md)
 - [An open file description's lock gives `EDEADLK` if two descriptions wait for each other](description-lock-gives-edeadlk.md)
+- [`msync` gives `EIO` though nothing is lost if a program that uses AIO and has a direct file open stores to more of a mapping than the daemon can retain, or one direct read fills that much](suspect-flood-fails-sync.md)
+- [A program's store to a mapping breaks its own write lease when the page is written back](store-breaks-own-lease.md)
 - [A dynamic loader on the volume gives writers `ETXTBSY` for as long as it is mapped](mapped-loader-gives-etxtbsy.md)
 - [A removed inode behind `O_PATH` or a working directory gives `ESTALE` before Linux 6.18, or past 65,536 of them](removed-inode-gives-estale.md)
 - [Shared writable mappings are refused before Linux 6.6](old-kernels-refuse-mappings.md)
@@ -223,7 +225,9 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [A change of owner had three deadlines](chown-outlasts-deadline.md)
 - [`chown` waited for a member that served no calls](chown-waits-for-lock-client.md)
 - [A `close` that failed and kept its locks](close-that-fails-keeps-lock.md)
+- [Many closes of a mapped file got the node fenced](closes-of-mapped-file-fence-node.md)
 - [A user could swap the configuration, which names a command that root runs](configuration-under-users-folder.md)
+- [A pin that no search could find lost its store after five seconds](counted-pin-loses-store.md)
 - [After a crash, young files needed a search of their whole directory](crash-in-big-directory.md)
 - [Closes that each had a deadline of their own](exit-outlasts-deadline.md)
 - [`fstat` gave a size of 2^62 after a fencing](fenced-fstat-gives-huge-size.md)
@@ -250,6 +254,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [One slow write at the store got half of the nodes fenced](one-slow-write-fences-nodes.md)
 - [The daemon guessed for callers that it could not see](outsiders-are-refused.md)
 - [Any sleep in state D was taken for an old call](own-thread-taken-for-overdue-call.md)
+- [A pinned page that the supervisor dropped lost its store in silence](pin-outlasts-paused-daemon.md)
 - [A store to a pinned page was lost](pinned-page-loses-store.md)
 - [A user could lock a folder of `/proc`, and the daemon waited for it](proc-read-stops-daemon.md)
 - [A short page that lowered the kernel's size unseen](punch-beside-shrink.md)
@@ -269,10 +274,13 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [A small punch that wiped a later store](small-punch-wipes-later-store.md)
 - [A rename was refused by a new sticky bit and an old name](sticky-bit-judges-an-old-name.md)
 - [The ends of open files were hidden late, or never](stopped-node-gives-old-end.md)
+- [A store under a write lease failed the next sync](store-under-lease-fails-sync.md)
 - [A stranger could take every descriptor](stranger-takes-descriptors.md)
 - [A master without etcd could not have a stuck holder fenced](stuck-holder-without-etcd.md)
 - [A node that lost its supervisor in a short outage was killed](supervisor-dies-in-short-outage.md)
+- [A flood of stores held up a recall, and got the node fenced](suspect-flood-fences-node.md)
 - [A daemon trusted its lease after suspend to RAM](suspended-daemon-trusts-lease.md)
+- [A `syncfs` failed once the mount point had gone](syncfs-after-lazy-umount-fails.md)
 - [A node's trial lasted for its whole life](trial-never-ends.md)
 - [A truncate that kept what was set aside](truncate-keeps-preallocation.md)
 - [`umount` succeeded after changes had been lost](umount-hides-lost-changes.md)

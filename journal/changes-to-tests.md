@@ -506,6 +506,11 @@ of names can, the failing of everybody's record locks when a master is two third
 | `scripts/isolated` unmounts with `--internal-only` | It clears up after the verdict, and judges nothing. |
 | The semantics let a node with neither supervisor nor lease write nothing back | A weaker promise. It was taken out, and [the node mended](supervisor-dies-in-short-outage.md). |
 
+## Retained pages
+
+The fix changed no existing test. The rig of `long-pin-loses-store` has since moved to `tests/bugs/pins.py`, and its cases and verdict are the same.
+Its FUSE server now asks for no flushes, since one deadlocked the script under Python 3.11.2.
+
 ## Failures that were not explained
 
 - At about 437b7dc, `a_call_ends_in_time_though…` and `each_call_ends_in_time…` of the mount's tests failed once, with a load average of about 1,000 just afterwards. The log was not kept.

@@ -47,6 +47,7 @@ pub use self::guards::{Guard, start_guard};
 use self::installs::Install;
 pub use self::lapses::{Lapsed, Overtaken, Withheld};
 use self::metadata::Metadata;
+use self::own_calls::Detours;
 use self::own_calls::OwnCalls;
 pub use self::own_calls::Purpose;
 use self::pages::Pages;
@@ -56,7 +57,7 @@ use self::punches::Punches;
 pub use self::punches::{Loan, Phase, Punch};
 use self::receipts::Receipts;
 use self::removed::Holds;
-pub use self::retained::{FrameId, Retained};
+pub use self::retained::{Difference, FrameId, Retained};
 pub use self::sizes::{Bounds, Effect, Pending, SizeWatch};
 use self::sizes::{Readers, Sizes};
 pub use self::stacks::Stack;
@@ -95,6 +96,7 @@ pub struct KernelCache {
     pub readers: RefCell<Readers>,
     pub protections: RefCell<Protections>,
     pub retained: RefCell<Retained>,
+    detours: Detours,
     pub streams: RefCell<Streams>,
     pub tree: RefCell<Tree>,
     pub moves: RefCell<Errands>,
@@ -149,6 +151,7 @@ impl KernelCache {
             protections: RefCell::default(),
             receipts: Receipts::default(),
             holds: Holds::default(),
+            detours: Detours::default(),
             retained: Retained::new(buffer_bytes).into(),
             streams: Streams::new(buffer_bytes).into(),
             tree: RefCell::default(),

@@ -3,13 +3,16 @@
 //! Their requests come to the session like anybody's. It tells them apart by their threads, because
 //! another call is waiting for them, and they must not queue behind that call.
 
+use std::cell::Cell;
 use std::io;
+use std::ops::ControlFlow;
+use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use glockworks_fs::interface::{Attributes, InodeId};
-use glockworks_runtime::timeout;
-use tokio::sync::oneshot;
+use glockworks_runtime::{Instant, now, timeout, timeout_at};
+use tokio::sync::{OwnedMutexGuard, oneshot};
 
 use super::KernelCache;
 use crate::machine::{Lane, OwnFile, Worker};
@@ -81,6 +84,32 @@ impl OwnCalls {
     }
 }
 
+/// Detours go one at a time, so that a `syncfs` blocks only one thread, and is waited for only once.
+#[derive(Default)]
+pub struct Detours {
+    turn: Arc<tokio::sync::Mutex<()>>,
+    last_began: Cell<Instant>,
+}
+
+impl Detours {
+    async fn take_turn(&self) -> io::Result<OwnedMutexGuard<()>> {
+        let mut next = pin!(Arc::clone(&self.turn).lock_owned());
+        loop {
+            let began = self.last_began.get();
+            match timeout_at(began + LONGEST_DETOUR, &mut next).await {
+                Ok(turn) => {
+                    self.last_began.set(now());
+                    return Ok(turn);
+                }
+                Err(_) if self.last_began.get() == began => {
+                    return Err(io::ErrorKind::TimedOut.into());
+                }
+                Err(_) => {}
+            }
+        }
+    }
+}
+
 impl KernelCache {
     /// Starts `work` on another thread. Fails with `ESTALE` if the kernel does not have the inode.
     pub fn through_own_mount<T, W>(
@@ -112,23 +141,27 @@ impl KernelCache {
     {
         const FLAGS: i32 = libc::O_RDONLY | libc::O_NONBLOCK;
         let (own, node) = (self.own_calls.clone(), self.node_of(inode));
-        let ((detours, detour), (arrives, arrival)) =
-            (oneshot::channel(), oneshot::channel::<()>());
+        let at_the_mount_point = self.machine.start_in(lane, async move |worker| {
+            let _own = own.enter(worker, inode, purpose);
+            match worker.open_during_syncfs(node, FLAGS).await {
+                Err(error) if error.raw_os_error().is_none() => ControlFlow::Continue(work),
+                Err(error) => ControlFlow::Break(Err(error)),
+                Ok(file) => ControlFlow::Break(work(&*file).await),
+            }
+        });
+        let work = match at_the_mount_point.await {
+            ControlFlow::Break(outcome) => return outcome,
+            ControlFlow::Continue(work) => work,
+        };
+        let turn = self.detours.take_turn().await?;
+        let (own, (arrives, arrival)) = (self.own_calls.clone(), oneshot::channel::<()>());
         let outcome = self.machine.start_in(lane, async move |worker| {
             let _own = own.enter(worker, inode, purpose);
-            let file = match worker.open_during_syncfs(node, FLAGS).await {
-                Err(error) if error.raw_os_error().is_none() => {
-                    let _nobody_waits = detours.send(());
-                    worker.open(node, FLAGS).await
-                }
-                opened => opened,
-            };
-            drop(arrives);
+            let file = worker.open(node, FLAGS).await;
+            drop((turn, arrives));
             work(&*file?).await
         });
-        if detour.await.is_ok() && timeout(LONGEST_DETOUR, arrival).await.is_err() {
-            return Err(io::ErrorKind::TimedOut.into());
-        }
+        let _arrived = timeout(LONGEST_DETOUR, arrival).await.or(Err(io::ErrorKind::TimedOut))?;
         outcome.await
     }
 }

@@ -235,6 +235,11 @@ impl KernelCache {
             == Some(true)
     }
 
+    pub fn is_being_recalled(&self, inode: InodeId, range: &Range<u64>) -> bool {
+        let has_it = |pages: &Pages| pages.pieces.iter().any(|it| overlap(&it.pages, range));
+        self.existing(inode, |cached| cached.pages.as_deref().is_some_and(has_it)) == Some(true)
+    }
+
     async fn cut_if_it_lasts(self: Rc<Self>, inode: InodeId, read: Range<u64>) {
         sleep(CUT_DELAY).await;
         self.change_pages(inode, |pages| {

@@ -6,7 +6,7 @@
 //! that moment we *retain* its [`Frame`], and the bytes that were written. Where a dropped frame
 //! differs from those, there has been a late store.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -191,11 +191,18 @@ impl Retained {
         self.frames.range_mut(ids(inode, pages)).filter_map(take).collect()
     }
 
-    /// These are late stores, or ordinary ones to frames that are still cached.
-    pub fn differences(&self, inode: InodeId, pages: &Range<u64>) -> Vec<Difference> {
-        let changed =
-            self.frames.range(ids(inode, pages)).filter(|(_, it)| it.difference().is_some());
-        changed.map(|(&id, entry)| Difference { id, merges: entry.merges }).collect()
+    pub fn frames_among(
+        &self,
+        inode: InodeId,
+        pages: &Range<u64>,
+    ) -> impl Iterator<Item = FrameId> {
+        self.frames.range(ids(inode, pages)).map(|(&id, _)| id)
+    }
+
+    /// That is a late store, or an ordinary one to a frame that is still cached.
+    pub fn difference(&self, id: FrameId) -> Option<Difference> {
+        let entry = self.frames.get(&id).filter(|entry| entry.difference().is_some())?;
+        Some(Difference { id, merges: entry.merges })
     }
 
     /// Whether its frame is known to have been dropped, and no fill has merged it since it was seen.
@@ -209,10 +216,6 @@ impl Retained {
         files
     }
 
-    pub fn frames_of_page(&self, inode: InodeId, page: u64) -> usize {
-        self.frames.range(ids(inode, &(page..page + 1))).count()
-    }
-
     pub fn has_older_than(&self, age: Duration) -> bool {
         self.frames.values().any(|entry| entry.written_at.elapsed() >= age)
     }
@@ -221,10 +224,19 @@ impl Retained {
         self.frames.len() > self.limit / 2
     }
 
-    /// Those that are unpinned do not count, since their merges may be waiting for write-backs.
     pub fn is_full(&self) -> bool {
-        self.frames.len() > self.limit
-            && self.frames.values().filter(|entry| !entry.is_unpinned).count() > self.limit
+        self.has_more_than(self.limit)
+    }
+
+    /// The room past the limit is for pages that are being recalled.
+    pub fn is_overflowing(&self) -> bool {
+        self.has_more_than(2 * self.limit)
+    }
+
+    /// Those that are unpinned do not count, since their merges may be waiting for write-backs.
+    fn has_more_than(&self, count: usize) -> bool {
+        self.frames.len() > count
+            && self.frames.values().filter(|entry| !entry.is_unpinned).count() > count
     }
 
     /// Returns its number.
@@ -259,17 +271,28 @@ impl Retained {
         }
     }
 
-    /// Gives up the file that has most frames that searches have found suspect, and returns it.
-    pub fn give_up_the_largest(&mut self) -> Option<InodeId> {
+    /// Gives up the suspect frames of the files that have most, until the rest are within the limit.
+    /// Returns those files.
+    pub fn give_up_the_largest(&mut self) -> BTreeSet<InodeId> {
         let searches = self.searches;
         let is_suspect =
             |entry: &Entry| !entry.is_unpinned && entry.searches_before + 2 <= searches;
-        let count = |inode| {
-            self.frames.range(ids(inode, &(0..u64::MAX))).filter(|(_, it)| is_suspect(it)).count()
-        };
-        let (count, inode) = self.files().into_iter().map(|inode| (count(inode), inode)).max()?;
-        self.frames.retain(|id, entry| id.inode != inode || !is_suspect(entry));
-        (count > 0).then_some(inode)
+        let mut counts = BTreeMap::<InodeId, usize>::new();
+        for (id, _) in self.frames.iter().filter(|(_, entry)| is_suspect(entry)) {
+            *counts.entry(id.inode).or_default() += 1;
+        }
+        let mut files = Vec::from_iter(counts.into_iter().map(|(inode, count)| (count, inode)));
+        files.sort_unstable();
+        let (mut left, mut given_up) =
+            (files.iter().map(|it| it.0).sum::<usize>(), BTreeSet::new());
+        while left > self.limit
+            && let Some((count, inode)) = files.pop()
+        {
+            left -= count;
+            given_up.insert(inode);
+        }
+        self.frames.retain(|id, entry| !(is_suspect(entry) && given_up.contains(&id.inode)));
+        given_up
     }
 
     pub fn forget(&mut self, inode: InodeId) {

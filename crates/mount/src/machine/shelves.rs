@@ -5,6 +5,7 @@
 //! takes pages of any files until it is full, so that scattered pages do not cost a descriptor each.
 //! It is closed with the last of its frames.
 
+use std::fs::File;
 use std::io::{self, PipeReader, PipeWriter, Read, pipe};
 use std::ops::Range;
 use std::os::fd::BorrowedFd;
@@ -25,8 +26,22 @@ static SHELVES: Mutex<Shelves> =
 struct Shelves {
     newest: Weak<Shelf>,
     newest_bytes: usize,
-    /// An empty pipe, through which shelves are read.
-    window: Option<(PipeReader, PipeWriter)>,
+    window: Option<Window>,
+}
+
+/// An empty pipe, through which shelves are read.
+struct Window {
+    shown: PipeReader,
+    entrance: PipeWriter,
+    /// Takes the pages ahead of the wanted one, which are not copied then.
+    sink: File,
+}
+
+impl Window {
+    fn new() -> io::Result<Self> {
+        let (shown, entrance) = pipe()?;
+        Ok(Self { shown, entrance, sink: File::options().write(true).open("/dev/null")? })
+    }
 }
 
 struct Shelf {
@@ -64,7 +79,7 @@ impl Shelves {
     fn shelve(&mut self, from: &PipeReader, length: usize) -> io::Result<Box<dyn Frame>> {
         // Made now, so that reading a frame does not fail for want of descriptors.
         if self.window.is_none() {
-            self.window = Some(pipe()?);
+            self.window = Some(Window::new()?);
         }
         let shelf = match self.newest.upgrade() {
             Some(shelf) if shelf.takes(from, length)? => shelf,
@@ -100,12 +115,17 @@ impl Frame for ShelvedPage {
     fn contents(&self) -> io::Result<Vec<u8>> {
         let mut shelves = lock(&SHELVES);
         // After a failure it may not be empty, so it is not put back.
-        let (window, entrance) = shelves.window.take().map_or_else(pipe, Ok)?;
-        let shown = tee(&self.shelf.pages, &entrance, self.bytes.end, AT_ONCE)?;
-        let mut bytes = Vec::with_capacity(shown);
-        (&window).take(shown as u64).read_to_end(&mut bytes)?;
-        shelves.window = Some((window, entrance));
-        Ok(bytes.get(self.bytes.clone()).ok_or(Errno::EIO)?.to_vec())
+        let mut window = shelves.window.take().map_or_else(Window::new, Ok)?;
+        let Range { start, end } = self.bytes;
+        if tee(&self.shelf.pages, &window.entrance, end, AT_ONCE)? < end
+            || splice(&window.shown, None, &window.sink, None, start, AT_ONCE)? < start
+        {
+            return Err(Errno::EIO.into());
+        }
+        let mut bytes = vec![0; end - start];
+        window.shown.read_exact(&mut bytes)?;
+        shelves.window = Some(window);
+        Ok(bytes)
     }
 }
 

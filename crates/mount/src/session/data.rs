@@ -169,7 +169,7 @@ impl<F: Operations> Session<F> {
                 (0..broken).for_each(|_| self.filesystem.close(inode));
             }
             for too_late in self.note_written(inode, offset, &request.body) {
-                self.cache.retained.borrow_mut().attach(too_late, None);
+                self.attach_frame(too_late, None);
             }
             let _shows_at_the_next_sync = self.store_pages(inode, offset, request.body).await;
         }

@@ -8,8 +8,9 @@
 //! mapped. If there is no room for those that are suspect, their file's next sync fails.
 
 use std::cell::{Cell, RefCell, RefMut};
+use std::collections::BTreeSet;
 use std::convert::Infallible;
-use std::io;
+use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
@@ -17,16 +18,16 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use glockworks_fs::interface::{InodeId, Operations, PAGE_BYTES, UpperCache};
-use glockworks_runtime::{now, timeout};
+use glockworks_runtime::{now, timeout, yield_now};
 use nix::errno::Errno;
-use rustc_hash::FxHashSet;
-use tokio::sync::Notify;
+use rustc_hash::{FxHashMap, FxHashSet};
+use tokio::sync::{Mutex, Notify};
 
 use super::Session;
 use super::call::Outcome;
 use super::deadlines::in_time;
 use super::intents::Pins;
-use crate::cache::{FrameId, Purpose, Retained};
+use crate::cache::{Difference, FrameId, Purpose, Retained};
 use crate::machine::{Frame, Lane, OwnFile};
 
 pub const WHOLE_FILE: Range<u64> = 0..u64::MAX;
@@ -35,22 +36,41 @@ pub const WHOLE_FILE: Range<u64> = 0..u64::MAX;
 const MERGE_INTERVAL: Duration = Duration::from_secs(1);
 /// Most files are closed sooner, and so cost no search.
 const SEARCH_AGE: Duration = Duration::from_secs(5);
-/// Each fill compares all of its page's frames.
-const USUAL_FRAMES_OF_A_PAGE: usize = 128;
-/// How long write-backs wait for suspects to end. Recalls wait for write-backs.
+/// Each fill, read and write compares all of its pages' frames, so a page that has this many is
+/// worth searches. If those do not help, it may go on to have [`MOST_FRAMES_OF_A_PAGE`].
+const MANY_FRAMES_OF_A_PAGE: Range<usize> = 6..16;
+const MOST_FRAMES_OF_A_PAGE: usize = 128;
+/// How long write-backs wait for suspects to end.
 const ROOM_PATIENCE: Duration = Duration::from_secs(1);
 /// Before Linux 6.16 a page can leave while it is written back. To ask for it then waits for our answer.
 const OLD_KERNEL_PATIENCE: Duration = Duration::from_millis(100);
 /// A fill of ours can be refused, or meet a punch.
 const MERGE_TRIES: usize = 3;
+/// Each takes some microseconds of the thread that must also renew the lease.
+const COMPARED_AT_ONCE: usize = 32;
+
+/// Held during a merge. It has the number with which the last one that succeeded began.
+type Turn = Rc<Mutex<u64>>;
 
 #[derive(Default)]
 pub struct LateStores {
     wants_a_search: Cell<bool>,
+    has_a_crowded_page: Cell<bool>,
     search_wanted: Notify,
     room_made: Notify,
+    search_ended: Notify,
+    /// One merge of these pages serves all the calls that came before it began.
+    turns: RefCell<FxHashMap<(InodeId, Range<u64>), Turn>>,
+    unretained: RefCell<Vec<FrameId>>,
     /// The files that are being merged in the background.
     merging: RefCell<FxHashSet<InodeId>>,
+}
+
+impl LateStores {
+    fn want_a_search(&self) {
+        self.wants_a_search.set(true);
+        self.search_wanted.notify_one();
+    }
 }
 
 impl<F: Operations> Session<F> {
@@ -72,7 +92,8 @@ impl<F: Operations> Session<F> {
     /// Call before their write-back is answered, which keeps the pages in the cache until then.
     pub(super) async fn retain(&self, wanted: Vec<FrameId>) {
         let Some((&first, last)) = wanted.first().zip(wanted.last()) else { return };
-        let found = self.find_frames(first.inode, first.page..last.page + 1).await;
+        let pages = first.page..last.page + 1;
+        let found = self.find_frames(first.inode, pages.clone()).await;
         let frames = found.unwrap_or_else(|error| {
             self.lose_late_stores(first.inode, &format!("its pages cannot be retained: {error}"));
             Vec::new()
@@ -80,16 +101,35 @@ impl<F: Operations> Session<F> {
         let mut frames = (first.page..).zip(frames);
         for id in wanted {
             let frame = frames.find(|(page, _)| *page == id.page).map(|(_, frame)| frame);
-            self.retained().attach(id, frame);
+            self.attach_frame(id, frame);
         }
-        let LateStores { wants_a_search, search_wanted, room_made, .. } = &self.late_stores;
-        let frames_of_page = self.retained().frames_of_page(first.inode, first.page);
-        if frames_of_page > USUAL_FRAMES_OF_A_PAGE || self.retained().is_filling_up() {
-            wants_a_search.set(true);
-            search_wanted.notify_one();
+        let frames_of_page =
+            self.retained().frames_among(first.inode, &(first.page..first.page + 1)).count();
+        let is_crowded = frames_of_page > MOST_FRAMES_OF_A_PAGE;
+        self.late_stores.has_a_crowded_page.update(|had| had || is_crowded);
+        if is_crowded
+            || MANY_FRAMES_OF_A_PAGE.contains(&frames_of_page)
+            || self.retained().is_filling_up()
+        {
+            self.late_stores.want_a_search();
         }
         if self.retained().is_full() {
-            room_made.notified().await;
+            self.await_room(first.inode, &pages).await;
+        }
+    }
+
+    /// A recall has its pages written back one by one, and the node is fenced if that takes long. So
+    /// they have room of their own, which no flood of other write-backs can take.
+    async fn await_room(&self, inode: InodeId, pages: &Range<u64>) {
+        let may_pass = async {
+            while !self.cache.is_being_recalled(inode, pages) || self.retained().is_overflowing() {
+                self.late_stores.search_ended.notified().await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = self.late_stores.room_made.notified() => {}
+            () = may_pass => {}
         }
     }
 
@@ -102,8 +142,7 @@ impl<F: Operations> Session<F> {
         if self.closing.get() {
             return Ok(Vec::new());
         }
-        let wanted = pages.clone();
-        let find = async |file: &dyn OwnFile| file.frames(wanted).await;
+        let find = async |file: &dyn OwnFile| file.frames(pages).await;
         let found = self.cache.through_own_handle(inode, (Purpose::Probe, Lane::Retain), find);
         let found = if self.cache.kernel.get().invalidation_awaits_writeback {
             in_time(found).await?
@@ -115,14 +154,22 @@ impl<F: Operations> Session<F> {
             Err(error) if matches!(error.raw_os_error(), Some(libc::EIO | libc::ESTALE)) => {
                 Ok(Vec::new())
             }
-            Err(error) if error.kind() == io::ErrorKind::TimedOut => {
-                let mut pins = Pins::default();
-                pins.search(&self.cache.machine, self.cache.device.get(), 0).await;
-                let is_suspect = |page| pins.transfer_since(inode, page).is_some();
-                if pages.into_iter().any(is_suspect) { Err(error) } else { Ok(Vec::new()) }
+            // A `syncfs` or a program's lease is in the way.
+            Err(error) if matches!(error.kind(), ErrorKind::TimedOut | ErrorKind::WouldBlock) => {
+                Ok(Vec::new())
             }
             found => found,
         }
+    }
+
+    /// Call with each page's frame, or `None` if it could not be had. A pin on such a page is
+    /// reported as a loss if it lasts until the next search.
+    pub(super) fn attach_frame(&self, id: FrameId, frame: Option<Box<dyn Frame>>) {
+        if frame.is_none() {
+            self.late_stores.unretained.borrow_mut().push(id);
+            self.late_stores.want_a_search();
+        }
+        self.retained().attach(id, frame);
     }
 
     /// For a fill that has handed these pages out writable. Puts their late stores into both the
@@ -166,7 +213,37 @@ impl<F: Operations> Session<F> {
     /// Ends when each late store that these bytes have had so far is in the file, or noted as lost.
     pub(super) async fn merge_late_stores(&self, inode: InodeId, bytes: Range<u64>) -> Outcome {
         let pages = bytes.start / PAGE_BYTES..bytes.end.div_ceil(PAGE_BYTES);
-        let mut differences = self.retained().differences(inode, &pages);
+        let frames = self.retained().frames_among(inode, &pages).take(COMPARED_AT_ONCE + 1).count();
+        match frames {
+            0 => return Ok(()),
+            1..=COMPARED_AT_ONCE => return Box::pin(self.merge_pages(inode, pages)).await,
+            _ => {}
+        }
+        let (key, arrival) = ((inode, pages.clone()), self.cache.number());
+        let turn = Rc::clone(self.late_stores.turns.borrow_mut().entry(key).or_default());
+        let mut last_began = in_time(turn.lock()).await?;
+        if *last_began <= arrival {
+            let began = self.cache.number();
+            Box::pin(self.merge_pages(inode, pages)).await?;
+            *last_began = began;
+        }
+        Ok(())
+    }
+
+    async fn find_differences(&self, inode: InodeId, pages: &Range<u64>) -> Vec<Difference> {
+        let frames = Vec::from_iter(self.retained().frames_among(inode, pages));
+        let mut differences = Vec::new();
+        for (index, some) in frames.chunks(COMPARED_AT_ONCE).enumerate() {
+            if index > 0 {
+                yield_now().await;
+            }
+            differences.extend(some.iter().filter_map(|&id| self.retained().difference(id)));
+        }
+        differences
+    }
+
+    async fn merge_pages(&self, inode: InodeId, pages: Range<u64>) -> Outcome {
+        let mut differences = self.find_differences(inode, &pages).await;
         for _ in 0..MERGE_TRIES {
             if differences.is_empty() {
                 break;
@@ -186,7 +263,9 @@ impl<F: Operations> Session<F> {
             };
             let touched =
                 in_time(self.cache.through_own_handle(inode, (Purpose::Merge, Lane::Call), touch));
-            touched.await?.or(Err(Errno::EIO))?;
+            if touched.await?.is_err() {
+                return self.rule_out_late_stores(&differences).await;
+            }
             // No fill comes for a page that has been cut off.
             let cut_off = self.cache.size_bounds(inode).ceiling.div_ceil(PAGE_BYTES)..u64::MAX;
             differences.retain(|&it| self.retained().awaits_a_merge(it));
@@ -195,6 +274,19 @@ impl<F: Operations> Session<F> {
             }
         }
         if differences.is_empty() { Ok(()) } else { Err(Errno::EIO.into()) }
+    }
+
+    /// For a file that we cannot open, as under a program's lease. A write-back ends the differences
+    /// that ordinary stores have made.
+    async fn rule_out_late_stores(&self, differences: &[Difference]) -> Outcome {
+        let recall = |id: FrameId| self.cache.recall_pages(id.inode, id.page..id.page + 1, false);
+        for it in differences {
+            in_time(recall(it.id)).await?;
+            if self.retained().difference(it.id).is_some() {
+                return Err(Errno::EIO.into());
+            }
+        }
+        Ok(())
     }
 
     pub(super) async fn merge_all_late_stores(&self) -> Outcome {
@@ -219,24 +311,34 @@ impl<F: Operations> Session<F> {
 
     /// Merges late stores that no call asks for, and lets go of the frames that can have no more.
     pub async fn tend_retained_pages(self: &Rc<Self>) -> Infallible {
-        let LateStores { wants_a_search, search_wanted, room_made, .. } = &self.late_stores;
+        let LateStores { wants_a_search, search_wanted, room_made, search_ended, turns, .. } =
+            &self.late_stores;
         let (mut pins, mut merged, mut full_since) = (Pins::default(), now(), None);
         loop {
             if full_since.is_none() {
                 let _or_it_is_time = timeout(MERGE_INTERVAL, search_wanted.notified()).await;
             }
             let is_crowded = self.retained().is_filling_up();
-            if wants_a_search.take() || is_crowded || self.retained().has_older_than(SEARCH_AGE) {
+            let must_let_go = self.late_stores.has_a_crowded_page.take() || is_crowded;
+            if wants_a_search.take() || must_let_go || self.retained().has_older_than(SEARCH_AGE) {
                 let number = self.retained().begin_search();
+                let mut unretained = self.late_stores.unretained.take();
                 pins.search(&self.cache.machine, self.cache.device.get(), number).await;
+                unretained.retain(|id| pins.transfer_since(id.inode, id.page).is_some());
+                for inode in BTreeSet::from_iter(unretained.iter().map(|id| id.inode)) {
+                    self.lose_late_stores(inode, "its page could not be retained");
+                }
                 // Some thread is starved on most busy machines, and hardly ever has a pin.
                 let starved = pins.starved_since().filter(|_| !is_crowded);
+                // A graphics card keeps pins of its own for good.
+                let counted = pins.counted_since().filter(|_| !must_let_go);
                 self.retained().end_search(|inode, page| {
-                    pins.transfer_since(inode, page).into_iter().chain(starved).min()
+                    [pins.transfer_since(inode, page), starved, counted].into_iter().flatten().min()
                 });
             }
             if self.retained().is_full()
-                && full_since.get_or_insert(now()).elapsed() > ROOM_PATIENCE
+                && (full_since.get_or_insert(now()).elapsed() > ROOM_PATIENCE
+                    || self.retained().is_overflowing())
             {
                 let given_up = self.retained().give_up_the_largest();
                 let why = "too many pages are pinned; read into a mapping in smaller pieces";
@@ -246,6 +348,8 @@ impl<F: Operations> Session<F> {
                 full_since = None;
                 room_made.notify_waiters();
             }
+            search_ended.notify_waiters();
+            turns.borrow_mut().retain(|_, turn| Rc::strong_count(turn) > 1);
             let is_due = merged.elapsed() >= MERGE_INTERVAL;
             merged = if is_due { now() } else { merged };
             let files = self.retained().files();

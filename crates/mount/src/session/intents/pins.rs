@@ -9,6 +9,7 @@
 //! | A process with an `io_uring`, while the kernel counts any pin | Those under the reads in its queue |
 //! | A process with a context for AIO and a file open for direct transfers, while the kernel counts any pin | All that it maps writable |
 //! | A thread that has waited for a processor since the last search | Any |
+//! | A call that none of these rows finds, such as an `ioctl`, while the kernel counts any pin | Any |
 
 use std::cell::RefCell;
 use std::ops::Range;
@@ -53,14 +54,17 @@ pub struct Pins {
     runnable: FxHashMap<u32, (u64, u64)>,
     /// The first search that saw a thread that is still waiting for the same turn.
     starved_since: Option<u64>,
+    /// The first of the searches in a row during which the kernel has counted some pin.
+    counted_since: Option<u64>,
     /// Each lives as long as its look, so that one who blocks looks takes only one thread of ours.
     looks: RefCell<FxHashMap<Subject, Weak<()>>>,
 }
 
 impl Pins {
     pub async fn search(&mut self, machine: &Rc<dyn Machine>, device: u64, number: u64) {
-        let (subjects, runnable) =
+        let (subjects, runnable, counts_a_pin) =
             machine.start_in(Lane::Look, async |worker| roll_call(worker).await).await;
+        self.counted_since = self.counted_since.or(Some(number)).filter(|_| counts_a_pin);
         let looks = subjects.iter().map(|&subject| self.look_at(subject, machine, device));
         let outcomes = join_all(looks).await;
         self.looks.get_mut().retain(|_, look| look.strong_count() > 0);
@@ -98,6 +102,10 @@ impl Pins {
         self.starved_since
     }
 
+    pub fn counted_since(&self) -> Option<u64> {
+        self.counted_since
+    }
+
     /// `None` if the look does not end.
     async fn look_at(
         &self,
@@ -121,8 +129,9 @@ impl Pins {
     }
 }
 
-/// Who is worth a look, and each runnable thread with its processor time. No program can block this.
-async fn roll_call(worker: &dyn Worker) -> (Vec<Subject>, Vec<(u32, u64)>) {
+/// Who is worth a look, each runnable thread with its processor time, and whether the kernel counts
+/// any pin. No program can block this.
+async fn roll_call(worker: &dyn Worker) -> (Vec<Subject>, Vec<(u32, u64)>, bool) {
     let (mut subjects, mut runnable) = (Vec::new(), Vec::new());
     for thread in worker.threads().await {
         let process = Process { worker, thread };
@@ -143,10 +152,11 @@ async fn roll_call(worker: &dyn Worker) -> (Vec<Subject>, Vec<(u32, u64)>) {
             _ => {}
         }
     }
-    if worker.may_have_pinned_pages().await {
+    let counts_a_pin = worker.may_have_pinned_pages().await;
+    if counts_a_pin {
         subjects.extend(worker.processes().await.into_iter().flatten().map(Subject::Process));
     }
-    (subjects, runnable)
+    (subjects, runnable, counts_a_pin)
 }
 
 async fn direct_read(process: &Process<'_>, device: u64) -> Option<Sighting> {
