@@ -86,6 +86,7 @@ After them come the bugs, [open](#open-bugs) and [fixed](#fixed-bugs).
 - [A model of the kernel](a-model-of-the-kernel.md), under which the simulator runs the real mount
 - [Judging from outside](judging-from-outside.md), [bugs planted for the audit](planting-bugs-for-the-audit.md),
   [those that it found](bugs-found-by-the-audit.md), and [the soak runs](soak-runs.md)
+- [Checks of the numbered promises](promise-checks.md), by an outside recorder
 - [Racing every pair of calls](racing-every-pair-of-calls.md), and [two gaps in the audit](two-gaps-in-the-audit.md): syncs of names, and slow runs
 - [Auditing separate machines](auditing-separate-machines.md)
 - [Checking the SAN from outside](checking-the-san-from-outside.md)
@@ -103,7 +104,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [An `RWF_APPEND` write overwrites another node's append if its `io_uring` entry is at once used for a write at the old end, or the kernel shows no stacks](reused-ring-entry-overwrites-append.md)
 - [A healthy node loses unsynced stores to a mapping if all masters are away for over 25 s; the next sync reports it](stores-lost-while-masters-away.md)
 - [Unsynced stores to a mapping are lost if a node's supervisor dies while the node has no lease, or its daemon is paused](supervisor-dies-with-kept-stores.md)
-- [A punch that starts or ends within a page can wipe a store that another thread makes during the call after that thread has seen its zeros](punch-edge-is-not-atomic.md)
+- [A punch that starts or ends within a page can wipe a store that another thread makes during the call after that thread has seen its zeros, or show it old bytes after zeros](punch-edge-is-not-atomic.md)
 - [A file shows or overwrites another file's data if the disk puts its inode back to an older copy](old-inode-shows-other-file.md)
 - [An old copy of the disk is believed if all processes stop at once and the copy is under 5 s older, or over 32 nodes left together](recent-copy-of-disk-believed.md)
 - [A SAN device that has gone back is believed until the next renewal if it made no pause, or for good if it has every node's last renewal](device-goes-back-unnoticed.md)
@@ -122,11 +123,12 @@ They are in the order of the [known issues](../README.md#known-issues).
 
 **Stale or wrong data**
 - [Mappings and `sendfile` show old data for seconds if a node with gigabytes mapped crashes or is cut off, on a farm with no fence agent](big-cache-stale-mapping.md)
-- [Mappings show old data for good if a node's daemon, supervisor and undertaker are killed together, on a farm with no fence agent](killed-node-stale-mapping.md)
+- [Mappings show old data for good, and `sendfile` an old end, if a node's daemon, supervisor and undertaker are killed together, on a farm with no fence agent](killed-node-stale-mapping.md)
 - [Mappings show old data for good if root aborts a mount's connection by hand, or a purge outlasts the 60 s of `umount -f` or the 10 s of `down`](aborted-connection-stale-mapping.md)
 - [A machine shows old pages for a second, and believes an old reply when it wakes from a freeze past its lease, on a farm with no fence agent](frozen-machine-stale-mapping.md)
 - [Cached names, attributes and mappings are briefly stale after suspend to RAM](suspend-gives-stale-reads.md)
 - [`sendfile` shows an old page for up to 25 s if the daemon freezes just as it has read that page's writeback](frozen-daemon-keeps-page.md)
+- [A mapping loses a store, and shows the bytes from before it again, while another thread on that node punches the range](lent-page-brings-old-bytes-back.md)
 - [A store to a pinned page is seen a second late, can win over a later write of the old bytes, or fails a sync though it was kept, after a direct read into a mapping](late-store-is-merged-late.md)
 - [An `RWF_APPEND` write lands in a hole at an old end if its `io_uring` entry is used again at once](ring-append-lands-in-hole.md)
 - [An append of over 1 MiB or 256 segments is torn by other nodes' appends](long-append-is-torn.md)
@@ -156,6 +158,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A user can delay the start of a supervisor or an undertaker, or the reopening of a SAN device, by holding the lock of `/proc` itself](user-delays-supervisors-start.md)
 
 **Hangs, crashes and healthy nodes that are fenced**
+- [A file's readers stand still for 10 s, and their healthy nodes are fenced, if the disk's round trip is 60 ms, and another node that writes to the file sets an attribute](readers-pass-host-lock-round.md)
 - [Every node empties its cache, which stalled a busy farm for 16 s, if the store is away for over a second](store-restart-empties-caches.md)
 - [A crashed node's locks are held until the farm is unmounted for a repair, which discards its journal, if that journal has rotted](rotten-journal-holds-locks.md)
 - [Commits can wait for good if nodes first mount after the store's own disk has filled](late-journals-eat-reserve.md)
@@ -186,6 +189,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A wait of 10.9 s, 270 broken connections, an abort of the store and a soak that did not end were each seen once under heavy load](untraced-failures.md)
 
 **False errors**
+- [A sync or a `close` gives `EIO` though nothing is lost, if another node overwrites bytes within a second of a direct read into their mapping, or a write through `/proc/PID/mem`](overwritten-late-store-gives-eio.md)
 - [A call gives `EIO` before its 25 s, or though it needs no master, in an outage, beside other slow calls, or as a suspended job resumes then](early-eio-in-outage.md)
 - [A call gives `EIO` as the store comes back from a pause of 12 s if another node had just changed its directory's mode](chmod-in-outage-gives-eio.md)
 - [An `exec` gives `ETXTBSY` while an open for writing on its node is being refused](refused-writer-refuses-exec.md)

@@ -8,7 +8,7 @@ A store to a pinned page is seen a second late, can win over a later write of th
 
 ## The cause
 
-Such a store is found by comparing a retained page with what was written back, at a sync or once a second. Past a limit of 4 to 64 MiB, the pages are given up and the next sync fails. This is by reading.
+Such a store is found by comparing a retained page with what was written back, at a sync or once a second. Past a limit of 4 to 64 MiB, the pages are given up and the next sync fails. All but the stale read is by reading.
 
 The background is in [A store to a pinned page was lost](pinned-page-loses-store.md).
 
@@ -18,4 +18,4 @@ Nothing has been tried.
 
 ## The test
 
-None has been written yet. It needs the rig of `long-pin-loses-store`, with a read on another node before any sync.
+[`late-store-is-merged-late`](../tests/bugs/lost/late-store-is-merged-late.py) is expected to fail. It shows the stale read, which [an outside recorder](promise-checks.md) has seen too.

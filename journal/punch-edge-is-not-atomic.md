@@ -4,7 +4,9 @@
 
 ## How it shows
 
-A punch that starts or ends within a page can wipe a store that another thread makes during the call after that thread has seen its zeros. Punch whole pages, or keep threads off the range meanwhile.
+A punch that starts or ends within a page can wipe a store that another thread makes during the call after that thread has seen its zeros, or show it old bytes after zeros. Punch whole pages, or keep threads off the range meanwhile.
+
+[An outside recorder](promise-checks.md) has seen a process load zeros from the first page of such a range, and then old bytes from the second.
 
 ## The cause
 

@@ -1,0 +1,22 @@
+# A sync or a `close` gives `EIO` though nothing is lost
+
+**This bug is open.**
+
+## How it shows
+
+A sync or a `close` gives `EIO` though nothing is lost, if another node overwrites bytes within a second of a direct read into their mapping, or a write through `/proc/PID/mem`. Read into a private buffer.
+
+It needs no fault. Each handle that is open for writing on that node gives the error once, and so does `syncfs`. [An outside recorder](promise-checks.md) met it in several runs.
+
+## The cause
+
+It came with [the cure for lost stores to pinned pages](pinned-page-loses-store.md). A late store is merged only if the file still has the bytes that were written back. If it has not, the daemon
+cannot tell whether the store or the other write came first, so it reports a loss. Before that cure, such stores were lost in silence, which is worse.
+
+## What was tried
+
+No cure has been tried. Merging such a store before its call returns would end both this and [its being seen late](late-store-is-merged-late.md), but nothing tells the daemon of that moment.
+
+## The test
+
+[`overwritten-late-store-gives-eio`](../tests/bugs/wrong/overwritten-late-store-gives-eio.py) is expected to fail.

@@ -1,0 +1,34 @@
+"""Another node reads old bytes after a direct read into a shared mapping has returned, if the mapped page left the cache during that read.
+The other disk is a second mount, paused for a moment. Right: every node sees the bytes at once."""
+from tools import *
+
+OLD, NEW = b"old." * 1024, b"new!" * 1024
+
+
+def seen_elsewhere(name):
+    with open(f"{M[1]}/{name}", "rb") as file:
+        return file.read()
+
+
+def is_stale(name):
+    save(f"{M[0]}/{name}", OLD)
+    mapping = mmap.mmap(os.open(f"{M[0]}/{name}", os.O_RDWR), len(OLD))
+    source = os.open(f"{M[2]}/source", os.O_RDONLY | os.O_DIRECT)
+    reader = threading.Thread(target=lambda: os.preadv(source, [mapping], 0))
+    os.kill(pid("node-2"), signal.SIGSTOP), reader.start(), time.sleep(0.15)
+    seen_elsewhere(name)                                         # takes the pinned page out of the cache
+    os.kill(pid("node-2"), signal.SIGCONT), reader.join()
+    at_once = seen_elsewhere(name)
+    mapping.flush()
+    assert at_once in (OLD, NEW) and seen_elsewhere(name) == NEW
+    return at_once == OLD
+
+
+def main():
+    save(f"{M[2]}/source", NEW)
+    stale = [is_stale(f"file-{number}") for number in range(5)]
+    print("stale:", stale)
+    return any(stale)
+
+
+run(main)
