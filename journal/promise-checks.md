@@ -1,0 +1,37 @@
+# Checks of the numbered promises
+
+An outside recorder checks [the numbered promises](../docs/numbered-promises.md). It was written without sight of the code, and is not part of this project.
+Each run starts a cluster of 3 to 9 nodes, loads it for 25 s while parts of it fail, and judges what every client sent and got back. It can judge 67 of the 148 promises.
+Known bugs are not excused. *Kept* means only that these runs did not show otherwise, and the [known issues](../README.md#known-issues) break several promises that are kept here.
+
+| Commit | Runs | Clean | Faults | Calls | Broken | Kept | Not checked |
+|---|---|---|---|---|---|---|---|
+| 5eb8357 | 418 | 239 | 1,660 | 50 million | 16 | 51 | 81 |
+| a180fcd | 84 | 67 | 300 | 9.0 million | 27 | 40 | 81 |
+
+The rows do not compare directly, since they have different shares of runs that were aimed at one kind of call or fault.
+
+## At a180fcd
+
+Of the runs, 27 drew everything from a fresh seed, and 19 of those were clean. The other 57 were aimed at the calls and faults behind known bugs and recent fixes,
+and left out the calls that show the four commonest bugs. Two ran at once, on six cores of a crowded machine. Three of 158,539 histories were too tangled to decide.
+The longest call took 1.5 s with no fault, 6.0 s on a bystander of one fault, and 27.5 s in all. Every violation was read.
+
+| Bug | Promises that it broke | Runs | A seed |
+|---|---|---|---|
+| **New:** [readers pass a host lock round, and are fenced](readers-pass-host-lock-round.md) | P73, P80 | 1 | 25944063 |
+| **New:** [a punch brings a mapping's old bytes back](lent-page-brings-old-bytes-back.md) | P25, P37 | 1 | 25944056 |
+| **New:** [a late store that is overwritten gives `EIO`](overwritten-late-store-gives-eio.md) | P14, P19; and P17, P49 to P53, P79 and P112, by the fault that happened to be under way | 7 | 99580046 |
+| [A store to a pinned page is seen late](late-store-is-merged-late.md) | P3, P25; and P2, P6, P16, P38, P40 to P42, P45 and P48, as explained below | 2 | 25944036 |
+| [`sendfile` keeps an old end once a node's three processes are killed](killed-node-stale-mapping.md) | P3, P6, P20, P49 | 1 | 25944048 |
+| [A punch's edge is not zeroed at one instant](punch-edge-is-not-atomic.md) | P25, P37 | 1 | 99580057 |
+| [A lock from `SEEK_END`](lock-from-end-two-holders.md) | P30 | 5 | 99580049 |
+| [A lock on a directory](directory-lock-two-holders.md) | P30 | 3 | 99580054 |
+| [`FIONREAD` gives an old size](fionread-gives-old-size.md) | P19, P37 | 7 | 99580045 |
+| [A refused writer refuses an `exec`](refused-writer-refuses-exec.md) | P34, P37 | 1 | 99580066 |
+
+The recorder cannot tell a stale read from a loss once there has been a fault, so it counts such a read against every promise about either. Eight promises are broken for that reason alone.
+In one of those two runs the store was seen within 0.2 s, and in the other the file was truncated 14 ms after it.
+
+The first two new bugs show at 5eb8357 too. The third came with [a fix](pinned-page-loses-store.md), in place of a silent loss.
+No run showed conflicting modes, a synced change lost, a call of over 30 s, a panic or an unclean `fsck`.
