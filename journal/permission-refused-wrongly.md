@@ -18,4 +18,4 @@ The background is in [A model of the kernel](a-model-of-the-kernel.md).
 
 ## The test
 
-The simulator has shown it with `permissions` 70689, 72437, 72523. Any change of timing can make a seed pass, and that is no cure. No script has been written yet. The seeds have passed since timing changed, and a few thousand others did not show it. It needs a script of the simulator that forces the order of events.
+The simulator has shown it with `permissions` 70689, 72437, 72523. Any change of timing can make a seed pass, and that is no cure. No script has been written yet. Those have passed since timing changed, but 30569 shows it, with `EACCES` from a rename beside another node's rename and `chmod`. It needs a script of the simulator that forces the order of events.
