@@ -24,3 +24,9 @@ By reading: such a node joins again up to 125 ms later.
 ## What is left
 
 A thread that stands still for longer [can still see the hidden end](hidden-end-is-seen.md).
+
+## Attempts to break it
+
+A second reading found a hang that the fix had made likelier. If a daemon asked for its mount back, and was fenced while the ends were still being hidden, the supervisor
+handed the mount back and never reported the purge. So the node never joined again. The supervisor now answers every purge first. This was not seen on a real mount.
+The test, `a_mount_is_not_handed_back_while_a_purge_is_unanswered`, gives the two orders the other way round, which needs no race.

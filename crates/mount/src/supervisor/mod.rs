@@ -249,7 +249,8 @@ impl Supervisor {
                 self.abort()?;
                 is_aborting = false;
             }
-            if is_handing_back && !is_aborting && hiding.is_terminated() {
+            // A node can be fenced just after it has asked, and then waits to hear of its purge.
+            if is_handing_back && !is_aborting && purges_owed == 0 && hiding.is_terminated() {
                 self.board.set_covering(false);
                 cover.into_reports().for_each(|report| self.report(report));
                 self.report(Report::HandedBack);
@@ -303,4 +304,30 @@ async fn next_request(reader: &mut Option<Requests>) -> Request {
     }
     *reader = None;
     pending().await
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join;
+    use glockworks_runtime::timeout;
+
+    use super::*;
+
+    #[test]
+    fn a_mount_is_not_handed_back_while_a_purge_is_unanswered() {
+        block_on(async {
+            let (device, _kernel) = UnixStream::pair().unwrap();
+            device.set_nonblocking(true).unwrap();
+            let machine: Rc<dyn Machine> = Rc::new(Linux::new(OwnedFd::from(device).into()));
+            let (link, supervise) = in_this_process(Rc::clone(&machine), machine);
+            let ask = async {
+                link.watch("/".as_ref(), 0).await;
+                timeout(Duration::from_secs(20), join(link.purge(), link.take_back())).await
+            };
+            tokio::select! {
+                () = supervise(pending().boxed_local()) => panic!("the supervisor has ended"),
+                answers = ask => assert!(answers.is_ok(), "an order was never answered"),
+            }
+        });
+    }
 }
