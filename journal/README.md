@@ -168,6 +168,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A node aborts if another member sends a well-formed message that breaks the protocol](members-message-aborts-node.md)
 - [Others get `EIO` for up to a minute if a node is stuck on a lock while it also waits for another, or for its disk](stuck-holder-is-excused.md)
 - [A `flock` or a description's lock can outlive its `close` if several hundred reads ahead are waiting in the kernel](close-behind-reads-keeps-lock.md)
+- [A `flock` or a description's lock can be refused just after its holder has closed the file if the holder's daemon has no descriptors left](unheard-close-refuses-lock.md)
 - [A `close` that fails keeps its `fcntl` locks if a fencing cut an earlier writeback of that file short](close-after-fencing-keeps-locks.md)
 - [An `fcntl` deadlock is never found if it spans two files, or over 8,192 locks](fcntl-deadlock-of-two-files.md)
 - [A rename, write, sync or page fault outlasts 30 s if the disk is over 100 ms away, or behind writeback in an outage](slow-disk-outlasts-deadline.md)

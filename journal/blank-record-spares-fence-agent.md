@@ -22,3 +22,7 @@ A new era does the same before it decides that no machine needs powering off.
 ## The cost
 
 By reading, one more sector is read for each slot, only on a farm with an agent and only when the ledger shows nothing in use.
+
+## Attempts to break it
+
+It was only read. A journal counts as in use only if its header is sound, so a slot whose record and header are both damaged still spares its machine.

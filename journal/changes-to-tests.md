@@ -487,7 +487,7 @@ It seems to need the thread to lose its processor just then, as when a virtual m
 | The same at 6c468cd | 2 of 16 | None of 16 |
 
 9eb8608 made the test store by a page fault. A second reader found that this broke the rule for tests, since the old test had caught a real loss, and the new one was not shown to be as strict.
-So the change was taken back, and the test is as it was. The loss is in the README.
+So the change was taken back, and the test is as it was.
 
 ## The bystander of an outage
 
@@ -538,3 +538,14 @@ to 30 s, through the real mount's code. Outside an outage the stand-in's limit i
 
 **These stand.** The kernel's model lost its parallel writes, which the mount no longer asks for (3c434c5). The simulator hears of lost stores from the mount as well as from the kernel, which is no longer told of them (8e24e72).
 `close_unheard` takes its delay as an argument, and its old cases keep their 100 ms (010e66b).
+
+## Tests that changed while the fixes were being tried
+
+Read by someone who wrote none of the changes.
+
+| Change | As strict? |
+|---|---|
+| `stall_flushes` has moved from `fsync-after-slow-flush` to `tests/bugs/tools.py`. | Yes. It is the same, line for line, and so is the script's verdict. |
+| `WIPED` and `spoil_record` are visible to the tests of the fence agent, and the simulator's stage finds a node's kernel through a function of its own. | Yes. No check changed. |
+| The model of the kernel can hide a thread's call. | Yes. Only a script that asks for that gets it. |
+| `writers_are_refused_in_time_and_deleting_makes_room` and `names_stay_changed_when_their_maker_dies` each have one more assertion. | Stricter. |

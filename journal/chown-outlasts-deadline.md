@@ -19,3 +19,7 @@ That seed failed without the fix, and passed with it. `a_change_of_owner_and_its
 ## The cost
 
 None.
+
+## Attempts to break it
+
+It was only read, and nothing was found.

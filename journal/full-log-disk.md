@@ -29,3 +29,5 @@ A store whose disk has failed writes its last line straight to standard error, a
 It now waits a second at most (`crash` in `disk/src/store/error.rs`, and `stalled-log-keeps-failed-store` in `tests/bugs/stuck`).
 
 By reading, every other way out of a daemon passes through the wait for the queue, except a signal, a stack overflow and a failed allocation.
+
+A second reading of the store's last words found nothing: it aborts within a second, even if no thread can be started to write them.

@@ -20,3 +20,7 @@ That part of the recall is sent again until the call has worked, or the inode or
 ## The cost
 
 By reading: a node on such a kernel that cannot reach its own mount for about 7 s is fenced for keeping the lock, and its programs then hear of the loss.
+
+## Attempts to break it
+
+It was only read. An aborted mount ends the retries, and they pause while the supervisor covers. If the daemon's own call keeps failing, the node keeps the lock and is fenced.

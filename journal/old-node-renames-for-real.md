@@ -43,5 +43,5 @@ for a truncate or a punch which needs such a call, they wait until their deadlin
 ## Attempts to break it
 
 - Each user of such a call was read for what it makes of a failure. The wait for writeback on old kernels [went on regardless](old-kernel-recall-goes-on.md), and is fixed.
-  The wait for closes also goes on, so a daemon with no descriptors can refuse a lock whose holder's close is still queued.
+  The wait for closes also goes on, so a daemon with no descriptors [can refuse a lock](unheard-close-refuses-lock.md) whose holder's close is still queued.
 - [The deadlock with `syncfs`](own-calls-wait-for-syncfs.md) did not show under load.

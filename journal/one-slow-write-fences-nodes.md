@@ -28,3 +28,5 @@ by reading, two seconds' worth of them would have ended every node's lease. Writ
 `short_writes_pass_while_slow_reads_have_every_worker` failed without that.
 
 By reading, the order of writes is as it was: a preempt still waits for those under way, and a record still enters the log only after its write has returned.
+
+A second reading of the workers for cached writes found nothing.

@@ -49,3 +49,5 @@ An outsider can still use what the kernel has cached, such as a name, its attrib
   By reading, this and the transfers always fail where nobody may inspect a process, as with Yama's `ptrace_scope` at 3.
 - **Only directories' entries were spared.** By the source of older kernels, any outsider could detach a mount on a file, or make a running program seem deleted. Files are now spared too.
   Linux 7.3 was seen to keep the entry, so it needs no `ENOMEM` at all. `tests/bugs/users/outsider-detaches-mounts.py` checks both answers; the harm itself needs an older kernel.
+
+A second reading of these changes found nothing new. Each failure to read a caller's call gives an error or takes the slower, safe path.

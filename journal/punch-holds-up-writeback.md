@@ -26,3 +26,7 @@ Those stores used to outlast an outage of any length. They are now lost after 25
 ## What is left
 
 A call can still wait for [two writebacks in turn](writebacks-wait-in-turn.md), with a punch or without.
+
+## Attempts to break it
+
+It was only read. A writeback that gives up has its loss noted for the next sync, and none gives up while the supervisor covers.

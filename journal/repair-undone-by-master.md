@@ -35,3 +35,5 @@ then gave the volume the edition that it had had already, so the masters' copies
 `no_edition_comes_again_after_an_old_copy_of_the_superblock_is_put_back` failed with the count. The loss itself was not run on real mounts.
 
 By reading, an interrupted repair is safe, since its first write changes the stamp and keeps nodes out. So is a whole disk from a backup, which is refused until the masters have been stopped.
+
+A second reading of the random stamp found nothing, beyond a chance of one in 2^32 that two repairs draw the same.

@@ -30,3 +30,5 @@ The other two then found its links bad, and fenced it for streaming. The excuse 
 `nor_is_it_if_one_master_is_spared_the_delay` failed without that.
 
 By reading, masters cannot bench each other in turn, since a standby does not return while its links are worse than those of the masters that serve.
+
+A second reading of the narrower rule found nothing new. A node that streams is again excused a slight delay on two of three masters' links.

@@ -28,3 +28,7 @@ By reading: a paused daemon is no longer killed, and so not started again until 
 ## What is left
 
 [Stores to mappings are lost](supervisor-dies-with-kept-stores.md) if the daemon cannot take them in time.
+
+## Attempts to break it
+
+It was only read, for a loop that spins once the connection has ended, and for a recall that ends before the undertaker has emptied the cache. Neither was found.
