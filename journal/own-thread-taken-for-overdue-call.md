@@ -13,7 +13,7 @@ from one queue to the next, and for a frozen thread.
 ## The fix
 
 The census leaves out the daemon's own process. And a call is taken to be at most `ONE_FAILURE`, 11 s, old when its request comes, unless its user is in a jam
-or there has been an outage. Without those, no queue lasts longer.
+or there has been an outage, or anybody's requests have been slow for longer. Without those, no queue lasts longer.
 
 ## The test
 
@@ -21,8 +21,14 @@ or there has been an outage. Without those, no queue lasts longer.
 
 ## The cost
 
-By reading, a call that has queued for over 11 s behind only other users' requests can end later than it did.
+None is known.
 
 ## What is left
 
-During a jam or just after an outage, a resumed job's first call can still fail early.
+Just after an outage, or while any user's requests keep taking over a second, a resumed job's first call can still fail early.
+
+## Attempts to break it
+
+The limit of 11 s at first held whenever the call's own user was in no jam. So a queue of different users' calls had no bound: five `mkdir`s in one directory,
+with a lookup of 8 s each, took 40 s. The limit now reaches back to the start of the run of long waits, whoever's those are. The test is
+`a_call_ends_in_time_behind_the_calls_of_other_users` in `mount/tests/mounts/deadlines.rs`.

@@ -137,8 +137,8 @@ impl Deadlines {
             self.follow(|ages| ages.was_in_a_jam(step.thread));
         }
         let began = self.follow(|ages| ages.asked(step.thread, came)).unwrap_or(came);
-        // A frozen thread looks just like a queued one. But no queue lasts longer without a jam.
-        if is_jammed { began } else { began.max(came - ONE_FAILURE) }
+        // A frozen thread looks just like a queued one. But it may be older than any queue.
+        if is_jammed { began } else { began.max(self.jams.borrow().earliest_in_a_queue(came)) }
     }
 
     pub async fn keep(&self, cache: &KernelCache, silences: &dyn Fn() -> Silences) -> Infallible {

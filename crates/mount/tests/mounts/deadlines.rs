@@ -29,6 +29,20 @@ pub fn each_call_ends_in_time_and_fails_only_what_it_waited_behind() {
     together(cases.len(), |index| cases[index](&farms[index]));
 }
 
+/// Each holds the folder's kernel lock for one slow lookup, so no user's own requests are slow for long.
+pub fn a_call_ends_in_time_behind_the_calls_of_other_users() {
+    let farm = Farm::start(1);
+    nix::sys::stat::umask(nix::sys::stat::Mode::empty());
+    fs::create_dir(farm.path(0, "folder")).unwrap();
+    let began = Instant::now();
+    let outcomes = together(5, |index| {
+        nix::unistd::setfsuid((54321 + index as u32).into());
+        fs::create_dir(farm.path(0, &format!("folder/contested-{index}")))
+    });
+    assert!(began.elapsed() < LONGEST_CALL, "it took {:?}", began.elapsed());
+    assert_eq!(outcomes.iter().filter(|it| it.is_ok()).count(), 3, "{outcomes:?}");
+}
+
 fn seconds(count: u64) -> Duration {
     Duration::from_secs(count)
 }

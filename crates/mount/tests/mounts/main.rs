@@ -32,6 +32,7 @@ fn main() {
     let trials = trials![
         failures::a_call_that_is_old_already_when_its_daemon_freezes_ends_in_time,
         failures::a_call_ends_in_time_though_it_is_several_slow_requests_or_queues_behind_others,
+        deadlines::a_call_ends_in_time_behind_the_calls_of_other_users,
         deadlines::each_call_ends_in_time_and_fails_only_what_it_waited_behind,
         pages::a_mapped_counter_is_exact,
         pages::mappings_writes_and_cached_reads_agree,
