@@ -4,18 +4,20 @@
 
 ## How it shows
 
-A node can stand still, and be fenced, while a starved program frees an inode or reclaims memory, if no loan of a processor reaches it. Leave the daemon `CAP_SYS_NICE`.
+A node can stand still, and be fenced, while a program frees an inode that has tens of gigabytes cached, or a smaller one if no loan of a processor reaches it. Leave the daemon `CAP_SYS_NICE`.
 
 ## The cause
 
-The kernel makes a notification wait for an inode that is being freed, and the daemon's event loop sends some itself. This is by reading.
+The kernel makes a notification wait for an inode that is being freed, and the daemon's event loop sends some itself. A program frees one when it finds that another node has
+renamed the file, or when it reclaims memory.
 
 The background is in [`nice rm` of a cached file got the node fenced](nice-rm-fences-node.md).
 
 ## What was tried
 
-A removed file's pages are now dropped first, which ended the long waits. Only loans bound the others.
+A removed file's pages are now dropped first, and a starved program that frees an inode gets [long loans](idle-lookup-fences-node.md). A whole cure needs the daemon to
+hold the last reference to each inode that has many pages, which has not been tried.
 
 ## The test
 
-None has been written yet. A program must lose its processor within the few microseconds that freeing an empty inode takes.
+None has been written yet. It is `idle-lookup-fences-node.py` with a file of tens of gigabytes, or with a daemon that lacks `CAP_SYS_NICE`.

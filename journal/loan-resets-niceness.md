@@ -25,3 +25,7 @@ By reading, one read of a stack before each loan.
 
 A thread that has a reason for a loan, and forks within those 100 µs, still gets a child of niceness 0. A user can bring that about. Without the mark the child
 would inherit real time, and the child's number is given out too late to be found when the loan ends.
+
+## Attempts to break it
+
+By reading, the test of a thread's stack [missed some that hold locks](idle-lookup-fences-node.md), which is fixed.

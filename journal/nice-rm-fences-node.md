@@ -29,5 +29,11 @@ A removal that fails has dropped them in vain.
 
 ## What is left
 
-By reading, the loop can still wait for a starved program in three cases: it is preempted while it frees an empty inode; it reclaims memory; or it drops
-the entry of a cached file whose other link lives on, after another node has removed that name. Only loans bound those waits.
+The loop can [still wait](event-loop-waits-for-starved-program.md) for a program that frees an inode in some other way.
+
+## Attempts to break it
+
+- A lookup of a name that another node had changed [still got the node fenced](idle-lookup-fences-node.md), which is fixed.
+- A hundred programs at the lowest priority made, read, linked and removed files for 25 s on a busy core. The longest write by root took 0.5 s.
+- Another node's removal of a hard link did no harm. By reading, it recalls the pages.
+- By reading, dropping the pages loses no store: it is an ordinary recall, which writes dirty pages back.

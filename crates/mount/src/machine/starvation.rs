@@ -28,6 +28,10 @@ pub const ROUND: Duration = Duration::from_millis(200);
 const STARVED_AFTER: Duration = Duration::from_millis(100);
 /// Enough to leave the kernel, and too little to be worth having for anything else.
 const LOAN: Duration = Duration::from_micros(100);
+/// Freeing an inode takes about a second for each few gigabytes of its pages, and any notification
+/// about it waits meanwhile, the event loop's too. So a loan doubles, up to this, while its thread
+/// stays at that work. What is left over at the end is then never much more than the work took.
+const LONGEST_LOAN: Duration = Duration::from_millis(20);
 const PAUSE: Duration = Duration::from_millis(2);
 /// Loans hide starvation, so we learn whether a thread still needs them only by stopping.
 const LENGTH_OF_HELP: Duration = Duration::from_secs(10);
@@ -38,8 +42,7 @@ const SILENCE_OF_THE_LOOP: Duration = Duration::from_millis(500);
 const MOST_REPORTS: usize = 16;
 
 /// Parts of the names of the kernel's functions that lock pages, mappings or inodes, or free them.
-const FILE_WORK: [&str; 22] = [
-    "fuse_",
+const FILE_WORK: [&str; 24] = [
     "folio_",
     "filemap_",
     "_fault",
@@ -56,13 +59,18 @@ const FILE_WORK: [&str; 22] = [
     "notify_change",
     "truncate",
     "invalidate_",
-    "evict",
     "fadvise",
     "writepages",
-    "shrink_",
-    "migrate_",
+    "iput",
+    "chmod_",
+    "chown_",
+    "do_mk",
+    "do_rmdir",
+    "free_pgtables",
 ];
-/// These are reached through some of the above, and have nothing to do with files of ours.
+/// These count whatever has led to them. Any call that needs memory can reclaim or move our pages.
+const CERTAIN_WORK: [&str; 4] = ["fuse_", "evict", "shrink_", "migrate_"];
+/// These are reached through some of [`FILE_WORK`], and have nothing to do with files of ours.
 const OTHER_WORK: [&str; 5] =
     ["pipe_read", "pipe_write", "tty_", "wp_page_copy", "do_anonymous_page"];
 
@@ -81,17 +89,16 @@ fn waits_for_a_page(thread: u32) -> bool {
     read_about_thread(thread, "wchan").is_ok_and(|place| is_a_wait_for_a_page(&place))
 }
 
-/// A thread that is not helped can get the node fenced, so it is if the kernel does not say.
-fn may_hold_a_lock(thread: u32) -> bool {
-    read_about_thread(thread, "stack")
-        .map_or(true, |it| is_file_work(&String::from_utf8_lossy(&it)))
+fn stack_of(thread: u32) -> Option<String> {
+    read_about_thread(thread, "stack").ok().map(|it| String::from_utf8_lossy(&it).into_owned())
 }
 
 fn is_file_work(stack: &str) -> bool {
-    // Every way back to the program passes through the entry, whose name may be that of a fault.
-    let is_leaving = stack.contains("exit_to_user_mode") && !stack.contains("task_work_run");
+    // The way back to the program passes through the entry, whose name may be that of a fault. What
+    // is done on that way still counts: a killed thread gives up its mappings there.
+    let stack = stack.split("exit_to_user_mode").next().unwrap_or_default();
     let has_any = |parts: &[&str]| parts.iter().any(|part| stack.contains(part));
-    stack.contains("fuse_") || !is_leaving && has_any(&FILE_WORK) && !has_any(&OTHER_WORK)
+    has_any(&CERTAIN_WORK) || has_any(&FILE_WORK) && !has_any(&OTHER_WORK)
 }
 
 /// Whether its own priority can starve it, on a machine that serves others well.
@@ -227,6 +234,7 @@ impl Relief {
     fn lend(&self, others: &[u32], length: Duration) {
         let began = Instant::now();
         let Some(_lender) = Precedence::give(0, LENDER) else { return sleep(length) };
+        let mut freeing = FxHashMap::default();
         while began.elapsed() < length {
             let pass_began = Instant::now();
             let (mut runnable, mut blocked) = (Vec::new(), Vec::new());
@@ -237,7 +245,17 @@ impl Relief {
                     _ => {}
                 }
             }
-            runnable.retain(|thread| self.late.contains(thread) || may_hold_a_lock(*thread));
+            let earlier = std::mem::take(&mut freeing);
+            runnable.retain(|&thread| {
+                // A thread that is not helped can get the node fenced, so it is if the kernel does not say.
+                let Some(stack) = stack_of(thread) else { return true };
+                if stack.contains("fuse_evict_inode") {
+                    let doubled = |&last: &Duration| LONGEST_LOAN.min(2 * last);
+                    freeing.insert(thread, earlier.get(&thread).map_or(LOAN, doubled));
+                    return false;
+                }
+                self.late.contains(&thread) || is_file_work(&stack)
+            });
             // A page's waiters wake each other one by one, and a recall can take the page away in any
             // gap. So the whole queue has a loan while its head runs.
             blocked.retain(|&thread| !runnable.is_empty() && waits_for_a_page(thread));
@@ -247,8 +265,15 @@ impl Relief {
                 sleep(LOAN);
             }
             drop(queue);
-            // However many threads a user brings, they are ahead for half of the time at most.
-            sleep(PAUSE.max(pass_began.elapsed()));
+            // However many threads a user brings, they are ahead for half of the time at most,
+            // except while they free inodes.
+            let pause = PAUSE.max(pass_began.elapsed());
+            for (&thread, &length) in &freeing {
+                if let Some(_loan) = Precedence::give(thread, BORROWER) {
+                    sleep(length);
+                }
+            }
+            sleep(pause);
         }
     }
 }
@@ -379,6 +404,11 @@ mod tests {
         assert!(is_so("folio_wait_bit_common filemap_fault do_user_addr_fault asm_exc_page_fault"));
         assert!(is_so("rwsem_down_write_slowpath path_openat do_syscall_64"));
         assert!(is_so("truncate_inode_pages_range evict task_work_run exit_to_user_mode_loop"));
+        assert!(is_so("unlink_file_vma exit_mmap do_exit get_signal exit_to_user_mode_loop"));
+        assert!(is_so("shrink_folio_list try_charge_memcg do_anonymous_page asm_exc_page_fault"));
+        assert!(is_so("shrink_folio_list mem_cgroup_handle_over_high exit_to_user_mode_loop"));
+        assert!(is_so("migrate_pages compact_zone anon_pipe_write vfs_write do_syscall_64"));
+        assert!(is_so("chmod_common do_fchmodat do_syscall_64"));
         assert!(!is_so("irqentry_exit_to_user_mode asm_sysvec_apic_timer_interrupt"));
         assert!(!is_so("irqentry_exit_to_user_mode asm_exc_page_fault"));
         assert!(!is_so("anon_pipe_read vfs_read do_syscall_64"));
