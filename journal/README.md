@@ -137,7 +137,6 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A cached read shows zeros in place of an append if its thread gets no processor for 3 s at one point in the kernel](starved-reader-sees-zeros.md)
 - [A cached read shows zeros past the end if this node writes to a file that another has just shortened](zeros-past-the-end.md)
 - [`stat` or `SEEK_END` gives 2^62, or an old size for 50 ms if its thread stands still as the node's lease ends, or a reply is overtaken](hidden-end-is-seen.md)
-- [`O_PATH` or a working directory shows old attributes for 250 ms if its caller took over 1 s to bring in an inode that the kernel had just dropped](slow-lookup-sees-old-attributes.md)
 - [`FIONREAD` counts from an old size after another node has shortened the file](fionread-gives-old-size.md)
 - [A write to a hot file takes effect after it has given `EIO` when its host can be reached again](failed-write-lands-later.md)
 - [`getcwd` gives `ENOENT` or tildes, and mounts beneath a directory are detached in some races with another node's move of it](getcwd-fails-beside-moves.md)
@@ -178,7 +177,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A poor link slows the farm, and nobody is fenced, if it is a SAN's, is under 70 ms late, drops only packets over 16 KiB, slows only the data connection, or makes the disk take 1 to 1.5 s](poor-links-are-not-graded.md)
 - [One failure has cost other nodes 12.6 s, and 22.5 s on a SAN, at the farm's peak or on busy machines](failure-costs-over-ten-seconds.md)
 - [A node is fenced if a thread keeps a page locked for 5 s, and no loan of a processor reaches it](locked-page-fences-node.md)
-- [A node can stand still, and be fenced, while a starved program frees an inode or reclaims memory, if no loan of a processor reaches it](event-loop-waits-for-starved-program.md)
+- [A node can stand still, and be fenced, while a program frees an inode that has tens of gigabytes cached, or a smaller one if no loan of a processor reaches it](event-loop-waits-for-starved-program.md)
 - [A node is fenced if the disk renews leases but completes no flush for ten minutes, while another node wants its lock](stalled-flushes-fence-holder.md)
 - [A healthy node may be fenced when faults overlap, all masters are away, or a thousand members leave together](overlapping-faults-fence-nodes.md)
 - [A healthy node is fenced if it gets no processor for 5 s, writes on a new SAN path, or a starting master finds etcd empty](paused-node-is-fenced.md)
@@ -242,6 +241,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [A lock that the close of an earlier file undid](flock-two-holders.md)
 - [A full or stalled log ended or froze any process](full-log-disk.md)
 - [Journals used up the store's reserve](full-store-journals-eat-reserve.md)
+- [Loans were too short for a program that frees a large inode](idle-lookup-fences-node.md)
 - [A key with no member was never preempted](key-outlives-its-node.md)
 - [A long recall was taken for a hang](large-file-recall-fences-node.md)
 - [Late threads overflowed the daemon's stack](late-threads-abort-daemon.md)
@@ -276,6 +276,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [Any reader could condemn the right disk](right-disk-condemned.md)
 - [A device went back under running nodes, and nobody noticed](san-reverts-under-nodes.md)
 - [A node without a lease kept its locks](slow-disk-path-freezes-farm.md)
+- [A late lookup brought old attributes in](slow-lookup-sees-old-attributes.md)
 - [Slow masters were excused](slow-master-kept.md)
 - [A small punch that wiped a later store](small-punch-wipes-later-store.md)
 - [A rename was refused by a new sticky bit and an old name](sticky-bit-judges-an-old-name.md)

@@ -33,5 +33,9 @@ blocked, further ones wait, and walks into their parents wait up to 2 s.
 
 The lane for recalls adds a thread every 4 ms at worst, up to 4,096, so a recall can still queue behind others that are blocked on pages.
 
-By reading, a caller that takes over a second to bring in an inode which the kernel had just dropped can see its old attributes for up to 250 ms, if it
-asks through `O_PATH` or its working directory. Before, the recall waited for that caller without limit.
+By reading, a node's answer to a `chown` or to the growth of a file still makes calls through its own mount in the lane for all else, and can queue there.
+
+## Attempts to break it
+
+The bound of a second let [a late lookup bring old attributes in](slow-lookup-sees-old-attributes.md), which is fixed. No attempt was made to fill a lane.
+On three cores `moves-fence-a-node.py` did not show with the old code, in one run, though a write took 3.7 s.

@@ -489,6 +489,12 @@ It seems to need the thread to lose its processor just then, as when a virtual m
 9eb8608 made the test store by a page fault. A second reader found that this broke the rule for tests, since the old test had caught a real loss, and the new one was not shown to be as strict.
 So the change was taken back, and the test is as it was.
 
+## An idle reader
+
+`an_idle_reader_soon_costs_appends_nothing…` became `an_idle_reader_is_told_of_every_append…` when [idle files' ends ceased to be hidden](fionread-of-idle-reader.md).
+A second reader found it as strict. The old test demanded that an append not wait for a reader that is cut off, which was the deleted mechanism. The new one demands that it
+does wait, and then succeeds. Its seeds, its starved reader and its checks of the file's end are unchanged.
+
 ## The bystander of an outage
 
 `queues` now excuses its bystander only once the outage is 24 s old. A second reader found that stricter, though it still excuses a known bug: stores that are lost in so long an outage.

@@ -3,7 +3,7 @@
 **Conclusion.** A thread that got no processor could put an old mode back into the kernel, and another user was then let in by it.
 Three rules end that, and none of them has a timer.
 
-1. Attributes get a timeout only if the kernel already has their inode, with that very mode and those owners.
+1. Attributes get a timeout only in the reply to a request about their inode, and only if the kernel has that very mode and those owners.
 2. A new mode or owner counts as installed only after every earlier reply about the inode has been taken in (`mount/src/cache/installs.rs`).
 3. A `chown` waits until each node has answered or is out. A node that was out catches up on what its programs have open.
 
@@ -36,14 +36,12 @@ Only the fenced node's catching up has a test on real mounts.
 | Option | Why not |
 |---|---|
 | Let the recall wait for the thread, however late | It costs no request. But wherever we cannot lend a processor, any user could then get their node fenced with a lookup. |
-| Give no timeout with any lookup | The simplest rule. The main job makes 8.8 lookups a task only to renew attributes, and each would need a second request. |
+| Give a lookup a timeout if the kernel has asked about the inode since it last forgot it | This was built first. But the notice that it has forgotten one [can arrive after the next lookup](slow-lookup-sees-old-attributes.md). |
 | Evict some other inode, which makes Linux 6.13 and later distrust all lookups in flight | It does nothing for creates or for older kernels, and needs a directory's kernel lock in the middle of a recall. |
 | Put a mode of 000 into replies that nobody is shown | A late one could then only refuse. But it would also refuse in ordinary races, with nobody starved. |
 
-So the rule goes by whether the kernel has asked about the inode since it last forgot it. That costs one more request for each inode that is made, or looked up for the first
-time. For the main job it is the one request a task, of 64, that [had been saved](fewer-requests-for-each-task.md). It needs no cluster lock that the node does not have.
-
-The kernel's notice that it has forgotten an inode can arrive after the next lookup. Only in that rare case does a recall wait for a late thread.
+So no lookup gives attributes a timeout. That costs one more request for each inode that is made or looked up: about ten for each task of the main job, which
+[made 64](fewer-requests-for-each-task.md). It needs no cluster lock that the node does not have.
 
 ## Knowing that a reply has been taken in
 

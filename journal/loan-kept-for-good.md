@@ -24,3 +24,7 @@ None.
 ## What is left
 
 By reading, a daemon that is killed during a loan leaves it. A user cannot kill the daemon.
+
+## Attempts to break it
+
+None beyond reading. The script shows with the old code, at its eleventh try.

@@ -21,3 +21,8 @@ just that, and also keeps out every other proof. Only `link` made use of it.
 ## The cost
 
 None.
+
+## Attempts to break it
+
+By reading, no wrong inode was found. The record of cached names lists every inode that the kernel may have found, so a stale trail makes two beliefs and
+proves nothing. The kernel looks a rename's target up afresh. The script shows with the old code: 50 of 100 renames failed.

@@ -8,7 +8,6 @@ use futures::future::{LocalBoxFuture, join_all};
 use glockworks_fs::access::Protection;
 use glockworks_fs::interface::{Deadline, InodeId, Renamed};
 use glockworks_runtime::{Instant, now, timeout_at};
-use nix::errno::Errno;
 use rustc_hash::FxHashMap;
 
 use super::absences::{Absences, LASTING_TIMEOUT};
@@ -113,8 +112,8 @@ fn with_margin(keep_for: Duration) -> Duration {
 impl KernelCache {
     /// Notes that `caller` is being given attributes, and returns the timeout to give with them.
     ///
-    /// Only an inode that the kernel has already gets one. No notification reaches any other, so
-    /// a caller that runs late would bring in attributes that have been recalled.
+    /// The request must be addressed to the inode, so that the caller keeps it in the kernel. No
+    /// notification reaches any other, so a late caller would bring in what has been recalled.
     pub fn give_attributes(&self, of: Protection, keep_for: Duration, caller: Caller) -> Duration {
         let (inode, timeout) = (of.inode, with_margin(keep_for));
         if timeout.is_zero()
@@ -295,29 +294,17 @@ impl KernelCache {
             metadata.prune(now());
             let names = std::mem::take(&mut metadata.names);
             let lasting = std::mem::take(&mut metadata.absences).lasting;
-            (metadata.attributes.take(), names, lasting, metadata.recall.is_some())
+            (metadata.attributes.take(), names, lasting, metadata.recall.clone())
         });
-        let (attributes, in_use, lasting, is_recalling) = outstanding.unwrap_or_default();
+        let (attributes, in_use, lasting, recall) = outstanding.unwrap_or_default();
         let mut names = in_use.clone();
         names.retain(|_, given| given.may_be_cached(now()));
-        let node = self.node_of(inode);
-        // The kernel may have dropped the inode just before a lookup that we took to find it there.
-        let arriving =
-            attributes.is_some() && self.machine.invalidate_attributes(node) == Err(Errno::ENOENT);
-        let on_their_way = awaited.iter().filter(|it| arriving && it.has_attributes_of(inode));
-        let on_their_way: Vec<_> = on_their_way.cloned().collect();
+        if attributes.is_some() {
+            let _not_cached = self.machine.invalidate_attributes(self.node_of(inode));
+        }
         awaited.retain(|answer| answer.has_name_in(inode));
         self.lapse(inode, lasting, awaited.clone());
         self.lapse(inode, names, awaited);
-        let cache = self.shared();
-        let recall = (arriving || is_recalling).then(|| {
-            self.start_recall(inode, async move {
-                if arriving {
-                    cache.see_in(on_their_way).await;
-                    let _not_cached = cache.machine.invalidate_attributes(node);
-                }
-            })
-        });
         let lapses = self.lapsed_in(inode).map(|lapsed| lapsed.expiry);
         self.overtake(inode, &in_use, join_all(recall.iter().cloned().chain(lapses)).map(drop));
         join_all(recall).map(drop).boxed_local()

@@ -23,8 +23,6 @@ struct Record {
     mode: u16,
     history: History,
     certainty: Certainty,
-    /// The kernel has asked about the inode since it last forgot it.
-    has_arrived: bool,
     /// It has lost a name, or a call has set out to take one. So it may be freed at its last close.
     may_lack_a_name: bool,
     /// For a directory. A count that reaches the greatest value stays there.
@@ -67,7 +65,6 @@ impl Protections {
             mode: shown.mode as u16,
             history: History::Steady,
             certainty: Certainty::Certain,
-            has_arrived: false,
             may_lack_a_name: false,
             opens: 0,
         };
@@ -81,16 +78,10 @@ impl Protections {
         }
     }
 
-    /// Call for a request for the inode's attributes, which proves that the kernel has it.
-    pub fn note_arrival(&mut self, inode: InodeId) {
-        self.records.entry(inode).and_modify(|record| record.has_arrived = true);
-    }
-
-    /// Whether the kernel has the inode, and with this very protection.
+    /// Whether the kernel has this very protection, for an inode that it is asking about.
     pub fn is_in_place(&self, protection: Protection) -> bool {
         self.records.get(&protection.inode).is_some_and(|record| {
-            record.has_arrived
-                && record.certainty == Certainty::Certain
+            record.certainty == Certainty::Certain
                 && record.protection(protection.inode) == protection
         })
     }
@@ -120,7 +111,6 @@ impl Protections {
             return;
         };
         record.lookups = u64::from(record.lookups).saturating_sub(lookups) as u32;
-        record.has_arrived = false;
         // A late lookup may yet bring the inode back, as it was then.
         if record.history != History::Steady {
             record.certainty = Certainty::Doubtful;

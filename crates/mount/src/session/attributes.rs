@@ -82,7 +82,6 @@ impl<F: Operations> Session<F> {
 
     pub(super) async fn get_attributes(&self, call: &mut Call) -> Outcome {
         let GetAttributesIn { handle, .. } = call.request.peek()?;
-        self.cache.protections.borrow_mut().note_arrival(call.inode);
         self.cache.readers.borrow_mut().note_use(handle, call.thread());
         if self.may_be_starting_over(call) {
             Box::pin(self.prepare_second_pass(call)).await?;

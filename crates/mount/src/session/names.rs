@@ -31,13 +31,9 @@ fn missing_entry(timeout: Duration) -> EntryOut {
     EntryOut { name_seconds, name_nanoseconds, ..EntryOut::default() }
 }
 
-fn keeping_attributes(entry: EntryOut, timeout: Duration) -> EntryOut {
-    let (attributes_seconds, attributes_nanoseconds) = (timeout.as_secs(), timeout.subsec_nanos());
-    EntryOut { attributes_seconds, attributes_nanoseconds, ..entry }
-}
-
 impl<F: Operations> Session<F> {
-    /// An entry whose attributes the kernel may not keep.
+    /// An entry's attributes get no timeout. The kernel may not have the inode until the caller
+    /// has run, and then no recall could reach them.
     pub(super) fn entry(
         &self,
         call: &Call,
@@ -50,8 +46,6 @@ impl<F: Operations> Session<F> {
         EntryOut { node, stat, ..missing_entry(name_timeout) }
     }
 
-    /// The kernel would install a new name's attributes even after a recall, so it may keep only
-    /// the name.
     fn new_link(&self, call: &Call, name: &Bytes, entry: &Entry) -> EntryOut {
         let child = Some(entry.value.value.inode);
         let timeout =
@@ -177,16 +171,13 @@ impl<F: Operations> Session<F> {
             let may_keep = !found.keep_for.is_zero() && self.may_cache_name(place, inode);
             let keep_for = if may_keep { found.keep_for } else { Duration::ZERO };
             let name_timeout = self.cache.give_name(place, Some(inode), keep_for, caller);
-            // A second pass that walks on through this name must show that by asking again.
-            let may_keep = self.admit_unseen(&mut attributes.value) && !call.has_names_frozen();
+            self.admit_unseen(&mut attributes.value);
             if self.would_drop_pages(&attributes) {
                 attributes.value.modified = self.cache.unchanging_time(&attributes.value);
             }
-            let keep_for = if may_keep { attributes.keep_for } else { Duration::ZERO };
-            let timeout = self.cache.give_attributes((&attributes.value).into(), keep_for, caller);
             let entry = self.entry(call, &attributes.value, name_timeout);
             self.drop_reply_if_count_is_falling(inode);
-            return call.reply(&keeping_attributes(entry, timeout));
+            return call.reply(&entry);
         }
     }
 

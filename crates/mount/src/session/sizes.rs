@@ -51,19 +51,19 @@ fn comes_unlocked(pending: &Pending) -> bool {
 }
 
 impl<F: Operations> Session<F> {
-    /// For a reply whose size nobody is shown, unless the kernel keeps it: that to a lookup. It must
-    /// not wait, so it puts in the kernel's own size. Returns whether the attributes may be kept.
-    pub(super) fn admit_unseen(&self, attributes: &mut Attributes) -> bool {
+    /// For a reply whose size nobody is shown: that to a lookup. It must not wait, so it puts in
+    /// the kernel's own size.
+    pub(super) fn admit_unseen(&self, attributes: &mut Attributes) {
         let (inode, size) = (attributes.inode, attributes.size);
         if !is_regular(attributes) {
-            return true;
+            return;
         }
         if !self.cache.knows_size(inode) {
             self.cache.introduce_size(inode, size);
         }
         // The kernel may have dropped the inode just now, and would then take any size.
         attributes.size = self.cache.size_bounds(inode).floor;
-        self.drop_unless_exact(attributes) && attributes.size == size
+        self.drop_unless_exact(attributes);
     }
 
     /// Ends when the file may be given another handle. A write through it must not overtake the
@@ -415,13 +415,11 @@ impl<F: Operations> Session<F> {
         self.cache.size_bounds(inode) == Bounds::exactly(size)
     }
 
-    /// Makes the kernel drop the reply, unless it has that size already. Returns whether it has.
-    fn drop_unless_exact(&self, attributes: &Attributes) -> bool {
-        let is_exact = self.may_install(attributes);
-        if !is_exact {
+    /// Makes the kernel drop the reply, unless it has that size already.
+    fn drop_unless_exact(&self, attributes: &Attributes) {
+        if !self.may_install(attributes) {
             let node = self.cache.node_of(attributes.inode);
             let _not_cached = self.cache.machine.invalidate_attributes(node);
         }
-        is_exact
     }
 }

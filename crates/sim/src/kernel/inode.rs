@@ -5,6 +5,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
+use std::time::Duration;
 
 use glockworks_mount::abi::{AttributesOut, EntryOut, GetAttributesIn, Stat, capability, opcode};
 use glockworks_runtime::Instant;
@@ -130,7 +131,20 @@ impl Kernel {
     }
 
     pub(super) fn forget(&self, node: u64, lookups: u64) {
+        if let Some(unsent) = &mut *self.unsent_forgets.borrow_mut() {
+            return unsent.push((node, lookups));
+        }
         self.connection.send(None, (opcode::FORGET, node), &[lookups.as_bytes()], None);
+    }
+
+    /// Drops the inodes that nobody uses, and says so only after `delay`. Linux queues that news
+    /// apart from other requests, which can overtake it.
+    pub(super) async fn drop_inodes_unannounced(&self, delay: Duration) {
+        self.unsent_forgets.replace(Some(Vec::new()));
+        self.dentries.reclaim(|| true);
+        let unsent = self.unsent_forgets.take();
+        world().sleep(delay).await;
+        unsent.into_iter().flatten().for_each(|(node, lookups)| self.forget(node, lookups));
     }
 
     pub(super) fn new_inode(self: &Rc<Self>, node: u64, stat: Stat) -> Rc<Inode> {

@@ -67,6 +67,8 @@ pub struct Kernel {
     /// Orders requests against changes to inodes: see [`Inode::version`].
     last_version: Cell<u64>,
     evictions: Cell<u64>,
+    /// Each node with its count of lookups, while a script keeps these from the daemon.
+    unsent_forgets: RefCell<Option<Vec<(u64, u64)>>>,
     threads: RefCell<BTreeMap<u32, Weak<Activity>>>,
     last_number: Cell<u32>,
     /// How many pages a fault reads, around the one that it needs.
@@ -99,6 +101,7 @@ impl Kernel {
             renaming: Lock::default(),
             last_version: Cell::new(1),
             evictions: Cell::new(0),
+            unsent_forgets: RefCell::default(),
             threads: RefCell::default(),
             last_number: Cell::new(100),
             read_around,

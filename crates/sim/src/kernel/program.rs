@@ -135,6 +135,11 @@ impl Program {
         self.0.thread.activity.starved_after.set(Some((opcode, length)));
     }
 
+    /// As a shortage of memory would. The daemon hears of it only after `delay`.
+    pub async fn drop_inodes_unannounced(&self, delay: Duration) {
+        self.0.thread.kernel.drop_inodes_unannounced(delay).await;
+    }
+
     /// `EFAULT` stands for `SIGBUS`.
     pub async fn call(&self, call: Call) -> Result<Answer> {
         let state = Rc::clone(&self.0);

@@ -58,6 +58,30 @@ fn a_late_change_of_times_does_not_open_a_directory_again() {
     });
 }
 
+/// No notification reaches an inode that the kernel has dropped, and a late lookup brings it back.
+#[test]
+fn a_late_lookup_of_an_inode_that_was_just_dropped_brings_in_no_old_attributes() {
+    play(async |_, stage, [root, user]| {
+        stage.call(&root, Call::MakeDirectory("/d/e".into(), 0o755)).await.unwrap();
+        stage.call(&user, Call::Stat("e".into())).await.unwrap();
+        let enter_late = async {
+            world().sleep(MOMENT / 10).await;
+            user.starve_after(opcode::LOOKUP, Duration::from_secs(3));
+            stage.call(&user, Call::ChangeDirectory("e".into())).await.unwrap();
+            stage.call(&user, Call::Stat(".".into())).await
+        };
+        let change = async {
+            world().sleep(2 * MOMENT).await;
+            let began = world().now();
+            stage.call(&root, Call::MakeDirectory("/d/e/f".into(), 0o755)).await.unwrap();
+            assert!(world().now() - began < Duration::from_secs(2), "it waited for the caller");
+            stage.call(&root, Call::Stat("/d/e".into())).await
+        };
+        let ((), seen, changed) = join!(user.drop_inodes_unannounced(MOMENT), enter_late, change);
+        assert_eq!(seen, changed);
+    });
+}
+
 /// Nothing would show when its reply had been taken in.
 #[test]
 fn a_program_outside_the_process_namespace_of_the_daemon_can_change_nothing() {

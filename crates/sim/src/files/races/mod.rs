@@ -68,6 +68,11 @@ impl Actor {
     pub fn starve_after(&self, opcode: u32, length: Duration) {
         self.program.starve_after(opcode, length);
     }
+
+    /// Has its node's kernel drop all unused inodes, and tell the daemon only after `delay`.
+    pub async fn drop_inodes_unannounced(&self, delay: Duration) {
+        self.program.drop_inodes_unannounced(delay).await;
+    }
 }
 
 impl Stage {
