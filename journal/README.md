@@ -170,6 +170,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A `flock` or a description's lock can be refused just after its holder has closed the file if the holder's daemon has no descriptors left](unheard-close-refuses-lock.md)
 - [A `close` that fails keeps its `fcntl` locks if a fencing cut an earlier writeback of that file short](close-after-fencing-keeps-locks.md)
 - [An `fcntl` deadlock is never found if it spans two files, or over 8,192 locks](fcntl-deadlock-of-two-files.md)
+- [A call outlasts 30 s if it queues in the kernel behind dozens of calls that each take just under a second](long-queue-outlasts-deadline.md)
 - [A rename, write, sync or page fault outlasts 30 s if the disk is over 100 ms away, or behind writeback in an outage](slow-disk-outlasts-deadline.md)
 - [A starved program holds up other nodes for up to 3.6 s, or 25 s for a `chown`](starved-caller-holds-up-other-nodes.md)
 - [A `chown` takes effect, and gives `EIO` after 25 s, if a node hangs but keeps its lease and holds up no lock](hung-node-holds-up-chown.md)
