@@ -29,3 +29,6 @@ would inherit real time, and the child's number is given out too late to be foun
 ## Attempts to break it
 
 By reading, the test of a thread's stack [missed some that hold locks](idle-lookup-fences-node.md), which is fixed.
+
+The script still showed now and then. Samples of the job's stack found two places that were taken for work on files, and that can come just before a fork:
+freeing a reaped child's entries in `/proc`, and the way out of a page fault that has ended. Neither earns a loan now, and the unit test has both stacks.

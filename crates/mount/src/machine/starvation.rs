@@ -45,7 +45,7 @@ const MOST_REPORTS: usize = 16;
 const FILE_WORK: [&str; 24] = [
     "folio_",
     "filemap_",
-    "_fault",
+    "mm_fault",
     "rwsem_",
     "mmap",
     "unmap",
@@ -94,9 +94,10 @@ fn stack_of(thread: u32) -> Option<String> {
 }
 
 fn is_file_work(stack: &str) -> bool {
-    // The way back to the program passes through the entry, whose name may be that of a fault. What
-    // is done on that way still counts: a killed thread gives up its mappings there.
-    let stack = stack.split("exit_to_user_mode").next().unwrap_or_default();
+    // Reaping a child frees its entries in `/proc`, and the next fork may follow at once.
+    if stack.contains("release_task") {
+        return false;
+    }
     let has_any = |parts: &[&str]| parts.iter().any(|part| stack.contains(part));
     has_any(&CERTAIN_WORK) || has_any(&FILE_WORK) && !has_any(&OTHER_WORK)
 }
@@ -411,6 +412,8 @@ mod tests {
         assert!(is_so("chmod_common do_fchmodat do_syscall_64"));
         assert!(!is_so("irqentry_exit_to_user_mode asm_sysvec_apic_timer_interrupt"));
         assert!(!is_so("irqentry_exit_to_user_mode asm_exc_page_fault"));
+        assert!(!is_so("irqentry_exit asm_exc_page_fault"));
+        assert!(!is_so("dentry_kill shrink_dentry_list release_task do_wait kernel_wait4"));
         assert!(!is_so("anon_pipe_read vfs_read do_syscall_64"));
         assert!(!is_so("do_wait kernel_wait4 do_syscall_64"));
     }
