@@ -19,3 +19,7 @@ A comparison yields after every 32 pages. Larger merges of the same range take t
 ## The cost
 
 By reading, a sync may wait for one merge that is under way, and then for its own.
+
+## Attempts to break it
+
+It was only read. No merge was found that waits for a call which is itself waiting for that merge's turn.

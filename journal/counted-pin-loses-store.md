@@ -23,3 +23,7 @@ By reading, on a machine with lasting pins, such as a graphics card's, a mapped 
 ## What is left
 
 [Such a pin beside a flood of stores](unseen-pin-loses-store.md).
+
+## Attempts to break it
+
+It was only read, and no new loss was found.

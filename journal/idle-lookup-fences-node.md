@@ -28,3 +28,7 @@ By reading, a starved program that frees a large inode has up to nine tenths of 
 ## What is left
 
 The event loop [still waits](event-loop-waits-for-starved-program.md) for as long as the work takes.
+
+## Attempts to break it
+
+It was only read. No thread that holds a lock of ours was found to go without a loan. But nothing limits how many threads can have long loans in turn.

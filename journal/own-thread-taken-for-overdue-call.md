@@ -21,7 +21,7 @@ or there has been an outage, or anybody's requests have been slow for longer. Wi
 
 ## The cost
 
-None is known.
+By reading, one user's slow requests lift the limit of 11 s for every user of that node.
 
 ## What is left
 

@@ -23,3 +23,7 @@ One search after each lapse.
 ## What is left
 
 [A pin that ends before that search](unseen-pin-loses-store.md).
+
+## Attempts to break it
+
+It was only read, and nothing was found.

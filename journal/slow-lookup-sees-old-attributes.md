@@ -26,3 +26,7 @@ By reading, this also closes a gap before Linux 6.13, where the inode could be d
 
 By reading, a lookup that renews a name is followed by a `GETATTR` whenever the call needs the attributes. The main job makes
 [8.8 such lookups a task](fewer-requests-for-each-task.md), among 64 requests. The node answers them from its own cache.
+
+## Attempts to break it
+
+It was only read. The one place that still gives attributes a timeout is the reply to `GETATTR`, whose caller holds the inode.

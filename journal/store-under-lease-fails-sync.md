@@ -23,3 +23,7 @@ Under a lease, the search misses [a pin that ends first](unseen-pin-loses-store.
 ## What is left
 
 The daemon's attempt still [breaks the lease](store-breaks-own-lease.md).
+
+## Attempts to break it
+
+It was only read, and nothing was found.

@@ -23,3 +23,7 @@ By reading, the retained pages can reach an eighth of the memory budget, and a d
 ## What is left
 
 Such a user still holds up other users' write-backs on that node, by about a second at a time.
+
+## Attempts to break it
+
+It was only read. The searches go on without a pause while there is no room, so a waiting writeback is always woken.

@@ -19,3 +19,7 @@ Only one thread at a time mounts again (`own_calls::Detours`). Once it has waite
 ## The cost
 
 Such a `syncfs` takes a second longer. The search follows the write-backs, so it misses [a pin that ends first](unseen-pin-loses-store.md).
+
+## Attempts to break it
+
+It was only read. While one detour is stuck, the others fail at once, and take no threads.
