@@ -18,4 +18,4 @@ Every other writeback is now answered with success, and its loss reported at the
 
 ## The test
 
-None has been written yet. A fencing must come in the middle of a writeback, and a lock be taken and closed afterwards.
+None has been written yet. A fencing must come in the middle of a writeback, and a lock be taken and closed afterwards. Two scripts that fenced a node while the store was stopped did not show it.

@@ -18,4 +18,4 @@ Nothing has been tried. The name could be frozen during the second pass.
 
 ## The test
 
-None has been written yet. A create must meet a rival in both of its passes, which needs a volume with fixed delays.
+None has been written yet. A create must meet a rival in both of its passes, which needs a volume with fixed delays. Three scripts that raced it with links and removals on three other nodes did not show it.

@@ -18,4 +18,4 @@ That check ended the case of a failover with a pause. Only a check with every re
 
 ## The test
 
-None has been written yet. It needs the rig of `san-reverts-under-nodes`, with the device put back between two renewals.
+[`device-goes-back-unnoticed`](../tests/bugs/lost/device-goes-back-unnoticed.py) is expected to fail, though it may pass by chance. It puts the device back within one renewal, and another node reads old data.

@@ -18,4 +18,4 @@ Nothing has been tried. Such a mount could be refused.
 
 ## The test
 
-None has been written yet. The daemon must be denied `fusectl` alone, as a seccomp filter could do.
+[`flood-without-fusectl`](../tests/bugs/users/flood-without-fusectl.py) is expected to fail, though it may pass by chance. A seccomp filter denies the daemon `fusectl`, and the user shares the daemon's core too.

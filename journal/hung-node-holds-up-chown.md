@@ -18,4 +18,4 @@ Nothing has been tried. It could be blamed as for a demote.
 
 ## The test
 
-None has been written yet. A daemon must hang in its calls alone, which needs a script of the simulator.
+[`hung-node-holds-up-chown`](../tests/bugs/stuck/hung-node-holds-up-chown.py) is expected to fail, though it may pass by chance. It stops a daemon's blocking threads with `ptrace`.

@@ -8,7 +8,7 @@ Commits can wait for good if nodes first mount after the store's own disk has fi
 
 ## The cause
 
-Their journals are sparse and uncounted, so they come out of the store's reserve. This is by reading.
+Their journals are sparse and uncounted, so they come out of the store's reserve.
 
 The background is in [Journals used up the store's reserve](full-store-journals-eat-reserve.md).
 
@@ -18,4 +18,4 @@ Room is now left for the journals of the nodes that have mounted.
 
 ## The test
 
-None has been written yet. It needs the rig of `full-store-journals-eat-reserve`, with several nodes that mount late.
+[`late-journals-eat-reserve`](../tests/bugs/stuck/late-journals-eat-reserve.py) is expected to fail, though it may pass by chance. Six nodes mount after the disk has filled. The reserve is used up, and no `fsync` returns for 5 s.

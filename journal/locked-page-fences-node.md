@@ -18,4 +18,4 @@ Nothing has been tried.
 
 ## The test
 
-None has been written yet. A thread must be frozen, or starved by real-time programs, while it holds a page's lock.
+[`locked-page-fences-node`](../tests/bugs/users/locked-page-fences-node.py) is expected to fail, though it may pass by chance. It starves faulting threads on a node whose daemon lacks `CAP_SYS_NICE`.

@@ -18,4 +18,4 @@ No cure is planned.
 
 ## The test
 
-None has been written yet. The tests of fencing bring these about and expect the fencing, so none is marked as failing.
+[`paused-node-is-fenced`](../tests/bugs/stuck/paused-node-is-fenced.py) is expected to fail, though it may pass by chance. It stops a daemon for 8 s. The other two cases have no script.

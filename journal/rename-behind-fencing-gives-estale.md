@@ -18,4 +18,4 @@ No cure has been tried. A script that raced renames beside a paused node did not
 
 ## The test
 
-None has been written yet. A rename must lose a race, and then wait for a fencing in its second pass. One attempt did not bring that about.
+[`rename-behind-fencing-gives-estale`](../tests/bugs/wrong/rename-behind-fencing-gives-estale.py) is expected to fail, though it may pass by chance. It starves second passes on a node whose daemon lacks `CAP_SYS_NICE`. The cases with a fencing have no script.

@@ -8,7 +8,7 @@ A user can delay the start of a supervisor or an undertaker, or the reopening of
 
 ## The cause
 
-Those go through `/proc/self` of the shared `/proc`. This is by reading.
+Those go through `/proc/self` of the shared `/proc`.
 
 The background is in [A user could lock a folder of `/proc`, and the daemon waited for it](proc-read-stops-daemon.md).
 
@@ -18,4 +18,4 @@ Every look at a caller now goes through a private procfs; these do not yet.
 
 ## The test
 
-None has been written yet. A user must hold that lock just as the process starts.
+[`user-delays-supervisors-start`](../tests/bugs/users/user-delays-supervisors-start.py) is expected to fail, though it may pass by chance. No undertaker is replaced while a user holds the lock. The other two cases have no script.
