@@ -540,7 +540,7 @@ Read by someone who wrote none of the changes.
 **The stand-in kernel's limit on the second half of a punch (511f8fe) was replaced by a weaker one.** Seed 10 of `files` failed because that half outlasted 30 s in an outage, and its time was made to start again for as long as one lasts.
 The old limit was wrong in form: the caller has had its answer by then, and to meet it the punch would have to be lost. But it stood for something real, since programs wait behind that half, and nothing took over that check.
 On real mounts they did [wait for a whole outage](punch-holds-up-writeback.md). The mount is fixed, and `no_call_waits_for_as_long_as_an_outage_holds_up_a_punch` holds a program's sync and another node's read
-to 30 s, through the real mount's code. Outside an outage the stand-in's limit is as it was. That script was written by the reviewer, and has had no second reader.
+to 30 s, through the real mount's code. Outside an outage the stand-in's limit is as it was. A second reader undid the fix, and saw that script fail.
 
 **These stand.** The kernel's model lost its parallel writes, which the mount no longer asks for (3c434c5). The simulator hears of lost stores from the mount as well as from the kernel, which is no longer told of them (8e24e72).
 `close_unheard` takes its delay as an argument, and its old cases keep their 100 ms (010e66b).
