@@ -1,10 +1,10 @@
-# Mappings show old data for good, and `sendfile` an old end
+# Mappings and `sendfile` show old data for good, and `fstat` can give an old size
 
 **This bug is open.**
 
 ## How it shows
 
-Mappings show old data for good, and `sendfile` an old end, if a node's daemon, supervisor and undertaker are killed together, on a farm with no fence agent. Configure a fence agent that powers it off.
+Mappings and `sendfile` show old data for good, and `fstat` can give an old size, if a node's daemon, supervisor and undertaker are killed together, on a farm with no fence agent. Configure a fence agent that powers it off.
 
 ## The cause
 

@@ -1,12 +1,13 @@
-# A sync or a `close` gives `EIO` though nothing is lost
+# A sync or a `close` gives `EIO`, mostly though nothing is lost
 
 **This bug is open.**
 
 ## How it shows
 
-A sync or a `close` gives `EIO` though nothing is lost, if another node overwrites bytes within a second of a direct read into their mapping, or a write through `/proc/PID/mem`. Read into a private buffer.
+A sync or a `close` gives `EIO`, mostly though nothing is lost, if another node overwrites bytes during or within a second of a direct read into their mapping, or a write through `/proc/PID/mem`. Read into a private buffer.
 
 It needs no fault. Each handle that is open for writing on that node gives the error once, and so does `syncfs`. [An outside recorder](promise-checks.md) met it in several runs.
+In one, the other node's swap had read the old word, and so came first. There the pinned store was really lost, and the error was its report.
 
 ## The cause
 

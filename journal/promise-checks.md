@@ -8,8 +8,31 @@ Known bugs are not excused. *Kept* means only that these runs did not show other
 |---|---|---|---|---|---|---|---|
 | 5eb8357 | 418 | 239 | 1,660 | 50 million | 16 | 51 | 81 |
 | a180fcd | 84 | 67 | 300 | 9.0 million | 27 | 40 | 81 |
+| 7b25525 | 114 | 71 | 444 | 12.0 million | 13 | 53 | 82 |
 
 The rows do not compare directly, since they have different shares of runs that were aimed at one kind of call or fault.
+
+## At 7b25525
+
+Every run drew everything from a fresh seed, and no call was left out. Eleven ran at once on 32 cores, for seven minutes. No run filled the store, so P53 was not checked.
+One of 176,656 histories was too tangled to decide. The longest call took 3.0 s with no fault, and 25.3 s in all. No violation showed a new bug.
+
+| Bug | Promises that it broke | Runs | A seed |
+|---|---|---|---|
+| [A late store that is overwritten gives `EIO`](overwritten-late-store-gives-eio.md) | P14, P19, P52 | 3 | 17107051 |
+| The same, where the pinned store was lost and the `close` said so | P2, P3, P25 | 1 of those | 17107078 |
+| [Old data once a node's three processes are killed](killed-node-stale-mapping.md) | P3, P6, P49 | 1 | 17107161 |
+| [Such a node cannot exit](killed-node-leaves-unkillable-programs.md) | P13, P49 | 1 | 17107152 |
+| [An old end just after a frozen machine wakes](frozen-machine-stale-mapping.md) | P3, P6 | 2 | 17107082 |
+| [A lock from `SEEK_END`](lock-from-end-two-holders.md) | P30 | 24 | 17107054 |
+| [A lock on a directory](directory-lock-two-holders.md) | P30 | 17 | 17107061 |
+| [`FIONREAD` gives an old size](fionread-gives-old-size.md) | P19, P37 | 18 | 17107064 |
+| [A refused writer refuses an `exec`](refused-writer-refuses-exec.md) | P34, P37 | 6 | 17107049 |
+| Writing a frame of 6 MB took 11.3 s, on a volume that was kept full | P17, P52 | 1 | 17107117 |
+
+The last row is not listed as a bug, and was not traced. The recorder times all of a frame's writes as one call, and holds it to the 10 s of P17, which does not cover a full volume.
+It is the only violation of P17. No run showed conflicting modes, a synced `write` lost, a healthy node fenced, a panic or an unclean `fsck`.
+The bugs that the check before it found are still open, though these runs met only one of them.
 
 ## At a180fcd
 
