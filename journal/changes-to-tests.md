@@ -558,3 +558,8 @@ Read by someone who wrote none of the changes.
 | The rig of `long-pin-loses-store` has moved to `tests/bugs/pins.py`, and its FUSE server asks for no flushes. | Yes. The cases and the verdict are the same. That server is only the source of the pinning reads, and a flush to it could hang the script itself. |
 | The model of the kernel can put off saying that it has dropped an inode. | Yes. Only a script that asks for that gets it. |
 | The rig of `san-reverts-under-nodes` has moved to `tests/bugs/shared_device.py`. | Yes. Its lines are the same, and so is the `save` that it now takes from `tools.py`. |
+
+## Two cores for scripts that mostly wait
+
+The scripts under `[idle]` in `tests/bugs/schedule.toml` get two cores, where they were written for four. Someone who did not make that change ran 35 of them,
+all tests of bugs fixed since 5eb8357, on that commit with two cores each. Every one showed its bug.
