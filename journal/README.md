@@ -115,8 +115,6 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [SQLite in WAL mode loses sight of a committed transaction when its node crashes while another has the database open](sqlite-wal-hides-commit.md)
 
 **Two holders of one lock**
-- [An `fcntl` lock from `SEEK_END` covers the wrong bytes after another node has changed the file's size](lock-from-end-two-holders.md)
-- [A lock from `SEEK_CUR`, as `lockf` takes, covers the wrong bytes after an append that followed another node's](lock-after-append-two-holders.md)
 - [A `flock` on a directory holds only within one node](directory-lock-two-holders.md)
 - [A lease (`F_SETLEASE`) can have a holder on each node](lease-two-holders.md)
 - [A running program can be written to from another node if its execute bits are cleared, or set while it is open for writing](running-program-opened-for-writing.md)
@@ -202,7 +200,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [`link` gives `ENOENT` in a rare race with the removal of a name that another node has just made](link-count-too-low.md)
 - [Both the old and the new owner are refused during a `chown`, and the new one just after a fencing](chown-refuses-both-owners.md)
 - [A punch gives `EBUSY` or `EOPNOTSUPP`, and a slow punch or shrink fails a fault or the next sync, while threads of its node fault on the range](punch-beside-faults-gives-ebusy.md)
-- [An append under `RLIMIT_FSIZE` gets `SIGXFSZ`, and a lock from `SEEK_END` an error, while its node has no lease](hidden-end-kills-appender.md)
+- [An append under `RLIMIT_FSIZE` gets `SIGXFSZ` while its node has no lease](hidden-end-kills-appender.md)
 - [Filling the volume gave other nodes `EIO` and `SIGBUS` on an overloaded farm](full-volume-gives-eio.md)
 - [A write gives `ENOSPC` though it has room in allocated space on a full store, with 0.2% free, or just after another node made room](full-store-refuses-allocated-space.md)
 - [A write at an old end or a direct read gives `EAGAIN`, and `RWF_NOAPPEND` `EOPNOTSUPP`, if its `io_uring` entry is used again at once](ring-write-gives-eagain.md)
@@ -250,6 +248,8 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [A `link` that found its file without a name](link-beside-unlink-gives-enoent.md)
 - [A user could keep a loan of real-time priority](loan-kept-for-good.md)
 - [A bystander's children lost their niceness](loan-resets-niceness.md)
+- [A lock from the position after an append covered the wrong bytes](lock-after-append-two-holders.md)
+- [A lock from `SEEK_END` covered the wrong bytes](lock-from-end-two-holders.md)
 - [The connection was aborted before the kernel's cache was empty](lone-daemon-stale-mapping.md)
 - [A store outage of ten minutes fenced a node](long-outage-fences-holder.md)
 - [An `mmap` that deadlocked with a write](mmap-beside-write-deadlocks.md)

@@ -563,3 +563,8 @@ Read by someone who wrote none of the changes.
 
 The scripts under `[idle]` in `tests/bugs/schedule.toml` get two cores, where they were written for four. Someone who did not make that change ran 35 of them,
 all tests of bugs fixed since 5eb8357, on that commit with two cores each. Every one showed its bug.
+
+## Locks from a hidden end
+
+`a_hidden_end_misplaces_no_lock_and_does_not_stay_in_a_writers_way` expected `ENOLCK` at the first try and the right lock at the second.
+It now demands [the right lock](lock-from-end-two-holders.md) at the first.

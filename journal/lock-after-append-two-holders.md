@@ -1,21 +1,27 @@
-# A lock from `SEEK_CUR`, as `lockf` takes, covers the wrong bytes
+# A lock from the position after an append covered the wrong bytes
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-A lock from `SEEK_CUR`, as `lockf` takes, covers the wrong bytes after an append that followed another node's. Count from `SEEK_SET`.
+A program appended a record, and locked it from `SEEK_CUR`, as `lockf` does. Another node had appended just before, and could then lock the same record.
 
 ## The cause
 
-The kernel counts from the file position, which [is wrong after such an append](append-position-is-wrong.md).
+The kernel counts from the file position, which it [sets before it knows where an append will land](append-position-is-wrong.md).
 
-The background is in [Telling readers of growth](telling-readers-of-growth.md).
+## The fix
 
-## What was tried
-
-Making every handle a watcher ended it for appends that do not race, in a trial. For the others, such a lock would have to be refused.
+A handle is *astray* from an append that lands elsewhere than the kernel believes, until the next one that does not. The daemon [sees which locks are from `SEEK_CUR`](lock-from-end-two-holders.md),
+and gives those `ENOLCK` on such a handle. It cannot move them instead: it hears of no seek, so it cannot tell a position that stems from the append from one that the program has chosen since.
+A range that comes out as the whole file is let through, since it covers whatever was meant.
 
 ## The test
 
-[`lock-after-append-two-holders`](../tests/bugs/lost/lock-after-append-two-holders.py) is expected to fail.
+[`lock-after-append-two-holders`](../tests/bugs/lost/lock-after-append-two-holders.py), and [`relative-lock-is-misplaced`](../tests/bugs/lost/relative-lock-is-misplaced.py), whose appends race.
+
+## The cost
+
+Availability: such a lock is refused even if the program has since set the position with `SEEK_SET`. Ranges from `SEEK_SET` and `SEEK_END` always work.
+
+## What is left
+
+By reading: a `pwrite` through a handle that appends moves no position, but counts as the next append.

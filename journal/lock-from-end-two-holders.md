@@ -1,21 +1,33 @@
-# An `fcntl` lock from `SEEK_END` covers the wrong bytes
+# A lock from `SEEK_END` covered the wrong bytes
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-An `fcntl` lock from `SEEK_END` covers the wrong bytes after another node has changed the file's size. Call `fstat`, and count from `SEEK_SET`.
+After another node had changed a file's size, an `fcntl` lock from `SEEK_END` covered other bytes than it was meant for, so two nodes could lock the same ones.
+While a node had no lease, and so hid its files' ends, such a lock gave `ENOLCK`.
 
 ## The cause
 
-The kernel turns the range into offsets with its own size, which may be old, and does not tell the daemon that it did. A range that would then start before zero gives `EINVAL` unasked.
+The kernel turns the range into offsets with its own size, which may be old, and does not tell the daemon that it did.
 
-The background is in [Telling readers of growth](telling-readers-of-growth.md).
+## The fix
 
-## What was tried
+For each `fcntl` lock, unlock and test, `session::intents::locks` reads the caller's `struct flock` through `/proc`. A range from `SEEK_END` is then counted again from
+the size under the inode's lock. The kernel keeps no record of the range, so nothing there needs correcting. The guess that refused ranges near a hidden end is gone.
 
-Only a range near a hidden end is refused. The untried cure is to read the caller's `struct flock` through `/proc`, and count from the true size.
+If the caller cannot be read, a lock or a test gives `ENOLCK`, and an unlock takes the kernel's offsets, since it must take effect.
+So does an unlock that the supervisor has failed, whose caller has moved on. A signal still ends a wait, even one that comes during the look.
+
+The look also says whether the owner is an open file description. So a new description parts from a closed one of the same address at once, as a `flock` does.
 
 ## The test
 
-[`lock-from-end-two-holders`](../tests/bugs/lost/lock-from-end-two-holders.py) is expected to fail.
+[`relative-lock-is-misplaced`](../tests/bugs/lost/relative-lock-is-misplaced.py) compares locks, unlocks and tests with a local folder's.
+[`lock-from-end-two-holders`](../tests/bugs/lost/lock-from-end-two-holders.py) and [`hidden-end-refuses-lock`](../tests/bugs/wrong/hidden-end-refuses-lock.py) first showed the bug.
+
+## The cost
+
+By reading: each `fcntl` request takes a turn of another thread and two reads of `/proc`, and one from the end also takes the inode's lock. A `flock` costs what it did.
+
+## What is left
+
+By reading: `flock64_to_posix_lock` gives `EINVAL`, without a request, for a range that would start before zero by the kernel's size. That needs a size that is too small, as [after an overtaken reply](hidden-end-is-seen.md).

@@ -27,7 +27,7 @@ now waits while the holder's node is failing, until that has been fenced. It als
 ## What is left
 
 By reading: if several hundred reads ahead are waiting in the kernel for their turn, a `RELEASE` queues behind them, where our own request does not. A lock can then outlive
-its `close` until they have been read, or pass to the next description with that address. It never has two holders.
+its `close` until they have been read. It never has two holders.
 
 ## Attempts to break it
 

@@ -75,19 +75,7 @@ While that log is open, each group of appends waits for one round trip after its
 A review found that `fcntl` is one more call that reads the kernel's size unasked. The kernel turns a range from `SEEK_END` into offsets, and does not tell us that it did.
 An idle reader's lock on the last 100 bytes landed at 2^62 - 100, and another node then got a write lock on the same bytes.
 
-While an end is hidden, a range that starts near it now gives `ENOLCK`, and the end is shown, so the next try is exact. We do not move the range to the true end,
-because a program may mean such an offset as it stands, and a wrong guess would give two winners again.
-
-**That ends only one of three cases.** The other two are older than hiding, and each gave two winners at the first try:
-
-| The locker's file | True size | Where a lock on the last 100 bytes landed |
-|---|---|---|
-| Open only for writing, and grown by another node | 1,100 | 0 |
-| Shortened by another node | 500 | 1,000 |
-
-By reading, a lock also escapes the check if another call shows the end between the kernel's look at the size and our look at the request.
-The untried cure for all three is to read the caller's `struct flock` through `/proc`, as we do for a write's flags, whenever the kernel's size may be wrong.
-It would end the `ENOLCK` too. It would cost such locks a look at `/proc`, and those from the end the inode's lock.
+Such a range is now [counted from the true size](lock-from-end-two-holders.md), whatever size the kernel has.
 
 The same review paused a daemon for 3.5 s. Files that were open for reading and writing kept their hidden ends until the next `stat`, so an append 3 s later
 was killed by `SIGXFSZ` under a limit of 1 TiB. The daemon now shows the end of each file that has a writer as soon as it has caught up.

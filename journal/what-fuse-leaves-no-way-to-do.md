@@ -47,9 +47,7 @@ A function marked † was not read, and the last section says [what was](#what-w
 `flock64_to_posix_lock` adds the kernel's cached size, and asks for no newer one. `fuse_lk_fill` sends only the resulting range. So a lock can cover
 the wrong bytes. GFS2 has the stale size too, since `gfs2_lock` gets the same finished range, but this is two winners.
 
-`fuse_setlk` keeps no record in the kernel, so the range is ours to correct, and [the authors' untried cure](telling-readers-of-growth.md#locks-counted-from-the-end) is sound.
-Read the caller's arguments, as is done for `RWF_APPEND`, and count from the true size. Do so for unlocks and `F_GETLK` too. If they cannot be read, give `ENOLCK`.
-The size may have been put right since the kernel looked, so the simplest safe rule is to look at every record lock.
+`fuse_setlk` keeps no record in the kernel, so the range is ours to correct, and [that is now done](lock-from-end-two-holders.md).
 Only one wrong error is beyond us: a range that would start before zero by the old size gets `EINVAL` before we are asked.
 
 ### A direct read from elsewhere into a shared mapping: the page cannot be kept, but its store can

@@ -335,7 +335,6 @@ fn a_hidden_end_misplaces_no_lock_and_does_not_stay_in_a_writers_way() {
     farm.signal("node-1", Signal::SIGCONT);
     eventually("the writer has the true end", seconds(30), || kernels_size(&writer) == size);
 
-    assert_eq!(lock_last_bytes(&reader, libc::F_RDLCK), Err(Errno::ENOLCK));
     assert_eq!(lock_last_bytes(&reader, libc::F_RDLCK), Ok(0));
     assert_eq!(lock_last_bytes(&open(&farm.on(0, "read")), libc::F_WRLCK), Err(Errno::EAGAIN));
     drop((reader, writer));

@@ -236,6 +236,9 @@ impl<F: Operations> Session<F> {
         }
         let write = Write { offset, data, handle_appends: appends, drop_privileges };
         let Placed { offset: placed, may_be_an_append } = self.place_write(call, &write).await?;
+        if placed != offset || appends && may_be_an_append {
+            self.handles.borrow_mut().set_astray(handle, placed != offset);
+        }
         let (end, syncs) = (offset + u64::from(length), flags & libc::O_DSYNC as u32 != 0);
         // The kernel counts an append on from the size that it had when the call began.
         let falls_short = placed > offset && self.cache.is_size_watched(call.inode);

@@ -54,6 +54,8 @@ struct Handle {
     _watch: Option<SizeWatch>,
     /// Not open in this incarnation, and never will be.
     broken: bool,
+    /// Its last append landed elsewhere than the kernel believes, which has moved the position wrongly.
+    is_astray: bool,
     /// The count of write-backs when it was opened, and when each thread last read through it.
     opened_at: u64,
     last_reads: SmallVec<[(u32, u64); 1]>,
@@ -92,6 +94,7 @@ impl Handles {
             user,
             _watch: watch,
             broken: false,
+            is_astray: false,
             opened_at,
             last_reads,
         };
@@ -127,6 +130,14 @@ impl Handles {
     pub fn close_all(&mut self) -> Vec<InodeId> {
         let handles: Vec<_> = self.handles.keys().copied().collect();
         handles.into_iter().filter_map(|handle| self.remove(handle)).collect()
+    }
+
+    pub fn set_astray(&mut self, handle: u64, is_astray: bool) {
+        self.handles.entry(handle).and_modify(|handle| handle.is_astray = is_astray);
+    }
+
+    pub fn is_astray(&self, handle: u64) -> bool {
+        self.handles.get(&handle).is_some_and(|handle| handle.is_astray)
     }
 
     pub fn add_locker(&mut self, handle: u64, locker: Locker) {

@@ -14,7 +14,7 @@ use glockworks_cluster::RecordCall;
 use glockworks_cluster::records::{
     Conflict, Family, Owner, Range, RecordError, RecordMode, RecordResult, Target,
 };
-use glockworks_fs::interface::{InodeId, Operations, UpperCache};
+use glockworks_fs::interface::{InodeId, Operations};
 use glockworks_runtime::sleep;
 use nix::errno::Errno;
 use tokio::sync::oneshot;
@@ -22,9 +22,12 @@ use tokio::sync::oneshot;
 use super::Session;
 use super::call::{Call, Outcome};
 use super::deadlines::in_time;
+use super::intents::LockIntent;
 use super::lockers::Locker;
 use crate::kernel::abi::{self, FileLock, InHeader, LockIn, opcode};
-use crate::supervisor::HIDDEN_END;
+
+/// The last offset that a file can have, where a range that has no end ends.
+const LAST_BYTE: u64 = i64::MAX as u64;
 
 #[derive(Clone, Copy)]
 pub struct Wanted {
@@ -51,6 +54,14 @@ impl Wanted {
     }
 }
 
+/// A range of the same length that starts at `distance` from `end`.
+fn moved(range: Range, end: u64, distance: i64) -> Result<Range, Errno> {
+    let first = end.checked_add_signed(distance).ok_or(Errno::EINVAL)?;
+    let length = (range.last != LAST_BYTE).then_some(range.last - range.first);
+    let last = length.map_or(LAST_BYTE, |length| first.saturating_add(length));
+    if first.max(last) > LAST_BYTE { Err(Errno::EOVERFLOW) } else { Ok(Range { first, last }) }
+}
+
 fn errno(error: RecordError) -> Errno {
     match error {
         RecordError::WouldBlock => Errno::EAGAIN,
@@ -64,8 +75,8 @@ fn errno(error: RecordError) -> Errno {
 
 impl<F: Operations> Session<F> {
     pub(super) async fn test_lock(&self, call: &mut Call) -> Outcome {
-        let wanted = Wanted::new(call.inode, call.request.take()?);
-        self.check_range(call.inode, wanted.range).await?;
+        let request = call.request.take()?;
+        let (wanted, _) = self.place_lock(call, request).await?;
         let Some(conflict) = self.find_conflict(&wanted).await.map_err(errno)? else {
             return call.reply(&FileLock { kind: libc::F_UNLCK as u32, ..FileLock::default() });
         };
@@ -74,18 +85,33 @@ impl<F: Operations> Session<F> {
         call.reply(&FileLock { first, last, kind: kind as u32, process: conflict.pid })
     }
 
-    /// The kernel counts a range from `SEEK_END` by its own size, and does not tell us that it did.
-    /// A range near a hidden end may thus mean either of two places, and a wrong guess would give
-    /// two winners. So it is refused, and the end is shown, which puts the next try beyond doubt.
-    async fn check_range(&self, inode: InodeId, range: Range) -> Outcome {
-        let is_near = range.first.abs_diff(HIDDEN_END) < HIDDEN_END / 2;
-        if is_near && self.cache.may_hide_end(inode, 0) {
-            let size = Box::pin(self.show_end(inode)).await?;
-            if size < HIDDEN_END {
-                return Err(Errno::ENOLCK.into());
-            }
+    /// The lock that the caller means, and whether it is a description's. The kernel keeps no record
+    /// of a lock, so its range is ours to correct.
+    async fn place_lock(&self, call: &Call, request: LockIn) -> Result<(Wanted, bool), Errno> {
+        let mut wanted = Wanted::new(call.inode, request);
+        if wanted.target.family == Family::Flock {
+            return Ok((wanted, true));
         }
-        Ok(())
+        let intent = match self.lock_intent(call).await {
+            // Few programs try an unlock again, so it must take effect.
+            Err(_) if wanted.mode.is_none() => LockIntent::PLAIN,
+            intent => intent?,
+        };
+        let is_whole = wanted.range == Range { first: 0, last: LAST_BYTE };
+        match intent.whence {
+            libc::SEEK_END => {
+                self.handles.borrow().check(request.handle)?;
+                let file = Box::pin(self.filesystem.attributes(call.inode)).await;
+                let size = file.or(Err(Errno::ENOLCK))?.value.size;
+                wanted.range = moved(wanted.range, size, intent.distance)?;
+            }
+            // We hear of no seek, so nothing shows whether the position still stems from that append.
+            libc::SEEK_CUR if !is_whole && self.handles.borrow().is_astray(request.handle) => {
+                return Err(Errno::ENOLCK);
+            }
+            _ => {}
+        }
+        Ok((wanted, intent.is_of_a_description))
     }
 
     /// A lock in the way whose holder had not closed its file when this was called.
@@ -125,18 +151,23 @@ impl<F: Operations> Session<F> {
 
     async fn change_lock(&self, call: &mut Call) -> Outcome {
         let request: LockIn = call.request.take()?;
-        let wanted @ Wanted { target, owner, mode, range } = Wanted::new(call.inode, request);
-        self.check_range(call.inode, range).await?;
+        let InHeader { opcode, unique, user, .. } = call.request.header;
+        let placed = self.place_lock(call, request);
+        let (wanted @ Wanted { target, owner, mode, range }, is_of_a_description) =
+            if opcode == opcode::SETLKW && request.lock.kind != libc::F_UNLCK as u32 {
+                self.unless_interrupted(unique, placed).await.map_err(errno)??
+            } else {
+                placed.await?
+            };
         let locker = Locker { family: target.family, owner: owner.id };
         if mode.is_some() {
-            self.part_from_namesake(call, locker, request.handle).await?;
+            self.part_from_namesake((call.inode, request.handle), locker, is_of_a_description);
         }
         let held_before = self.records.holds_any(target, owner.id);
         let outcome = match mode {
             None => self.records.unlock(target, owner, range).await,
             Some(mode) => {
                 self.handles.borrow().check(request.handle)?;
-                let InHeader { opcode, unique, user, .. } = call.request.header;
                 if opcode == opcode::SETLKW {
                     let set = self.records.set(target, owner, mode, range, true, user);
                     self.interruptibly(unique, set).await
@@ -164,29 +195,23 @@ impl<F: Operations> Session<F> {
 
     /// An owner that has locked only through other handles may be a closed description, whose number
     /// the caller's has taken. The caller must neither inherit its locks, nor lose one to its release.
-    async fn part_from_namesake(&self, call: &Call, locker: Locker, handle: u64) -> Outcome {
-        let (inode, InHeader { opcode, unique, .. }) = (call.inode, call.request.header);
-        let has_namesake =
-            || self.handles.borrow().has_locked_only_elsewhere(inode, locker, handle);
-        if !has_namesake() {
-            return Ok(());
+    fn part_from_namesake(
+        &self,
+        (inode, handle): (InodeId, u64),
+        locker: Locker,
+        is_a_description: bool,
+    ) {
+        if !self.handles.borrow().has_locked_only_elsewhere(inode, locker, handle) {
+            return;
         }
-        if locker.family == Family::Flock {
-            // Its owner is always a description, and that has one handle.
+        if is_a_description {
+            // It has only one handle.
             let closed = self.handles.borrow_mut().remove_locker(inode, locker);
             drop(self.drop_locks(inode, closed));
-            return Ok(());
-        }
-        let heard = self.cache.hear_closes(inode);
-        match opcode {
-            opcode::SETLKW => self.unless_interrupted(unique, heard).await.map_err(errno)?,
-            _ => in_time(heard).await.or(Err(Errno::ENOLCK))?,
-        }
-        if has_namesake() {
-            // It is a process. Should a release come after all, that must not undo this call.
+        } else {
+            // The release of another handle must not undo this call.
             self.handles.borrow_mut().add_locker(handle, locker);
         }
-        Ok(())
     }
 
     /// The supervisor has failed all the calls in progress. Those for locks must be undone before

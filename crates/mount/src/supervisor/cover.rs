@@ -57,7 +57,7 @@ impl Cover {
         }
     }
 
-    pub fn take(&mut self, request: Request) {
+    pub fn take(&mut self, mut request: Request) {
         let abi::InHeader { opcode, unique, node, .. } = request.header;
         if request.is_write_back() {
             let length = request.peek::<TransferIn>().map_or(0, |write| write.length);
@@ -86,6 +86,8 @@ impl Cover {
                 self.machine.fail(unique, error);
                 // Nobody retries a close, and few an unlock, so they must still take effect.
                 if request.drops_locks() && self.unlocks.insert((node, request.body.clone())) {
+                    // Its thread moves on, so the daemon must not wait to see what that asks for.
+                    request.header.thread = 0;
                     self.held.push(request);
                 }
             }

@@ -83,6 +83,11 @@ impl Arguments {
         Some(Self { number, values: values.try_into().unwrap_or_default(), stack: *stack })
     }
 
+    /// The call's number and arguments, unless the thread is one that the kernel has made.
+    pub fn of_a_program(&self) -> Option<(libc::c_long, [u64; 6])> {
+        (self.stack != 0).then_some((self.number, self.values))
+    }
+
     pub fn shape(&self, direction: Direction) -> Shape {
         for table in NUMBERS.iter().filter(|_| self.stack != 0) {
             let numbers = if direction == Direction::Read { table.reads } else { table.writes };
