@@ -108,8 +108,6 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A file shows or overwrites another file's data if the disk puts its inode back to an older copy](old-inode-shows-other-file.md)
 - [An old copy of the disk is believed if all processes stop at once and the copy is under 5 s older, or over 32 nodes left together](recent-copy-of-disk-believed.md)
 - [A SAN device that has gone back is believed until the next renewal if it made no pause, or for good if it has every node's last renewal](device-goes-back-unnoticed.md)
-- [Fsynced changes are lost silently if a crashed node's last journal record rots](rot-in-last-record.md)
-- [The volume is lost if its superblock is damaged](superblock-has-no-copy.md)
 - [A repair is refused, or damages the volume if it is interrupted when no block is free](repair-of-full-volume.md)
 - [Stores to mappings may be lost before Linux 6.16, where they rest on a workaround that has never run there](old-kernels-writeback.md)
 - [SQLite in WAL mode loses sight of a committed transaction when its node crashes while another has the database open](sqlite-wal-hides-commit.md)
@@ -157,9 +155,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 **Hangs, crashes and healthy nodes that are fenced**
 - [A file's readers stand still for 10 s, and their healthy nodes are fenced, if the disk's round trip is 60 ms, and another node that writes to the file sets an attribute](readers-pass-host-lock-round.md)
 - [Every node empties its cache, which stalled a busy farm for 16 s, if the store is away for over a second](store-restart-empties-caches.md)
-- [A crashed node's locks are held until the farm is unmounted for a repair, which discards its journal, if that journal has rotted](rotten-journal-holds-locks.md)
 - [Commits can wait for good if nodes first mount after the store's own disk has filled](late-journals-eat-reserve.md)
-- [A dead member cannot be recovered until a repair if it was given a slot with a damaged journal header, and had not yet written a new one](damaged-header-stops-replay.md)
 - [Programs cannot be killed if a node's daemon, supervisor and undertaker are killed together](killed-node-leaves-unkillable-programs.md)
 - [Calls give `EIO` if a master dies, or a holder is stuck, while etcd has no quorum](dead-master-stays-without-etcd.md)
 - [A node aborts if another member sends a well-formed message that breaks the protocol](members-message-aborts-node.md)
@@ -233,6 +229,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [A user could swap the configuration, which names a command that root runs](configuration-under-users-folder.md)
 - [A pin that no search could find lost its store after five seconds](counted-pin-loses-store.md)
 - [After a crash, young files needed a search of their whole directory](crash-in-big-directory.md)
+- [A damaged journal header kept a dead member from being recovered](damaged-header-stops-replay.md)
 - [Closes that each had a deadline of their own](exit-outlasts-deadline.md)
 - [`fstat` gave a size of 2^62 after a fencing](fenced-fstat-gives-huge-size.md)
 - [A fencing hid the ends of files under a running `stat`](fencing-hides-end-at-once.md)
@@ -275,6 +272,8 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [Masters kept inodes from before a repair](repair-undone-by-master.md)
 - [Replay took a bad record header for the end of the journal](replay-stops-at-bad-header.md)
 - [Any reader could condemn the right disk](right-disk-condemned.md)
+- [Rot in a journal's last record lost fsynced changes silently](rot-in-last-record.md)
+- [One rotten record kept a crashed node's locks until a repair](rotten-journal-holds-locks.md)
 - [A device went back under running nodes, and nobody noticed](san-reverts-under-nodes.md)
 - [A node without a lease kept its locks](slow-disk-path-freezes-farm.md)
 - [A late lookup brought old attributes in](slow-lookup-sees-old-attributes.md)
@@ -285,6 +284,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [A store under a write lease failed the next sync](store-under-lease-fails-sync.md)
 - [A stranger could take every descriptor](stranger-takes-descriptors.md)
 - [A master without etcd could not have a stuck holder fenced](stuck-holder-without-etcd.md)
+- [One bad bit in the superblock lost the volume](superblock-has-no-copy.md)
 - [A node that lost its supervisor in a short outage was killed](supervisor-dies-in-short-outage.md)
 - [A flood of stores held up a recall, and got the node fenced](suspect-flood-fences-node.md)
 - [A daemon trusted its lease after suspend to RAM](suspended-daemon-trusts-lease.md)

@@ -11,7 +11,7 @@ A node is always given the lowest free slot, so each new one met the same sector
 
 ## The fix
 
-A free slot's journal is empty, so a damaged header holds nothing. It is logged, and written anew with a new salt. That is safe because
+A free slot's journal is empty, so a damaged header holds nothing. It is logged, and written anew. That is safe because
 [every dead member is replayed](blank-ledger-skips-replay.md) before its slot is free.
 
 A slot's inode does hold something: lists of what is to be freed, and counters. So it is left for `fsck`. The node checks it before it serves anything, logs the damage,
@@ -26,11 +26,7 @@ leaves, and joins again as a candidate that *shuns* that slot. After 64 damaged 
 
 A mount reads one more sector, and joins once more for each damaged slot that it meets. The protocol's version is now 9. The view's encoding has changed, so a view that an older program left in etcd must be deleted.
 
-## What is left
-
-A member that dies after it is given a slot with a damaged header, and before it has written a new one, cannot be replayed until the volume is repaired. A lock client never writes one.
-
 ## Attempts to break it
 
-The Rust test fails if shunned slots are given out. The case that is left [was shown with a lock client](damaged-header-stops-replay.md). With a view from the older program in etcd, nodes wait and log why.
+The Rust test fails if shunned slots are given out. A member that died before it had written a new header could not be replayed, which [has since been mended](damaged-header-stops-replay.md). With a view from the older program in etcd, nodes wait and log why.
 That message said only to check the key, and now says what to do.

@@ -25,4 +25,6 @@ By reading, one more sector is read for each slot, only on a farm with an agent 
 
 ## Attempts to break it
 
-It was only read. A journal counts as in use only if its header is sound, so a slot whose record and header are both damaged still spares its machine.
+A reading found that a journal counted as in use only if its header was sound, so a slot whose record and header were both damaged still spared its machine.
+Now [the header's copy](damaged-header-stops-replay.md) is asked, and a journal that has lost both counts as in use. A new era then waits for a repair, and says why.
+`a_journal_is_in_use_unless_its_header_or_the_copy_says_otherwise` tests that.

@@ -49,12 +49,12 @@ A sequence number deals with earlier laps. It does not deal with a new occupant 
 one left a half-written record, nor with a file's inline bytes that are made to look like a future record. So
 the header has a random salt, which each replay draws anew, even when the journal is empty.
 
-The plan was for an empty journal to cost two reads. It costs five requests: the superblock, the header, both
-places where the first record could be, and the new header.
+The plan was for an empty journal to cost two reads. It costs eight requests: the superblock, the header, both
+places where the first record could be in [each half](rot-in-last-record.md), and the new header and its copy.
 
 A bad record followed by a good one is rot, not a torn write. Stopping there could lose a `Forget` and overwrite
-another file, so replay refuses the journal, and the dead node's locks stay where they are. There is no repair
-tool for that yet.
+another file, so unless the record's copy is whole, replay refuses the journal, and the dead node's locks stay where they are
+until a repair.
 
 ## How it is tested
 

@@ -568,3 +568,13 @@ all tests of bugs fixed since 5eb8357, on that commit with two cores each. Every
 
 `a_hidden_end_misplaces_no_lock_and_does_not_stay_in_a_writers_way` expected `ENOLCK` at the first try and the right lock at the second.
 It now demands [the right lock](lock-from-end-two-holders.md) at the first.
+
+## Journals with two halves
+
+Since [records and headers are written twice](rot-in-last-record.md), damage to one copy is no longer fatal.
+
+| Change | Why |
+|---|---|
+| Four tests of a journal that must be refused damage both copies: two in `journals.rs`, one in `repairing.rs` and one in `upkeep.rs`. | Their checks are the same. One also checks that damage to either copy alone loses nothing. |
+| Replaying an empty journal may take eight requests, not five. | It looks in both halves, and writes both headers. The count is still exact. |
+| The format's tests use journals of 128 KiB, not 64. | Their rings are as long as before. |

@@ -1,21 +1,25 @@
-# A dead member cannot be recovered until a repair
+# A damaged journal header kept a dead member from being recovered
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-A dead member cannot be recovered until a repair if it was given a slot with a damaged journal header, and had not yet written a new one. Use a disk that checks its own data.
+A lock client was given a free slot whose journal header had one bad bit, and was killed. Replay refused the header, so the member and its locks stayed until the volume was repaired.
 
 ## The cause
 
-Replay cannot tell such a header from one that rotted in use. A lock client never writes a new one.
+Replay could not tell such a header from one that had rotted in use. A node [writes a new one as it mounts](bad-free-slot-blocks-mounts.md), but a lock client never does.
 
-The background is in [A bad sector in a free slot kept nodes from working](bad-free-slot-blocks-mounts.md).
+## The fix
 
-## What was tried
-
-A node writes the header anew as it mounts, which leaves only that moment.
+[The header has a copy](rot-in-last-record.md). Replay logs the damage and goes by the copy, whether the journal was in use or not. `fsck` reports the damage, and a repair mends it with no loss.
 
 ## The test
 
-[`damaged-header-stops-replay`](../tests/bugs/stuck/damaged-header-stops-replay.py) is expected to fail.
+`tests/bugs/stuck/damaged-header-stops-replay.py`, and `a_journal_is_in_use_unless_its_header_or_the_copy_says_otherwise` in `crates/format/tests/format/journals.rs`.
+
+## The cost
+
+A repair writes the headers of all journals anew, and not only of those that held something.
+
+## What is left
+
+If the header and its copy are both damaged, the journal needs a repair, and the log names it.

@@ -1,21 +1,29 @@
-# Fsynced changes are lost silently
+# Rot in a journal's last record lost fsynced changes silently
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-Fsynced changes are lost silently if a crashed node's last journal record rots. Use a disk that checks its own data.
+One bit flipped in the last record of a crashed node's journal. The replay succeeded, an fsynced file was gone, and nothing said so.
 
 ## The cause
 
-A bad last record cannot be told from a write that the crash tore, so replay ends before it.
+With one copy, a last record that has rotted looks just like a write that the crash tore, which replay must ignore.
 
-The background is in [Journal byte ranges, and cancel them with Forget records](byte-range-journal.md).
+## The fix
 
-## What was tried
+A journal has two halves, each with the header and the ring. Every record and header is written to both, and a commit waits for both. Replay takes a record from the first half,
+or from the second if that one is not whole, and logs that it did. A record that was whole in only one half at the crash was never confirmed, so it may count or not.
 
-Nothing has been tried. Writing each record twice would cure it, at the price of a new format.
+The halves lie apart, and not in one write, because damage often takes neighbouring sectors together.
 
 ## The test
 
-[`rot-in-last-record`](../tests/bugs/lost/rot-in-last-record.py) is expected to fail.
+`tests/bugs/lost/rot-in-last-record.py`, and `no_damage_to_a_records_first_sector_is_taken_for_the_end` in `crates/format/tests/format/journals.rs`, which spoils each record in each half.
+
+## The cost
+
+By reading: each commit makes one more forced write, beside the first, so it takes no more round trips. The journals take the same space, so a ring holds half as much (16 MiB on a large volume,
+512 KiB on the smallest), and the limits on a commit and on a transaction are halved with it. Replaying an empty journal takes eight requests, not five. It is part of format 4.
+
+## What is left
+
+If both copies of the last record are damaged, it is still taken for a torn write.

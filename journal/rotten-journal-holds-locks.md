@@ -1,21 +1,25 @@
-# A crashed node's locks are held until the farm is unmounted for a repair, which discards its journal
+# One rotten record kept a crashed node's locks until a repair
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-A crashed node's locks are held until the farm is unmounted for a repair, which discards its journal, if that journal has rotted. Use a disk that checks its own data.
+One bit flipped in the middle of a crashed node's journal. Its recovery failed for good, other nodes got `EIO`, and the only way on was to unmount the farm for a repair that discarded the journal.
 
 ## The cause
 
-Replay refuses a journal with a bad record before a good one, and no lock moves before the replay. A repair discards the whole journal, with up to 30 s of synced changes.
+Replay cannot skip a record, since that may cancel earlier ones, and no lock moves before the replay. The record was in one place only.
 
-The background is in [Repairing a volume](repairing-a-volume.md).
+## The fix
 
-## What was tried
-
-Replaying only the records before the bad one was found unsafe. Writing each record twice has not been tried.
+[Each record is written twice](rot-in-last-record.md), and replay uses the copy.
 
 ## The test
 
-[`rotten-journal-holds-locks`](../tests/bugs/stuck/rotten-journal-holds-locks.py) is expected to fail.
+`tests/bugs/stuck/rotten-journal-holds-locks.py`, and the unit test that is named there.
+
+## The cost
+
+None beyond that of the copy.
+
+## What is left
+
+A record that is damaged in both halves still stops the replay, with an error that names the journal.

@@ -1,21 +1,28 @@
-# The volume is lost
+# One bad bit in the superblock lost the volume
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-The volume is lost if its superblock is damaged. Keep a copy of the disk's first 64 KiB, and renew it after `grow`.
+After one flipped bit in the superblock, nothing mounted, no dead node could be replayed, and `fsck --repair` could do nothing.
 
 ## The cause
 
-The format has one superblock, and a repair cannot derive the geometry from anything else.
+Nothing else gives the volume's geometry, and there was one superblock.
 
-The background is in [Repairing a volume](repairing-a-volume.md).
+## The fix
 
-## What was tried
+A copy lies at 60 KiB. Whoever cannot use the superblock logs an error and goes by the copy, so the farm works on. `fsck` reports either one if it is damaged, and a repair writes both.
+A disk whose first block is wiped no longer passes for blank, so it is neither formatted unasked nor taken by another cluster.
 
-Nothing has been tried. A second copy needs a new format.
+The copy is always written first. Otherwise a crash during `grow` could leave a copy that lacks groups which files then come to use.
 
 ## The test
 
-[`superblock-has-no-copy`](../tests/bugs/lost/superblock-has-no-copy.py) is expected to fail.
+`tests/bugs/lost/superblock-has-no-copy.py`, and `a_damaged_superblock_or_copy_loses_nothing_and_is_mended` in `crates/format/tests/format/repairing.rs`.
+
+## The cost
+
+By reading, one more forced write for each change of the superblock. It is part of format 4.
+
+## What is left
+
+Wiping all of the disk's first 64 KiB takes both.

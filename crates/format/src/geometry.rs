@@ -33,7 +33,7 @@ pub enum LayoutError {
     SectorSize(u32),
     #[error("a volume cannot have {0} slots; choose from 1 to {SLOTS_MAX}")]
     Slots(u32),
-    #[error("a journal cannot have {0} bytes; choose a multiple of 4 KiB from 64 KiB to 256 MiB")]
+    #[error("a journal cannot have {0} bytes; choose a multiple of 8 KiB from 64 KiB to 256 MiB")]
     JournalSize(u64),
     #[error("the disk is too small; use one of at least {needed_mib} MiB, or fewer slots")]
     TooSmall { needed_mib: u64 },
@@ -120,7 +120,7 @@ impl Geometry {
             return Err(LayoutError::Slots(self.slots));
         }
         if !(JOURNAL_BYTES_MIN..=JOURNAL_BYTES_MAX).contains(&self.journal_bytes)
-            || !self.journal_bytes.is_multiple_of(BLOCK_BYTES)
+            || !self.journal_bytes.is_multiple_of(2 * BLOCK_BYTES)
         {
             return Err(LayoutError::JournalSize(self.journal_bytes));
         }
@@ -236,11 +236,16 @@ impl Geometry {
         inode::id(1, CLUSTER_AREA.end / self.sectors(1) + u64::from(slot))
     }
 
-    /// The bytes of a slot's journal: a header sector, then the ring.
+    /// The bytes of a slot's journal: a header sector and the ring, and then a copy of both.
     pub fn journal(&self, slot: u32) -> Range<u64> {
         let first = self.slot_table().end.next_multiple_of(BLOCK_BYTES);
         let start = first + u64::from(slot) * self.journal_bytes;
         start..start + self.journal_bytes
+    }
+
+    /// The length of a journal's header and ring, and so how far their copy is from them.
+    pub fn journal_half_bytes(&self) -> u64 {
+        self.journal_bytes / 2
     }
 
     pub fn journal_place(&self, slot: u32) -> Place {

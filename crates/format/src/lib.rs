@@ -41,4 +41,4 @@ pub use mkfs::{MkfsError, MkfsOptions, mkfs};
 pub use repair::{Action, Repair, RepairError};
 pub use superblock::{FORMAT_VERSION, SUPERBLOCK_BYTES, SuperblockError};
 pub use tree::{Blocks, BlocksMut, Branch, Key, Tree, VALUE_BYTES_MAX};
-pub use volume::{VolumeError, check_cluster, read_geometry};
+pub use volume::{VolumeError, check_cluster, read_geometry, read_superblock};

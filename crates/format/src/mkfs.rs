@@ -11,7 +11,7 @@ use crate::journal::Ring;
 use crate::volume::write_durably;
 use crate::{
     BLOCK_BYTES, CLUSTER_AREA, FileType, Geometry, GroupHeader, GroupMap, Inode, Layout,
-    LayoutError, SUPERBLOCK_BYTES, SuperblockError, Time, seal,
+    LayoutError, SUPERBLOCK_BYTES, SuperblockError, Time, read_superblock, seal, superblock,
 };
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -40,27 +40,32 @@ pub async fn mkfs(disk: &dyn Disk, options: MkfsOptions) -> Result<Geometry, Mkf
     let plan =
         Geometry::plan(random(), disk.size_bytes(), disk.sector_bytes() as u32, options.layout)?;
     let geometry = Geometry { cluster_id: options.cluster_id, ..plan };
-    match Geometry::from_superblock(&disk.read(0, SUPERBLOCK_BYTES).await?) {
+    match read_superblock(disk).await? {
         Err(SuperblockError::Blank) => {}
-        _ if options.force => disk.write_forced(0, vec![0; SUPERBLOCK_BYTES].into()).await?,
+        _ if options.force => superblock::write(disk, vec![0; SUPERBLOCK_BYTES]).await?,
         Err(SuperblockError::Foreign) => return Err(MkfsError::HoldsOtherData),
         _ => return Err(MkfsError::HoldsVolume),
     }
 
     // Other formats keep signatures just past the first block, so that goes too.
     disk.discard(0, CLUSTER_AREA.end).await?;
-    let journals = (0..geometry.slots()).map(|slot| empty_journal(&geometry, slot));
+    empty_journals(disk, &geometry).await?;
     let others = [slot_table(&geometry, 0, 1), first_group(&geometry), root(&geometry)];
     let map = map_sectors(&geometry, 0..geometry.map_sectors());
-    write_durably(disk, journals.chain(map).chain(others)).await?;
-    disk.write_forced(0, geometry.to_superblock().into()).await?;
+    write_durably(disk, map.chain(others)).await?;
+    superblock::write(disk, geometry.to_superblock()).await?;
     Ok(geometry)
 }
 
-/// The header that disowns whatever is in the journal.
-pub(crate) fn empty_journal(geometry: &Geometry, slot: u32) -> (u64, Bytes) {
-    let header = Ring::empty(geometry, slot, random()).idle_header();
-    (header.address, header.bytes)
+/// Gives every journal a header that disowns whatever is in it.
+pub(crate) async fn empty_journals(disk: &dyn Disk, geometry: &Geometry) -> Result<(), DiskError> {
+    let header = |slot| Ring::empty(geometry, slot, random()).idle_header();
+    let (firsts, copies): (Vec<_>, Vec<_>) = (0..geometry.slots())
+        .map(|slot| header(slot).map(|write| (write.address, write.bytes)).into())
+        .unzip();
+    // Nothing would show a copy that was left behind, until the day that it was needed.
+    write_durably(disk, copies).await?;
+    write_durably(disk, firsts).await
 }
 
 fn sealed_sectors(geometry: &Geometry, count: u32, fill: impl Fn(u32, &mut [u8])) -> Bytes {

@@ -1,14 +1,20 @@
 //! The first block of the disk, which says that it holds a volume and gives its [`Geometry`].
+//!
+//! Nothing else gives the geometry, so there is a copy. It is always written first, so that it is
+//! never the older of the two, and it is used only if the superblock cannot be.
 
+use glockworks_disk::{Disk, DiskError};
 use zerocopy::little_endian::{U32, U64, U128};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use crate::block::{checksum, view, view_mut};
-use crate::{Geometry, LayoutError};
+use crate::{CLUSTER_AREA, Geometry, LayoutError};
 
 pub const FORMAT_VERSION: u32 = 4;
 /// How much to read from the start of the disk for [`Geometry::from_superblock`].
 pub const SUPERBLOCK_BYTES: usize = 4096;
+
+pub(crate) const COPY_ADDRESS: u64 = CLUSTER_AREA.start - SUPERBLOCK_BYTES as u64;
 
 const MAGIC: [u8; 4] = *b"GWfs";
 /// The rest is zeros, so the superblock is replaced atomically on any disk.
@@ -50,7 +56,7 @@ pub enum SuperblockError {
     Foreign,
     #[error(
         "refusing another cluster's volume: it belongs to {theirs:032x}, and this is {ours:032x}; \
-         check that it is the right disk. To destroy it on purpose, zero the disk's first 4 KiB"
+         check that it is the right disk. To destroy it on purpose, zero the disk's first 64 KiB"
     )]
     OtherCluster { ours: u128, theirs: u128 },
     #[error("the volume has format {0}, and this program knows only {FORMAT_VERSION}; upgrade it")]
@@ -60,7 +66,9 @@ pub enum SuperblockError {
          mount it with the program that made it, and copy its files to a new volume"
     )]
     Older(u32),
-    #[error("the superblock has a bad checksum; restore the volume from a backup")]
+    #[error(
+        "the superblock has a bad checksum, and no sound copy; restore the volume from a backup"
+    )]
     Checksum,
     #[error("a repair of the volume has not finished; run `glockworks fsck --repair`")]
     UnderRepair,
@@ -72,15 +80,50 @@ pub enum SuperblockError {
     SectorsTooLarge { volume: u32, disk: u32 },
 }
 
-impl Geometry {
-    pub fn from_superblock(bytes: &[u8]) -> Result<Self, SuperblockError> {
-        match Self::with_condition(bytes)? {
-            (geometry, Condition::Usable) => Ok(geometry),
-            (_, Condition::UnderRepair) => Err(SuperblockError::UnderRepair),
+/// What the superblock says, or else its copy.
+pub(crate) async fn read(
+    disk: &dyn Disk,
+) -> Result<Result<(Geometry, Condition), SuperblockError>, DiskError> {
+    let error = match read_at(disk, 0).await? {
+        Ok(found) => return Ok(Ok(found)),
+        Err(error) => error,
+    };
+    let copy = read_at(disk, COPY_ADDRESS).await?;
+    if copy.is_ok() {
+        tracing::error!(
+            "the superblock is damaged; using its copy until `glockworks fsck --repair`"
+        );
+    }
+    Ok(copy.map_err(|_| error))
+}
+
+pub(crate) async fn read_at(
+    disk: &dyn Disk,
+    address: u64,
+) -> Result<Result<(Geometry, Condition), SuperblockError>, DiskError> {
+    Ok(Geometry::with_condition(&disk.read(address, SUPERBLOCK_BYTES).await?))
+}
+
+pub(crate) async fn write(disk: &dyn Disk, bytes: Vec<u8>) -> Result<(), DiskError> {
+    disk.write_forced(COPY_ADDRESS, bytes.clone().into()).await?;
+    disk.write_forced(0, bytes.into()).await
+}
+
+impl Condition {
+    pub(crate) fn admit(self, geometry: Geometry) -> Result<Geometry, SuperblockError> {
+        match self {
+            Self::Usable => Ok(geometry),
+            Self::UnderRepair => Err(SuperblockError::UnderRepair),
         }
     }
+}
 
-    pub(crate) fn with_condition(bytes: &[u8]) -> Result<(Self, Condition), SuperblockError> {
+impl Geometry {
+    pub fn from_superblock(bytes: &[u8]) -> Result<Self, SuperblockError> {
+        Self::with_condition(bytes).and_then(|(geometry, condition)| condition.admit(geometry))
+    }
+
+    fn with_condition(bytes: &[u8]) -> Result<(Self, Condition), SuperblockError> {
         if bytes.iter().all(|&byte| byte == 0) {
             return Err(SuperblockError::Blank);
         }
@@ -114,14 +157,6 @@ impl Geometry {
         geometry.check()?;
         let usable = stored.under_repair == 0;
         Ok((geometry, if usable { Condition::Usable } else { Condition::UnderRepair }))
-    }
-
-    /// Refuses a superblock that names another cluster. One that cannot be read names none.
-    pub(crate) fn check_cluster(superblock: &[u8], ours: u128) -> Result<(), SuperblockError> {
-        match Self::with_condition(superblock).map(|(geometry, _)| geometry.cluster_id) {
-            Ok(theirs) if theirs != ours => Err(SuperblockError::OtherCluster { ours, theirs }),
-            Ok(_) | Err(_) => Ok(()),
-        }
     }
 
     /// Checks that a disk can carry this volume.

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use glockworks_disk::{Disk, DiskError};
 
-use crate::{Damage, Geometry, SUPERBLOCK_BYTES, SuperblockError};
+use crate::{Damage, Geometry, SuperblockError, superblock};
 
 const WRITES_IN_FLIGHT: usize = 64;
 
@@ -20,9 +20,16 @@ pub enum VolumeError {
     NoSuchSlot { slot: u32, slots: u32 },
 }
 
+/// What the superblock says, or its copy if it is damaged.
+pub async fn read_superblock(
+    disk: &dyn Disk,
+) -> Result<Result<Geometry, SuperblockError>, DiskError> {
+    Ok(superblock::read(disk).await?.and_then(|(geometry, condition)| condition.admit(geometry)))
+}
+
 /// Reads the superblock, and checks that this program and this disk can serve the volume.
 pub async fn read_geometry(disk: &dyn Disk) -> Result<Geometry, VolumeError> {
-    let geometry = Geometry::from_superblock(&disk.read(0, SUPERBLOCK_BYTES).await?)?;
+    let geometry = read_superblock(disk).await??;
     let (mut disk_bytes, sector_bytes) = (disk.size_bytes(), disk.sector_bytes());
     if geometry.volume_bytes() > disk_bytes {
         // Both may have grown since the handle was opened.
@@ -37,8 +44,12 @@ pub async fn read_geometry(disk: &dyn Disk) -> Result<Geometry, VolumeError> {
 }
 
 /// Refuses the volume of another cluster, whose nodes take locks that this one knows nothing of.
-pub async fn check_cluster(disk: &dyn Disk, cluster_id: u128) -> Result<(), VolumeError> {
-    Ok(Geometry::check_cluster(&disk.read(0, SUPERBLOCK_BYTES).await?, cluster_id)?)
+/// A superblock that cannot be read names none.
+pub async fn check_cluster(disk: &dyn Disk, ours: u128) -> Result<(), VolumeError> {
+    match superblock::read(disk).await?.map(|(geometry, _)| geometry.cluster_id) {
+        Ok(theirs) if theirs != ours => Err(SuperblockError::OtherCluster { ours, theirs }.into()),
+        Ok(_) | Err(_) => Ok(()),
+    }
 }
 
 /// Takes addresses and bytes. If it is cut short, any of the sectors may have been written.

@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::{LocalBoxFuture, join_all};
+use futures::future::{LocalBoxFuture, join_all, try_join_all};
 use glockworks_cluster::Incarnation;
 use glockworks_cluster::records::Target;
 use glockworks_cluster::{Holder, Kind, LockId, Member, Mode, Recovery};
 use glockworks_disk::Disk;
-use glockworks_format::journal::{Ring, Write, journals_in_use};
+use glockworks_format::journal::{JournalState, Ring, journals_in_use};
 use glockworks_format::{Geometry, VolumeError, read_geometry, replay};
 use glockworks_runtime::{Tasks, random, sleep, timeout};
 
@@ -169,13 +169,10 @@ impl Filesystem {
 
 /// A slot is given out only with an empty journal, so a damaged header loses nothing.
 async fn begin_journal(disk: &dyn Disk, geometry: &Geometry, slot: u32) -> Result<Ring> {
-    let header = disk.read(geometry.journal_place(slot).address, geometry.sector_bytes()).await?;
-    let ring = Ring::open(geometry, slot, &header).unwrap_or_else(|damage| {
-        tracing::error!(%damage, "the header of an empty journal is damaged; writing it anew");
-        Ring::empty(geometry, slot, random())
-    });
-    let Write { address, bytes } = ring.header(ring.tail());
-    disk.write_forced(address, bytes).await?;
+    let state = JournalState::read(disk, geometry, slot).await?;
+    let ring = state.map_or_else(|_| Ring::empty(geometry, slot, random()), |it| it.ring);
+    let header = ring.header(ring.tail());
+    try_join_all(header.map(|write| disk.write_forced(write.address, write.bytes))).await?;
     Ok(ring)
 }
 

@@ -58,9 +58,12 @@ fn a_journal_that_no_node_can_replay_is_repaired_once_its_node_is_fenced() {
     farm.kill("node-0");
     block_on(async {
         let disk = Wiring::new(&farm.config(), None).unwrap().reach_disk().await.unwrap();
-        let address = read_geometry(&*disk).await.unwrap().journal_place(0).address;
+        let geometry = read_geometry(&*disk).await.unwrap();
+        let header = geometry.journal_place(0).address;
         disk.register(key).await.unwrap();
-        disk.write_forced(address, vec![0x5a; 512].into()).await.unwrap();
+        for address in [header, header + geometry.journal_half_bytes()] {
+            disk.write_forced(address, vec![0x5a; 512].into()).await.unwrap();
+        }
         disk.preempt(key).await.unwrap();
     });
 

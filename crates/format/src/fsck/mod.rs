@@ -19,7 +19,7 @@ use std::fmt::Display;
 use bytes::Bytes;
 use glockworks_disk::{Disk, DiskError};
 
-use crate::{Geometry, Place, VolumeError, read_geometry};
+use crate::{Geometry, Place, VolumeError, read_geometry, superblock};
 pub(crate) use names::is_legal_name;
 pub(crate) use overlay::Overlay;
 pub(crate) use progress::Meter;
@@ -34,11 +34,27 @@ pub(crate) const READS_IN_FLIGHT: usize = 64;
 pub async fn fsck(disk: &dyn Disk, on_progress: impl Fn(Progress)) -> Result<Report, VolumeError> {
     let (geometry, meter) = (read_geometry(disk).await?, Meter::new(&on_progress));
     let mut report = Report::default();
+    check_superblocks(disk, &mut report).await?;
     let overlay = Overlay::of_journals(disk, &geometry, &meter, &mut report).await?;
     Ok(check(Reader { disk, geometry: &geometry, overlay: &overlay }, &meter, report).await?)
 }
 
-/// Checks all but the journals, and adds to `report`.
+/// Either one is enough to use the volume, but its loss would then be that of the volume.
+pub(crate) async fn check_superblocks(
+    disk: &dyn Disk,
+    report: &mut Report,
+) -> Result<(), DiskError> {
+    for address in [0, superblock::COPY_ADDRESS] {
+        if superblock::read_at(disk, address).await?.is_err() {
+            let description =
+                format_args!("superblock at byte {address}: damaged; the other is sound");
+            report.add(ProblemClass::BadBlock, description);
+        }
+    }
+    Ok(())
+}
+
+/// Checks all but the superblock and the journals, and adds to `report`.
 pub(crate) async fn check(
     volume: Reader<'_>,
     meter: &Meter<'_>,

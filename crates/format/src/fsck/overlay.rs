@@ -31,6 +31,9 @@ impl Overlay {
             .map(async |slot| (slot, Backlog::read(disk, geometry, slot).await))
             .buffered(JOURNALS_IN_FLIGHT);
         while let Some((slot, backlog)) = backlogs.next().await {
+            if let Ok(Backlog { damaged_header: Some(damage), .. }) = &backlog {
+                report.add(ProblemClass::Journal, damage);
+            }
             match backlog {
                 Ok(backlog) if backlog.records == 0 => {}
                 Ok(backlog) => {

@@ -6,7 +6,7 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use glockworks_disk::Disk;
 use glockworks_runtime::random;
 
-use super::{Backlog, Ring};
+use super::{Backlog, JournalState, Ring};
 use crate::{VolumeError, read_geometry};
 
 const WRITES_IN_FLIGHT: usize = 256;
@@ -42,17 +42,16 @@ pub async fn replay(disk: &dyn Disk, slot: u32) -> Result<Replayed, VolumeError>
     }
     // An empty journal gets a new salt too, since parts of an unfinished record may lie in it.
     let header = Ring::empty(&geometry, slot, random()).idle_header();
-    disk.write_forced(header.address, header.bytes).await?;
+    try_join_all(header.map(|write| disk.write_forced(write.address, write.bytes))).await?;
     Ok(Replayed { records: backlog.records, blocks: backlog.blocks() })
 }
 
-/// The slots whose headers are sound, and say that a writer has the journal.
+/// The slots whose journals a writer has, or may have because their headers cannot be read.
 pub async fn journals_in_use(disk: &dyn Disk) -> Result<Vec<u32>, VolumeError> {
     let geometry = read_geometry(disk).await?;
     let ask = async |slot| {
-        let address = geometry.journal_place(slot).address;
-        let header = disk.read(address, geometry.sector_bytes()).await?;
-        let is_in_use = Ring::open(&geometry, slot, &header).is_ok() && Ring::is_in_use(&header);
+        let is_in_use =
+            JournalState::read(disk, &geometry, slot).await?.map_or(true, |it| it.is_in_use);
         Ok::<_, VolumeError>(is_in_use.then_some(slot))
     };
     let answers = stream::iter(0..geometry.slots()).map(ask).buffered(HEADERS_IN_FLIGHT);

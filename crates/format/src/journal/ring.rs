@@ -33,7 +33,7 @@ pub struct Mark {
     pub(super) position: u64,
 }
 
-/// Something for the caller to write, forced.
+/// Something for the caller to write, forced. They come in pairs, one for each half of the journal.
 #[derive(Clone, Debug)]
 pub struct Write {
     pub address: u64,
@@ -51,8 +51,8 @@ pub struct Ring {
 }
 
 impl Ring {
-    /// Takes the sector at [`Geometry::journal_place`]. To be written, the journal must be empty:
-    /// new, replayed, or left with its tail at its head.
+    /// Takes the sector at [`Geometry::journal_place`], or its copy. To be written, the journal must
+    /// be empty: new, replayed, or left with its tail at its head.
     pub fn open(geometry: &Geometry, slot: u32, header: &[u8]) -> Result<Self, Damage> {
         let place = geometry.journal_place(slot);
         geometry.verify(header, place)?;
@@ -81,7 +81,7 @@ impl Ring {
     }
 
     pub fn capacity_bytes(&self) -> u64 {
-        self.geometry.journal_bytes - self.sector_bytes()
+        self.geometry.journal_half_bytes() - self.sector_bytes()
     }
 
     /// From the tail to the head: what replay would have to read.
@@ -102,7 +102,7 @@ impl Ring {
     }
 
     /// Makes `record` the next one. `None`, with nothing changed, if the tail must move first.
-    pub fn place(&mut self, record: &RecordBuilder) -> Option<Write> {
+    pub fn place(&mut self, record: &RecordBuilder) -> Option<[Write; 2]> {
         let length = self.padded(record.len() as u64);
         if length > self.free_bytes() {
             return None;
@@ -111,7 +111,7 @@ impl Ring {
         let start = self.head.position + if length > before_end { before_end } else { 0 };
         let bytes = record.encode(self.identity(self.head.sequence), length as usize).into();
         self.head = Mark { sequence: self.head.sequence + 1, position: start + length };
-        Some(Write { address: self.address_of(start), bytes })
+        Some(self.to_both_halves(self.address_of(start), bytes))
     }
 
     /// The point after every record placed so far.
@@ -125,16 +125,16 @@ impl Ring {
 
     /// The header that makes replay start at `mark`. Once it is durable, call [`Self::move_tail`].
     /// A writer begins with one, since it also says that the journal is in use.
-    pub fn header(&self, mark: Mark) -> Write {
+    pub fn header(&self, mark: Mark) -> [Write; 2] {
         self.encode_header(mark, true)
     }
 
     /// The header of a journal that holds nothing and has no writer.
-    pub fn idle_header(&self) -> Write {
+    pub fn idle_header(&self) -> [Write; 2] {
         self.encode_header(self.head, false)
     }
 
-    fn encode_header(&self, mark: Mark, in_use: bool) -> Write {
+    fn encode_header(&self, mark: Mark, in_use: bool) -> [Write; 2] {
         assert!((self.tail..=self.head).contains(&mark), "the mark is outside the journal");
         let place = self.geometry.journal_place(self.slot);
         let mut sector = vec![0; self.geometry.sector_bytes()];
@@ -146,7 +146,12 @@ impl Ring {
             in_use: u32::from(in_use).into(),
         };
         seal(&mut sector);
-        Write { address: place.address, bytes: sector.into() }
+        self.to_both_halves(place.address, sector.into())
+    }
+
+    fn to_both_halves(&self, address: u64, bytes: Bytes) -> [Write; 2] {
+        [0, self.geometry.journal_half_bytes()]
+            .map(|offset| Write { address: address + offset, bytes: bytes.clone() })
     }
 
     /// Lets the space before `mark` be used again.
@@ -167,8 +172,10 @@ impl Ring {
         self.capacity_bytes() - position % self.capacity_bytes()
     }
 
+    /// In the first half.
     pub(super) fn address_of(&self, position: u64) -> u64 {
-        self.geometry.journal(self.slot).end - self.bytes_before_end(position)
+        let start = self.geometry.journal(self.slot).start + self.sector_bytes();
+        start + position % self.capacity_bytes()
     }
 
     pub(super) fn identity(&self, sequence: u64) -> Identity {

@@ -9,11 +9,42 @@ use glockworks_disk::{Disk, DiskError};
 use super::record::{self, Entry};
 use super::{Mark, Ring};
 use crate::block::{Check, require};
-use crate::{Geometry, VolumeError};
+use crate::{Damage, Geometry, VolumeError};
 
 const READ_AHEAD_BYTES_MAX: u64 = 2 << 20;
 const SPAN_BYTES_MAX: usize = 256 * 1024;
 const SPANS_IN_FLIGHT: usize = 256;
+
+/// What a journal's header says.
+pub struct JournalState {
+    pub ring: Ring,
+    /// Whether a writer has the journal.
+    pub is_in_use: bool,
+    /// What is wrong with the header, if its copy had to be asked.
+    pub damage: Option<Damage>,
+}
+
+impl JournalState {
+    /// Gives damage only if the header and its copy are both damaged.
+    pub async fn read(
+        disk: &dyn Disk,
+        geometry: &Geometry,
+        slot: u32,
+    ) -> Result<Result<Self, Damage>, DiskError> {
+        let read = async |offset, damage| {
+            let address = geometry.journal_place(slot).address + offset;
+            let header = disk.read(address, geometry.sector_bytes()).await?;
+            let state = |ring| Self { ring, is_in_use: Ring::is_in_use(&header), damage };
+            Ok::<_, DiskError>(Ring::open(geometry, slot, &header).map(state))
+        };
+        let damage = match read(0, None).await? {
+            Ok(state) => return Ok(Ok(state)),
+            Err(damage) => damage,
+        };
+        tracing::error!(%damage, "a journal's header is damaged; trying its copy");
+        Ok(read(geometry.journal_half_bytes(), Some(damage)).await?.map_err(|_| damage))
+    }
+}
 
 /// The changes to one block that no later entry cancels.
 struct Patch {
@@ -26,6 +57,7 @@ struct Patch {
 #[derive(Default)]
 pub(crate) struct Backlog {
     pub(crate) records: u64,
+    pub(crate) damaged_header: Option<Damage>,
     patches: BTreeMap<u64, Patch>,
 }
 
@@ -36,21 +68,30 @@ impl Backlog {
         slot: u32,
     ) -> Result<Self, VolumeError> {
         let place = geometry.journal_place(slot);
-        let header = disk.read(place.address, geometry.sector_bytes()).await?;
-        let ring = Ring::open(geometry, slot, &header)?;
+        let JournalState { ring, is_in_use, damage } =
+            JournalState::read(disk, geometry, slot).await??;
         let mut mark = ring.tail();
-        let mut reader = Reader { disk, ring, start: 0, bytes: Bytes::new(), read_ahead_bytes: 0 };
-        let mut backlog = Self::default();
-        let mut was_written = Ring::is_in_use(&header);
-        while let Some((bytes, next)) = reader.record_at(mark).await? {
-            was_written = true;
-            let Some(entries) = record::intact_entries(&bytes) else { break };
-            backlog.add(entries, geometry).map_err(|problem| place.damage(problem))?;
+        let [mut first, mut second] =
+            [0, geometry.journal_half_bytes()].map(|offset| Reader::new(disk, &ring, offset));
+        let mut backlog = Self { damaged_header: damage, ..Self::default() };
+        loop {
+            let mut found = first.record_at(mark).await?;
+            if found.is_none() {
+                found = second.record_at(mark).await?;
+                if found.is_some() {
+                    let record = mark.sequence;
+                    tracing::warn!(slot, record, "a record is torn or damaged; using its copy");
+                }
+            }
+            let Some((entries, next)) = found else { break };
+            backlog.add(&entries, geometry).map_err(|problem| place.damage(problem))?;
             mark = next;
         }
         // Only the last record can be torn or missing. To stop at any other would drop changes
         // that were confirmed, and bring back ones that had been cancelled.
-        if was_written && reader.has_record_beyond(mark).await? {
+        if (is_in_use || first.has_met_record || second.has_met_record)
+            && (first.has_record_beyond(mark).await? || second.has_record_beyond(mark).await?)
+        {
             return Err(place.damage("a committed record is damaged or missing").into());
         }
         Ok(backlog)
@@ -124,18 +165,28 @@ async fn patch_span(
     Ok((start, bytes.into()))
 }
 
-/// Reads further ahead with each record that it finds, so an empty journal costs next to nothing.
+/// Reads one half of a journal. It reads further ahead with each record that it finds, so an empty
+/// journal costs next to nothing.
 struct Reader<'a> {
     disk: &'a dyn Disk,
-    ring: Ring,
+    ring: &'a Ring,
+    /// From the first half to this one.
+    offset: u64,
+    /// Whole or not.
+    has_met_record: bool,
     /// The position of `bytes` in the ring.
     start: u64,
     bytes: Bytes,
     read_ahead_bytes: u64,
 }
 
-impl Reader<'_> {
-    /// The record that follows `mark`, which may be torn, and the mark after it.
+impl<'a> Reader<'a> {
+    fn new(disk: &'a dyn Disk, ring: &'a Ring, offset: u64) -> Self {
+        let (has_met_record, start, bytes, read_ahead_bytes) = Default::default();
+        Self { disk, ring, offset, has_met_record, start, bytes, read_ahead_bytes }
+    }
+
+    /// The entries of the record that follows `mark`, if it is whole, and the mark after it.
     async fn record_at(&mut self, mark: Mark) -> Result<Option<(Bytes, Mark)>, DiskError> {
         let identity = self.ring.identity(mark.sequence);
         let next_lap = mark.position + self.ring.bytes_before_end(mark.position);
@@ -144,12 +195,13 @@ impl Reader<'_> {
             let length = record::claimed_length(&first_sector, identity)
                 .filter(|&length| length <= self.ring.bytes_before_end(position));
             if let Some(length) = length {
+                self.has_met_record = true;
                 let padded = self.ring.padded(length);
                 self.read_ahead_bytes =
                     (2 * self.read_ahead_bytes + padded).min(READ_AHEAD_BYTES_MAX);
                 let bytes = self.read(position, padded).await?.slice(..length as usize);
                 let next = Mark { sequence: mark.sequence + 1, position: position + padded };
-                return Ok(Some((bytes, next)));
+                return Ok(record::intact_entries(&bytes).map(|it| (bytes.slice_ref(it), next)));
             }
             self.read_ahead_bytes = 0;
         }
@@ -159,13 +211,13 @@ impl Reader<'_> {
     /// Whether a record later than the one that should follow `mark` is anywhere in the rest of
     /// the ring. Nothing says where: the damaged record's length may be what was lost.
     async fn has_record_beyond(&self, mark: Mark) -> Result<bool, DiskError> {
-        let ring = &self.ring;
+        let ring = self.ring;
         let (identity, sector_bytes) = (ring.identity(mark.sequence), ring.padded(1) as usize);
         let (mut position, end) = (mark.position, ring.tail().position + ring.capacity_bytes());
         while position < end {
             let length =
                 READ_AHEAD_BYTES_MAX.min(ring.bytes_before_end(position)).min(end - position);
-            let bytes = self.disk.read(ring.address_of(position), length as usize).await?;
+            let bytes = self.read_disk(position, length).await?;
             if bytes.chunks(sector_bytes).any(|it| record::starts_later_record(it, identity)) {
                 return Ok(true);
             }
@@ -174,13 +226,16 @@ impl Reader<'_> {
         Ok(false)
     }
 
-    /// Positions must not go back.
+    async fn read_disk(&self, position: u64, length: u64) -> Result<Bytes, DiskError> {
+        self.disk.read(self.ring.address_of(position) + self.offset, length as usize).await
+    }
+
     async fn read(&mut self, position: u64, length: u64) -> Result<Bytes, DiskError> {
-        if position + length <= self.start + self.bytes.len() as u64 {
+        if position >= self.start && position + length <= self.start + self.bytes.len() as u64 {
             self.bytes.advance((position - self.start) as usize);
         } else {
             let wanted = (length + self.read_ahead_bytes).min(self.ring.bytes_before_end(position));
-            self.bytes = self.disk.read(self.ring.address_of(position), wanted as usize).await?;
+            self.bytes = self.read_disk(position, wanted).await?;
         }
         self.start = position;
         Ok(self.bytes.slice(..length as usize))

@@ -24,13 +24,12 @@ use glockworks_disk::{Disk, DiskError};
 use glockworks_runtime::random;
 use serde::Serialize;
 
-use crate::fsck::{Meter, Overlay, Reader, check};
-use crate::mkfs::empty_journal;
-use crate::superblock::Condition;
+use crate::fsck::{Meter, Overlay, Reader, check, check_superblocks};
+use crate::mkfs::empty_journals;
+use crate::superblock::{self, Condition};
 use crate::volume::write_durably;
 use crate::{
-    BLOCK_BYTES, CLUSTER_AREA, Damage, Geometry, Progress, Report, SUPERBLOCK_BYTES,
-    SuperblockError, VolumeError,
+    BLOCK_BYTES, CLUSTER_AREA, Damage, Geometry, Progress, Report, SuperblockError, VolumeError,
 };
 use census::Census;
 use contents::Contents;
@@ -153,10 +152,10 @@ impl Repair {
         on_progress: impl Fn(Progress),
     ) -> Result<Self, RepairError> {
         let cluster_area = read_cluster_area(disk).await?;
-        let (geometry, condition) =
-            Geometry::with_condition(&disk.read(0, SUPERBLOCK_BYTES).await?)?;
+        let (geometry, condition) = superblock::read(disk).await??;
         geometry.fits(disk.size_bytes(), disk.sector_bytes() as u32)?;
         let (meter, mut found) = (Meter::new(&on_progress), Report::default());
+        check_superblocks(disk, &mut found).await?;
         let journaled = Overlay::of_journals(disk, &geometry, &meter, &mut found).await?;
         let volume = Reader { disk, geometry: &geometry, overlay: &journaled };
         let found = check(volume, &meter, found).await?;
@@ -171,8 +170,7 @@ impl Repair {
 
     /// False if any node has been alive on the disk since the plan was begun.
     pub async fn is_current(&self, disk: &dyn Disk) -> Result<bool, DiskError> {
-        let superblock = disk.read(0, SUPERBLOCK_BYTES).await?;
-        Ok(superblock == self.geometry.superblock_in(self.condition)
+        Ok(superblock::read(disk).await? == Ok((self.geometry, self.condition))
             && read_cluster_area(disk).await? == self.cluster_area)
     }
 
@@ -185,7 +183,7 @@ impl Repair {
             return Err(RepairError::InUse);
         }
         let geometry = Geometry { repair_stamp: random() as u32, ..self.geometry };
-        let set = |condition| disk.write_forced(0, geometry.superblock_in(condition).into());
+        let set = |condition| superblock::write(disk, geometry.superblock_in(condition));
         set(Condition::UnderRepair).await?;
         // A node registers and then reads the superblock, so it sees the mark or is seen here.
         if !disk.keys().await?.is_empty() || read_cluster_area(disk).await? != self.cluster_area {
@@ -193,8 +191,7 @@ impl Repair {
         }
 
         write_durably(disk, self.journaled.sectors()).await?;
-        let slots = self.found.unreplayed_slots.iter().chain(&self.found.unreadable_slots);
-        write_durably(disk, slots.map(|&slot| empty_journal(&self.geometry, slot))).await?;
+        empty_journals(disk, &self.geometry).await?;
 
         for &(from, to) in &self.writes.copies {
             let data = disk.read(from * BLOCK_BYTES, BLOCK_BYTES as usize).await?;

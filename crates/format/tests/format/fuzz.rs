@@ -137,7 +137,7 @@ fn metadata_blocks() {
         for _ in 0..=fuzzer.few(8) {
             let place = *fuzzer.pick(&original.places);
             let block = original.spoiled(fuzzer, &*disk, place);
-            force(&*disk, Write { address: place.address, bytes: block.into() });
+            force(&*disk, [Write { address: place.address, bytes: block.into() }]);
         }
         repair_ends_clean(&*disk);
     });
@@ -155,7 +155,7 @@ fn trees_in_use() {
     run(5000, MEMORY_BYTES, |fuzzer| {
         let (disk, place) = (original.copy(fuzzer), *fuzzer.pick(&places));
         let block = original.spoiled(fuzzer, &*disk, place);
-        force(&*disk, Write { address: place.address, bytes: block.into() });
+        force(&*disk, [Write { address: place.address, bytes: block.into() }]);
         let mut volume = Volume::open(&disk);
         let is_node = |place: &&Place| place.kind == BlockKind::TreeNode;
         volume.nodes.extend(places.iter().filter(is_node));
@@ -172,7 +172,7 @@ fn journals() {
             let mut ring = open_ring(&*disk, &original.geometry, slot);
             for _ in 0..=fuzzer.few(6) {
                 let record = invent_record(fuzzer, &original, &*disk);
-                let Some(Write { address, bytes }) = ring.place(&record) else { break };
+                let Some([Write { address, bytes }, _]) = ring.place(&record) else { break };
                 let mut bytes = bytes.to_vec();
                 if fuzzer.one_in(3) {
                     let record = &mut bytes[..record.len()];
@@ -180,7 +180,7 @@ fn journals() {
                     let checksum = crc32c::crc32c(&record[RECORD_CHECKSUM.end..]);
                     record[RECORD_CHECKSUM].copy_from_slice(&checksum.to_le_bytes());
                 }
-                force(&*disk, Write { address, bytes: bytes.into() });
+                force(&*disk, [Write { address, bytes: bytes.into() }]);
             }
         }
         let replayed = disk.medium().fork().open();
@@ -222,7 +222,7 @@ fn superblocks() {
         let checksum = crc32c::crc32c(&bytes[FIELDS.start..CHECKED_BYTES]);
         bytes[4..FIELDS.start].copy_from_slice(&checksum.to_le_bytes());
         let disk = medium.open();
-        force(&*disk, Write { address: 0, bytes: bytes.into() });
+        force(&*disk, [Write { address: 0, bytes: bytes.into() }]);
         _ = block_on(fsck(&*disk, |_| {}));
         _ = block_on(replay(&*disk, 1));
         _ = block_on(Repair::plan(&*disk, |_| {}));

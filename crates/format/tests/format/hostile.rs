@@ -76,12 +76,12 @@ proptest! {
         record.change(geometry.inode_table(0).start, Some(&[0; 512]), &sparse);
         record.forget(geometry.group_place(1).address);
         record.change(geometry.group_place(1).address, None, &[0; 4096]);
-        let Write { address, bytes } = open_ring(&*disk, &geometry, 0).place(&record).unwrap();
+        let [Write { address, bytes }, _] = open_ring(&*disk, &geometry, 0).place(&record).unwrap();
         let mut bytes = bytes.to_vec();
         scribble(&mut bytes[..record.len()], &scribbles);
         let checksum = crc32c::crc32c(&bytes[8..record.len()]);
         bytes[4..8].copy_from_slice(&checksum.to_le_bytes());
-        force(&*disk, Write { address, bytes: bytes.into() });
+        force(&*disk, [Write { address, bytes: bytes.into() }]);
         block_on(fsck(&*disk, |_| {})).unwrap();
         _ = block_on(replay(&*disk, 0));
         prop_assert_eq!(block_on(read_geometry(&*disk)).unwrap(), geometry);
@@ -91,11 +91,11 @@ proptest! {
     fn in_a_journal_header(scribbles in scribbles()) {
         let (disk, geometry) = small_disk(512);
         let ring = open_ring(&*disk, &geometry, 0);
-        let Write { address, bytes } = ring.header(ring.head());
+        let [Write { address, bytes }, _] = ring.header(ring.head());
         let mut bytes = bytes.to_vec();
         scribble(&mut bytes, &scribbles);
         seal(&mut bytes);
-        force(&*disk, Write { address, bytes: bytes.into() });
+        force(&*disk, [Write { address, bytes: bytes.into() }]);
         let outcome = block_on(replay(&*disk, 0));
         assert!(matches!(outcome, Ok(Replayed { records: 0, .. }) | Err(VolumeError::Damaged(_))));
     }

@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use futures::executor::block_on;
 use glockworks_disk::{Disk, MemoryDisk};
-use glockworks_format::journal::{RecordBuilder, Ring, Write};
+use glockworks_format::journal::{RecordBuilder, Ring, Write, journals_in_use};
 use glockworks_format::*;
 use proptest::prelude::*;
 use rand::prelude::{IteratorRandom, Rng, SeedableRng, StdRng};
@@ -18,8 +18,10 @@ pub fn open_ring(disk: &dyn Disk, geometry: &Geometry, slot: u32) -> Ring {
     Ring::open(geometry, slot, &block_on(header).unwrap()).unwrap()
 }
 
-pub fn force(disk: &dyn Disk, write: Write) {
-    block_on(disk.write_forced(write.address, write.bytes)).unwrap();
+pub fn force(disk: &dyn Disk, writes: impl IntoIterator<Item = Write>) {
+    for Write { address, bytes } in writes {
+        block_on(disk.write_forced(address, bytes)).unwrap();
+    }
 }
 
 type Contents = BTreeMap<u64, Vec<u8>>;
@@ -48,7 +50,7 @@ impl Writer {
         self.ring.move_tail(self.ring.head());
     }
 
-    fn place(&mut self, record: &RecordBuilder) -> Write {
+    fn place(&mut self, record: &RecordBuilder) -> [Write; 2] {
         let fits = record.len() as u64 <= self.ring.free_bytes();
         let write = self.ring.place(record);
         assert_eq!(write.is_some(), fits);
@@ -59,7 +61,7 @@ impl Writer {
     }
 
     /// A record to write, and what the blocks hold once it counts.
-    fn transaction(&mut self) -> (Write, Contents) {
+    fn transaction(&mut self) -> ([Write; 2], Contents) {
         let (mut record, mut contents) = (RecordBuilder::new(), self.committed.clone());
         for _ in 0..self.random.random_range(1..6) {
             let address = self.any_block();
@@ -110,7 +112,9 @@ impl Writer {
 
     fn crash_and_recover(&mut self, geometry: &Geometry) {
         let (in_flight, if_it_landed) = self.transaction();
-        block_on(self.disk.write(in_flight.address, in_flight.bytes)).unwrap();
+        for Write { address, bytes } in in_flight {
+            block_on(self.disk.write(address, bytes)).unwrap();
+        }
         let medium = self.disk.medium().clone();
         medium.power_cut(self.random.random());
         loop {
@@ -201,14 +205,16 @@ fn a_ring_whose_tail_lags_is_never_overwritten() {
 }
 
 #[test]
-fn rot_in_a_committed_record_is_not_taken_for_the_end() {
+fn rot_in_both_copies_of_a_committed_record_is_not_taken_for_the_end() {
     let (disk, geometry) = small_disk(512);
     let mut ring = open_ring(&*disk, &geometry, 0);
     let writes =
         [1, 2].map(|byte| ring.place(&filling(geometry.group_place(1).address, byte)).unwrap());
-    let rotten = writes[0].address + 1024;
+    let rotten = writes[0]
+        .clone()
+        .map(|write| Write { address: write.address + 1024, bytes: vec![9; 512].into() });
     writes.into_iter().for_each(|write| force(&*disk, write));
-    block_on(disk.write(rotten, vec![9; 512].into())).unwrap();
+    force(&*disk, rotten);
     assert!(matches!(block_on(replay(&*disk, 0)), Err(VolumeError::Damaged(_))));
 }
 
@@ -224,22 +230,47 @@ fn no_damage_to_a_records_first_sector_is_taken_for_the_end() {
     force(&*disk, ring.header(ring.head()));
     ring.move_tail(ring.head());
     let writes = [(); 4].map(|()| ring.place(&record).unwrap());
-    assert!(writes[3].address < writes[0].address);
+    assert!(writes[3][0].address < writes[0][0].address);
     writes.iter().for_each(|write| force(&*disk, write.clone()));
 
-    for Write { address, bytes } in &writes[..3] {
-        let flipped = (0..40).map(|offset| {
-            let mut sector = bytes[..512].to_vec();
+    for (index, [first, second]) in writes.iter().enumerate() {
+        let flipped = (0..60).map(|offset| {
+            let mut sector = first.bytes[..512].to_vec();
             sector[offset] ^= 0x10;
             sector
         });
         for sector in flipped.chain([vec![0; 512]]) {
-            let copy = disk.medium().fork().open();
-            block_on(copy.write(*address, sector.into())).unwrap();
-            assert!(!block_on(fsck(&*copy, |_| {})).unwrap().unreadable_slots.is_empty());
-            assert!(matches!(block_on(replay(&*copy, 0)), Err(VolumeError::Damaged(_))));
+            let spoiled = |halves: &[&Write]| {
+                let copy = disk.medium().fork().open();
+                let spoil =
+                    |it: &&Write| Write { address: it.address, bytes: sector.clone().into() };
+                force(&*copy, halves.iter().map(spoil));
+                copy
+            };
+            for half in [first, second] {
+                assert_eq!(block_on(replay(&*spoiled(&[half]), 0)).unwrap().records, 4);
+            }
+            if index < 3 {
+                let copy = spoiled(&[first, second]);
+                assert!(!block_on(fsck(&*copy, |_| {})).unwrap().unreadable_slots.is_empty());
+                assert!(matches!(block_on(replay(&*copy, 0)), Err(VolumeError::Damaged(_))));
+            }
         }
     }
+}
+
+#[test]
+fn a_journal_is_in_use_unless_its_header_or_the_copy_says_otherwise() {
+    let (disk, geometry) = small_disk(512);
+    let wiped = |write: &Write| [Write { address: write.address, bytes: vec![0; 512].into() }];
+    let [idle, mut used] = [0, 1].map(|slot| open_ring(&*disk, &geometry, slot));
+    force(&*disk, used.header(used.head()));
+    force(&*disk, used.place(&filling(geometry.group_place(1).address, 1)).unwrap());
+    [&idle, &used].iter().for_each(|ring| force(&*disk, wiped(&ring.idle_header()[0])));
+    assert_eq!(block_on(journals_in_use(&*disk)).unwrap(), [1]);
+    assert_eq!(block_on(replay(&*disk, 1)).unwrap().records, 1);
+    force(&*disk, wiped(&idle.idle_header()[1]));
+    assert_eq!(block_on(journals_in_use(&*disk)).unwrap(), [0]);
 }
 
 #[test]
@@ -251,7 +282,7 @@ fn a_record_cannot_change_the_superblock() {
 }
 
 #[test]
-fn an_empty_journal_costs_five_requests() {
+fn an_empty_journal_costs_eight_requests() {
     let (disk, _) = small_disk(512);
-    block_on(replay(&Rationed { disk, requests_left: 5.into() }, 0)).unwrap();
+    block_on(replay(&Rationed { disk, requests_left: 8.into() }, 0)).unwrap();
 }

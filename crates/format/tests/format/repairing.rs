@@ -291,7 +291,11 @@ fn a_volume_with_no_free_block_is_repaired_with_a_warning() {
 
 #[test]
 fn sound_journals_are_replayed_and_a_damaged_one_is_discarded() {
-    let (mut sample, _) = damaged(|it| vec![it.volume.geometry.journal_place(0)]);
+    let (mut sample, _) = damaged(|it| {
+        let header = it.volume.geometry.journal_place(0);
+        let copy = header.address + it.volume.geometry.journal_half_bytes();
+        vec![header, Place { address: copy, ..header }]
+    });
     sample.volume.create(sample.root, "new", FileType::Regular);
     let changed = Vec::from_iter(sample.volume.seal());
     sample.log_change(1, &changed);
@@ -344,4 +348,21 @@ fn a_volume_that_a_node_has_or_has_had_since_the_plan_is_refused() {
     block_on(node.preempt(key)).unwrap();
     assert!(matches!(block_on(early.apply(disk)), Err(RepairError::InUse)));
     assert!(!block_on(fsck(disk, |_| {})).unwrap().is_clean());
+}
+
+#[test]
+fn a_damaged_superblock_or_copy_loses_nothing_and_is_mended() {
+    let (sample, before) = sample();
+    let disk = &sample.volume.disk;
+    for (address, byte) in [(0, 0), (60 << 10, 0), (0, 0x5a), (60 << 10, 0x5a)] {
+        block_on(disk.write_forced(address, vec![byte; 512].into())).unwrap();
+        let layout = Layout { slots: Some(2), journal_bytes: None };
+        let refusal = block_on(mkfs(&**disk, MkfsOptions { layout, ..MkfsOptions::default() }));
+        assert!(matches!(refusal, Err(MkfsError::HoldsVolume)));
+        assert!(block_on(check_cluster(&**disk, 8)).is_err());
+        let report = block_on(fsck(&**disk, |_| {})).unwrap();
+        assert!(report.to_string().contains(&format!("superblock at byte {address}:")), "{report}");
+        assert!(!repair(&**disk));
+        assert_eq!(list(disk), before);
+    }
 }

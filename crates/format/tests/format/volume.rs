@@ -11,7 +11,7 @@ use glockworks_format::*;
 
 pub fn small_disk(sector_bytes: usize) -> (Rc<MemoryDisk>, Geometry) {
     let disk = MemoryMedium::new(128 << 20, sector_bytes).open();
-    let layout = Layout { slots: Some(2), journal_bytes: Some(64 * 1024) };
+    let layout = Layout { slots: Some(2), journal_bytes: Some(128 * 1024) };
     let geometry =
         block_on(mkfs(&*disk, MkfsOptions { layout, ..MkfsOptions::default() })).unwrap();
     (disk, geometry)

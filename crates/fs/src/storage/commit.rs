@@ -110,8 +110,7 @@ impl<'a> Committer<'a> {
     async fn commit_and_move_tail(&mut self) -> Result<(), DiskError> {
         let roomy = self.ring.free_bytes() >= self.ring.record_bytes_max();
         let Some((commit, mark)) = self.worthwhile_tail() else { return self.commit().await };
-        let Write { address, bytes } = self.ring.header(mark);
-        let written = self.disk.write_forced(address, bytes);
+        let written = self.write_forced(self.ring.header(mark));
         // A commit that runs out of room writes a header of its own, which must not race this one.
         if roomy {
             try_join(written, self.commit()).await?;
@@ -144,7 +143,11 @@ impl<'a> Committer<'a> {
             let data = gather();
             self.copy_data(&data, &mut record);
             let write = self.append(number, &record);
-            try_join(self.write_first_step(data, placing), self.write_forced(write)).await?;
+            try_join(
+                self.write_first_step(data, placing),
+                self.write_forced(write.into_iter().flatten()),
+            )
+            .await?;
         } else {
             if data_bytes < STREAMED_BYTES_MIN {
                 self.write_first_step(gather(), placing).await?;
@@ -156,7 +159,7 @@ impl<'a> Committer<'a> {
                 self.place_everything().await?;
                 write = Some(self.append(number, &record).expect("commits are kept small"));
             }
-            self.write_forced(write).await?;
+            self.write_forced(write.into_iter().flatten()).await?;
         }
 
         storage.buffer.borrow_mut().note_written();
@@ -264,12 +267,16 @@ impl<'a> Committer<'a> {
         Ok(())
     }
 
-    async fn write_forced(&self, writes: impl IntoIterator<Item = Write>) -> Result<(), DiskError> {
-        let submit = |Write { address, bytes }| self.disk.write_forced(address, bytes);
-        try_join_all(writes.into_iter().map(submit)).await.map(drop)
+    fn write_forced<W: IntoIterator<Item = Write>>(
+        &self,
+        writes: W,
+    ) -> impl Future<Output = Result<(), DiskError>> + use<'a, W> {
+        let disk = self.disk;
+        let submit = move |Write { address, bytes }| disk.write_forced(address, bytes);
+        async move { try_join_all(writes.into_iter().map(submit)).await.map(drop) }
     }
 
-    fn append(&mut self, commit: u64, record: &RecordBuilder) -> Option<Write> {
+    fn append(&mut self, commit: u64, record: &RecordBuilder) -> Option<[Write; 2]> {
         let start = self.ring.head();
         let write = if record.is_empty() { None } else { self.ring.place(record) }?;
         self.starts.push_back((commit, start));
@@ -300,7 +307,8 @@ impl<'a> Committer<'a> {
     /// Leaves the journal so that nobody has to search it for records.
     async fn empty_for_good(&mut self) -> Result<(), DiskError> {
         self.place_everything().await?;
-        self.write_forced((self.ring.used_bytes() == 0).then(|| self.ring.idle_header())).await
+        let header = (self.ring.used_bytes() == 0).then(|| self.ring.idle_header());
+        self.write_forced(header.into_iter().flatten()).await
     }
 
     /// Empties the journal of all durable commits.
@@ -308,7 +316,7 @@ impl<'a> Committer<'a> {
         let placing = self.storage.cache.borrow().unplaced_before(u64::MAX).collect();
         self.write_first_step(Vec::new(), placing).await?;
         let (commit, mark) = self.furthest_tail();
-        self.write_forced([self.ring.header(mark)]).await?;
+        self.write_forced(self.ring.header(mark)).await?;
         self.note_tail(commit, mark);
         Ok(())
     }

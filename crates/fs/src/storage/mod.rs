@@ -22,7 +22,7 @@ use futures::FutureExt;
 use futures::future::{LocalBoxFuture, Shared};
 use glockworks_disk::{Disk, DiskError};
 use glockworks_format::{
-    BLOCK_BYTES, BlockKind, Damage, Geometry, Inode, Place, Run, SUPERBLOCK_BYTES,
+    BLOCK_BYTES, BlockKind, Damage, Geometry, Inode, Place, Run, read_superblock,
 };
 use glockworks_runtime::{Instant, now};
 
@@ -96,12 +96,11 @@ pub(crate) struct Storage {
 
 impl Storage {
     pub(crate) fn new(disk: Rc<dyn Disk>, geometry: Geometry, settings: &Settings) -> Self {
-        let journal = geometry.journal(0);
         Self {
             disk,
             geometry: geometry.allowing_growth(),
             latest_geometry: Cell::new(geometry),
-            commit_metadata_bytes: ((journal.end - journal.start) as usize / 8)
+            commit_metadata_bytes: (geometry.journal_half_bytes() as usize / 8)
                 .min(settings.cache_bytes() / 8),
             commit_data_bytes: settings.buffer_bytes(),
             cache: RefCell::new(Cache::new(settings.cache_bytes())),
@@ -126,7 +125,7 @@ impl Storage {
     }
 
     pub(crate) async fn notice_growth(&self) -> Result<()> {
-        match Geometry::from_superblock(&self.disk.read(0, SUPERBLOCK_BYTES).await?) {
+        match read_superblock(&*self.disk).await? {
             Ok(read) if read.groups() > self.latest_geometry().groups() => {
                 tracing::info!(bytes = read.volume_bytes(), "the volume has grown");
                 self.latest_geometry.set(read);
