@@ -105,7 +105,6 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A healthy node loses unsynced stores to a mapping if all masters are away for over 25 s; the next sync reports it](stores-lost-while-masters-away.md)
 - [Unsynced stores to a mapping are lost if a node's supervisor dies while the node has no lease, or its daemon is paused](supervisor-dies-with-kept-stores.md)
 - [A punch that starts or ends within a page can wipe a store that another thread makes during the call after that thread has seen its zeros, or show it old bytes after zeros](punch-edge-is-not-atomic.md)
-- [A file shows or overwrites another file's data if the disk puts its inode back to an older copy](old-inode-shows-other-file.md)
 - [An old copy of the disk is believed if all processes stop at once and the copy is under 5 s older, or over 32 nodes left together](recent-copy-of-disk-believed.md)
 - [A SAN device that has gone back is believed until the next renewal if it made no pause, or for good if it has every node's last renewal](device-goes-back-unnoticed.md)
 - [A repair is refused, or damages the volume if it is interrupted when no block is free](repair-of-full-volume.md)
@@ -253,6 +252,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [A node mounted another farm's disk](mount-of-other-farms-disk.md)
 - [`nice rm` of a cached file got the node fenced](nice-rm-fences-node.md)
 - [A lock that outlived its close when a node was slow](ofd-lock-outlives-close.md)
+- [An old copy of an inode showed another file's data](old-inode-shows-other-file.md)
 - [On old kernels, a recall went on without waiting for writeback](old-kernel-recall-goes-on.md)
 - [The daemon reached its own mount by path](old-node-renames-for-real.md)
 - [One slow write at the store got half of the nodes fenced](one-slow-write-fences-nodes.md)

@@ -50,13 +50,12 @@ So a tree node that goes back is always caught, unless every node above it and t
 block, and nothing is read, written or freed through it. The stamps must be equal, and not merely in order, so an *inode* that goes back is caught
 too, wherever a node below it has changed since. `fsck` reports the mismatch, and a repair keeps what the nodes hold and lists that as a loss.
 
-## Not caught
+## Inodes
 
-**An inode that goes back is believed, as far as its tree has not changed below it.** That includes every file of up to 13 extents, whose whole tree is in the
-inode. It shows its old size, mode and owner. If it has been truncated or punched since, its old extents may be another file's by then. It then shows that
-file's data, a write to it overwrites that data, and deleting it frees those blocks. `fsck` finds the blocks with two owners.
+An inode that goes back has a good checksum, and if it has been truncated since, its extents may be another file's. Five ways to catch that were weighed.
+A mixture of the second and the third [has since been built](old-inode-shows-other-file.md).
 
-| Could catch it | Why not |
+| Could catch it | Drawback |
 |---|---|
 | Its version in the directory's entry | Every write would change the directory too, under the directory's lock, and each further name. |
 | A witness for each inode | One more write for each inode that is placed, and one more read for each that is loaded. Those are most of the main job's requests to the disk. |
@@ -72,6 +71,6 @@ What other file systems do in the same case is from our knowledge of their forma
 | XFS, format 5 | Believed. A block has a log sequence number, but nothing says how new it must be. A scrub can find it by the reverse map. | Believed |
 | GFS2 | Believed. Its inodes have no checksum either. | Believed |
 | Btrfs, ZFS | Caught: they never write in place, and each pointer up to the superblock has its target's generation or checksum. | Caught |
-| Glockworks | As above | Caught |
+| Glockworks | Caught if it has given up blocks since | Caught |
 
-On ext4, XFS and GFS2 such an inode can show and overwrite another file's data in the same way. None of those three, nor Glockworks, notices when a block of file data goes back.
+On ext4, XFS and GFS2 such an inode can show and overwrite another file's data. None of those three, nor Glockworks, notices when a block of file data goes back.

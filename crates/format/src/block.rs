@@ -16,6 +16,7 @@ pub enum BlockKind {
     GroupMap,
     JournalHeader,
     GroupWitness,
+    InodeWitness,
 }
 
 impl BlockKind {
@@ -27,6 +28,7 @@ impl BlockKind {
             Self::GroupMap => *b"GWgm",
             Self::JournalHeader => *b"GWjh",
             Self::GroupWitness => *b"GWgw",
+            Self::InodeWitness => *b"GWiw",
         }
     }
 }
@@ -55,6 +57,7 @@ impl fmt::Display for Place {
             BlockKind::GroupMap => "group map sector",
             BlockKind::JournalHeader => "journal of slot",
             BlockKind::GroupWitness => "witness of group",
+            BlockKind::InodeWitness => "witness of inode",
         };
         write!(formatter, "{what} {} at byte {}", self.owner, self.address)
     }
@@ -90,7 +93,8 @@ pub(crate) fn require(condition: bool, problem: &'static str) -> Check {
 pub struct Header {
     magic: [u8; 4],
     checksum: U32,
-    /// Counts the seals since the block was last made from nothing.
+    /// Counts the seals since the block was last made from nothing. An inode's count need not
+    /// start at zero: see [`Inode::begin_life`].
     pub version: U64,
     pub volume: U64,
     pub address: U64,
@@ -151,7 +155,10 @@ impl Geometry {
                 BlockKind::Inode => Inode::check(block, self),
                 BlockKind::TreeNode => tree::check_block(block, self),
                 BlockKind::GroupHeader => GroupHeader::view(block).check(self),
-                BlockKind::GroupMap | BlockKind::JournalHeader | BlockKind::GroupWitness => Ok(()),
+                BlockKind::GroupMap
+                | BlockKind::JournalHeader
+                | BlockKind::GroupWitness
+                | BlockKind::InodeWitness => Ok(()),
             })
             .map_err(|problem| place.damage(problem))
     }

@@ -94,9 +94,11 @@ impl Geometry {
         let blocks = blocks_after(geometry.map_start());
         let group_blocks =
             (blocks / (4 * u64::from(slots)) / 64 * 64).clamp(GROUP_BLOCKS_MIN, GROUP_BLOCKS_MAX);
-        let blocks_per_inode = if sector_bytes == 512 { 4 } else { 16 };
+        // Each inode takes two sectors, with its witness. A large volume has inodes to spare.
+        let thrift = if group_blocks == GROUP_BLOCKS_MAX { 2 } else { 1 };
+        let blocks_per_inode = thrift * if sector_bytes == 512 { 4 } else { 16 };
         geometry.group_blocks = group_blocks as u32;
-        // The last sector of the table's last block is left for the witness.
+        // One less, so that the group's witness takes no block of its own.
         geometry.group_inodes = (group_blocks / blocks_per_inode) as u32 - 1;
         geometry.map_blocks = (blocks / group_blocks * GROWTH_MAX)
             .div_ceil(geometry.groups_per_map_block())
@@ -217,7 +219,8 @@ impl Geometry {
             BlockKind::Inode
             | BlockKind::GroupMap
             | BlockKind::JournalHeader
-            | BlockKind::GroupWitness => self.sector_bytes(),
+            | BlockKind::GroupWitness
+            | BlockKind::InodeWitness => self.sector_bytes(),
             BlockKind::TreeNode | BlockKind::GroupHeader => BLOCK_BYTES as usize,
         }
     }
@@ -293,8 +296,8 @@ impl Geometry {
     }
 
     fn inode_table_blocks(&self) -> u64 {
-        // The group's witness takes one more sector.
-        self.sectors(self.inodes_per_group() + 1).div_ceil(BLOCK_BYTES)
+        // The group's witness follows the inodes, and theirs follow that.
+        self.sectors(2 * self.inodes_per_group() + 1).div_ceil(BLOCK_BYTES)
     }
 
     pub fn group_place(&self, group: u32) -> Place {

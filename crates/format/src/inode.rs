@@ -19,6 +19,9 @@ pub(crate) fn generation(id: u64) -> u32 {
     (id >> SECTOR_NUMBER_BITS) as u32
 }
 
+/// The bits of an inode's version from here up are drawn when it is made, and those below count.
+pub(crate) const LIFE_SHIFT: u32 = 40;
+
 pub(crate) fn sector_number(id: u64) -> u64 {
     id & ((1 << SECTOR_NUMBER_BITS) - 1)
 }
@@ -103,6 +106,8 @@ impl Inode {
     pub const UNSURE: u32 = 1;
     /// A flag: the inode has no links, is among some slot's orphans, and may have lost any items.
     pub const DYING: u32 = 2;
+    /// A flag: the file has given up blocks, which an older copy of its inode would still claim.
+    pub const HAS_SHRUNK: u32 = 4;
 
     pub fn has_flag(&self, flag: u32) -> bool {
         self.flags.get() & flag != 0
@@ -134,6 +139,12 @@ impl Inode {
         this.header = Header::new(geometry.volume_id(), geometry.inode_place(id));
         this.mode.set(mode);
         this
+    }
+
+    /// Starts a new inode's version at a `random` place, so that the witness of an earlier inode in
+    /// its sector is not taken for its own, even if the two have drawn the same generation.
+    pub fn begin_life(&mut self, random: u64) {
+        self.header.version.set(random << LIFE_SHIFT);
     }
 
     pub fn view(sector: &[u8]) -> &Self {

@@ -201,7 +201,8 @@ impl Checker<'_> {
 
     /// Only the sector number of `id` counts.
     async fn examine_inode(&self, id: u64, sector: Bytes) -> Result<Examined, DiskError> {
-        if !self.verified(&sector, self.geometry.inode_place(id)) {
+        if let Err(damage) = self.volume.judge_inode(id, &sector).await? {
+            self.problem(ProblemClass::BadBlock, damage);
             let summary = Summary { id, state: State::Damaged, unsure: false, links: 0, names: 0 };
             return Ok(Examined { summary, parent: 0, unsure_links: Vec::new() });
         }

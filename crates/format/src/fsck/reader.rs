@@ -44,6 +44,18 @@ impl Reader<'_> {
         Ok(verdict.and_then(|()| place.check_not_older(&block, version)).map(|()| block))
     }
 
+    /// Only the sector number of `id` counts.
+    pub(crate) async fn judge_inode(
+        &self,
+        id: u64,
+        sector: &[u8],
+    ) -> Result<Result<(), Damage>, DiskError> {
+        match self.geometry.verify(sector, self.geometry.inode_place(id)) {
+            Ok(()) => self.geometry.ask_inode_witness(self.disk, sector).await,
+            damaged => Ok(damaged),
+        }
+    }
+
     /// Zero for a block that has no witness.
     pub(crate) async fn witnessed_version(&self, place: Place) -> Result<u64, DiskError> {
         let Some(witness) = self.geometry.witness_place(place) else { return Ok(0) };

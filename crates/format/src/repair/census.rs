@@ -103,7 +103,7 @@ async fn examine(
     sector: Bytes,
     marked: bool,
 ) -> Result<Found, DiskError> {
-    if volume.geometry.verify(&sector, volume.geometry.inode_place(id)).is_err() {
+    if volume.judge_inode(id, &sector).await?.is_err() {
         return Ok(if marked { Found::Damaged(id) } else { Found::Nothing });
     }
     let inode = Inode::view(&sector);

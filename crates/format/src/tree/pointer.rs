@@ -12,7 +12,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use super::{Blocks, BlocksMut, Node, Tree, read, write};
 use crate::block::{Check, HEADER_BYTES, require, view, view_mut};
-use crate::{BLOCK_BYTES, BlockKind, Damage, Geometry, Header, Place, items};
+use crate::{BLOCK_BYTES, BlockKind, Damage, FileType, Geometry, Header, Inode, Place, items};
 
 /// In a tree node, the stamp lies between the header and the items.
 pub(super) const STAMP_BYTES: usize = size_of::<U64>();
@@ -127,7 +127,11 @@ impl Tree {
             place = parent.0;
         }
         let count = read(blocks, self.root)?.blocks_below();
-        self.inode_mut(blocks)?.blocks.set(count);
+        let inode = self.inode_mut(blocks)?;
+        if count < inode.blocks.get() && inode.file_type() == Some(FileType::Regular) {
+            inode.set_flag(Inode::HAS_SHRUNK, true);
+        }
+        inode.blocks.set(count);
         Ok(())
     }
 }

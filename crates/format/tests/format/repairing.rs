@@ -366,3 +366,29 @@ fn a_damaged_superblock_or_copy_loses_nothing_and_is_mended() {
         assert_eq!(list(disk), before);
     }
 }
+
+#[test]
+fn an_inode_from_before_its_file_gave_up_blocks_is_damaged() {
+    let (mut sample, _) = sample();
+    let (geometry, volume) = (sample.volume.geometry, &mut sample.volume);
+    let file = volume.create(sample.root, "file", FileType::Regular);
+    let (disk, address) = (Rc::clone(&volume.disk), file.root().address);
+    volume.give_blocks(file, 0, 2);
+    volume.store();
+    let old = volume.cache[&address].clone();
+    assert!(geometry.witness_for(address, &old).is_none());
+
+    extents::remove(volume, file, 0..2, usize::MAX).unwrap();
+    volume.seal();
+    sample.log_change(1, &[file.root()]);
+    block_on(replay(&*disk, 1)).unwrap();
+    let ask = |sector: &[u8]| block_on(geometry.ask_inode_witness(&*disk, sector)).unwrap();
+    assert_eq!(ask(&old), Err(file.root().damage("has gone back to an older copy")));
+    let mut namesake = old.clone();
+    Inode::view_mut(&mut namesake).begin_life(1);
+    assert_eq!(ask(&namesake), Ok(()));
+
+    block_on(disk.write_forced(address, old.into())).unwrap();
+    assert!(repair(&*disk));
+    assert!(!list(&disk).contains_key("/file"));
+}

@@ -29,7 +29,9 @@ fn make_inode(
     }
     let geometry = change.geometry;
     let sector = change.create_block(geometry.inode_place(inode.0))?;
-    set_attributes(Inode::initialize(sector, geometry, inode.0, new.mode), new, parent);
+    let stored = Inode::initialize(sector, geometry, inode.0, new.mode);
+    stored.begin_life(glockworks_runtime::random());
+    set_attributes(stored, new, parent);
     if !new.link_target.is_empty() {
         inline::write(change, change.tree(inode), &new.link_target)?;
     }

@@ -216,7 +216,7 @@ impl<'a> Committer<'a> {
         forgetting
     }
 
-    /// The writes that put blocks in place. A group's header takes its witness along.
+    /// The writes that put blocks in place. A block that has a witness takes it along.
     fn placements(&self, placing: &BTreeSet<u64>) -> impl Iterator<Item = (u64, Bytes)> {
         placing.iter().flat_map(|&address| {
             let image = self.storage.cache.borrow().durable_image(address);

@@ -305,7 +305,8 @@ impl Storage {
     /// `copy` of what the disk has, the disk is not read.
     pub(crate) async fn load(&self, place: Place, copy: Option<Bytes>) -> Result<()> {
         let length = self.geometry.length_of(place.kind);
-        let mut asked_at = None;
+        let (mut asked_at, is_inode) = (None, place.kind == BlockKind::Inode);
+        let is_from_disk = copy.is_none();
         let start = || match copy.filter(|copy| copy.len() == length) {
             Some(copy) => async { Ok(copy) }.boxed_local().shared(),
             None => {
@@ -321,7 +322,10 @@ impl Storage {
         }
         let outcome: Result<_> = async {
             let (block, version) = (loaded?, witnessed.await?);
-            let verdict = self.verify(&block, place).await?;
+            let mut verdict = self.verify(&block, place).await?;
+            if verdict.is_ok() && is_inode && is_from_disk && Inode::view(&block).is(place.owner) {
+                verdict = self.geometry.ask_inode_witness(&*self.disk, &block).await?;
+            }
             Ok((verdict.and_then(|()| place.check_not_older(&block, version)), block))
         }
         .await;
@@ -331,7 +335,6 @@ impl Storage {
         let (verdict, block) = outcome?;
         // An inode's sector may be another's by now, which is not ours to cache. Or it may never
         // have been written, if the id comes from a creation that a crash undid.
-        let is_inode = place.kind == BlockKind::Inode;
         match verdict {
             Ok(()) if is_inode && !Inode::view(&block).is(place.owner) => return Err(Error::Stale),
             Err(damage) if is_inode && damage.is_unwritten() => return Err(Error::Stale),
