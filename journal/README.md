@@ -154,7 +154,6 @@ They are in the order of the [known issues](../README.md#known-issues).
 **Hangs, crashes and healthy nodes that are fenced**
 - [A file's readers stand still for 10 s, and their healthy nodes are fenced, if the disk's round trip is 60 ms, and another node that writes to the file sets an attribute](readers-pass-host-lock-round.md)
 - [Every node empties its cache, which stalled a busy farm for 16 s, if the store is away for over a second](store-restart-empties-caches.md)
-- [Commits can wait for good if nodes first mount after the store's own disk has filled](late-journals-eat-reserve.md)
 - [Programs cannot be killed if a node's daemon, supervisor and undertaker are killed together](killed-node-leaves-unkillable-programs.md)
 - [Calls give `EIO` if a master dies, or a holder is stuck, while etcd has no quorum](dead-master-stays-without-etcd.md)
 - [A node aborts if another member sends a well-formed message that breaks the protocol](members-message-aborts-node.md)
@@ -239,6 +238,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [Loans were too short for a program that frees a large inode](idle-lookup-fences-node.md)
 - [A key with no member was never preempted](key-outlives-its-node.md)
 - [A long recall was taken for a hang](large-file-recall-fences-node.md)
+- [Nodes that mounted on a full store used up its reserve](late-journals-eat-reserve.md)
 - [Late threads overflowed the daemon's stack](late-threads-abort-daemon.md)
 - [One bad bit in the ledger ended every daemon, or fenced every node](ledger-bit-ends-every-node.md)
 - [A `link` that found its file without a name](link-beside-unlink-gives-enoent.md)

@@ -22,7 +22,7 @@ A node cannot know how much of a journal has storage already, so all are counted
 
 ## What is left
 
-Nodes that first mount after the store has filled bring journals that nobody has counted, and those still come out of the reserve.
+Nodes that first mount after the store has filled [keep their journals short](late-journals-eat-reserve.md).
 
 ## Attempts to break it
 

@@ -1,21 +1,26 @@
-# Commits can wait for good
+# Nodes that mounted on a full store used up its reserve
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-Commits can wait for good if nodes first mount after the store's own disk has filled. Heed the warning of `status`, and mount no new nodes then.
+The store's own disk filled. Six more nodes then mounted, and overwrote and synced files that they had. The reserve ran out, and no commit went through any more.
 
 ## The cause
 
-Their journals are sparse and uncounted, so they come out of the store's reserve.
+A journal is sparse, and takes up to 32 MiB of the host's disk on its first lap. [Room is left for the journals of members](full-store-journals-eat-reserve.md), but not of nodes that are yet to come.
 
-The background is in [Journals used up the store's reserve](full-store-journals-eat-reserve.md).
+## The fix
 
-## What was tried
-
-Room is now left for the journals of the nodes that have mounted.
+A node asks for the headroom as it mounts. If that does not cover every member's journal, it keeps to the first 512 KiB of each half of its own, says so in the header for the sake of replay, and logs a warning.
+Refusing the mount would have been simpler, but after a restart of the farm nobody could then have deleted anything.
 
 ## The test
 
-[`late-journals-eat-reserve`](../tests/bugs/stuck/late-journals-eat-reserve.py) is expected to fail, though it may pass by chance. Six nodes mount after the disk has filled. The reserve is used up, and no `fsync` returns for 5 s.
+`tests/bugs/stuck/late-journals-eat-reserve.py`, and `a_short_ring_keeps_to_the_start_of_its_journal_and_is_replayed_across_its_end` in `crates/format/tests/format/journals.rs`.
+
+## The cost
+
+By reading: a mount makes one more request. A node with a short journal makes smaller commits and writes blocks in place sooner, as on the smallest volumes, until it mounts or joins again. The journal's header has one more field.
+
+## What is left
+
+Each such node still takes up to 1 MiB of the reserve. That is at least 64 MiB, and covers 96 of them if the volume has 8 GiB and its host 32.

@@ -15,6 +15,8 @@ pub const CLUSTER_AREA: Range<u64> = 64 * 1024..16 * MIB;
 const SLOTS_MAX: u32 = 4096;
 const JOURNAL_BYTES_MIN: u64 = 64 * 1024;
 const JOURNAL_BYTES_MAX: u64 = 256 * MIB;
+/// The header and ring of a journal that is kept short. The smallest volumes have no more anyway.
+const SHORT_RING_BYTES: u64 = MIB / 2;
 const GROUP_BLOCKS_MIN: u64 = 256;
 /// The group map has room for the volume to grow by this factor.
 const GROWTH_MAX: u64 = 64;
@@ -59,6 +61,8 @@ pub struct Geometry {
     pub(crate) group_inodes: u32,
     /// How many groups a pointer may lie in: `groups`, unless growth is allowed for.
     pub(crate) reach: u32,
+    /// Not in the superblock: it is one writer's choice, which its journal's header records.
+    pub(crate) has_short_ring: bool,
 }
 
 impl Geometry {
@@ -85,6 +89,7 @@ impl Geometry {
             group_blocks: 0,
             group_inodes: 0,
             reach: 0,
+            has_short_ring: false,
         };
         geometry.check_slots()?;
         let usable_bytes = disk_bytes.min(geometry.addressable_bytes());
@@ -246,9 +251,20 @@ impl Geometry {
         start..start + self.journal_bytes
     }
 
-    /// The length of a journal's header and ring, and so how far their copy is from them.
+    /// How far the copy of a journal's header and ring is from them.
     pub fn journal_half_bytes(&self) -> u64 {
         self.journal_bytes / 2
+    }
+
+    /// How much of each half of its journal a writer uses, for the header and the ring.
+    pub fn ring_bytes(&self) -> u64 {
+        let limit = if self.has_short_ring { SHORT_RING_BYTES } else { u64::MAX };
+        self.journal_half_bytes().min(limit)
+    }
+
+    /// For a writer whose disk may lack the storage for a whole journal.
+    pub fn with_short_ring(self) -> Self {
+        Self { has_short_ring: true, ..self }
     }
 
     pub fn journal_place(&self, slot: u32) -> Place {

@@ -153,6 +153,7 @@ impl Geometry {
             group_blocks: stored.group_blocks.get(),
             group_inodes: stored.group_inodes.get(),
             reach: stored.groups.get(),
+            has_short_ring: false,
         };
         geometry.check()?;
         let usable = stored.under_repair == 0;

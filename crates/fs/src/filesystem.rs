@@ -24,7 +24,7 @@ use crate::interface::{
 };
 use crate::locking::{Demotions, lock_of, patient};
 use crate::node::Node;
-use crate::space::Space;
+use crate::space::{Space, fit_journal_to_backing};
 use crate::storage::{Committer, Owner, PatientDisk, Storage};
 
 /// How long a change can wait for a commit that nobody asks for.
@@ -91,7 +91,7 @@ impl Filesystem {
         settings: Settings,
     ) -> std::result::Result<Self, StartError> {
         let (disk, slot) = (member.disk(), member.slot());
-        let geometry = read_geometry(&*disk).await?;
+        let geometry = fit_journal_to_backing(&member, read_geometry(&*disk).await?).await?;
         let node = Rc::new(Node {
             member,
             upper,
@@ -169,8 +169,9 @@ impl Filesystem {
 
 /// A slot is given out only with an empty journal, so a damaged header loses nothing.
 async fn begin_journal(disk: &dyn Disk, geometry: &Geometry, slot: u32) -> Result<Ring> {
-    let state = JournalState::read(disk, geometry, slot).await?;
-    let ring = state.map_or_else(|_| Ring::empty(geometry, slot, random()), |it| it.ring);
+    // It is read only so that damage is logged.
+    _ = JournalState::read(disk, geometry, slot).await?;
+    let ring = Ring::empty(geometry, slot, random());
     let header = ring.header(ring.tail());
     try_join_all(header.map(|write| disk.write_forced(write.address, write.bytes))).await?;
     Ok(ring)

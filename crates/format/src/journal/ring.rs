@@ -22,6 +22,8 @@ struct JournalHeader {
     tail_sequence: U64,
     /// Not zero from before a writer's first record until it stops or is replayed.
     in_use: U32,
+    /// Not zero if the ring is short: see [`Geometry::with_short_ring`].
+    short: U32,
 }
 
 /// A point between two records. Later points compare greater.
@@ -59,6 +61,7 @@ impl Ring {
         let stored: &JournalHeader = view(header);
         let tail =
             Mark { sequence: stored.tail_sequence.get(), position: stored.tail_offset.get() };
+        let geometry = &Geometry { has_short_ring: stored.short != 0, ..*geometry };
         let ring = Self { tail, head: tail, ..Self::empty(geometry, slot, stored.salt.get()) };
         if tail.position >= ring.capacity_bytes()
             || ring.padded(tail.position) != tail.position
@@ -81,7 +84,7 @@ impl Ring {
     }
 
     pub fn capacity_bytes(&self) -> u64 {
-        self.geometry.journal_half_bytes() - self.sector_bytes()
+        self.geometry.ring_bytes() - self.sector_bytes()
     }
 
     /// From the tail to the head: what replay would have to read.
@@ -144,6 +147,7 @@ impl Ring {
             tail_offset: (mark.position % self.capacity_bytes()).into(),
             tail_sequence: mark.sequence.into(),
             in_use: u32::from(in_use).into(),
+            short: u32::from(self.geometry.has_short_ring).into(),
         };
         seal(&mut sector);
         self.to_both_halves(place.address, sector.into())

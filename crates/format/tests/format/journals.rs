@@ -286,3 +286,22 @@ fn an_empty_journal_costs_eight_requests() {
     let (disk, _) = small_disk(512);
     block_on(replay(&Rationed { disk, requests_left: 8.into() }, 0)).unwrap();
 }
+
+#[test]
+fn a_short_ring_keeps_to_the_start_of_its_journal_and_is_replayed_across_its_end() {
+    let disk = MemoryDisk::new(1 << 30);
+    let layout = Layout { slots: Some(2), journal_bytes: Some(32 << 20) };
+    let geometry =
+        block_on(mkfs(&*disk, MkfsOptions { layout, ..MkfsOptions::default() })).unwrap();
+    let mut ring = Ring::empty(&geometry.with_short_ring(), 0, 7);
+    for count in 0..200 {
+        if count % 100 == 0 {
+            force(&*disk, ring.header(ring.head()));
+            ring.move_tail(ring.head());
+        }
+        let writes = ring.place(&filling(geometry.group_place(1).address, count + 1)).unwrap();
+        assert!(writes[0].address < geometry.journal(0).start + (512 << 10));
+        force(&*disk, writes);
+    }
+    assert_eq!(block_on(replay(&*disk, 0)).unwrap().records, 100);
+}

@@ -9,7 +9,9 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use glockworks_cluster::Member;
 use glockworks_disk::Headroom;
+use glockworks_format::Geometry;
 use glockworks_runtime::{Instant, now};
 
 use super::Search;
@@ -52,6 +54,27 @@ impl Backing {
     }
 }
 
+/// A journal takes storage all through its first lap, and no commit can be refused for that.
+fn room_for_journals(member: &Member, geometry: &Geometry) -> u64 {
+    member.view().members.len().max(1) as u64 * 2 * geometry.journal_half_bytes()
+}
+
+/// Nobody has left room for the journal of a node that mounts after the storage has filled. It is
+/// not refused, since it may have come to delete, but it keeps to a small part of its journal.
+pub(crate) async fn fit_journal_to_backing(
+    member: &Member,
+    geometry: Geometry,
+) -> Result<Geometry> {
+    let headroom = member.disk().headroom().await?;
+    if headroom.is_none_or(|it| it.free_bytes >= room_for_journals(member, &geometry)) {
+        return Ok(geometry);
+    }
+    tracing::warn!(
+        "the store is full, so this node uses a short journal until it is mounted again"
+    );
+    Ok(geometry.with_short_ring())
+}
+
 impl Node {
     pub(crate) async fn keep_backing(self: Rc<Self>) {
         let backing = &self.space.backing;
@@ -69,10 +92,9 @@ impl Node {
         backing.asked.set((now(), spent));
         let headroom = self.member.disk().headroom().await?;
         let members = self.member.view().members.len().max(1) as u64;
-        // A journal takes storage all through its first lap, and no commit can be refused for that.
-        let journal = self.geometry.journal(self.member.slot());
+        let journals = room_for_journals(&self.member, &self.geometry);
         let headroom = headroom.map(|headroom| Headroom {
-            free_bytes: headroom.free_bytes.saturating_sub(members * (journal.end - journal.start)),
+            free_bytes: headroom.free_bytes.saturating_sub(journals),
             ..headroom
         });
         let share = headroom.map_or(u64::MAX, |Headroom { free_bytes, .. }| {

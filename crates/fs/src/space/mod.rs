@@ -19,6 +19,7 @@ use std::collections::BTreeSet;
 use glockworks_format::{BlockKind, Blocks, BlocksMut, Geometry, GroupHeader, Place, Run};
 
 use self::backing::Backing;
+pub(crate) use self::backing::fit_journal_to_backing;
 use self::inode_pool::InodePool;
 use self::reaper::Reaper;
 pub(crate) use self::shortage::Search;

@@ -100,7 +100,7 @@ impl Storage {
             disk,
             geometry: geometry.allowing_growth(),
             latest_geometry: Cell::new(geometry),
-            commit_metadata_bytes: (geometry.journal_half_bytes() as usize / 8)
+            commit_metadata_bytes: (geometry.ring_bytes() as usize / 8)
                 .min(settings.cache_bytes() / 8),
             commit_data_bytes: settings.buffer_bytes(),
             cache: RefCell::new(Cache::new(settings.cache_bytes())),

@@ -213,7 +213,7 @@ impl<'a> Transaction<'a> {
     /// How many items to change at most, if each may lie in another block, since a transaction must
     /// fit in the journal. Any more pending frees than this wait among the offcuts.
     pub(crate) fn scattered_items_max(&self) -> usize {
-        (self.geometry.journal_half_bytes() / BLOCK_BYTES / 8).max(1) as usize
+        (self.geometry.ring_bytes() / BLOCK_BYTES / 8).max(1) as usize
     }
 
     fn copy_of(&self, place: Place) -> Option<usize> {
@@ -247,7 +247,7 @@ impl<'a> Transaction<'a> {
         }
         let lengths = self.changes.copies.iter().map(|copy| copy.bytes.len());
         let record_bytes: usize = lengths.map(RecordBuilder::change_bytes_max).sum();
-        if record_bytes as u64 > self.geometry.journal_half_bytes() / 4 {
+        if record_bytes as u64 > self.geometry.ring_bytes() / 4 {
             tracing::error!("refused a change that is too large for this volume's journals");
             return Err(Error::NoSpace.into());
         }
