@@ -107,7 +107,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A punch that starts or ends within a page can wipe a store that another thread makes during the call after that thread has seen its zeros, or show it old bytes after zeros](punch-edge-is-not-atomic.md)
 - [An old copy of the disk is believed if all processes stop at once and the copy is under 5 s older, or over 32 nodes left together](recent-copy-of-disk-believed.md)
 - [A SAN device that has gone back is believed until the next renewal if it made no pause, or for good if it has every node's last renewal](device-goes-back-unnoticed.md)
-- [A repair is refused, or damages the volume if it is interrupted when no block is free](repair-of-full-volume.md)
+- [A repair can be refused, or a very large one be unsafe to interrupt, when no block is free](repair-of-full-volume.md)
 - [Stores to mappings may be lost before Linux 6.16, where they rest on a workaround that has never run there](old-kernels-writeback.md)
 - [SQLite in WAL mode loses sight of a committed transaction when its node crashes while another has the database open](sqlite-wal-hides-commit.md)
 

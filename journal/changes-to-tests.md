@@ -578,3 +578,4 @@ Since [records and headers are written twice](rot-in-last-record.md), damage to 
 | Four tests of a journal that must be refused damage both copies: two in `journals.rs`, one in `repairing.rs` and one in `upkeep.rs`. | Their checks are the same. One also checks that damage to either copy alone loses nothing. |
 | Replaying an empty journal may take eight requests, not five. | It looks in both halves, and writes both headers. The count is still exact. |
 | The format's tests use journals of 128 KiB, not 64. | Their rings are as long as before. |
+| The test that a repair with no free block warns has a larger tree to make. | A small one now goes through a journal, and needs no warning. The old volume is cut short at every point instead. |

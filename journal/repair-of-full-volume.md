@@ -1,21 +1,28 @@
-# A repair is refused, or damages the volume if it is interrupted
+# A repair of a full volume can be refused, or be unsafe to interrupt
 
 **This bug is open.**
 
 ## How it shows
 
-A repair is refused, or damages the volume if it is interrupted when no block is free. Do not interrupt a repair that warns of this.
+When no block is free, a repair is refused if it needs a node for the names that it adds to `/lost+found`. It damages the volume if it is interrupted, and its new trees are too large for one journal (16 MiB on a large volume).
+Do not interrupt a repair that warns of this.
 
 ## The cause
 
-A repair is safe to interrupt because new trees go to free blocks. With none, they go over the old trees, and trees that need more nodes than before cannot be written at all.
+A repair is safe to interrupt because new trees go to free blocks. With none, they go over the old trees.
 
 The background is in [Repairing a volume](repairing-a-volume.md).
 
 ## What was tried
 
-Counts are mended without a new tree, and shared blocks become holes. Spare blocks that only a repair may use have not been tried.
+The journals are empty by then, so the repair now first writes all its new trees and inodes as one record in that of slot 0. If it is cut short, the next repair replays that.
+This costs two more writes of those blocks, and only on a volume with no free block. It has ended the damage for every repair that fits.
+
+A repair was also refused when a new tree came out larger than the old. Items now go in by the order of their keys, which fills every node.
+
+Spare blocks that only a repair may use have not been tried. No fixed number would be enough for every lost directory.
 
 ## The test
 
-None has been written yet. It needs a volume whose reserve is used up too, a damaged tree, and a power cut at a chosen write.
+`a_repair_with_no_free_block_can_be_cut_short`, in `crates/format/tests/format/repairing.rs`, tests what has been mended, and the test after it that a larger repair warns, and is not refused.
+None shows what is left yet. It needs a volume whose reserve is used up too, and more lost names than the freed blocks can hold.

@@ -8,7 +8,8 @@
 //! No tree is changed in place. A new one goes to blocks that nothing refers to, and then the
 //! inode's one sector switches to it. So a repair that is cut short has lost nothing that the next
 //! one needs, and until that has finished the superblock keeps nodes out. Only on a volume with no
-//! free block is a tree written over another, and the plan then says so.
+//! free block is a tree written over another. It then goes through a journal, which the next repair
+//! would replay, and if it is too large for that, the plan says so.
 
 mod census;
 mod contents;
@@ -25,6 +26,7 @@ use glockworks_runtime::random;
 use serde::Serialize;
 
 use crate::fsck::{Meter, Overlay, Reader, check, check_superblocks};
+use crate::journal::Write;
 use crate::mkfs::empty_journals;
 use crate::superblock::{self, Condition};
 use crate::volume::write_durably;
@@ -98,8 +100,11 @@ pub struct Repair {
 struct Writes {
     /// Data blocks to copy, from and to.
     copies: Vec<(u64, u64)>,
-    /// New tree nodes, and what can be derived again: bitmaps, the group map, the slots.
+    /// What can be derived again: bitmaps, the group map, the slots.
     blocks: Vec<(u64, Bytes)>,
+    /// A header and a record of the `nodes` and `inodes`, if they overwrite old trees.
+    journal: Vec<Write>,
+    nodes: Vec<(u64, Bytes)>,
     inodes: Vec<(u64, Bytes)>,
 }
 
@@ -199,12 +204,19 @@ impl Repair {
         }
         // The bitmaps go first: an inode that only a name led to must be marked before it loses it.
         write_durably(disk, self.writes.blocks.iter().cloned()).await?;
+        for Write { address, bytes } in self.writes.journal.iter().cloned() {
+            disk.write_forced(address, bytes).await?;
+        }
+        write_durably(disk, self.writes.nodes.iter().cloned()).await?;
         // And the root before a new lost+found, which the next repair would otherwise find lost.
         let root = self.geometry.inode_address(self.geometry.root_inode());
         let (root, others): (Vec<_>, _) =
             self.writes.inodes.iter().cloned().partition(|(address, _)| *address == root);
         write_durably(disk, root).await?;
         write_durably(disk, others).await?;
+        if !self.writes.journal.is_empty() {
+            empty_journals(disk, &self.geometry).await?;
+        }
         Ok(set(Condition::Usable).await?)
     }
 }
@@ -229,7 +241,7 @@ async fn work_out(
         (mender.actions, mender.writes)
     };
     let mut mended = volume.overlay.clone();
-    for (address, bytes) in writes.blocks.iter().chain(&writes.inodes) {
+    for (address, bytes) in writes.blocks.iter().chain(&writes.nodes).chain(&writes.inodes) {
         mended.add(volume.geometry, *address, bytes);
     }
     let verdict = check(Reader { overlay: &mended, ..volume }, meter, Report::default()).await?;

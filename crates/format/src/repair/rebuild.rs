@@ -2,9 +2,12 @@
 
 use std::collections::BTreeMap;
 
+use glockworks_runtime::random;
+
 use super::{Contents, Mender, RepairError, Space};
 use crate::extents::{self, Extent};
 use crate::items::Collision;
+use crate::journal::{RecordBuilder, Ring};
 use crate::{
     BLOCK_BYTES, Blocks, BlocksMut, Inode, Place, Run, directory, extended_attributes, inline, seal,
 };
@@ -57,7 +60,26 @@ impl Mender<'_> {
             seal(&mut sector);
             self.writes.inodes.push((self.geometry.inode_address(id), sector.into()));
         }
+        if self.space.has_reused {
+            self.journal_new_trees();
+        }
         Ok(())
+    }
+
+    /// Trees that go over old ones must all take effect at once. One record does that.
+    fn journal_new_trees(&mut self) {
+        let mut record = RecordBuilder::new();
+        for (address, block) in self.writes.nodes.iter().chain(&self.writes.inodes) {
+            record.change(*address, None, block);
+        }
+        let mut ring = Ring::empty(self.geometry, 0, random());
+        let header = ring.header(ring.tail());
+        match ring.place(&record) {
+            Some(record) => self.writes.journal.extend(header.into_iter().chain(record)),
+            None => self.mend(
+                "write new trees over old ones, for lack of room: DO NOT INTERRUPT this repair",
+            ),
+        }
     }
 
     fn copy_shared(&mut self, contents: &mut Contents) {
@@ -89,11 +111,18 @@ impl Mender<'_> {
 
         let blocks = BTreeMap::from([(tree.root().address, contents.sector)]);
         let mut draft = Draft { space: &mut self.space, blocks };
-        for (name, value) in &contents.attributes {
+        // In the order of their keys, which fills each node, so that the old tree's blocks suffice.
+        let volume = self.geometry.volume_id();
+        let mut attributes = Vec::from_iter(&contents.attributes);
+        attributes.sort_by_cached_key(|(name, _)| extended_attributes::first_number(volume, name));
+        let mut entries = Vec::from_iter(&contents.entries);
+        entries.sort_by_cached_key(|(name, _)| directory::position_of(volume, name));
+        contents.extents.sort_by_key(|extent| extent.logical);
+        for (name, value) in attributes {
             extended_attributes::set(&mut draft, tree, name, value)??;
         }
         inline::write(&mut draft, tree, &contents.inline)?;
-        for (name, &target) in &contents.entries {
+        for (name, &target) in entries {
             directory::insert(&mut draft, tree, name, target)??;
         }
         for &extent in &contents.extents {
@@ -103,7 +132,7 @@ impl Mender<'_> {
         let sector = draft.blocks.remove(&tree.root().address).expect("the root is never freed");
         for (address, mut node) in draft.blocks {
             seal(&mut node);
-            self.writes.blocks.push((address, node.into()));
+            self.writes.nodes.push((address, node.into()));
         }
         Ok(sector)
     }

@@ -22,7 +22,7 @@ pub(super) struct Space {
     released: Vec<Run>,
     /// No group before this one has a block to give.
     next_group: u32,
-    has_reused: bool,
+    pub(super) has_reused: bool,
 }
 
 impl Space {
@@ -138,11 +138,6 @@ impl Mender<'_> {
     }
 
     pub(super) async fn rebuild_space(&mut self) -> Result<(), DiskError> {
-        if self.space.has_reused {
-            self.mend(
-                "write new trees over old ones, for lack of room: DO NOT INTERRUPT this repair",
-            );
-        }
         for run in std::mem::take(&mut self.space.released) {
             self.space.header_for(run).free(run).expect("only what was claimed is released");
         }

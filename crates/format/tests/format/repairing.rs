@@ -268,9 +268,15 @@ fn blocks_with_two_owners_are_copied() {
     assert_eq!(list(&sample.volume.disk), before);
 }
 
-#[test]
-fn a_volume_with_no_free_block_is_repaired_with_a_warning() {
-    let (sample, before) = damaged(|it| {
+/// A volume with no free block, and a tree to be made anew that has this many more `notes` in it.
+fn full(notes: u8) -> (Sample, Listing) {
+    let (sample, _) = damaged(|it| {
+        for note in 0..notes {
+            let name = format!("user.{note}");
+            extended_attributes::set(&mut it.volume, it.frame, name.as_bytes(), &[1; 3000])
+                .unwrap()
+                .unwrap();
+        }
         it.make_unsure(it.frame, it.shots, "frame");
         let geometry = it.volume.geometry;
         while it.volume.group().allocate(0, u32::MAX).is_some() {}
@@ -283,6 +289,23 @@ fn a_volume_with_no_free_block_is_repaired_with_a_warning() {
         }
         vec![]
     });
+    let before = list(&sample.volume.disk);
+    (sample, before)
+}
+
+#[test]
+fn a_repair_with_no_free_block_can_be_cut_short() {
+    let (sample, before) = full(0);
+    let job = |rationed: &Rationed| block_on(plan(&*rationed.disk).apply(rationed)).is_ok();
+    at_every_point(sample.volume.disk.medium(), job, |disk| {
+        assert!(!repair(&*disk));
+        assert_eq!(list(&disk), before);
+    });
+}
+
+#[test]
+fn a_repair_with_no_free_block_warns_if_its_trees_are_too_large_for_a_journal() {
+    let (sample, before) = full(30);
     let actions = plan(&*sample.volume.disk).actions;
     assert!(actions.iter().any(|action| action.description.contains("DO NOT INTERRUPT")));
     repair(&*sample.volume.disk);
