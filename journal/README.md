@@ -127,7 +127,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A store to a pinned page is seen a second late, can win over a later write of the old bytes, or fails a sync though it was kept, after a direct read into a mapping](late-store-is-merged-late.md)
 - [An `RWF_APPEND` write lands in a hole at an old end if its `io_uring` entry is used again at once](ring-append-lands-in-hole.md)
 - [An append of over 1 MiB or 256 segments is torn by other nodes' appends](long-append-is-torn.md)
-- [The file position is wrong after an append that followed another node's](append-position-is-wrong.md)
+- [The file position is wrong after an append that overlaps another node's change of the size](racing-append-position-is-wrong.md)
 - [`sendfile` and mappings miss a log's last, unconfirmed appends after its host crashes, until the next `stat` or append](crashed-host-leaves-old-end.md)
 - [A cached read shows zeros in place of an append if its thread gets no processor for 3 s at one point in the kernel](starved-reader-sees-zeros.md)
 - [A cached read shows zeros past the end if this node writes to a file that another has just shortened](zeros-past-the-end.md)
@@ -232,6 +232,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [`fstat` gave a size of 2^62 after a fencing](fenced-fstat-gives-huge-size.md)
 - [A fencing hid the ends of files under a running `stat`](fencing-hides-end-at-once.md)
 - [`FIONREAD` gave nothing for a log that was left open](fionread-of-idle-reader.md)
+- [The file position was wrong after an append that followed another node's](append-position-is-wrong.md)
 - [A lock that the close of an earlier file undid](flock-two-holders.md)
 - [A full or stalled log ended or froze any process](full-log-disk.md)
 - [Journals used up the store's reserve](full-store-journals-eat-reserve.md)

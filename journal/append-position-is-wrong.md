@@ -1,21 +1,28 @@
-# The file position is wrong after an append
+# The file position was wrong after an append
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-The file position is wrong after an append that followed another node's. Open with `O_RDWR`, which helps unless appends race.
+Two nodes appended to one log in turn, through handles that could only write. After 99 of 100 appends, the file position was not at the end of what had been written.
 
 ## The cause
 
-The kernel fixes the position from its own size before it asks, and the reply carries only a length. A handle that cannot read is not told of growth.
+The kernel fixes the position from its own size before it asks, and the reply carries only a length. Only nodes that could read a file were
+[told of its growth](telling-readers-of-growth.md).
 
-The background is in [What FUSE leaves no way to do](what-fuse-leaves-no-way-to-do.md).
+## The fix
 
-## What was tried
-
-In a trial, telling every handle of growth made all positions right for appends that take turns, and halved four nodes' appends. For appends that race, FUSE leaves no cure.
+Every handle makes its node a watcher, and every open gives the kernel the file's size first. A supervisor still hides only the ends of files that can be read.
+Otherwise [every appender under a size limit](hidden-end-kills-appender.md) would be killed by an outage.
 
 ## The test
 
-[`append-position-is-wrong`](../tests/bugs/wrong/append-position-is-wrong.py) is expected to fail.
+`tests/bugs/wrong/append-position-is-wrong.py`.
+
+## The cost
+
+Each growth now waits for a round trip to every other node that has the file open. An earlier trial of this halved four nodes' appends, from 5,000 to 2,500 a second.
+By reading, a host sends a message to each appending node for every group of appends, and a node that fails with the file open for writing holds its growth up until it has been fenced.
+
+## What is left
+
+[Appends that race](racing-append-position-is-wrong.md) still get wrong positions.

@@ -1,8 +1,8 @@
 # Telling readers of growth
 
-**Conclusion.** A node that has a file open for reading is a *watcher*, and nobody can see the file grow until every watcher has raised its
-kernel's size. The master names the watchers when it grants the right to grow the file, so a file that nobody reads costs nothing. A watcher
-that has lost its lease *hides* the file's end instead: its kernel gets a size of 2^62, so that every read comes to us.
+**Conclusion.** A node that has a file open, [even just for writing](append-position-is-wrong.md), is a *watcher*, and nobody can see the file grow until every watcher has raised its
+kernel's size. The master names the watchers when it grants the right to grow the file, so a file that nobody else has open costs nothing. A watcher
+that has lost its lease *hides* the end of each file that it can read instead: its kernel gets a size of 2^62, so that every read comes to us.
 The code is in `fs/src/data/watchers.rs`, `mount/src/cache/sizes/watches.rs`, and `supervisor/ends.rs`.
 
 ## The problem

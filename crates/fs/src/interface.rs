@@ -323,7 +323,7 @@ pub trait UpperCache {
         Box::pin(async {})
     }
 
-    /// Whether it ends some reads of `inode` at a size of its own, without asking. That may become true
+    /// Whether some calls on `inode` go by a size of its own, without asking. That may become true
     /// only just before an [`Operations::open`], or as an [`Operations::create`] returns.
     fn is_watching(&self, _inode: InodeId) -> bool {
         false

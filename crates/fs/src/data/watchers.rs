@@ -1,8 +1,9 @@
-//! Telling the nodes that can read a file that its size has changed.
+//! Telling the nodes that have a file open that its size has changed.
 //!
 //! The kernel ends a mapping, a `sendfile` and an asynchronous read at its own idea of the size, and
-//! asks nobody. That size cannot be recalled, only raised. So a node that has the file open for
-//! reading is a *watcher*, and no node may see the file grow until every watcher has raised its size.
+//! asks nobody. It counts an append's file position from there too. That size cannot be recalled,
+//! only raised. So a node that has the file open is a *watcher*, and no node may see the file grow
+//! until every watcher has raised its size.
 //!
 //! - A watcher holds the inode's lock, or else its watch lock. Nobody ever calls the watch lock back.
 //!   It only lets the master name the watchers, which it does as it grants the right to grow the file.

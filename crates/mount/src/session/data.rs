@@ -241,7 +241,7 @@ impl<F: Operations> Session<F> {
         }
         let (end, syncs) = (offset + u64::from(length), flags & libc::O_DSYNC as u32 != 0);
         // The kernel counts an append on from the size that it had when the call began.
-        let falls_short = placed > offset && self.cache.is_size_watched(call.inode);
+        let falls_short = placed > offset;
         let raise =
             falls_short.then(|| self.cache.follow_size(call.inode, placed + u64::from(length)));
         let must_wait =

@@ -51,7 +51,7 @@ struct Handle {
     access: Access,
     claim: Option<Claim>,
     user: u32,
-    _watch: Option<SizeWatch>,
+    _watch: SizeWatch,
     /// Not open in this incarnation, and never will be.
     broken: bool,
     /// Its last append landed elsewhere than the kernel believes, which has moved the position wrongly.
@@ -77,7 +77,7 @@ impl Handles {
         user == 0 || self.count_by_user.get(&user).is_none_or(|&count| count < MOST_HANDLES)
     }
 
-    pub fn add(&mut self, inode: InodeId, flags: u32, user: u32, watch: Option<SizeWatch>) -> u64 {
+    pub fn add(&mut self, inode: InodeId, flags: u32, user: u32, watch: SizeWatch) -> u64 {
         let (access, claim) = (Access::of(flags), Claim::of(flags));
         *self.count_by_user.entry(user).or_default() += 1;
         let file = self.files.entry(inode).or_default();

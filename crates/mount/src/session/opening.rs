@@ -46,7 +46,7 @@ impl<F: Operations> Session<F> {
     pub(super) async fn open(&self, call: &mut Call) -> Outcome {
         let OpenIn { flags, .. } = call.request.take()?;
         let rights = rights_to_open(flags);
-        let watch = self.watch_if_readable(call.inode, flags);
+        let watch = self.watch_size(call.inode, flags);
         let open = async |caller: &_| self.filesystem.open(caller, call.inode, rights).await;
         let opened = self.on_behalf_of(call, &[call.inode], open).await?;
         if let Err(failure) = self.admit_open(call.inode, Access::of(flags), opened.size).await {
@@ -72,7 +72,7 @@ impl<F: Operations> Session<F> {
             let made = self.on_behalf_of(call, &[call.inode], make).await;
             match self.note_change(call, &[(call.inode, &name)], made) {
                 Ok(entry) => {
-                    let watch = self.watch_if_readable(entry.value.value.inode, flags);
+                    let watch = self.watch_size(entry.value.value.inode, flags);
                     let opened = Opened { contended: false, size: 0 };
                     break (self.new_entry(call, &name, &entry), opened, watch);
                 }
@@ -99,7 +99,7 @@ impl<F: Operations> Session<F> {
         call: &Call,
         name: &Bytes,
         flags: u32,
-    ) -> Outcome<Option<(EntryOut, Opened, Option<SizeWatch>)>> {
+    ) -> Outcome<Option<(EntryOut, Opened, SizeWatch)>> {
         let look = async |caller: &_| self.filesystem.lookup(caller, call.inode, name).await;
         let Some(found) = self.on_behalf_of(call, &[call.inode], look).await?.value else {
             return Ok(None);
@@ -116,7 +116,7 @@ impl<F: Operations> Session<F> {
                 .start_over(call.thread(), Race::Creation((call.inode, name.clone())))
                 .into());
         }
-        let watch = self.watch_if_readable(file.inode, flags);
+        let watch = self.watch_size(file.inode, flags);
         // Nor does it check any permission on such a file.
         let open = async |caller: &Credentials| {
             if file.user != caller.user {
@@ -168,8 +168,8 @@ impl<F: Operations> Session<F> {
         Ok(())
     }
 
-    fn watch_if_readable(&self, inode: InodeId, flags: u32) -> Option<SizeWatch> {
-        (Access::of(flags) != Access::Write).then(|| self.cache.watch_size(inode))
+    fn watch_size(&self, inode: InodeId, flags: u32) -> SizeWatch {
+        self.cache.watch_size(inode, Access::of(flags) != Access::Write)
     }
 
     /// Writes bypass the page cache: there, a write holds its page locked while it waits, and an
@@ -180,7 +180,7 @@ impl<F: Operations> Session<F> {
         inode: InodeId,
         flags: u32,
         file: Opened,
-        watch: Option<SizeWatch>,
+        watch: SizeWatch,
     ) -> Outcome<OpenOut> {
         let access = Access::of(flags);
         let handle = self.handles.borrow_mut().add(inode, flags, call.request.header.user, watch);

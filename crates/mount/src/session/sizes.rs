@@ -11,7 +11,7 @@
 //!    end of the page's data, and no greater if the file ends there.
 //!
 //! The file system does the rest. It recalls a page in which a file ends before that file grows, and
-//! has us raise the size of a file that is open for reading before anybody can see it grow.
+//! has us raise the size of a file that is open before anybody can see it grow.
 
 use std::ops::Range;
 use std::rc::Rc;
@@ -68,11 +68,9 @@ impl<F: Operations> Session<F> {
 
     /// Ends when the file may be given another handle. A write through it must not overtake the
     /// file's creation, and a hold that was taken for read-only fills could not serve writable ones.
-    /// A handle that can read must find the kernel's size no less than the file's, which is `size`.
+    /// A handle must find the kernel's size no less than the file's, which is `size`.
     pub(super) async fn admit_open(&self, inode: InodeId, access: Access, size: u64) -> Outcome {
-        if access != Access::Write {
-            self.raise_size(inode, size).await?;
-        }
+        self.raise_size(inode, size).await?;
         // The kernel would place an append at a hidden end.
         if access != Access::Read && self.cache.may_hide_end(inode, size) {
             let attributes = Box::pin(self.filesystem.attributes(inode)).await?.value;

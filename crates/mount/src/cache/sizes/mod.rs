@@ -8,7 +8,7 @@
 //! - [`landing`] finds out when a reply has had its effect.
 //! - [`ends`] lists the sizes that an append may have started from.
 //! - [`readers`] keeps the size from rising under a `read` that has an old last page.
-//! - [`watches`] raises it as other nodes grow a file that can be read here.
+//! - [`watches`] raises it as other nodes grow a file that is open here.
 //! - This module raises the size, which cuts nothing, lowers it, and reads it.
 //!
 //! The rules for using them are in `session::sizes`.
@@ -53,7 +53,6 @@ pub struct Sizes {
     /// Something has landed, or has been sent.
     changed: Notify,
     watched: RefCell<FxHashMap<InodeId, Watched>>,
-    /// Watched files that keep growing unused, each with a test of whether that is still so.
     /// The greatest size that has overtaken a reply which is still on its way.
     overtaking: RefCell<FxHashMap<InodeId, u64>>,
 }

@@ -1,14 +1,15 @@
-//! Keeping the kernel's size of a file up with other nodes' growth, while it can be read here.
+//! Keeping the kernel's size of a file up with other nodes' growth, while it is open here.
 //!
 //! Page faults, `sendfile`, `splice`, `copy_file_range` and asynchronous reads stop at that size
-//! without a request. The file system lets nobody see growth until we have followed it.
+//! without a request, and an append counts its file position from there. The file system lets
+//! nobody see growth until we have followed it.
 //!
 //! A raise must wait for each reply that would take the size back, and so for that reply's caller to
 //! run. Other nodes cannot wait for ever. So in the end the raise *overtakes* the reply: the kernel
 //! is given the size all the same, but no page beyond the old one until the caller has run.
 
 use std::collections::hash_map::Entry;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -22,15 +23,19 @@ use crate::supervisor::{HIDDEN_END, Listing};
 /// Every node that uses the file may be waiting meanwhile. Readers are given up on a little sooner.
 const LONGEST_WAIT: Duration = Duration::from_millis(3200);
 
+#[derive(Default)]
 pub struct Watched {
     watches: usize,
-    _listing: Listing,
+    /// Has the supervisor hide the file's end. Only handles that can read keep it, since the kernel
+    /// would judge an append by the hidden size.
+    listing: Weak<Listing>,
 }
 
 /// While this lives, the kernel's size of the file follows its growth.
 pub struct SizeWatch {
     cache: Rc<KernelCache>,
     inode: InodeId,
+    _listing: Option<Rc<Listing>>,
 }
 
 impl Drop for SizeWatch {
@@ -46,10 +51,14 @@ impl Drop for SizeWatch {
 
 impl KernelCache {
     /// Call before the file is opened, or in the same poll as its creation.
-    pub fn watch_size(&self, inode: InodeId) -> SizeWatch {
-        let first = || Watched { watches: 0, _listing: self.link.list_watched(inode.0) };
-        self.sizes.watched.borrow_mut().entry(inode).or_insert_with(first).watches += 1;
-        SizeWatch { cache: self.shared(), inode }
+    pub fn watch_size(&self, inode: InodeId, can_read: bool) -> SizeWatch {
+        let mut watched = self.sizes.watched.borrow_mut();
+        let file = watched.entry(inode).or_default();
+        file.watches += 1;
+        let list = || Rc::new(self.link.list_watched(inode.0));
+        let listing = can_read.then(|| file.listing.upgrade().unwrap_or_else(list));
+        listing.iter().for_each(|listing| file.listing = Rc::downgrade(listing));
+        SizeWatch { cache: self.shared(), inode, _listing: listing }
     }
 
     pub fn is_size_watched(&self, inode: InodeId) -> bool {
@@ -117,7 +126,9 @@ impl KernelCache {
     /// Whether the kernel may have [`HIDDEN_END`] for the size of a file that is shorter.
     pub fn may_hide_end(&self, inode: InodeId, size: u64) -> bool {
         let ceiling = self.size_bounds(inode).ceiling;
+        let is_listed = |file: &Watched| file.listing.strong_count() > 0;
         size < HIDDEN_END && (HIDDEN_END..u64::MAX).contains(&ceiling)
-            || self.is_size_watched(inode) && !self.link.has_caught_up()
+            || self.sizes.watched.borrow().get(&inode).is_some_and(is_listed)
+                && !self.link.has_caught_up()
     }
 }
