@@ -101,7 +101,6 @@ They are in the order of the [known issues](../README.md#known-issues).
 **Lost data**
 - [A store to a pinned page of a mapping is lost, though `msync` returns 0, if a pin that the daemon cannot see, such as an `ioctl`'s, meets a flood of stores, or the page could not be retained, as when the node's lease lapses](unseen-pin-loses-store.md)
 - [`sync` and `syncfs` return 0 and confirm nothing before Linux 6.18, or without loop devices](syncfs-without-loop-device.md)
-- [An `RWF_APPEND` write overwrites another node's append if its `io_uring` entry is at once used for a write at the old end, or the kernel shows no stacks](reused-ring-entry-overwrites-append.md)
 - [A healthy node loses unsynced stores to a mapping if all masters are away for over 25 s; the next sync reports it](stores-lost-while-masters-away.md)
 - [Unsynced stores to a mapping are lost if a node's supervisor dies while the node has no lease, or its daemon is paused](supervisor-dies-with-kept-stores.md)
 - [A punch that starts or ends within a page can wipe a store that another thread makes during the call after that thread has seen its zeros, or show it old bytes after zeros](punch-edge-is-not-atomic.md)
@@ -125,7 +124,6 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [`sendfile` shows an old page for up to 25 s if the daemon freezes just as it has read that page's writeback](frozen-daemon-keeps-page.md)
 - [A mapping loses a store, and shows the bytes from before it again, while another thread on that node punches the range](lent-page-brings-old-bytes-back.md)
 - [A store to a pinned page is seen a second late, can win over a later write of the old bytes, or fails a sync though it was kept, after a direct read into a mapping](late-store-is-merged-late.md)
-- [An `RWF_APPEND` write lands in a hole at an old end if its `io_uring` entry is used again at once](ring-append-lands-in-hole.md)
 - [An append of over 1 MiB or 256 segments is torn by other nodes' appends](long-append-is-torn.md)
 - [The file position is wrong after an append that overlaps another node's change of the size](racing-append-position-is-wrong.md)
 - [`sendfile` and mappings miss a log's last, unconfirmed appends after its host crashes, until the next `stat` or append](crashed-host-leaves-old-end.md)
@@ -197,7 +195,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [An append under `RLIMIT_FSIZE` gets `SIGXFSZ` while its node has no lease](hidden-end-kills-appender.md)
 - [Filling the volume gave other nodes `EIO` and `SIGBUS` on an overloaded farm](full-volume-gives-eio.md)
 - [A write gives `ENOSPC` though it has room in allocated space on a full store, with 0.2% free, or just after another node made room](full-store-refuses-allocated-space.md)
-- [A write at an old end or a direct read gives `EAGAIN`, and `RWF_NOAPPEND` `EOPNOTSUPP`, if its `io_uring` entry is used again at once](ring-write-gives-eagain.md)
+- [A write through an `io_uring` gives `EAGAIN` at an old end of a file whose size another node has changed, and so can a direct read whose entry is used again at once](ring-write-gives-eagain.md)
 - [`O_CREAT` with `O_TRUNC` empties a file and gives `EIO` if it loses a race for the name twice](create-empties-and-fails.md)
 - [A truncate or a punch gives `EIO` beside a `syncfs` if the mount point has been unmounted or made read-only while a bind is in use](own-calls-wait-for-syncfs.md)
 - [An open file description's lock gives `EDEADLK` if two descriptions wait for each other](description-lock-gives-edeadlk.md)
@@ -232,6 +230,8 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [`fstat` gave a size of 2^62 after a fencing](fenced-fstat-gives-huge-size.md)
 - [A fencing hid the ends of files under a running `stat`](fencing-hides-end-at-once.md)
 - [`FIONREAD` gave nothing for a log that was left open](fionread-of-idle-reader.md)
+- [An `RWF_APPEND` write landed in a hole at an old end](ring-append-lands-in-hole.md)
+- [An `RWF_APPEND` write overwrote another node's append if its `io_uring` entry was used again](reused-ring-entry-overwrites-append.md)
 - [The file position was wrong after an append that followed another node's](append-position-is-wrong.md)
 - [A lock that the close of an earlier file undid](flock-two-holders.md)
 - [A full or stalled log ended or froze any process](full-log-disk.md)

@@ -579,3 +579,9 @@ Since [records and headers are written twice](rot-in-last-record.md), damage to 
 | Replaying an empty journal may take eight requests, not five. | It looks in both halves, and writes both headers. The count is still exact. |
 | The format's tests use journals of 128 KiB, not 64. | Their rings are as long as before. |
 | The test that a repair with no free block warns has a larger tree to make. | A small one now goes through a journal, and needs no warning. The old volume is cut short at every point instead. |
+
+## Writes through an `io_uring` at an old end
+
+The daemon [no longer believes a submission queue](reused-ring-entry-overwrites-append.md), which three cases of `real/transfers.rs` relied on. For the ways that use a ring, a write at an
+old end may now give `EAGAIN` once, and appends that race may give it as those with a wiped entry always could. That is a weaker demand on errors. The files must end up byte for byte as before,
+and the other ways may still get no error.

@@ -1,21 +1,28 @@
-# An `RWF_APPEND` write overwrites another node's append
+# An `RWF_APPEND` write overwrote another node's append
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-An `RWF_APPEND` write overwrites another node's append if its `io_uring` entry is at once used for a write at the old end, or the kernel shows no stacks. Open with `O_APPEND`.
+A program submitted an `RWF_APPEND` write through an `io_uring`, and at once used the entry for a write at the file's old end. The append overwrote another node's synced bytes.
 
 ## The cause
 
-A request does not carry the call's flags, so the daemon reads them from the submission queue. If the entry now holds another write that fits the request, the daemon believes that one.
+A request [does not carry the call's flags](what-a-request-leaves-out.md), so the daemon read them from the submission queue, and believed whichever entry fitted the request.
+A program may change an entry as soon as it has been submitted, so nothing there is proof. On a kernel without stacks, the daemon also believed a system call that was already over.
 
-The background is in [What a request leaves out](what-a-request-leaves-out.md).
+## The fix
 
-## What was tried
+An entry of a queue can raise a doubt, but never settles one. A write that stays in doubt is done only if the file ends at its offset, where both meanings agree
+(`WriteAt::ExactEnd`). Otherwise it gives `EAGAIN`. Without stacks, every call counts as perhaps over.
 
-Nothing has been tried. The cure, by reading, is to treat every intent from a queue as unknown.
+[Telling every handle of growth](append-position-is-wrong.md) keeps an append out of doubt unless it races another node's growth.
 
 ## The test
 
-[`reused-ring-entry-overwrites-append`](../tests/bugs/lost/reused-ring-entry-overwrites-append.py) is expected to fail.
+`reused-ring-entry-overwrites-append` and `ring-append-races-growth` in `tests/bugs/lost`. Telling every handle of growth is enough for the first, but not for the second.
+No kernel without stacks was at hand.
+
+## The cost
+
+[More writes give `EAGAIN`](ring-write-gives-eagain.md): any through an `io_uring` at an old end, and not just those whose entry has gone. Appends through a handle with `O_APPEND` are spared.
+By reading, that reaches programs on several nodes that grow one file together through an `io_uring`, and on a kernel without stacks all such programs.
+A host's `Append` has one more field.

@@ -1,21 +1,21 @@
-# An `RWF_APPEND` write lands in a hole at an old end
+# An `RWF_APPEND` write landed in a hole at an old end
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-An `RWF_APPEND` write lands in a hole at an old end if its `io_uring` entry is used again at once. Open with `O_APPEND`.
+Another node had made a file longer with a truncate. An `RWF_APPEND` write whose `io_uring` entry had been cleared landed at the old end, in the hole.
 
 ## The cause
 
-When the daemon cannot see a write's flags, it writes at the kernel's offset, provided that only holes lie there.
+When the daemon [could not see a write's flags](what-a-request-leaves-out.md), it wrote at the kernel's offset, provided that only holes lay there.
 
-The background is in [What a request leaves out](what-a-request-leaves-out.md).
+## The fix
 
-## What was tried
-
-Giving `EAGAIN` over holes too would cure it, but would fail programs on several nodes that each write their own part of a file. That has not been tried.
+That rule is deleted, with its search for data. A write in doubt is done [only if the file ends at its offset](reused-ring-entry-overwrites-append.md).
 
 ## The test
 
-[`ring-append-lands-in-hole`](../tests/bugs/lost/ring-append-lands-in-hole.py) is expected to fail.
+`tests/bugs/lost/ring-append-lands-in-hole.py`. It now passes because the kernel [has the new size](append-position-is-wrong.md), so it does not reach the new rule. `ring-append-races-growth` does, over data.
+
+## The cost
+
+A write that was meant for the hole [gives `EAGAIN`](ring-write-gives-eagain.md) once.

@@ -1,20 +1,24 @@
-# A write at an old end or a direct read gives `EAGAIN`, and `RWF_NOAPPEND` `EOPNOTSUPP`
+# A write through an `io_uring` gives `EAGAIN` at an old end
 
 **This bug is open.**
 
 ## How it shows
 
-A write at an old end or a direct read gives `EAGAIN`, and `RWF_NOAPPEND` `EOPNOTSUPP`, if its `io_uring` entry is used again at once. Try again.
+A write through an `io_uring` gives `EAGAIN` if its offset is a size that this node's kernel has had since the last write here, and the file no longer ends there.
+After more than 32 such sizes, every offset between them counts. The next try succeeds, unless it races another change of the size.
+An append through a handle with `O_APPEND` is spared, unless it [may be part of a long one](long-append-is-torn.md).
+
+If the entry has been used again, a direct read into a mapping can give `EAGAIN` too, and `RWF_NOAPPEND` gives `EOPNOTSUPP`.
 
 ## The cause
 
-A request carries neither the call's flags nor its buffer. If the daemon cannot find them, it refuses what could destroy data.
-
-The background is in [What a request leaves out](what-a-request-leaves-out.md).
+A request [carries neither the call's flags nor its buffer](what-a-request-leaves-out.md). `generic_write_checks` turns an append into an offset, and `fuse_write_flags`
+passes on only the handle's flags, with `O_DSYNC` and `O_SYNC`. The daemon refuses what could destroy data.
 
 ## What was tried
 
-No cure is known in FUSE.
+Reading the flags from the submission queue spared most of these errors, but [lost data](reused-ring-entry-overwrites-append.md).
+Proving after each growth that no append is on its way would leave only true races. It would cost each growth a request on every watcher, and has not been tried.
 
 ## The test
 

@@ -26,10 +26,10 @@ We do not ask for `FUSE_ASYNC_DIO`, so the thread that sends a request always wa
 - **32-bit programs** need no detection. No call that reads or writes has the number of one from the other table that does.
 - **A batch** can hold several intents that fit a request. They are used only if they agree.
 - **A submission queue** is weaker evidence, since a program may use an entry again once it is submitted. If no entry fits, the intent is unknown.
-  We would be misled only if the true entry has gone or its descriptor has been closed, and another for the same file fits the request but asks for something else.
+  An entry that fits may be another's, so it [never settles where a write goes](reused-ring-entry-overwrites-append.md).
 - **The call that `/proc` shows may be over.** An `io_uring` does linked work in its submitter's thread, at the end of whatever call that is in. The first version took that
   for too rare to matter. A reviewer then made an append overwrite another node's, and made us write a ring's data into the buffer of a `read` from a pipe.
-  The kernel's stack for the thread now tells the two apart. A kernel that is built to show no stacks still has this fault.
+  The kernel's stack for the thread now tells the two apart. On a kernel that shows no stacks, no call is believed.
 - **Nothing that is read there gives any right.** A false flag moves a write within a file that the caller may write anyway. A false
   address leads only to a file that the caller has mapped shared and writable.
 - **A program decides how much there is to read**, and can make a read of its memory block. So each list has a limit, and one user gets eight such looks at a time.
@@ -44,9 +44,8 @@ cause errors. So `cache::sizes::ends` keeps the sizes themselves. By reading, th
 A race for that did not fail before the fix, so only a unit test shows it. To check that no size is missing, 400 seeds of the simulator were run
 with a panic for any `O_APPEND` write at an offset that is not listed. There was none.
 
-If the intent is unknown, the write is done at its offset provided that only holes lie there. Otherwise it fails with `EAGAIN`, and the kernel is given the
-true size, so that the next try is not in doubt. To refuse holes too would fail programs on several nodes that each write their own part of a file.
-Four nodes of `fio` wrote interleaved blocks, and then separate regions, of one growing file with `psync`, `libaio` and four settings of `io_uring`. None got an error or lost a block.
+If the intent is unknown, the write is done only if the file ends at its offset. Otherwise it fails with `EAGAIN`, and the kernel is given the
+true size, so that the next try is not in doubt.
 
 **`RWF_NOAPPEND` has a price.** It matters at an old end too, and on a hot log every append is at one. So each now costs a look.
 

@@ -156,9 +156,8 @@ pub enum WriteAt {
     /// This offset, but only if it is cheap to be sure that the file ends there. Otherwise nothing
     /// is written, and the error is [`Error::Misplaced`].
     ExpectedEnd(u64),
-    /// This offset, but only if the write covers nothing but holes and what lies past the end.
-    /// Otherwise the error is [`Error::Misplaced`].
-    Unused(u64),
+    /// The same, whatever it costs to be sure.
+    ExactEnd(u64),
     /// This offset, as for a store to a mapping: bytes that lie past the end are dropped.
     Within(u64),
 }

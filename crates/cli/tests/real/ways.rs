@@ -44,6 +44,10 @@ impl Way {
         ways
     }
 
+    pub fn is_a_ring(self) -> bool {
+        matches!(self, Self::Ring | Self::ForgetfulRing | Self::LinkedRing)
+    }
+
     /// # Safety
     ///
     /// For a read, nothing may refer to the buffer.

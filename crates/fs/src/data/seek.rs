@@ -1,6 +1,6 @@
 //! Finding the next hole or the next data, however many extents lie before it.
 
-use std::ops::{ControlFlow, Range};
+use std::ops::ControlFlow;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use glockworks_runtime::now;
 
 use super::regular_file;
 use crate::interface::{Error, InodeId, PAGE_BYTES, Seek};
-use crate::locking::{ALL_PAGES, Held};
+use crate::locking::ALL_PAGES;
 use crate::node::Node;
 use crate::setback::Attempt;
 use crate::storage::{Step, Transaction, View};
@@ -62,21 +62,6 @@ fn seek_in_stretch(at: &mut Transaction, inode: InodeId, offset: u64, to: Seek) 
 }
 
 impl Node {
-    /// Whether none of these bytes of a file that is not deferred is data.
-    pub(super) async fn is_unused(
-        self: &Rc<Self>,
-        held: &Held,
-        bytes: Range<u64>,
-    ) -> Attempt<bool> {
-        let pages = bytes.start / PAGE_BYTES..bytes.end.div_ceil(PAGE_BYTES);
-        self.recall_pages(held, pages, true).await;
-        let seek = |at: &mut Transaction| seek_in_stretch(at, held.id, bytes.start, Seek::Data);
-        Ok(match self.inspect(View::Current, seek).await? {
-            Sought::Found(offset) | Sought::NotBefore { offset, .. } => offset >= bytes.end,
-            Sought::PastTheEnd => true,
-        })
-    }
-
     pub(crate) async fn seek(
         self: &Rc<Self>,
         inode: InodeId,

@@ -29,10 +29,7 @@ impl Node {
         data: Bytes,
         drop_privileges: bool,
     ) -> Attempt<u64> {
-        let held = match at {
-            WriteAt::Unused(_) => self.lock_exactly(inode, Mode::Exclusive).await?,
-            _ => self.lock(inode, Mode::Exclusive).await?,
-        };
+        let held = self.lock(inode, Mode::Exclusive).await?;
         let length = data.len() as u64;
         let is_in_place = match at {
             WriteAt::ExpectedEnd(_) if held.is_deferred() => false,
@@ -40,22 +37,19 @@ impl Node {
                 let size = |reading: &mut Transaction| Ok(regular_file(reading, inode)?.size.get());
                 self.inspect(View::Current, size).await? == end
             }
-            WriteAt::Unused(offset) => self.is_unused(&held, offset..offset + length).await?,
-            WriteAt::Offset(_) | WriteAt::End | WriteAt::Within(_) => true,
+            WriteAt::Offset(_) | WriteAt::End | WriteAt::ExactEnd(_) | WriteAt::Within(_) => true,
         };
         if !is_in_place {
             return Err(Error::Misplaced.into());
         }
         let may_grow = !matches!(at, WriteAt::Within(_));
         let offset = match at {
-            WriteAt::End => {
-                let append = |serial| Work::Append { data, drop_privileges, serial };
+            WriteAt::End | WriteAt::ExactEnd(_) => {
+                let only_at = if let WriteAt::ExactEnd(end) = at { Some(end) } else { None };
+                let append = |serial| Work::Append { data, only_at, drop_privileges, serial };
                 answer!(Offset, self.perform_once(&held, append).await?)
             }
-            WriteAt::Offset(offset)
-            | WriteAt::ExpectedEnd(offset)
-            | WriteAt::Unused(offset)
-            | WriteAt::Within(offset) => {
+            WriteAt::Offset(offset) | WriteAt::ExpectedEnd(offset) | WriteAt::Within(offset) => {
                 let segment = Segment { offset, data, may_grow, last_page: None, drop_privileges };
                 self.overwrite(&held.state, segment).await?;
                 offset
@@ -146,6 +140,7 @@ impl Site<'_> {
     pub(crate) async fn append(
         &self,
         data: &Bytes,
+        only_at: Option<u64>,
         drop_privileges: bool,
         serial: Option<Serial>,
     ) -> Attempt<u64> {
@@ -169,6 +164,9 @@ impl Site<'_> {
             let append = |change: &mut Transaction| {
                 if change.inode(inode)?.size != offset {
                     return Err(Setback::Changed.into());
+                }
+                if only_at.is_some_and(|end| end != offset) {
+                    return Err(Error::Misplaced.into());
                 }
                 write_segment(change, inode, &segment)?;
                 // The bytes have their room, so the host's receipt must not fail for lack of it.

@@ -52,8 +52,8 @@ impl<'a> Site<'a> {
         let view = if self.hosting.is_some() { View::Durable } else { View::Current };
         match work {
             Work::Read { offset, length } => self.read(*offset, *length).await.map(Answer::Bytes),
-            Work::Append { data, drop_privileges, serial } => {
-                self.append(data, *drop_privileges, *serial).await.map(Answer::Offset)
+            Work::Append { data, only_at, drop_privileges, serial } => {
+                self.append(data, *only_at, *drop_privileges, *serial).await.map(Answer::Offset)
             }
             Work::Write(segments) => self.write(segments).await.map(Answer::Written),
             Work::Locate(pages) => self.locate(pages).await.map(Answer::Layout),

@@ -127,6 +127,8 @@ pub(crate) enum Work {
     },
     Append {
         data: Bytes,
+        /// Nothing is written unless the file ends here.
+        only_at: Option<u64>,
         drop_privileges: bool,
         serial: Option<Serial>,
     },

@@ -10,7 +10,8 @@
 //! | No size that the kernel had | By the intent | It is no append |
 //! | A size that is out of date | By the intent | By the intent |
 //!
-//! If the intent cannot be found, the write is done only if that destroys nothing.
+//! An entry of a submission queue can raise a doubt, but never settles one. A write that stays in
+//! doubt is done only if the file ends at its offset.
 
 use bytes::Bytes;
 use glockworks_fs::interface::{Error, InodeId, Operations, WriteAt};
@@ -59,42 +60,40 @@ impl<F: Operations> Session<F> {
         let direction = Direction::Write { handle_appends };
         let piece = Piece { direction, bytes: offset..offset + write.data.len() as u64 };
         let intents = self.intents_behind(call, piece).await?;
-        let verdict = intents.first().map(|first| first.appends(direction));
-        let is_shared = |&appends: &bool| intents.iter().all(|it| it.appends(direction) == appends);
-        let at = match verdict.filter(is_shared) {
-            Some(true) => WriteAt::End,
-            Some(false) => WriteAt::Offset(offset),
+        let all_say = |appends| intents.iter().all(|it| it.appends(direction) == appends);
+        let is_known = intents.first().is_some_and(|it| !it.may_be_another);
+        let at = if all_say(true) && (is_known || handle_appends && may_be_the_end) {
+            WriteAt::End
+        } else if all_say(false) && (is_known || !intents.is_empty() && !may_be_the_end) {
+            WriteAt::Offset(offset)
+        } else if may_be_the_end {
+            return self.place_in_doubt(call.inode, write).await;
+        } else {
             // This can only be `RWF_NOAPPEND`. But a mistake would put an append over other bytes.
-            None if !may_be_the_end => return Err(Errno::EOPNOTSUPP.into()),
-            None if handle_appends => WriteAt::End,
-            None => return self.place_harmlessly(call.inode, write).await,
+            return Err(Errno::EOPNOTSUPP.into());
         };
         Ok(self.write_at(call.inode, at, write).await?)
     }
 
     /// The kernel is given the true size too, so that the caller's next try is no longer in doubt.
-    async fn place_harmlessly(&self, inode: InodeId, write: &Write) -> Outcome<Placed> {
+    async fn place_in_doubt(&self, inode: InodeId, write: &Write) -> Outcome<Placed> {
+        match self.write_at(inode, WriteAt::ExactEnd(write.offset), write).await {
+            Err(Error::Misplaced) => {}
+            placed => return Ok(placed?),
+        }
         let file = self.filesystem.attributes(inode).await?.value;
         // We have made that size up, so the offset has come from the kernel and not from the program.
         if file.size < HIDDEN_END && write.offset >= HIDDEN_END {
             return Ok(self.write_at(inode, WriteAt::End, write).await?);
         }
         self.admit_shown(&file).await?;
-        match self.write_at(inode, WriteAt::Unused(write.offset), write).await {
-            Err(Error::Misplaced) => {
-                self.cache.forget_old_ends(inode);
-                Err(Errno::EAGAIN.into())
-            }
-            placed => Ok(placed?),
-        }
+        self.cache.forget_old_ends(inode);
+        Err(Errno::EAGAIN.into())
     }
 
     async fn write_at(&self, inode: InodeId, at: WriteAt, write: &Write) -> Result<Placed, Error> {
         let offset =
             self.filesystem.write(inode, at, write.data.clone(), write.drop_privileges).await?;
-        Ok(Placed {
-            offset,
-            may_be_an_append: matches!(at, WriteAt::End | WriteAt::ExpectedEnd(_)),
-        })
+        Ok(Placed { offset, may_be_an_append: !matches!(at, WriteAt::Offset(_)) })
     }
 }

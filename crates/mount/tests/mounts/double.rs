@@ -417,11 +417,12 @@ impl Operations for Node {
         let size = self.stat(inode).value.size;
         let start = match at {
             WriteAt::End => size,
-            WriteAt::ExpectedEnd(end) if end != size => return Err(Error::Misplaced),
-            WriteAt::Unused(offset) if offset < size => return Err(Error::Misplaced),
+            WriteAt::ExpectedEnd(end) | WriteAt::ExactEnd(end) if end != size => {
+                return Err(Error::Misplaced);
+            }
             WriteAt::Offset(at)
             | WriteAt::ExpectedEnd(at)
-            | WriteAt::Unused(at)
+            | WriteAt::ExactEnd(at)
             | WriteAt::Within(at) => at,
         };
         let end = start + data.len() as u64;

@@ -118,6 +118,7 @@ impl Arguments {
             } else {
                 Buffers::One(address)
             },
+            may_be_another: false,
         }
     }
 }
@@ -153,7 +154,14 @@ pub fn control_block(bytes: &[u8], direction: Direction, word: usize) -> Option<
         _ if command == list => (None, Buffers::List { address, count, word }),
         _ => return None,
     };
-    Some(Intent { descriptor: Some(descriptor), position: Some(offset), flags, length, buffers })
+    Some(Intent {
+        descriptor: Some(descriptor),
+        position: Some(offset),
+        flags,
+        length,
+        buffers,
+        may_be_another: false,
+    })
 }
 
 /// The start of an entry of a submission queue.
@@ -205,6 +213,6 @@ pub fn queue(entries: &[u8], direction: Direction) -> impl Iterator<Item = Inten
             _ => return None,
         };
         let descriptor = (entry.options & FILE_IS_REGISTERED == 0).then_some(entry.descriptor);
-        Some(Intent { descriptor, position, flags, length, buffers })
+        Some(Intent { descriptor, position, flags, length, buffers, may_be_another: true })
     })
 }

@@ -63,6 +63,8 @@ pub struct Intent {
     flags: i32,
     length: Option<u64>,
     buffers: Buffers,
+    /// It is from a queue, whose entry may have been filled in again since the request's was taken.
+    pub may_be_another: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -87,6 +89,7 @@ impl Intent {
         flags: 0,
         length: None,
         buffers: Buffers::InKernel,
+        may_be_another: false,
     };
 
     const UNKNOWN: Self = Self { buffers: Buffers::Unknown, ..Self::OF_THE_KERNEL };
@@ -256,8 +259,8 @@ async fn own_arguments_of(process: Process<'_>, direction: Direction) -> Option<
     let is_on_loan = !is_an_ordinary_append
         && match process.worker.read_about_thread(process.thread, "stack").await {
             Ok(stack) => String::from_utf8_lossy(&stack).contains("task_work_run"),
-            // This kernel shows no stacks.
-            Err(Unseen::Ended) => false,
+            // This kernel shows no stacks, so any call may be over.
+            Err(Unseen::Ended) => true,
             Err(Unseen::Unreadable) => return None,
         };
     Some(if is_on_loan { Arguments::OF_A_WORKER } else { arguments })
