@@ -124,7 +124,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [`sendfile` shows an old page for up to 25 s if the daemon freezes just as it has read that page's writeback](frozen-daemon-keeps-page.md)
 - [A mapping loses a store, and shows the bytes from before it again, while another thread on that node punches the range](lent-page-brings-old-bytes-back.md)
 - [A store to a pinned page is seen a second late, can win over a later write of the old bytes, or fails a sync though it was kept, after a direct read into a mapping](late-store-is-merged-late.md)
-- [An append of over 1 MiB or 256 segments is torn by other nodes' appends](long-append-is-torn.md)
+- [An append of over 256 segments through an `io_uring` is torn by other nodes' appends](ring-append-of-segments-is-torn.md)
 - [The file position is wrong after an append that overlaps another node's change of the size](racing-append-position-is-wrong.md)
 - [`sendfile` and mappings miss a log's last, unconfirmed appends after its host crashes, until the next `stat` or append](crashed-host-leaves-old-end.md)
 - [A cached read shows zeros in place of an append if its thread gets no processor for 3 s at one point in the kernel](starved-reader-sees-zeros.md)
@@ -230,6 +230,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [`fstat` gave a size of 2^62 after a fencing](fenced-fstat-gives-huge-size.md)
 - [A fencing hid the ends of files under a running `stat`](fencing-hides-end-at-once.md)
 - [`FIONREAD` gave nothing for a log that was left open](fionread-of-idle-reader.md)
+- [An append of over 1 MiB or 256 segments was torn](long-append-is-torn.md)
 - [An `RWF_APPEND` write landed in a hole at an old end](ring-append-lands-in-hole.md)
 - [An `RWF_APPEND` write overwrote another node's append if its `io_uring` entry was used again](reused-ring-entry-overwrites-append.md)
 - [The file position was wrong after an append that followed another node's](append-position-is-wrong.md)

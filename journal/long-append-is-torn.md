@@ -1,21 +1,31 @@
-# An append of over 1 MiB or 256 segments is torn
+# An append of over 1 MiB or 256 segments was torn
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-An append of over 1 MiB or 256 segments is torn by other nodes' appends. Append less at once, or hold a lock.
+One node appended 3 MiB at a time while another appended single bytes. Those came in the middle of 14 of 16 long appends, each of which reported its full length.
 
 ## The cause
 
-The kernel sends such a write in pieces, and marks none as the last.
+The kernel sends such a write in pieces, and marks none as the first or the last. Each went to the end of the file as it then was.
 
-The background is in [What FUSE leaves no way to do](what-fuse-leaves-no-way-to-do.md).
+## The fix
 
-## What was tried
+`session::long_appends` counts the pieces off against the length of the caller's call, which it [looks up](what-a-request-leaves-out.md). A later piece is written only if the file
+still ends where the one before did, which the host checks in the append's own transaction. Otherwise it is refused, and the kernel reports the earlier pieces as a short write.
 
-Nothing has been tried. By reading, a piece that would not follow on could be failed, which makes an honest short write.
+Other nodes cannot be kept out meanwhile, since the next piece can wait without end for a fault in the program's buffer.
 
 ## The test
 
-[`long-append-is-torn`](../tests/bugs/wrong/long-append-is-torn.py) is expected to fail.
+`long-append-is-torn` and `append-of-many-segments-is-torn` in `tests/bugs/wrong`, and the module's unit tests.
+
+## The cost
+
+A long append that races another node's is short, and its program must write the rest, as most libraries do.
+By reading, each append of 256 bytes or more through a handle with `O_APPEND` costs a look at `/proc`, as those to a hot file did already, and a `writev` costs two.
+
+Where the count is unknown, a call's first piece can be taken for a later one, and then gives `EAGAIN` if it races. That needs an `io_uring`, or a long `RWF_APPEND` write that follows one which raced nothing.
+
+## What is left
+
+[Small segments through an `io_uring`](ring-append-of-segments-is-torn.md) are still torn.

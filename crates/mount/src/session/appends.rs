@@ -14,12 +14,14 @@
 //! doubt is done only if the file ends at its offset.
 
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use glockworks_fs::interface::{Error, InodeId, Operations, WriteAt};
 use nix::errno::Errno;
 
 use super::Session;
 use super::call::{Call, Outcome};
-use super::intents::{Direction, Piece};
+use super::intents::{Direction, Intent, Piece};
+use super::long_appends::{SEGMENTS_IN_A_PIECE, Share, Unfinished};
 use crate::supervisor::HIDDEN_END;
 
 pub struct Write {
@@ -35,44 +37,72 @@ pub struct Placed {
     pub may_be_an_append: bool,
 }
 
+/// That of the whole call, if it is certain.
+fn length_of(intents: &[Intent]) -> Option<u64> {
+    let length = intents.first()?.length;
+    length.filter(|_| intents.iter().all(|it| it.length == length && !it.may_be_another))
+}
+
 impl<F: Operations> Session<F> {
     pub(super) async fn place_write(&self, call: &Call, write: &Write) -> Outcome<Placed> {
-        let (inode, offset) = (call.inode, write.offset);
+        let (inode, thread, offset) = (call.inode, call.thread(), write.offset);
+        let previous = self.handles.borrow_mut().replace_append(inode, None);
+        let mut previous = previous.filter(|it| it.leads_to(thread, offset));
         let may_be_the_end = offset >= HIDDEN_END || self.cache.ends().contains(inode, offset);
+        let mut share = Share { thread, offset, length: write.data.len() as u64, total: None };
+        let direction = Direction::Write { handle_appends: write.handle_appends };
+        let piece = || Piece { direction, bytes: offset..offset + write.data.len() as u64 };
+        let look = || Box::pin(self.intents_behind(call, piece()));
+        // Whether this is a call's first piece can be learnt only now, though it matters only later.
+        let is_counted = write.handle_appends && share.length >= SEGMENTS_IN_A_PIECE;
+        let seen = if is_counted { look().await.ok() } else { None };
         let at = match (may_be_the_end, write.handle_appends) {
-            (true, _) => WriteAt::ExpectedEnd(offset),
-            (false, false) => WriteAt::Offset(offset),
-            (false, true) => return Box::pin(self.place_by_intent(call, write, false)).await,
+            _ if seen.is_some() || previous.is_some_and(|it| !it.needs_no_look()) => None,
+            (true, _) => Some(WriteAt::ExpectedEnd(offset)),
+            (false, false) => Some(WriteAt::Offset(offset)),
+            (false, true) => None,
         };
-        match self.write_at(inode, at, write).await {
-            Err(Error::Misplaced) => Box::pin(self.place_by_intent(call, write, true)).await,
-            placed => Ok(placed?),
-        }
+        let placed = match OptionFuture::from(at.map(|at| self.write_at(inode, at, write))).await {
+            None | Some(Err(Error::Misplaced)) => {
+                let intents = if let Some(seen) = seen { seen } else { look().await? };
+                share.total = length_of(&intents);
+                previous = previous.filter(|it| it.may_go_on_with(share));
+                let end = previous.map_or(WriteAt::End, |it| WriteAt::ExactEnd(it.end));
+                Box::pin(self.place_by_intent(inode, write, &intents, may_be_the_end, end)).await?
+            }
+            Some(placed) => placed?,
+        };
+        let unfinished = Unfinished::after(previous, share, placed.offset + share.length);
+        self.handles
+            .borrow_mut()
+            .replace_append(inode, unfinished.filter(|_| placed.may_be_an_append));
+        Ok(placed)
     }
 
+    /// `end` is where it goes if it appends.
     async fn place_by_intent(
         &self,
-        call: &Call,
+        inode: InodeId,
         write: &Write,
+        intents: &[Intent],
         may_be_the_end: bool,
+        end: WriteAt,
     ) -> Outcome<Placed> {
         let &Write { offset, handle_appends, .. } = write;
         let direction = Direction::Write { handle_appends };
-        let piece = Piece { direction, bytes: offset..offset + write.data.len() as u64 };
-        let intents = self.intents_behind(call, piece).await?;
         let all_say = |appends| intents.iter().all(|it| it.appends(direction) == appends);
         let is_known = intents.first().is_some_and(|it| !it.may_be_another);
         let at = if all_say(true) && (is_known || handle_appends && may_be_the_end) {
-            WriteAt::End
+            end
         } else if all_say(false) && (is_known || !intents.is_empty() && !may_be_the_end) {
             WriteAt::Offset(offset)
         } else if may_be_the_end {
-            return self.place_in_doubt(call.inode, write).await;
+            return self.place_in_doubt(inode, write).await;
         } else {
             // This can only be `RWF_NOAPPEND`. But a mistake would put an append over other bytes.
             return Err(Errno::EOPNOTSUPP.into());
         };
-        Ok(self.write_at(call.inode, at, write).await?)
+        Ok(self.write_at(inode, at, write).await?)
     }
 
     /// The kernel is given the true size too, so that the caller's next try is no longer in doubt.

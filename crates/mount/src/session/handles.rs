@@ -6,6 +6,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
 use super::lockers::{Locker, Lockers};
+use super::long_appends::Unfinished;
 use super::losses::Losses;
 use super::programs::Claim;
 use crate::cache::SizeWatch;
@@ -70,6 +71,7 @@ struct OpenFile {
     claims: [usize; 2],
     lockers: Lockers,
     last_write_back: u64,
+    append: Option<Unfinished>,
 }
 
 impl Handles {
@@ -197,6 +199,14 @@ impl Handles {
 
     pub fn was_written_back_since(&self, inode: InodeId, count: u64) -> bool {
         self.files.get(&inode).is_some_and(|file| file.last_write_back > count)
+    }
+
+    pub fn replace_append(
+        &mut self,
+        inode: InodeId,
+        new: Option<Unfinished>,
+    ) -> Option<Unfinished> {
+        std::mem::replace(&mut self.files.get_mut(&inode)?.append, new)
     }
 
     pub fn is_open(&self, inode: InodeId) -> bool {

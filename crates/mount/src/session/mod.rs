@@ -16,6 +16,7 @@ mod jams;
 mod late_stores;
 mod lockers;
 mod locks;
+mod long_appends;
 mod losses;
 mod moves;
 mod names;

@@ -61,7 +61,7 @@ pub struct Intent {
     /// `None` stands for the descriptor's own.
     position: Option<u64>,
     flags: i32,
-    length: Option<u64>,
+    pub length: Option<u64>,
     buffers: Buffers,
     /// It is from a queue, whose entry may have been filled in again since the request's was taken.
     pub may_be_another: bool,
@@ -135,7 +135,7 @@ impl Look<'_> {
     pub async fn intents(&self) -> Vec<Intent> {
         let direction = self.piece.direction;
         match self.arguments.shape(direction) {
-            Shape::Transfer(intent) => vec![intent],
+            Shape::Transfer(intent) => vec![self.measure(&intent).await.unwrap_or(intent)],
             Shape::Batch { address, count, word } if count <= LONGEST_BATCH => {
                 self.those_that_fit(self.batch(address, count, word).await.unwrap_or_default())
                     .await
@@ -188,14 +188,18 @@ impl Look<'_> {
         let mut intents = Vec::new();
         for at in self.process.words(address, count, word).await? {
             let block = self.process.read(at..at.checked_add(decode::ENTRY_BYTES as u64)?).await?;
-            if let Some(mut intent) = decode::control_block(&block, self.piece.direction, word) {
-                let buffers = intent.buffers_in(&self.process).await?;
-                let lengths = buffers.iter().map(|buffer| buffer.end - buffer.start);
-                intent.length = Some(lengths.fold(0, u64::saturating_add));
-                intents.push(intent);
+            if let Some(intent) = decode::control_block(&block, self.piece.direction, word) {
+                intents.push(self.measure(&intent).await?);
             }
         }
         Some(intents)
+    }
+
+    /// Fills in the length of a list.
+    async fn measure(&self, intent: &Intent) -> Option<Intent> {
+        let buffers = intent.buffers_in(&self.process).await?;
+        let lengths = buffers.iter().map(|buffer| buffer.end - buffer.start);
+        Some(Intent { length: Some(lengths.fold(0, u64::saturating_add)), ..*intent })
     }
 
     async fn those_that_fit(&self, mut intents: Vec<Intent>) -> Vec<Intent> {
@@ -273,7 +277,9 @@ impl<F: Operations> Session<F> {
         piece: Piece,
     ) -> Result<Vec<Intent>, Errno> {
         let arguments = self.callers_arguments(call, piece.direction).await?;
-        if let Shape::Transfer(intent) = arguments.shape(piece.direction) {
+        if let Shape::Transfer(intent) = arguments.shape(piece.direction)
+            && intent.length.is_some()
+        {
             return Ok(vec![intent]);
         }
         self.look_into_caller(call, arguments, piece, async |look: &Look| look.intents().await)
