@@ -23,5 +23,4 @@ at about 1,300 appends a second for one appender, against 10,000 to 37,000. Hot 
 
 ## What is left
 
-After another node has shortened a file, `FIONREAD` counts from the old size until some call asks for the new one (`fionread-gives-old-size.py`).
-The kernel answers it without a request.
+A shrink needed [another fix](fionread-gives-old-size.md).

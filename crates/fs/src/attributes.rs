@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use glockworks_cluster::Mode;
+use glockworks_cluster::{Incarnation, Mode};
 use glockworks_format::{
     BLOCK_BYTES, FileType, Inode, NAME_BYTES_MAX, Time, extended_attributes, inline,
 };
@@ -27,6 +27,15 @@ use crate::storage::{Step, Transaction, View};
 const NAME_LIST_BYTES_MAX: usize = 64 << 10;
 /// Nothing keeps a hot directory's size and times up to date here, so they must not get too old.
 const OUTLINE_LIFE: Duration = Duration::from_secs(1);
+
+/// Who must hear of a change of attributes before it returns.
+pub(crate) enum Audience {
+    Nobody,
+    /// The file has become shorter.
+    Watchers(Vec<Incarnation>),
+    /// The inode has new owners or permissions.
+    Everybody,
+}
 
 pub(crate) fn now() -> Time {
     let now = wall_clock();
@@ -180,13 +189,12 @@ impl Node {
         }
     }
 
-    /// Also returns whether the change must be announced.
     pub(crate) async fn set_attributes(
         self: &Rc<Self>,
         caller: &Credentials,
         inode: InodeId,
         asked: AttributeChanges,
-    ) -> Attempt<(Cacheable<Attributes>, bool)> {
+    ) -> Attempt<(Cacheable<Attributes>, Audience)> {
         let resizes = asked.size.is_some();
         let mut held = self.lock(inode, Mode::Exclusive).await?;
         let mut before = self.protection(&held.state).await?;
@@ -200,7 +208,7 @@ impl Node {
                     if let Some(deferred) = held.state.deferred() {
                         attributes = deferred.last_seen.note(attributes);
                     }
-                    return Ok((self.cacheable(&held.state, attributes), false));
+                    return Ok((self.cacheable(&held.state, attributes), Audience::Nobody));
                 }
             }
             drop(held);
@@ -212,14 +220,24 @@ impl Node {
             self.recall_pages(&held.state, ALL_PAGES, true).await;
         }
         let changed = self.transact_resizing(&held.state, |change| {
+            let old_size = change.inode(inode)?.size.get();
             apply(change, inode, &changes)?;
-            Ok(attributes_of(&change.inode(inode)?))
+            Ok((old_size, attributes_of(&change.inode(inode)?)))
         });
-        let attributes = changed.await?;
-        // A truncate can only clear set-id bits, and must not wait for other nodes.
+        let (old_size, attributes) = changed.await?;
+        let mut watchers = self.watchers(&held.state).members();
+        watchers.retain(|&watcher| watcher != self.member.incarnation());
+        // A truncate can only clear set-id bits, and must not wait for every node.
         let is_news =
             !resizes && !held.state.only_here.get() && before.must_announce(&(&attributes).into());
-        Ok((self.cacheable(&held.state, attributes), is_news))
+        let audience = if is_news {
+            Audience::Everybody
+        } else if resizes && attributes.size < old_size && !watchers.is_empty() {
+            Audience::Watchers(watchers)
+        } else {
+            Audience::Nobody
+        };
+        Ok((self.cacheable(&held.state, attributes), audience))
     }
 
     async fn change_at_host(

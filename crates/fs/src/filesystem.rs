@@ -17,6 +17,7 @@ use glockworks_runtime::{Tasks, random, sleep, timeout};
 
 use crate::Settings;
 use crate::access::{Credentials, Protection, Rights};
+use crate::attributes::Audience;
 use crate::interface::{
     AttributeChanges, Attributes, Cacheable, Deadline, Entry, Error, Expected,
     ExtendedAttributeMode, InodeId, Kept, Listed, NewInode, Opened, Operations, RenameMode,
@@ -261,11 +262,17 @@ impl Operations for Filesystem {
     ) -> Result<Cacheable<Attributes>> {
         // All three steps share it, even if the caller has set none.
         let deadline = Deadline::current();
-        let (attributes, is_news) = call!(self.set_attributes(caller, inode, changes))?;
-        if !is_news {
+        let (attributes, audience) = call!(self.set_attributes(caller, inode, changes))?;
+        let announce = async {
+            match &audience {
+                Audience::Watchers(watchers) => call!(self.announce_shrink(inode, watchers)),
+                _ => call!(self.announce_protection(inode)),
+            }
+        };
+        if matches!(audience, Audience::Nobody) {
             return Ok(attributes);
         }
-        deadline.governs(Box::pin(async { call!(self.announce_protection(inode)) })).await?;
+        deadline.governs(Box::pin(announce)).await?;
         // The lock has been away meanwhile, so the size may be out of date.
         match deadline.governs(Box::pin(self.attributes(inode))).await {
             Err(Error::Stale) => Ok(Cacheable { keep_for: Duration::ZERO, ..attributes }),

@@ -340,6 +340,12 @@ pub trait UpperCache {
         Box::pin(async {})
     }
 
+    /// A watched file may have a size of which this node has not been told. Ends when the cache has
+    /// asked for it and taken it in, or after some seconds.
+    fn review_size(&self, _inode: InodeId) -> LocalBoxFuture<'static, ()> {
+        Box::pin(async {})
+    }
+
     /// A count that rises while a long recall of the file's pages is getting on.
     fn recall_progress(&self, _inode: InodeId) -> u64 {
         0

@@ -148,6 +148,7 @@ impl Service {
             Rc::clone(&self.deadlines),
             Rc::clone(&self.observer),
         );
+        session.take_size_reviews();
         let link = self.cache.link.clone();
         let silences = || membership.silences();
         let outcome = tokio::select! {

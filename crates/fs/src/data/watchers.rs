@@ -14,14 +14,17 @@
 //!   answer that shows the new size. Told sooner, they would take its old sizes for a shrink.
 //! - A watcher whose supervisor has hidden the file's end from the kernel is told no more until the
 //!   lock has moved.
+//! - A size can be lowered only under the inode's lock. So whoever shortens the file lets that go,
+//!   and then has each watcher ask for the size.
 //!
-//! A watcher needs no lock to answer, and answers within seconds. If it does not, it is being fenced.
+//! A watcher needs no lock to follow growth, and answers within seconds. If it does not, it is being fenced.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use glockworks_cluster::{Incarnation, Kind, Mode, Tenure};
 use glockworks_runtime::{sleep, timeout};
 use serde::{Deserialize, Serialize};
@@ -84,6 +87,10 @@ impl Watchers {
     pub(crate) fn add(&self, member: Incarnation, size: u64) {
         let mut members = self.members.borrow_mut();
         members.entry(member).or_insert(Watcher { size, ..Watcher::default() }).has_returned = true;
+    }
+
+    pub(crate) fn members(&self) -> Vec<Incarnation> {
+        self.members.borrow().keys().copied().collect()
     }
 
     pub(crate) fn note_size(&self, size: u64) {
@@ -182,6 +189,16 @@ impl Node {
         }
     }
 
+    /// Call with no lock held, since the watchers will take the inode's.
+    pub(crate) async fn announce_shrink(
+        &self,
+        inode: InodeId,
+        watchers: &[Incarnation],
+    ) -> Attempt<()> {
+        join_all(watchers.iter().map(|&to| self.tell(to, inode, Message::Shrunk(inode)))).await;
+        Ok(())
+    }
+
     async fn keep_telling(self: Rc<Self>, inode: InodeId, watchers: Rc<Watchers>, to: Incarnation) {
         // Nobody must blame this node for the time that it takes to fence the watcher.
         let _waiting = self.member.begin_long_job();
@@ -189,7 +206,11 @@ impl Node {
         while is_behind {
             let growth = Growth { inode, size: watchers.wanted.get(), number: self.next_number() };
             watchers.members.borrow_mut().entry(to).and_modify(|it| it.has_returned = false);
-            let is_watching = self.tell(to, growth).await;
+            let is_watching = if to == self.member.incarnation() {
+                self.follow_growth(to, growth).await
+            } else {
+                self.tell(to, inode, Message::Grown(growth)).await
+            };
             let mut members = watchers.members.borrow_mut();
             let watcher = members.get_mut(&to).expect("only this task removes it");
             watcher.size = watcher.size.max(growth.size);
@@ -205,14 +226,10 @@ impl Node {
 
     /// Returns whether `to` is still a watcher. A node that is marked dead can answer from its
     /// caches until its lease has run out, which is certain only once it has left the view.
-    async fn tell(&self, to: Incarnation, growth: Growth) -> bool {
-        if to == self.member.incarnation() {
-            return self.follow_growth(to, growth).await;
-        }
+    async fn tell(&self, to: Incarnation, inode: InodeId, message: Message<()>) -> bool {
         while self.member.view().members.contains_key(&to) {
-            let message = Message::<()>::Grown(growth).encode();
             let answer =
-                timeout(ANSWER_PATIENCE, self.member.call_about(growth.inode.0, to, message));
+                timeout(ANSWER_PATIENCE, self.member.call_about(inode.0, to, message.encode()));
             match answer.await.ok().and_then(|it| postcard::from_bytes(&it.ok()?).ok()) {
                 Some(is_watching) => return is_watching,
                 None => sleep(RETRY_PAUSE).await,

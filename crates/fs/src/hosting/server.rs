@@ -47,6 +47,10 @@ impl Node {
                     (Some(node), Ok(Message::Grown(growth))) => {
                         return encode(&node.follow_growth(caller, growth).await);
                     }
+                    (Some(node), Ok(Message::Shrunk(inode))) => {
+                        node.upper.review_size(inode).await;
+                        return encode(&node.upper.is_watching(inode));
+                    }
                     (Some(node), Ok(Message::ReportCloses(target))) => {
                         node.report_closes(target).await;
                         return Bytes::new();

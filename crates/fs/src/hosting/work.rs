@@ -20,6 +20,8 @@ pub(crate) enum Message<W> {
     ProtectionChanged(InodeId),
     /// For a watcher, which answers whether it still is one.
     Grown(Growth),
+    /// The same, once the file has been made shorter and its lock is free.
+    Shrunk(InodeId),
     /// The next three are from `names::announce`. This one's answer may hold a receipt.
     Moving {
         from: (InodeId, Bytes),

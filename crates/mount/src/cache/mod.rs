@@ -292,6 +292,10 @@ impl UpperCache for KernelCache {
         self.follow_size(inode, size)
     }
 
+    fn review_size(&self, inode: InodeId) -> LocalBoxFuture<'static, ()> {
+        self.have_size_reviewed(inode)
+    }
+
     fn hear_closes(&self, inode: InodeId) -> LocalBoxFuture<'static, ()> {
         let cache = self.shared();
         Box::pin(async move { cache.await_releases(inode).await })

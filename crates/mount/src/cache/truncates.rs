@@ -68,6 +68,11 @@ impl KernelCache {
         turn
     }
 
+    /// Whether a truncate on this node holds fills back, and so keeps the kernel's size from being lowered.
+    pub(super) fn has_notice(&self, inode: InodeId) -> bool {
+        self.truncates.turn(inode).try_read().is_err()
+    }
+
     /// Call with the reply to a truncate.
     pub fn end_notice(&self, inode: InodeId, Notice { thread, .. }: Notice) {
         self.truncates.answered.borrow_mut().insert(inode, thread);

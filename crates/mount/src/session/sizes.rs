@@ -318,6 +318,27 @@ impl<F: Operations> Session<F> {
         }
     }
 
+    /// Lets the file system have a watched file's size put right, as after another node's truncate.
+    pub fn take_size_reviews(self: &Rc<Self>) {
+        let session = Rc::downgrade(self);
+        self.cache.set_size_reviewer(Box::new(move |inode, done| {
+            if let Some(session) = session.upgrade().filter(|it| !it.closing.get()) {
+                Rc::clone(&session).start(None, async move {
+                    let _the_next_stat_tries_again = session.review_size(inode).await;
+                    drop(done);
+                });
+            }
+        }));
+    }
+
+    async fn review_size(&self, inode: InodeId) -> Outcome<u64> {
+        // A write that has been answered would bring the old size back when its caller runs.
+        if let Some(write) = self.cache.find_pending(inode, |it| it.effect.extends()) {
+            in_time(self.cache.see_landed(inode, |it| it.number == write.number)).await?;
+        }
+        self.show_end(inode).await
+    }
+
     /// Gives the kernel the file's true size, and returns that. The kernel places appends by its
     /// own size, and judges them by it against `RLIMIT_FSIZE`, without a request.
     pub(super) async fn show_end(&self, inode: InodeId) -> Outcome<u64> {

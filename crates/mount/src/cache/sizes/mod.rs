@@ -35,7 +35,7 @@ use self::ledger::Ledger;
 pub use self::ledger::{Bounds, Effect, Pending};
 pub use self::readers::Readers;
 pub use self::watches::SizeWatch;
-use self::watches::Watched;
+use self::watches::{Reviewer, Watched};
 use super::callers::waits_for_a_page;
 use super::{KernelCache, Purpose};
 use crate::machine::{Lane, OwnFile};
@@ -53,6 +53,7 @@ pub struct Sizes {
     /// Something has landed, or has been sent.
     changed: Notify,
     watched: RefCell<FxHashMap<InodeId, Watched>>,
+    reviewer: RefCell<Option<Reviewer>>,
     /// The greatest size that has overtaken a reply which is still on its way.
     overtaking: RefCell<FxHashMap<InodeId, u64>>,
 }

@@ -16,12 +16,16 @@ use futures::FutureExt;
 use futures::future::{LocalBoxFuture, OptionFuture, ready};
 use glockworks_fs::interface::InodeId;
 use glockworks_runtime::{spawn, timeout};
+use tokio::sync::oneshot;
 
 use crate::cache::KernelCache;
 use crate::supervisor::{HIDDEN_END, Listing};
 
 /// Every node that uses the file may be waiting meanwhile. Readers are given up on a little sooner.
 const LONGEST_WAIT: Duration = Duration::from_millis(3200);
+
+/// Starts giving the kernel a file's true size, and drops the sender when that is done.
+pub type Reviewer = Box<dyn Fn(InodeId, oneshot::Sender<()>)>;
 
 #[derive(Default)]
 pub struct Watched {
@@ -86,6 +90,27 @@ impl KernelCache {
             let _is_on_its_way = timeout(LONGEST_WAIT / 8, cache.notify_size(inode, size)).await;
         };
         follow.boxed_local()
+    }
+
+    /// A review needs the file system, which only a session has.
+    pub fn set_size_reviewer(&self, reviewer: Reviewer) {
+        self.sizes.reviewer.replace(Some(reviewer));
+    }
+
+    /// The review goes on if it takes too long.
+    pub(in crate::cache) fn have_size_reviewed(
+        &self,
+        inode: InodeId,
+    ) -> LocalBoxFuture<'static, ()> {
+        let (done, review) = oneshot::channel();
+        if let Some(start) = &*self.sizes.reviewer.borrow()
+            && self.is_size_watched(inode)
+        {
+            start(inode, done);
+        }
+        // The review waits for a truncate here, which may be waiting for a review on the asker's node.
+        let review = (!self.has_notice(inode)).then(|| timeout(LONGEST_WAIT, review));
+        OptionFuture::from(review).map(drop).boxed_local()
     }
 
     /// Call before the kernel is given `size` with no regard for the replies on their way. It is
