@@ -126,11 +126,10 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A store to a pinned page is seen a second late, can win over a later write of the old bytes, or fails a sync though it was kept, after a direct read into a mapping](late-store-is-merged-late.md)
 - [An append of over 256 segments through an `io_uring` is torn by other nodes' appends](ring-append-of-segments-is-torn.md)
 - [The file position is wrong after an append that overlaps another node's change of the size](racing-append-position-is-wrong.md)
-- [`sendfile` and mappings miss a log's last, unconfirmed appends after its host crashes, until the next `stat` or append](crashed-host-leaves-old-end.md)
 - [A cached read shows zeros in place of an append if its thread gets no processor for 3 s at one point in the kernel](starved-reader-sees-zeros.md)
 - [A cached read shows zeros past the end if this node writes to a file that another has just shortened](zeros-past-the-end.md)
 - [`stat` or `SEEK_END` gives 2^62, or an old size for 50 ms if its thread stands still as the node's lease ends, or a reply is overtaken](hidden-end-is-seen.md)
-- [`FIONREAD` counts from an old size while another node's truncate is under way, and for a moment longer if a call here overlaps that](fionread-beside-truncate.md)
+- [`FIONREAD` counts from an old size while another node's truncate is under way, and `sendfile` can stop at one just as a crashed host's recovery ends](fionread-beside-truncate.md)
 - [A write to a hot file takes effect after it has given `EIO` when its host can be reached again](failed-write-lands-later.md)
 - [`getcwd` gives `ENOENT` or tildes, and mounts beneath a directory are detached in some races with another node's move of it](getcwd-fails-beside-moves.md)
 - [`getcwd` keeps a removed or old path if its node was slow or fenced, or the remover crashed](getcwd-keeps-removed-path.md)
@@ -230,6 +229,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [`fstat` gave a size of 2^62 after a fencing](fenced-fstat-gives-huge-size.md)
 - [A fencing hid the ends of files under a running `stat`](fencing-hides-end-at-once.md)
 - [`FIONREAD` gave nothing for a log that was left open](fionread-of-idle-reader.md)
+- [`sendfile` and mappings missed a log's last appends after its host had crashed](crashed-host-leaves-old-end.md)
 - [`FIONREAD` counted from an old size after another node's truncate](fionread-gives-old-size.md)
 - [An append of over 1 MiB or 256 segments was torn](long-append-is-torn.md)
 - [An `RWF_APPEND` write landed in a hole at an old end](ring-append-lands-in-hole.md)

@@ -1,21 +1,26 @@
-# `sendfile` and mappings miss a log's last, unconfirmed appends
+# `sendfile` and mappings missed a crashed host's last appends
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-`sendfile` and mappings miss a log's last, unconfirmed appends after its host crashes, until the next `stat` or append. Call `fstat` first.
+A log's host committed an append and died. Others could then see the append, but `sendfile` on a node that had the log open gave the old end, until that node's next `stat` or the next growth.
 
 ## The cause
 
-A host commits first, and then tells the readers. If it dies in between, that is left to the next host, and there is none if the deferral ends first. This is by reading.
+A host commits first, and then [tells the watchers](telling-readers-of-growth.md). If it dies in between, that is left to the next host, and there is none if the deferral ends first.
 
-The background is in [Telling readers of growth](telling-readers-of-growth.md).
+## The fix
 
-## What was tried
-
-No cure has been tried. A script that cut the host off from a reader, and killed it during an append, did not show it.
+When a dead member leaves the view, each node [reviews the size](fionread-gives-old-size.md) of every file that it has open without the lock. It does not know who hosted what, so it asks about all.
 
 ## The test
 
-None has been written yet. The deferral must end before a new host is chosen. One attempt did not bring that about.
+The simulator's `followers::a_reader_finds_the_last_append_of_a_host_that_has_crashed`.
+
+## The cost
+
+By reading: after each recovery, every node makes one lock request, or one call to a host, for each such file, 64 at a time.
+
+## What is left
+
+Nothing makes other nodes wait for a review. So by reading, one of them can see the unconfirmed append a moment sooner than the watcher's `sendfile`, just as the recovery ends.
+The README lists that with [the other moments at which a size is old](fionread-beside-truncate.md).

@@ -6,6 +6,7 @@
 
 A third node can see a file's smaller size before the truncate has returned, while `FIONREAD` on a watcher still counts from the old one.
 By reading, the old size also outlasts the truncate for a moment if the watcher is truncating or appending to the file itself, or if a thread of its gets no processor for 3.2 s.
+The same holds between the recovery of [a crashed host](crashed-host-leaves-old-end.md) and the watchers' reviews, when `sendfile` and mappings can miss its last, unconfirmed appends.
 
 ## The cause
 

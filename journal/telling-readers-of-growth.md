@@ -108,8 +108,7 @@ No test of the suite covers this, since it took 2,000 threads to show.
 
 Each of these needs a fault, or a thread that no loan of a processor reaches. The README lists them.
 
-- A host that dies between its commit and its telling leaves that to the next host. If the deferral ends first, its last, unconfirmed appends are missing on
-  watchers until their next `stat`, or the next growth.
+- A host that dies between its commit and its telling leaves its last, unconfirmed appends missing on watchers until [they have asked](crashed-host-leaves-old-end.md).
 - When an overtaken reply lands, the kernel has the old size until we notice, which takes up to 50 ms.
 - The supervisor cannot wait for threads. So a `stat` or `SEEK_END` that stands still in the kernel for over 125 ms, just as the lease ends, can show 2^62.
   An append that starts then is placed rightly, but the kernel judges it by that size against `RLIMIT_FSIZE`.

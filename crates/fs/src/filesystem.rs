@@ -128,6 +128,7 @@ impl Filesystem {
         housekeeping.spawn(Rc::clone(&node).keep_backing());
         housekeeping.spawn(Rc::clone(&node).keep_spare_group());
         housekeeping.spawn(Rc::clone(&node).let_go_of_the_unused());
+        housekeeping.spawn(Rc::clone(&node).review_sizes_after_recoveries());
         housekeeping.spawn(Rc::clone(&node).reap_own_slot());
         housekeeping.spawn(Rc::clone(&node).reap_vacant_slots());
         housekeeping.spawn(Rc::clone(&node).sweep_when_room_is_low());

@@ -136,6 +136,18 @@ impl Member {
         self.core.until(|| self.core.is_over()).await;
     }
 
+    /// Resolves when a member that has been marked dead leaves the view, and so has lost its locks.
+    pub async fn next_recovery(&self) {
+        let mut dead = Vec::new();
+        let has_one_left = || {
+            let view = self.view();
+            let has_left = dead.iter().any(|member| !view.members.contains_key(member));
+            dead = view.members.keys().copied().filter(|&member| !view.is_live(member)).collect();
+            has_left
+        };
+        self.core.until(has_one_left).await;
+    }
+
     pub fn end_reason(&self) -> Option<String> {
         self.core.end_reason.borrow().clone()
     }

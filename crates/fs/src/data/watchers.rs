@@ -12,6 +12,7 @@
 //! - An exclusive holder tells the watchers before it grows the file. They need its lock to see more.
 //! - A host tells them after its commit, once for a whole group of appends, and holds back every
 //!   answer that shows the new size. Told sooner, they would take its old sizes for a shrink.
+//! - A host can die between the two. So after each recovery, watchers ask for the sizes themselves.
 //! - A watcher whose supervisor has hidden the file's end from the kernel is told no more until the
 //!   lock has moved.
 //! - A size can be lowered only under the inode's lock. So whoever shortens the file lets that go,
@@ -26,7 +27,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use glockworks_cluster::{Incarnation, Kind, Mode, Tenure};
-use glockworks_runtime::{sleep, timeout};
+use glockworks_runtime::{Tasks, sleep, timeout};
 use serde::{Deserialize, Serialize};
 
 use crate::hosting::{Message, Work, answer};
@@ -39,6 +40,7 @@ use crate::storage::{Step, Transaction, View};
 
 /// Longer than a watcher takes, unless its answer has been lost.
 const ANSWER_PATIENCE: Duration = Duration::from_secs(4);
+const REVIEWED_AT_ONCE: usize = 64;
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -236,6 +238,26 @@ impl Node {
             }
         }
         false
+    }
+
+    /// A next host would tell of a dead one's last growth, but the deferral may end without one.
+    pub(crate) async fn review_sizes_after_recoveries(self: Rc<Self>) {
+        let reviews = Tasks::default();
+        loop {
+            self.member.next_recovery().await;
+            let is_away = |state: &Rc<InodeState>| {
+                !matches!(state.mode(), Mode::Shared | Mode::Exclusive)
+                    && self.upper.is_watching(state.id)
+            };
+            let files =
+                Vec::from_iter(self.inodes.all().into_iter().filter(is_away).map(|it| it.id));
+            let upper = Rc::clone(&self.upper);
+            reviews.spawn(async move {
+                for some in files.chunks(REVIEWED_AT_ONCE) {
+                    join_all(some.iter().map(|&file| upper.review_size(file))).await;
+                }
+            });
+        }
     }
 
     /// The watcher's side. Returns whether this node wants to be told again.
