@@ -12,9 +12,10 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::try_join;
-use glockworks_disk::{Disk, DiskError};
-use glockworks_runtime::{Instant, now, sleep, timeout_at};
+use glockworks_disk::{Disk, DiskError, DiskFuture};
+use glockworks_runtime::{Instant, now, sleep, timeout, timeout_at};
 
 use super::Core;
 use super::hindsight::Footprint;
@@ -60,6 +61,7 @@ impl Core {
     pub(super) async fn renew_lease(self: Rc<Self>) {
         let (lease, length) = (&self.lease, self.candidate.lease);
         let node = &self.candidate.name;
+        let mut taking_down = None;
         while !lease.revoked.get() {
             lease.pace.borrow_mut().begin_renewal(self.moment());
             // A member that cannot write back must look cut off, or it would keep its locks.
@@ -68,7 +70,7 @@ impl Core {
             }
             let (began, slot) = (now(), self.slot());
             let answer = match slot {
-                Some(slot) => self.renew_once(slot).await,
+                Some(slot) => self.renew_once(slot, &mut taking_down).await,
                 // It has no caches yet, but must show that it is fit to fence others.
                 None => Ledger::read(&*lease.disk, 1).await.map(|_| false),
             };
@@ -103,8 +105,14 @@ impl Core {
         Moment { at: self.masters.clock.now(), bytes_moved: self.lease.disk.bytes_moved() }
     }
 
-    /// Returns whether the renewal counts.
-    async fn renew_once(&self, slot: u32) -> Result<bool, DiskError> {
+    /// Returns whether the renewal counts. A notice cannot come down while the disk's flushes stall, so that
+    /// write is left in `taking_down`. Renewals go on meanwhile, or the masters would take this member
+    /// to have lost the disk.
+    async fn renew_once(
+        &self,
+        slot: u32,
+        taking_down: &mut Option<DiskFuture<()>>,
+    ) -> Result<bool, DiskError> {
         let (lease, disk) = (&self.lease, &*self.lease.disk);
         let (era, slots) = (self.view.borrow().era, self.candidate.volume_slots);
         let hindsight = self.environment.hindsight.as_deref();
@@ -115,16 +123,30 @@ impl Core {
             return Ok(false);
         }
         let renewal = Renewal { by: self.incarnation, number: lease.renewals() };
+        if let Some(written) = taking_down.as_mut().and_then(FutureExt::now_or_never) {
+            *taking_down = None;
+            written?;
+            lease.on_notice.set(false);
+        }
         let proof = ledger::renew_lease(disk, slot, renewal);
-        let ((), notice) = try_join(proof, ledger::read_notice(disk, slot)).await?;
+        let notice = match taking_down {
+            Some(_) => proof.await.map(|()| None)?,
+            None => try_join(proof, ledger::read_notice(disk, slot)).await?.1,
+        };
         if let Some(hindsight) = hindsight {
             hindsight.remember(Footprint { slot, renewal, serial: self.anchor.serial.get() });
         }
         lease.on_notice.set(lease.on_notice.get() || notice.is_some());
         // One that has lost most masters will be fenced for it, and should not make them wait.
-        if lease.on_notice.get() && !self.masters.has_lost_most(&self.view()) {
-            ledger::write_notice(disk, slot, None).await?;
-            lease.on_notice.set(false);
+        if lease.on_notice.get()
+            && taking_down.is_none()
+            && !self.masters.has_lost_most(&self.view())
+        {
+            let mut write = ledger::write_notice(disk, slot, None);
+            match timeout(self.candidate.lease / RENEWALS_PER_LEASE, &mut write).await {
+                Ok(written) => lease.on_notice.set(written.map(|()| false)?),
+                Err(_) => *taking_down = Some(write),
+            }
         }
         Ok(!lease.on_notice.get())
     }

@@ -100,6 +100,21 @@ fn a_notice_that_was_answered_does_not_shorten_a_later_lease() {
 }
 
 #[test]
+fn a_node_that_cannot_take_its_notice_down_while_flushes_stall_is_not_fenced() {
+    tell(ROOMY, async |simulation, [a, _, _]| {
+        let farm = &simulation.farm;
+        let file = a.make_file("file", bytes(1, 100)).await;
+        let stall = async {
+            world().sleep(Duration::from_millis(3_400)).await;
+            farm.disk.stall_flushes(0, world().sleep(Duration::from_secs(20))).await;
+        };
+        let pause = Fault::Pause(VICTIM).inflict(farm, Duration::from_millis(3_600));
+        farm.episode(vec![], true, futures::future::join(pause, stall)).await;
+        a.does(Call::Sync(file)).await;
+    });
+}
+
+#[test]
 fn a_bad_link_to_a_live_host_costs_about_three_seconds() {
     tell(ROOMY, async |simulation, [a, b, c]| {
         let file = a.make_file("file", bytes(1, 100)).await;
