@@ -101,7 +101,6 @@ They are in the order of the [known issues](../README.md#known-issues).
 **Lost data**
 - [A store to a pinned page of a mapping is lost, though `msync` returns 0, if a pin that the daemon cannot see, such as an `ioctl`'s, meets a flood of stores, or the page could not be retained, as when the node's lease lapses](unseen-pin-loses-store.md)
 - [`sync` and `syncfs` return 0 and confirm nothing before Linux 6.18, or without loop devices](syncfs-without-loop-device.md)
-- [A healthy node loses unsynced stores to a mapping if all masters are away for over 25 s; the next sync reports it](stores-lost-while-masters-away.md)
 - [Unsynced stores to a mapping are lost if a node's supervisor dies while the node has no lease, or its daemon is paused](supervisor-dies-with-kept-stores.md)
 - [A punch that starts or ends within a page can wipe a store that another thread makes during the call after that thread has seen its zeros, or show it old bytes after zeros](punch-edge-is-not-atomic.md)
 - [An old copy of the disk is believed if all processes stop at once and the copy is under 5 s older, or over 32 nodes left together](recent-copy-of-disk-believed.md)
@@ -171,7 +170,6 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A node is fenced if the disk renews leases but completes no flush for ten minutes, while another node wants its lock](stalled-flushes-fence-holder.md)
 - [A healthy node may be fenced when faults overlap, all masters are away, or a thousand members leave together](overlapping-faults-fence-nodes.md)
 - [A healthy node is fenced if it gets no processor for 5 s, writes on a new SAN path, or a starting master finds etcd empty](paused-node-is-fenced.md)
-- [A sync, read or close of a file with dirty mapped pages takes over 30 s while the disk's flushes stall for longer than that](writebacks-wait-in-turn.md)
 - [Writeback could wait for good if hundreds of held requests come just before it, and none after](held-writeback-may-wait.md)
 - [An overloaded machine can collapse if it runs many nodes, and all of their jobs have a niceness of 10 or more](nice-farm-collapses.md)
 - [A node passes its memory budget by 5%, and a rebuilt master can too, when it scans millions of files](scan-exceeds-memory-budget.md)
@@ -254,6 +252,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [An `mmap` that deadlocked with a write](mmap-beside-write-deadlocks.md)
 - [A node mounted another farm's disk](mount-of-other-farms-disk.md)
 - [`nice rm` of a cached file got the node fenced](nice-rm-fences-node.md)
+- [A short pause while the disk's flushes stalled got a node fenced](notice-in-a-stall-fences-node.md)
 - [A lock that outlived its close when a node was slow](ofd-lock-outlives-close.md)
 - [An old copy of an inode showed another file's data](old-inode-shows-other-file.md)
 - [On old kernels, a recall went on without waiting for writeback](old-kernel-recall-goes-on.md)
@@ -285,6 +284,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [A rename was refused by a new sticky bit and an old name](sticky-bit-judges-an-old-name.md)
 - [The ends of open files were hidden late, or never](stopped-node-gives-old-end.md)
 - [A store under a write lease failed the next sync](store-under-lease-fails-sync.md)
+- [A healthy node lost unsynced stores to a mapping](stores-lost-while-masters-away.md)
 - [A stranger could take every descriptor](stranger-takes-descriptors.md)
 - [A master without etcd could not have a stuck holder fenced](stuck-holder-without-etcd.md)
 - [One bad bit in the superblock lost the volume](superblock-has-no-copy.md)
@@ -299,3 +299,4 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [An unmount left a few blocks waiting to be freed](unmount-leaves-blocks-pending.md)
 - [A thread that could not be looked at was taken to have ended](unreadable-thread-taken-for-ended.md)
 - [A fenced node's write could land, and a failed agent was ignored](weak-reservations-late-write.md)
+- [A call waited for one writeback after another](writebacks-wait-in-turn.md)

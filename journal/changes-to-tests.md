@@ -559,6 +559,15 @@ Read by someone who wrote none of the changes.
 | The model of the kernel can put off saying that it has dropped an inode. | Yes. Only a script that asks for that gets it. |
 | The rig of `san-reverts-under-nodes` has moved to `tests/bugs/shared_device.py`. | Yes. Its lines are the same, and so is the `save` that it now takes from `tools.py`. |
 
+## The backlog of writebacks
+
+| Change | As strict? |
+|---|---|
+| In `queues`, the bystander is judged for the whole outage. A node that loses a store under the real mount's code has no excuse for its end. | Stricter. The stand-in kernel has no backlog, and keeps its excuse. |
+| `stall_flushes` in `tests/bugs/tools.py` passes over a thread of the store that ends while the threads are being listed. | Yes. It used to end the script without a verdict. It must still find exactly one writer of the log. |
+
+The stand-in's limit on the second half of a punch cannot be restored, since that half must still outwait any outage.
+
 ## Two cores for scripts that mostly wait
 
 The scripts under `[idle]` in `tests/bugs/schedule.toml` get two cores, where they were written for four. Someone who did not make that change ran 35 of them,

@@ -69,6 +69,4 @@ After other work on names had been merged, 2 of 2,500 new seeds failed.
   a starved reader slowed a shared log, and threads asleep in `vfork` posed as overdue calls. Each of 13 victims on three nodes got about 96 errors.
   The next step is to fail a call only for one of the same user, or for one whose kernel stack shows that it is queued.
 - `docs/semantics.md` was at first reworded to allow these errors. A second reader objected, and the promise is as it was. They are known bugs.
-- Writeback is never hurried, since it would lose data. But if it needs a master, it fails after 25 s, and the next sync reports the loss (1 of 2,500 seeds
-  of `waits`). By reading, a call that waits for it in the kernel can also outlast the 30 s. The cure for both would be to answer the kernel and keep the pages
-  in memory, as is done for a hot file. That is not built.
+- Writeback is never hurried, since it would lose data. One that is held up is answered, and goes on [in a backlog](writebacks-wait-in-turn.md).

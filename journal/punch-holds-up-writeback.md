@@ -12,21 +12,20 @@ and that wait had relied on the punch's deadline. The kernel's own waits for a w
 
 ## The fix
 
-Such a writeback waits for as long as any other, and then fails like any other: its stores are lost, and the next sync or close says so. The punch goes on waiting.
-While the supervisor answers writes in the daemon's place, no program is waiting, so nothing is given up.
+Such a writeback is answered as soon as it is known to follow the punch, and waits for the punch [in the backlog](writebacks-wait-in-turn.md). A first fix failed it after 25 s, which lost its stores,
+and still let a store wait for two in turn.
 
 ## The test
 
 `no_call_waits_for_as_long_as_an_outage_holds_up_a_punch` in the simulator's scripts, and `tests/bugs/stuck/punch-holds-up-writeback.py`, which is a race.
 
+That script used to fail now and then. Many copies side by side showed these ways:
+
+- A store waited for [two writebacks in turn](writebacks-wait-in-turn.md).
+- A node was fenced as having lost the disk, as [one that is on notice](notice-in-a-stall-fences-node.md) was.
+- The rig read the name of a thread of the store that had just ended, and gave no verdict. It now passes over such a thread.
+- With fourteen copies on four cores, making the files took over 40 s, which is longer than the script waits. That is unchanged.
+
 ## The cost
 
-Those stores used to outlast an outage of any length. They are now lost after 25 s, [as others are](stores-lost-while-masters-away.md).
-
-## What is left
-
-A call can still wait for [two writebacks in turn](writebacks-wait-in-turn.md), with a punch or without.
-
-## Attempts to break it
-
-It was only read. A writeback that gives up has its loss noted for the next sync, and none gives up while the supervisor covers.
+It is that of [the backlog](writebacks-wait-in-turn.md#the-cost).

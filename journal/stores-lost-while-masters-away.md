@@ -1,21 +1,21 @@
-# A healthy node loses unsynced stores to a mapping
+# A healthy node lost unsynced stores to a mapping
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-A healthy node loses unsynced stores to a mapping if all masters are away for over 25 s; the next sync reports it. Allocate a file before mapping it.
+A healthy node lost unsynced stores to a mapping if all masters were away for over 25 s, and the next sync reported it. The simulator showed it with `waits` 821969488.
 
 ## The cause
 
-Writing a page back into a hole needs a group's lock. Writeback gives up after 25 s so that `msync` can end in time, and the kernel then counts the page as clean.
+Writing a page back into a hole needs a group's lock. Writeback gave up after 25 s so that `msync` could end in time, and the kernel then counted the page as clean.
 
-The background is in [Outages and jams](outages-and-jams.md).
+## The fix
 
-## What was tried
-
-Nothing has been tried. The daemon could answer the kernel and keep the pages until a master is back, as it does for a hot file.
+The daemon answers the kernel, keeps the pages [in its backlog](writebacks-wait-in-turn.md), and never gives up for lack of time. Only a fencing, a full volume, damage or an error from the disk loses them.
 
 ## The test
 
-[`stores-lost-while-masters-away`](../tests/bugs/lost/stores-lost-while-masters-away.py) is expected to fail. The simulator has shown it with `waits` 821969488. Any change of timing can make a seed pass, and that is no cure.
+`tests/bugs/lost/stores-lost-while-masters-away.py`. The simulator no longer excuses a lost store under the real mount's code, however long an outage lasts.
+
+## The cost
+
+It is that of [the backlog](writebacks-wait-in-turn.md#the-cost).

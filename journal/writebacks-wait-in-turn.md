@@ -1,22 +1,30 @@
-# A call that waits for one writeback after another
+# A call waited for one writeback after another
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-The disk's flushes stall for over 30 s, and a node has changed enough to fill its next commit. An `fsync`, `msync`, direct read, punch, truncate or close of a file that has dirty mapped pages
-then waits for over 30 s. In the trials, they ended when the outage did, after 32 to 37 s. By reading, the bound is 25 s for each writeback that the call has to wait for.
+The disk's flushes stalled for over 30 s, and a node had changed enough to fill its next commit. A store, `fsync`, `msync`, direct read, punch, truncate or close of a file that had dirty mapped pages
+then waited until the outage ended. It also made [`punch-holds-up-writeback`](punch-holds-up-writeback.md) fail now and then, with stores of 34 s.
 
 ## The cause
 
-A writeback is never hurried, since it loses stores if it fails, so each has 25 s of its own. The kernel sends a page's next writeback only when the last has ended, and a recall writes pages one at a time.
+Each writeback had 25 s of its own, and then [lost its stores](stores-lost-while-masters-away.md). The kernel sends a page's next writeback only when the last has ended, and a recall writes pages one at a time.
 A call waits for them in the kernel, where the daemon cannot fail it.
 
-## What a fix needs
+## The fix
 
-Failing a file's later writebacks at once would bound the wait, but would lose stores that are saved today when the outage ends. A fix must instead answer the kernel and keep the pages until the disk is back,
-within a limit of memory, and in order with reads and recalls. That would also cure [the loss of such stores](stores-lost-while-masters-away.md). It has not been attempted.
+A writeback that is held up for 100 ms is answered, and goes on in the daemon's *backlog* for as long as it takes (`cache::backlog`, `session::write_back`). Its file's next writebacks are answered at once.
+Whatever relied on the kernel's wait now waits for the backlog, within its own deadline: a fill, a direct read, a sync, the close of a handle that can map, and a change of the modification time.
+So does every recall, and with it a write, a truncate, a punch and a demote. A release waits without a limit, so that the file is not freed meanwhile.
+
+The backlog may hold a sixteenth of the node's memory budget. Beyond that, writebacks are not answered for up to 3 s, so that the kernel slows the programs down.
+If it still does not move, all writable pages are recalled into it, and faults on mappable files wait for room. So it can grow by the kernel's own limit on dirty pages, and no further.
 
 ## The test
 
-`tests/bugs/stuck/writebacks-wait-in-turn.py`.
+`stores_outlast_an_outage_and_no_call_waits_for_their_writebacks_in_turn` in the simulator's scripts, `tests/bugs/stuck/writebacks-wait-in-turn.py`, and the unit tests of `cache::backlog`.
+
+## The cost
+
+All by reading. In an outage a node may use another eighth of its memory budget. A sync or a close that runs out of time gives `EIO` although nothing is lost.
+Once the backlog has overflowed, a fault on any mappable file of that node waits, and raises `SIGBUS` if the outage outlasts it.
+After an `munmap` whose writeback was slow, `stat` on that node can show the old modification time until the pages have landed.

@@ -41,7 +41,8 @@ def stop(node):
 def stall_flushes():
     """Holds the store's log thread at its next pwrite (x86-64). Reads and plain writes, and so leases, go on."""
     tasks = f"/proc/{pid('store')}/task"
-    [writer] = [int(t) for t in os.listdir(tasks) if open(f"{tasks}/{t}/comm").read() == "store-log\n"]
+    name = lambda task: attempt(lambda: open(f"{tasks}/{task}/comm").read())    # an idle worker may have just ended
+    [writer] = [int(task) for task in os.listdir(tasks) if name(task) == "store-log\n"]
     assert libc.ptrace(0x4206, writer, None, None) == 0 and libc.ptrace(0x4207, writer, None, None) == 0
     while os.waitpid(writer, 0x40000000) and not open(f"{tasks}/{writer}/syscall").read().startswith("18 "):
         libc.ptrace(24, writer, None, None)

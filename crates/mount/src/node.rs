@@ -18,8 +18,8 @@ use crate::machine::Lane;
 use crate::machine::starvation::{self, Reliever, Report};
 use crate::{Ended, Membership, Mount, MountError, MountSettings};
 
-/// Of the node's memory: once for data read ahead, and once for the kernel's dirty pages, which it
-/// may hand us all at once.
+/// Of the node's memory: once for data read ahead, once for the backlog, and once for the kernel's
+/// dirty pages, which it may hand us all at once.
 const BUFFER_SHARE: u64 = 16;
 /// A recall that stands still for this long may be waiting for a program that gets no processor.
 const SUSPICIOUS_STALL: Duration = Duration::from_millis(400);

@@ -1,6 +1,7 @@
 //! What the kernel has been given, and how it is taken back.
 
 mod absences;
+mod backlog;
 mod barrier;
 mod callers;
 mod changes;
@@ -38,6 +39,8 @@ use nix::errno::Errno;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::Notify;
 
+pub use self::backlog::ALL_PAGES;
+use self::backlog::Backlog;
 pub use self::callers::{Caller, SystemCall, Watch};
 pub use self::changes::{Name, Place};
 use self::closes::Transfers;
@@ -54,7 +57,7 @@ use self::pages::Pages;
 pub use self::protections::History;
 use self::protections::Protections;
 use self::punches::Punches;
-pub use self::punches::{Loan, Phase, Punch};
+pub use self::punches::{Loan, Order, Phase, Punch};
 use self::receipts::Receipts;
 use self::removed::Holds;
 pub use self::retained::{Difference, FrameId, Retained};
@@ -96,6 +99,7 @@ pub struct KernelCache {
     pub readers: RefCell<Readers>,
     pub protections: RefCell<Protections>,
     pub retained: RefCell<Retained>,
+    pub backlog: Rc<Backlog>,
     detours: Detours,
     pub streams: RefCell<Streams>,
     pub tree: RefCell<Tree>,
@@ -153,6 +157,7 @@ impl KernelCache {
             holds: Holds::default(),
             detours: Detours::default(),
             retained: Retained::new(buffer_bytes).into(),
+            backlog: Backlog::new(buffer_bytes),
             streams: Streams::new(buffer_bytes).into(),
             tree: RefCell::default(),
             moves: RefCell::default(),

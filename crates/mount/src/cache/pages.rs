@@ -15,7 +15,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{LocalBoxFuture, join_all, ready};
+use futures::future::{LocalBoxFuture, join_all};
 use glockworks_fs::interface::InodeId;
 use glockworks_runtime::{Instant, now, sleep, spawn};
 use nix::errno::Errno;
@@ -292,7 +292,7 @@ impl KernelCache {
         self.for_every_file(|inode| self.take_back_pages(inode, 0..u64::MAX, Which::All)).await;
     }
 
-    /// Ends when every store that has been made to a mapping has reached the file system.
+    /// Ends when every store that has been made to a mapping has reached the file system or the backlog.
     ///
     /// The pages stay if they can, since a recall would spoil a direct read into one of them. This
     /// serves `syncfs`, and every kernel that passes that on can wait for writeback.
@@ -304,6 +304,16 @@ impl KernelCache {
         })
         .await;
         self.link.caught_up().await;
+    }
+
+    /// For a backlog that is full and does not move. Stores then fault, and so can be failed.
+    pub fn stop_stores(&self) {
+        if self.backlog.overflow() {
+            let inodes: Vec<_> = self.inodes.borrow().keys().copied().collect();
+            for inode in inodes {
+                drop(self.take_back_pages(inode, 0..u64::MAX, Which::Writable));
+            }
+        }
     }
 
     async fn write_in_place(&self, inode: InodeId) -> io::Result<()> {
@@ -351,14 +361,16 @@ impl KernelCache {
             }
             pages.pieces.iter().any(|piece| overlap(&piece.pages, &range)).then(|| {
                 let (wake, woken) = oneshot::channel();
-                pages.waiters.push(Waiter { recall, pages: range, _wake: wake });
+                pages.waiters.push(Waiter { recall, pages: range.clone(), _wake: wake });
                 woken
             })
         });
-        match waiting.flatten() {
-            Some(woken) => woken.map(drop).boxed_local(),
-            None => ready(()).boxed_local(),
-        }
+        let dirty = if which == Which::ReadOnly { 0..0 } else { range };
+        let Some(woken) = waiting.flatten() else {
+            return self.backlog.landed(inode, &dirty).boxed_local();
+        };
+        let backlog = Rc::clone(&self.backlog);
+        woken.then(move |_| backlog.landed(inode, &dirty)).boxed_local()
     }
 
     /// Makes a piece of each part of `span` that has no unanswered read. They are sent a moment

@@ -51,6 +51,16 @@ pub enum Phase {
     Released,
 }
 
+/// When dirty pages that were lent must go to the file.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Order {
+    /// The wipe is yet to reach them.
+    Before,
+    After,
+    /// The punch may destroy stores that followed it.
+    Unknown,
+}
+
 /// A wipe that is waiting for a page.
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct Stop {
@@ -315,10 +325,9 @@ impl KernelCache {
         }
     }
 
-    /// For dirty pages, which were lent. Ends when they may go to the file: at once if the wipe is yet to
-    /// reach them, and after the punch if it is past them. False if that cannot be told, so that the
-    /// punch may destroy stores that followed it.
-    pub async fn wait_to_store(&self, punch: &Punch, pages: &Range<u64>) -> bool {
+    /// For dirty pages, which were lent. Their writeback must not be answered meanwhile, since this goes by
+    /// whether the wipe waits for it. It ends with the wipe at the latest, and never waits for the disk.
+    pub async fn order_of_store(&self, punch: &Punch, pages: &Range<u64>) -> Order {
         let (has_edge, has_whole) = (punch.has_edge_among(pages), overlap(&punch.whole, pages));
         let _on_last_page =
             pages.contains(&(punch.pages.end - 1)).then(|| Rc::clone(&punch.last_page_requests));
@@ -329,21 +338,25 @@ impl KernelCache {
             let stop = self.stop_of(punch).await;
             let waited = standstill.look(stop);
             match (punch.phase.get(), stop) {
-                (Phase::Overdue, _) => return !has_edge,
-                (Phase::Wiped, _) if has_whole => return false,
-                (Phase::Deferred, Some(_)) if !has_edge => return true,
-                (Phase::Deferred, Some(stop)) if !stop.is_at_an_end && has_whole => return false,
+                (Phase::Overdue, _) if has_edge => return Order::Unknown,
+                (Phase::Overdue, _) => return Order::Before,
+                (Phase::Wiped, _) if has_whole => return Order::Unknown,
+                (Phase::Wiped, _) => return Order::After,
+                (Phase::Deferred, Some(_)) if !has_edge => return Order::Before,
+                (Phase::Deferred, Some(stop)) if !stop.is_at_an_end && has_whole => {
+                    return Order::Unknown;
+                }
                 (Phase::Deferred, Some(stop))
                     if stop.is_at_an_end && punch.is_short_of(pages, arrival, stop, waited) =>
                 {
-                    return true;
+                    return Order::Before;
                 }
                 _ => {}
             }
-            let _look_again = timeout(pause, punch.effect()).await;
+            let _look_again = timeout(pause, punch.changed.notified()).await;
             pause = (pause * 2).min(PAUSES.end);
         }
-        true
+        if punch.has_taken_effect() { Order::After } else { Order::Before }
     }
 
     /// Ends when the thread is seen to have left its wipe. The usual proof, that the kernel's lock has

@@ -16,7 +16,7 @@ use super::Session;
 use super::call::{Call, Outcome};
 use super::deadlines::in_time;
 use super::programs::{Claim, EXECUTE_BITS};
-use crate::cache::{History, Lapsed, Notice, Purpose, SystemCall};
+use crate::cache::{ALL_PAGES, History, Lapsed, Notice, Purpose, SystemCall};
 use crate::kernel::abi::{AttributesOut, GetAttributesIn, SetAttributesIn, Stat, UsageOut, change};
 use crate::supervisor::HIDDEN_END;
 
@@ -279,6 +279,10 @@ impl<F: Operations> Session<F> {
         inode: InodeId,
         changes: AttributeChanges,
     ) -> Result<Attributes> {
+        // Pages that landed later would stamp the file again.
+        if changes.modified.is_some() {
+            Deadline::current().limit(self.cache.backlog.landed(inode, &ALL_PAGES)).await?;
+        }
         let changed = self.filesystem.set_attributes(caller, inode, changes).await;
         if changes.size.is_some() {
             // The kernel drops its own pages past the new end, and no recall comes for ours.

@@ -6,11 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::OptionFuture;
-use glockworks_fs::interface::{Error, InodeId, Operations, PAGE_BYTES, Seek};
-use glockworks_runtime::{sleep, timeout};
+use glockworks_fs::interface::{Error, InodeId, Operations, Seek};
+use glockworks_runtime::timeout;
 use nix::errno::Errno;
-use rustc_hash::FxHashSet;
-use scopeguard::ScopeGuard;
 use zerocopy::IntoBytes;
 
 use super::Session;
@@ -31,11 +29,16 @@ impl<F: Operations> Session<F> {
         let mut read = self.cache.read_arrived(inode, pages.clone());
         self.handles.borrow().check(handle)?;
         self.cache.readers.borrow_mut().note_use(handle, call.thread());
-        if !self.fills_writable(inode) {
+        let reader = (call.thread(), self.cache.number());
+        // A file has a backlog only while it can be mapped, since a release waits for it.
+        if self.fills_writable(inode) {
+            in_time(self.cache.backlog.has_room()).await?;
+            in_time(self.cache.backlog.landed(inode, &pages)).await?;
+        } else {
             self.read_ahead(inode, &pages);
         }
         let mut passed = Vec::new();
-        let (reader, mut loan) = ((call.thread(), self.cache.number()), None);
+        let mut loan = None;
         let (mut parts, writable) = loop {
             self.pass_punches((inode, &pages), reader, &mut loan).await?;
             let (parts, writable) = self.fetch_pages(inode, &pages).await?;
@@ -138,82 +141,6 @@ impl<F: Operations> Session<F> {
                 }
             });
         }
-    }
-
-    /// The kernel is never told of a failure, since its next `close` would then send no flush, and
-    /// so keep the process's locks. The flush and the syncs report the loss instead.
-    pub(super) async fn write_back(&self, call: &mut Call) -> Outcome {
-        let mut request = call.request.clone();
-        let TransferIn { offset, length, .. } = request.take()?;
-        let _listing =
-            self.cache.link.list_write_back(call.inode.0, call.request.header.unique, length);
-        let unretained = self.note_written(call.inode, offset, &request.body);
-        let _shows_at_the_next_sync = self.store_pages(call.inode, offset, request.body).await;
-        self.retain(unretained).await;
-        call.reply(&LengthOut { length, padding: 0 })
-    }
-
-    /// Applies the pages that the supervisor has kept. They come after those on their way in
-    /// already, which it may have acknowledged in our place.
-    pub async fn store_kept_pages(&self) {
-        while self.write_backs.get() > 0 {
-            sleep(Duration::from_millis(1)).await;
-        }
-        let mut spoiled = FxHashSet::default();
-        while let Some(mut request) = self.cache.link.next_kept() {
-            let inode = self.cache.inode_of(request.header.node);
-            let Ok(TransferIn { offset, .. }) = request.take() else { continue };
-            if !self.cache.may_be_dirty(inode, offset / PAGE_BYTES) && spoiled.insert(inode) {
-                // A fencing has lost it, which nobody knew when the files were opened again.
-                let broken = self.handles.borrow_mut().break_writers(inode);
-                (0..broken).for_each(|_| self.filesystem.close(inode));
-            }
-            for too_late in self.note_written(inode, offset, &request.body) {
-                self.attach_frame(too_late, None);
-            }
-            let _shows_at_the_next_sync = self.store_pages(inode, offset, request.body).await;
-        }
-    }
-
-    /// Applies a write from the page cache. A failure also shows at the next sync or close.
-    pub(super) async fn store_pages(
-        &self,
-        inode: InodeId,
-        offset: u64,
-        data: Bytes,
-    ) -> Result<(), Errno> {
-        self.write_backs.update(|count| count + 1);
-        scopeguard::defer!(self.write_backs.update(|count| count - 1));
-        self.handles.borrow_mut().note_write_back(inode);
-        // The supervisor may have told the kernel that these are written. So they count as lost
-        // however this ends short of success, even if a fencing drops it.
-        let mut loss = scopeguard::guard(Errno::EIO, |errno| {
-            self.handles.borrow_mut().note_loss(inode, errno);
-        });
-        let stored = if self.cache.may_be_dirty(inode, offset / PAGE_BYTES) {
-            let fencing = scopeguard::guard((), |()| {
-                self.handles.borrow_mut().note_fenced_with_changes(inode);
-            });
-            let pages = offset / PAGE_BYTES..(offset + data.len() as u64).div_ceil(PAGE_BYTES);
-            let stored = match self.order_among_punches(inode, &pages).await {
-                Ok(()) => self.filesystem.write_back(inode, offset, data).await,
-                late => late,
-            };
-            if stored != Err(Error::Fenced) {
-                ScopeGuard::into_inner(fencing);
-            }
-            stored
-        } else {
-            Err(Error::Fenced)
-        };
-        if let Err(error) = stored {
-            tracing::warn!(inode = inode.0, offset, %error, "stores to a mapping are lost");
-            self.cache.stores_lost.notify_waiters();
-            *loss = Errno::from_raw(error.errno());
-            return Err(*loss);
-        }
-        ScopeGuard::into_inner(loss);
-        Ok(())
     }
 
     pub(super) async fn write(&self, call: &mut Call) -> Outcome {

@@ -175,7 +175,7 @@ impl<F: Operations> Session<F> {
     /// For a fill that has handed these pages out writable. Puts their late stores into both the
     /// file and `parts`.
     pub(super) async fn merge_into_fill(
-        &self,
+        self: &Rc<Self>,
         inode: InodeId,
         pages: &Range<u64>,
         parts: &mut [Bytes; 2],

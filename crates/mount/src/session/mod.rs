@@ -36,6 +36,7 @@ mod sightings;
 mod sizes;
 mod stand_ins;
 mod syncing;
+mod write_back;
 
 use std::cell::{Cell, RefCell};
 use std::convert::Infallible;

@@ -23,7 +23,7 @@ use super::lockers::Locker;
 use super::names::new_inode;
 use super::programs::EXECUTE_BITS;
 use super::retries::Race;
-use crate::cache::SizeWatch;
+use crate::cache::{ALL_PAGES, SizeWatch};
 use crate::kernel::abi::{self, CreateIn, EntryOut, FlushIn, OpenIn, OpenOut, opened};
 
 const REOPENED_AT_ONCE: usize = 256;
@@ -237,6 +237,7 @@ impl<F: Operations> Session<F> {
         let _the_unlock_goes_on = in_time(self.drop_locks(call.inode, locker)).await;
         if self.handles.borrow().can_map(handle) {
             self.merge_late_stores(call.inode, WHOLE_FILE).await?;
+            in_time(self.cache.backlog.landed(call.inode, &ALL_PAGES)).await?;
         }
         self.collect_losses();
         self.handles.borrow().check_on_closing(handle)?;
@@ -247,8 +248,13 @@ impl<F: Operations> Session<F> {
         let handle = call.request.take()?;
         let lockers = self.handles.borrow_mut().take_lockers(call.inode, handle);
         let unlocked = self.drop_locks(call.inode, lockers);
+        // The file must not be freed under its backlog. No program waits for a release.
+        if self.handles.borrow().can_map(handle) {
+            self.cache.backlog.landed(call.inode, &ALL_PAGES).await;
+        }
         if self.handles.borrow().is_last_to_map(handle) {
             self.merge_for_the_last_time(call.inode).await;
+            self.cache.backlog.landed(call.inode, &ALL_PAGES).await;
         }
         self.drop_handle(handle);
         if !self.handles.borrow().is_mappable(call.inode) {

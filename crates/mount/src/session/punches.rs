@@ -5,9 +5,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use futures::future::join_all;
-use glockworks_fs::interface::{
-    Deadline, Error, InodeId, Operations, SizeHold, SpaceChange, UpperCache,
-};
+use glockworks_fs::interface::{Error, InodeId, Operations, SizeHold, SpaceChange, UpperCache};
 use glockworks_runtime::{spawn, timeout};
 use nix::errno::Errno;
 use scopeguard::ScopeGuard;
@@ -16,7 +14,7 @@ use super::Session;
 use super::call::{Call, Outcome};
 use super::deadlines::in_time;
 use super::sizes::LONGEST_HOLD;
-use crate::cache::{Effect, Loan, Phase, Punch};
+use crate::cache::{Effect, Loan, Order, Phase, Punch};
 use crate::kernel::abi::AllocateIn;
 
 impl<F: Operations> Session<F> {
@@ -98,7 +96,10 @@ impl<F: Operations> Session<F> {
             }
         });
         if timeout(LONGEST_HOLD, wiped).await.is_ok() {
+            // Those that must follow the punch join the backlog only in the next phase.
+            let earlier_stores = self.cache.backlog.landed(inode, &punch.pages);
             punch.enter(Phase::Wiped);
+            earlier_stores.await;
             punch.await_loans().await;
         } else {
             punch.enter(Phase::Overdue);
@@ -128,34 +129,20 @@ impl<F: Operations> Session<F> {
         Ok(())
     }
 
-    /// Ends when these dirty pages may go to the file. A punch outwaits any outage, but programs wait
-    /// in the kernel for a writeback. So this fails after as long as the write itself would have.
-    pub(super) async fn order_among_punches(
+    /// The punch that must take effect before these dirty pages go to the file.
+    pub(super) async fn punch_to_follow(
         &self,
         inode: InodeId,
         pages: &Range<u64>,
-    ) -> Result<(), Error> {
-        let Some(punch) = self.cache.punch_over(inode, pages).filter(|it| !it.has_taken_effect())
-        else {
-            return Ok(());
-        };
-        let mut turn = Box::pin(self.cache.wait_to_store(&punch, pages));
-        // While the supervisor answers writes in our place, nobody waits, and the wipe goes on.
-        let is_ordered = loop {
-            match timeout(Deadline::LIMIT, &mut turn).await {
-                Ok(is_ordered) => break is_ordered && self.cache.link.has_caught_up(),
-                Err(_) if self.cache.link.is_covering() => {}
-                Err(late) => {
-                    drop(self.cache.recall_pages(inode, pages.clone(), false));
-                    return Err(late.into());
-                }
-            }
-        };
-        if !is_ordered {
+    ) -> Option<Rc<Punch>> {
+        let punch = self.cache.punch_over(inode, pages).filter(|it| !it.has_taken_effect())?;
+        let order = Box::pin(self.cache.order_of_store(&punch, pages)).await;
+        // While the supervisor answers writes in our place, the wipe does not wait for them.
+        if order == Order::Unknown || !self.cache.link.has_caught_up() {
             tracing::warn!(inode = inode.0, "a late punch may have wiped stores that followed it");
             self.handles.borrow_mut().note_loss(inode, Errno::EIO);
         }
-        Ok(())
+        (order == Order::After).then_some(punch)
     }
 
     /// For a call that takes no lock, and must see what has been punched in `inode`, or in any file.

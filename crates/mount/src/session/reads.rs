@@ -11,11 +11,12 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use glockworks_fs::interface::{InodeId, Operations, WriteAt};
+use glockworks_fs::interface::{InodeId, Operations, PAGE_BYTES, WriteAt};
 use nix::errno::Errno;
 
 use super::Session;
 use super::call::{Call, Outcome};
+use super::deadlines::in_time;
 use super::intents::{Direction, Look, Piece, Region};
 use crate::kernel::abi::TransferIn;
 
@@ -76,6 +77,8 @@ impl<F: Operations> Session<F> {
         self.handles.borrow().check(handle)?;
         let _room = self.shares.admit_read(call.request.header.user, length).await?;
         self.merge_late_stores(call.inode, offset..offset + u64::from(length)).await?;
+        let pages = offset / PAGE_BYTES..(offset + u64::from(length)).div_ceil(PAGE_BYTES);
+        in_time(self.cache.backlog.landed(call.inode, &pages)).await?;
         let data = self.filesystem.read(call.inode, offset, length).await?;
         if !data.is_empty() {
             self.admit_read(call.inode, offset + data.len() as u64).await?;

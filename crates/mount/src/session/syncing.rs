@@ -7,7 +7,7 @@ use super::Session;
 use super::call::{Call, Outcome};
 use super::deadlines::in_time;
 use super::late_stores::WHOLE_FILE;
-use crate::cache::SystemCall;
+use crate::cache::{ALL_PAGES, SystemCall};
 use crate::machine::procfs::field_of;
 use crate::machine::{Unseen, Worker};
 
@@ -36,6 +36,7 @@ impl<F: Operations> Session<F> {
         in_time(self.cache.write_dirty_pages()).await?;
         self.merge_all_late_stores().await?;
         self.await_punches(None).await?;
+        in_time(self.cache.backlog.all_landed()).await?;
         let synced = self.filesystem.sync_all().await;
         self.collect_losses();
         if call.is_from_outside() {
@@ -62,6 +63,7 @@ impl<F: Operations> Session<F> {
 
     pub(super) async fn make_durable(&self, inode: InodeId) -> Outcome {
         self.await_punches(Some(inode)).await?;
+        in_time(self.cache.backlog.landed(inode, &ALL_PAGES)).await?;
         let synced = self.filesystem.sync(inode).await;
         // A host's refusal of mapped pages is told to one sync, but they may be any handle's.
         if let Err(error) = &synced

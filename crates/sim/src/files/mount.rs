@@ -95,7 +95,6 @@ impl Mount {
                 () = member.fenced() => {}
                 () = stores_lost => {
                     // No model can allow for that in a node that lives on.
-                    mount.life.has_lost_stores.set(true);
                     member.give_up("a dirty page could not be written back");
                 }
             }

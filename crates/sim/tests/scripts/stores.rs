@@ -210,3 +210,56 @@ fn no_call_waits_for_as_long_as_an_outage_holds_up_a_punch() {
         farm.episode(vec![], true, join3(outage, punch, others)).await;
     });
 }
+
+#[test]
+fn stores_outlast_an_outage_and_no_call_waits_for_their_writebacks_in_turn() {
+    play(2, async |stage, _| {
+        let (storer, far) =
+            (map(stage, 0, Temper::PROMPT).await, map(stage, 1, Temper::PROMPT).await);
+        let fillers: Vec<_> = (0..16).map(|_| stage.cast(0, 0, Temper::PROMPT)).collect();
+        for (number, filler) in fillers.iter().enumerate() {
+            let create = Call::Open(format!("/filler{number}"), O_CREAT | O_RDWR, 0o666);
+            stage.call(filler, create).await.unwrap();
+        }
+        let places = [0, 2 * PAGE, 4 * PAGE];
+        for place in places {
+            stage.call(&storer, Call::Write(place, OLD)).await.unwrap();
+        }
+        stage.call(&storer, Call::Sync).await.unwrap();
+        let mut stored = [NEW; 3];
+        for place in places {
+            stage.call(&storer, Call::Store(place, NEW)).await.unwrap();
+        }
+        let fill = async |filler| {
+            for page in 0..1024 {
+                if stage.call(filler, Call::Write(page * PAGE, OLD)).await.is_err() {
+                    break;
+                }
+            }
+        };
+        let store = async {
+            world().sleep(Duration::from_secs(2)).await;
+            for value in [NEW + 1, NEW + 2] {
+                for (place, stored) in places.into_iter().zip(&mut stored) {
+                    // A page that the kernel has dropped cannot come back until it has been written.
+                    match stage.call(&storer, Call::Store(place, value)).await {
+                        Ok(_) => *stored = value,
+                        Err(errno) => assert_eq!(errno, Errno::EFAULT),
+                    }
+                }
+                assert_eq!(stage.call(&storer, Call::Sync).await, Err(Errno::EIO));
+                let read = stage.call(&storer, Call::Read(0)).await;
+                assert!(read.is_err() || read == Ok(Answer::Number(stored[0])), "{read:?}");
+            }
+            assert_eq!(stage.call(&far, Call::Read(0)).await, Err(Errno::EIO));
+        };
+        let farm = &stage.simulation.farm;
+        let outage = farm.disk.stall_flushes(0, world().sleep(Duration::from_secs(90)));
+        farm.episode(vec![], true, join3(outage, join_all(fillers.iter().map(fill)), store)).await;
+        world().sleep(Duration::from_secs(5)).await;
+        for (place, stored) in places.into_iter().zip(stored) {
+            assert_eq!(stage.call(&far, Call::Read(place)).await, Ok(Answer::Number(stored)));
+        }
+        sync_and_close(stage, [storer, far]).await;
+    });
+}

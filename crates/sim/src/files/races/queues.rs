@@ -7,7 +7,6 @@
 use std::time::Duration;
 
 use futures::future::{join_all, join3};
-use glockworks_cluster::Deadline;
 use libc::{O_CREAT, O_RDWR};
 use nix::errno::Errno;
 
@@ -68,17 +67,10 @@ pub async fn simulate() {
             join_all([0, 1].map(|node| works_again(stage.cast(node, 0, Temper::PROMPT)))).await;
         }
     };
-    let life = stage.simulation.mounts.borrow().values().next().expect("node 0 is up").life.clone();
     let stand_by = async {
         while spares_the_disk && world.now() < end {
             for wanted in [Call::Write(0, 2), Call::Sync] {
                 let answer = call(&bystander, wanted.clone()).await;
-                // A store into a hole can need a master. If it is lost, we end its node ourselves.
-                if life.has_lost_stores.get() {
-                    let outage_so_far = (world.now() + length).saturating_sub(end);
-                    assert!(outage_so_far + lead >= Deadline::LIMIT, "a store was lost too soon");
-                    return;
-                }
                 assert!(answer.is_ok(), "{wanted:?} failed with no fault: {answer:?}");
             }
             world.count("syncs while the masters were away", 1);
