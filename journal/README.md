@@ -249,6 +249,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [A lock from `SEEK_END` covered the wrong bytes](lock-from-end-two-holders.md)
 - [The connection was aborted before the kernel's cache was empty](lone-daemon-stale-mapping.md)
 - [A store outage of ten minutes fenced a node](long-outage-fences-holder.md)
+- [A link that lost a quarter of the store's answers could take 8 s to be found out](lossy-link-is-graded-late.md)
 - [An `mmap` that deadlocked with a write](mmap-beside-write-deadlocks.md)
 - [A node mounted another farm's disk](mount-of-other-farms-disk.md)
 - [`nice rm` of a cached file got the node fenced](nice-rm-fences-node.md)

@@ -39,7 +39,7 @@ packets in a row. The grade belongs to the link and not to the connection.
 
 Only a sender can count its losses, and the store said nothing of its own. So a link that lost packets only on the way *from* the store looked
 good, and in the simulator other nodes' calls still took over a second after the first ten. Now the store answers a ping with its kernel's counts for that
-connection, and the node grades them with a second gauge. The store judges nothing and remembers nothing. The cost is that every node pings twice a second,
+connection, and the node grades them with a second gauge. The store judges nothing and remembers nothing. The cost is that every node pings eight times a second,
 even when all is well. Counting packets that arrive out of order would have needed no ping, but a link with one answer in flight has none.
 
 ## Slight delays

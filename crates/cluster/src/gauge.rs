@@ -23,8 +23,9 @@ const HARM_OF_A_LOSS: i64 = 12;
 const MOST_CHANGE_AT_ONCE: i64 = 2 * HARM_OF_A_LOSS;
 const BAD_HARM: i64 = 6 * HARM_OF_A_LOSS;
 /// How many packets must arrive promptly, one after another, to clear a link of each grade. A link
-/// that loses a quarter of them manages the second once in a hundred million tries.
-const RUN_TO_END_DOUBT: u32 = 24;
+/// that loses a quarter of them manages the first once in thirty thousand tries, and the second
+/// once in a hundred million. It has a try after each loss.
+const RUN_TO_END_DOUBT: u32 = 36;
 const RUN_TO_RECOVER: u32 = 64;
 /// Congestion control loses packets on purpose, to find out how much a link can take. With this
 /// much delivered between two readings, losses are taken for that.
@@ -239,6 +240,14 @@ mod tests {
         assert_eq!(Bench::default().run(600.0, lose_one_in(20)), Grade::Doubtful);
         assert_eq!(Bench::default().run(1.9, lose_one_in(4)), Grade::Doubtful);
         assert_eq!(Bench::default().run(2.2, lose_one_in(4)), Grade::Bad);
+    }
+
+    #[test]
+    fn a_lucky_run_does_not_clear_a_link_that_loses_heavily() {
+        let mut bench = Bench::default();
+        bench.run(1.5, lose_one_in(4));
+        assert_eq!(bench.calm(0.7), Grade::Doubtful);
+        assert_eq!(bench.run(0.2, lose_one_in(4)), Grade::Bad);
     }
 
     #[test]

@@ -22,6 +22,7 @@ use crate::timing::{LASTING_TROUBLE, PROBING, PULSE};
 const LONG_WAIT: Duration = Duration::from_secs(1);
 /// A node that moves this much may be filling a queue on its own link. It is a third of 100 Mbit/s.
 const STREAM_BYTES_PER_SECOND: f64 = 4e6;
+const DISK_PROBES_PER_PULSE: u32 = 4;
 
 /// Of the links to masters that are not good, and of the link to the disk.
 type Grades = (Vec<(MasterId, Grade)>, Grade);
@@ -103,8 +104,24 @@ impl Core {
                 self.log_bad_links(&before, &after);
             }
             before = after;
-            sleep(if is_probing || has_new_trouble { PROBING } else { PULSE }).await;
+            if is_probing || has_new_trouble {
+                sleep(PROBING).await;
+            } else {
+                self.sample_disk_link(slight_delay).await;
+            }
         }
+    }
+
+    /// Lets a pulse go by, unless the link to the disk comes into doubt. The lease's connection
+    /// carries so little else that a quarter of its packets could go missing unseen for seconds.
+    async fn sample_disk_link(&self, slight_delay: SlightDelay) {
+        for _ in 1..DISK_PROBES_PER_PULSE {
+            sleep(PULSE / DISK_PROBES_PER_PULSE).await;
+            if self.probe_disk_link(false, slight_delay, self.masters.clock.now()) {
+                return;
+            }
+        }
+        sleep(PULSE / DISK_PROBES_PER_PULSE).await;
     }
 
     fn log_bad_links(&self, (masters_before, disk_before): &Grades, (masters, disk): &Grades) {
