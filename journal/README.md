@@ -148,7 +148,6 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A user can delay the start of a supervisor or an undertaker, or the reopening of a SAN device, by holding the lock of `/proc` itself](user-delays-supervisors-start.md)
 
 **Hangs, crashes and healthy nodes that are fenced**
-- [A file's readers stand still for 10 s, and their healthy nodes are fenced, if the disk's round trip is 60 ms, and another node that writes to the file sets an attribute](readers-pass-host-lock-round.md)
 - [Every node empties its cache, which stalled a busy farm for 16 s, if the store is away for over a second](store-restart-empties-caches.md)
 - [Programs cannot be killed if a node's daemon, supervisor and undertaker are killed together](killed-node-leaves-unkillable-programs.md)
 - [Calls give `EIO` if a master dies, or a holder is stuck, while etcd has no quorum](dead-master-stays-without-etcd.md)
@@ -269,6 +268,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [A replay that put an old page over another node's](punch-replayed-over-others.md)
 - [A punch that failed after it had returned 0](punch-undone-by-outage.md)
 - [Silent nodes kept dead masters in office](rack-loss-stops-farm.md)
+- [A file's readers passed its host lock round for ever, and were fenced](readers-pass-host-lock-round.md)
 - [A rename waited for a truncate that had landed](rename-beside-truncate-stalls.md)
 - [A rename that was judged by a directory which had moved](rename-onto-moved-directory-gives-eisdir.md)
 - [A repair put rescued files into a user's `/lost+found`](repair-into-users-lost-found.md)

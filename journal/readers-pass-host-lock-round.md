@@ -1,24 +1,30 @@
-# A file's readers stand still for 10 s, and their healthy nodes are fenced
+# A file's readers passed its host lock round for ever, and were fenced
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-A file's readers stand still for 10 s, and their healthy nodes are fenced, if the disk's round trip is 60 ms, and another node that writes to the file sets an attribute. Keep the disk's link fast, and set no extended attributes on files that others are reading.
-
-[An outside recorder](promise-checks.md) saw two nodes of five fenced at once, with no other fault. Commit 5eb8357 has the bug too.
+The disk's round trip was 60 ms, and one node set an extended attribute of a hot file. The file's readers on other nodes stood still for 10 s, and were fenced.
+[An outside recorder](promise-checks.md) saw two nodes of five fenced at once, with no other fault.
 
 ## The cause
 
-It has not been traced in the code. `glockworks locks` shows three readers that hold the inode in DF, called back for a `setxattr`. Each one's read waits for the file's host lock, or is
-handing it over. That lock moves about every 100 ms, and yet no read ends.
+A host whose inode is called back takes no more reads or appends from others, since they need its pages. So each caller took the host lock, to do its own work.
+That work is several steps, and it kept the lock only during each. The first step reads the inode from the disk. By then the next caller had asked for the lock,
+so the second step was refused, and the call began again. Appends, and finding where pages lie, had the same flaw.
 
-By reading, no wait is then old enough to be an [excuse](blame-for-a-late-demote.md), which takes a second, or 100 ms for the disk. So the master blames all three.
+## The fix
 
-## What was tried
-
-No cure has been tried. A further excuse would spare the nodes, but would not end the reads.
+A node's own work keeps the host lock from its first step to its last (`Site::stay`). It lets go only to wait for pages, whose holders may need a host to write them back.
+It then takes the lock back while it holds the pages, which is the order that every write keeps. A move between two directories is as before, since it waits for a second inode.
 
 ## The test
 
-[`readers-pass-host-lock-round`](../tests/bugs/stuck/readers-pass-host-lock-round.py) is expected to fail. It took about 10 s to show.
+`calls_end_though_each_of_their_nodes_must_become_the_host` in the simulator, for reads and appends, and [`readers-pass-host-lock-round`](../tests/bugs/stuck/readers-pass-host-lock-round.py).
+
+## The cost
+
+By reading: a host hands over only when its own calls that have begun are done, which can be one more read of the disk. A call that lost the lock while it waited for pages takes it back,
+where it would have been sent to the new host.
+
+## What is left
+
+While the inode is called back its callers are still served one after another, each with a handoff.

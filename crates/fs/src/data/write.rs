@@ -129,12 +129,15 @@ impl Node {
 impl Site<'_> {
     /// Locks pages for another node's read or append, with nothing of theirs left above.
     pub(super) async fn take_pages(&self, pages: Range<u64>, mode: Mode) -> Attempt<Vec<Holder>> {
-        let holders = self.node.lock_pages(self.state, pages.clone(), mode).await?;
-        self.node.recall_pages(self.state, pages, mode == Mode::Shared).await;
-        if let Some(deferred) = self.deferred() {
-            deferred.outbox.drain().await;
-        }
-        Ok(holders)
+        let take = async {
+            let holders = self.node.lock_pages(self.state, pages.clone(), mode).await?;
+            self.node.recall_pages(self.state, pages, mode == Mode::Shared).await;
+            if let Some(deferred) = self.deferred() {
+                deferred.outbox.drain().await;
+            }
+            Ok(holders)
+        };
+        self.step_aside_for(take).await?
     }
 
     pub(crate) async fn append(
@@ -146,7 +149,7 @@ impl Site<'_> {
     ) -> Attempt<u64> {
         let inode = self.inode();
         let _alone = match self.deferred() {
-            Some(deferred) => Some(deferred.appending.lock().await),
+            Some(deferred) => Some(self.step_aside_for(deferred.appending.lock()).await?),
             None => None,
         };
         loop {

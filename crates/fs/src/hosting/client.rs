@@ -75,9 +75,8 @@ impl Node {
             let (peer, tenure) = match self.find_host(state.id, deferred).await? {
                 Host::There(peer, tenure) => (peer, tenure),
                 Host::Here(tenure, pass) => {
-                    // The work takes a pass of its own, once it has the pages that it needs.
-                    drop(pass);
-                    match self.host(state, tenure, self.member.incarnation(), work).await {
+                    let stay = Some(pass).filter(|_| !work.locks_other_inodes());
+                    match self.host(state, tenure, self.member.incarnation(), stay, work).await {
                         Err(Setback::NotHost) => continue,
                         outcome => return outcome,
                     }

@@ -1,8 +1,10 @@
 //! Doing a piece of work on the node that has the inode, whether as its host or its only user.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::pin::pin;
 use std::rc::Rc;
 
+use futures::FutureExt;
 use glockworks_cluster::{Incarnation, Tenure};
 use glockworks_format::FileType;
 use glockworks_format::receipts::{self, Receipt};
@@ -24,6 +26,9 @@ pub(crate) struct Site<'a> {
     pub(crate) state: &'a InodeState,
     hosting: Option<(&'a Deferred, Tenure)>,
     caller: Incarnation,
+    /// Keeps the host lock here between the steps of this node's own work. Nodes that each took
+    /// the lock for their work would otherwise take it from each other before any had finished.
+    stay: RefCell<Option<Pass>>,
     /// The size at which hosted work last saw a file, and those who must know of it first.
     pub(super) size_shown: Cell<Option<(Rc<Watchers>, u64)>>,
 }
@@ -31,7 +36,8 @@ pub(crate) struct Site<'a> {
 impl<'a> Site<'a> {
     pub(super) fn local(node: &'a Rc<Node>, state: &'a InodeState) -> Self {
         let caller = node.member.incarnation();
-        Self { node, state, hosting: None, caller, size_shown: Cell::default() }
+        let (stay, size_shown) = Default::default();
+        Self { node, state, hosting: None, caller, stay, size_shown }
     }
 
     pub(super) fn hosted(
@@ -40,8 +46,26 @@ impl<'a> Site<'a> {
         deferred: &'a Deferred,
         tenure: Tenure,
         caller: Incarnation,
+        stay: Option<Pass>,
     ) -> Self {
-        Self { node, state, hosting: Some((deferred, tenure)), caller, size_shown: Cell::default() }
+        let (stay, size_shown) = (RefCell::new(stay), Cell::default());
+        Self { node, state, hosting: Some((deferred, tenure)), caller, stay, size_shown }
+    }
+
+    /// Waits for something that may itself need a host. Work that was keeping the host lock lets
+    /// it go meanwhile, and then takes it back, so what it has read of the inode may be out of date.
+    pub(crate) async fn step_aside_for<T>(&self, wait: impl Future<Output = T>) -> Attempt<T> {
+        let mut wait = pin!(wait);
+        if let Some(output) = wait.as_mut().now_or_never() {
+            return Ok(output);
+        }
+        let was_staying = self.stay.take().is_some();
+        let output = wait.await;
+        if let Some(deferred) = self.deferred().filter(|_| was_staying) {
+            let pass = Box::pin(self.node.become_host(self.inode(), deferred)).await?;
+            self.stay.replace(Some(pass));
+        }
+        Ok(output)
     }
 
     pub(crate) fn deferred(&self) -> Option<&Deferred> {
@@ -129,6 +153,9 @@ impl<'a> Site<'a> {
 
     /// Keeps the host lock here, if this work depends on it.
     pub(crate) fn enter(&self) -> Attempt<Option<Pass>> {
+        if self.stay.borrow().is_some() {
+            return Ok(None);
+        }
         let enter =
             |(deferred, tenure): (&Deferred, _)| deferred.enter(tenure).ok_or(Setback::NotHost);
         self.hosting.map(enter).transpose()

@@ -13,6 +13,7 @@ use crate::interface::Error;
 use crate::locking::InodeState;
 use crate::node::Node;
 use crate::setback::{Attempt, Setback};
+use crate::signal::Pass;
 use crate::storage::Owner;
 
 fn encode(answer: &impl Serialize) -> Bytes {
@@ -82,7 +83,7 @@ impl Node {
             true => Some(self.acquire_inode(inode, request).await.map_err(|_| Setback::NotHost)?),
             false => None,
         };
-        self.host(&state, tenure, caller, work).await
+        self.host(&state, tenure, caller, None, work).await
     }
 
     pub(super) async fn host(
@@ -90,15 +91,17 @@ impl Node {
         state: &InodeState,
         tenure: Tenure,
         caller: Incarnation,
+        stay: Option<Pass>,
         work: &Work,
     ) -> Attempt<Answer> {
         let deferred = state.deferred().ok_or(Setback::NotHost)?;
         if deferred.activity.has_cooled(caller, work.changes_inode()) {
             self.end_deferral(state.id);
         }
-        let site = Site::hosted(self, state, &deferred, tenure, caller);
+        let site = Site::hosted(self, state, &deferred, tenure, caller, stay);
         let outcome = site.execute(work).await;
         let shown = site.size_shown.take();
+        drop(site);
         let untold = || shown.as_ref().filter(|(watchers, size)| watchers.are_behind(*size));
         // A layout is of the present size, but is otherwise committed only as far as its pages go.
         if work.is_answered_after_a_commit()

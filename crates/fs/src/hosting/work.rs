@@ -157,6 +157,10 @@ impl Work {
         self.changes_inode() || matches!(self, Self::Read { .. })
     }
 
+    pub(super) fn locks_other_inodes(&self) -> bool {
+        matches!(self, Self::Move(_) | Self::Attract(_))
+    }
+
     pub(super) fn locks_pages(&self) -> bool {
         matches!(self, Self::Read { .. } | Self::Append { .. })
     }

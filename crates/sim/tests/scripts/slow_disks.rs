@@ -4,11 +4,13 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::join;
+use glockworks_fs::interface::{ExtendedAttributeMode, WriteAt};
 use glockworks_sim::farm::Fault;
-use glockworks_sim::files::call::Call;
+use glockworks_sim::files::Shape;
+use glockworks_sim::files::call::{Call, Data};
 use glockworks_sim::world::world;
 
-use crate::stage::{ROOMY, bytes, seconds, tell, tell_once};
+use crate::stage::{Node, ROOMY, bytes, heat, seconds, tell, tell_once};
 
 const LENGTH: Duration = Duration::from_secs(40);
 
@@ -100,6 +102,37 @@ fn a_node_can_join_while_the_disk_is_slow_for_all() {
             };
             let trouble = async { join!(join_all(farm.nodes().map(slow)), restart) };
             farm.episode(vec![a.host], true, trouble).await;
+        });
+    }
+}
+
+/// A host whose inode is called back reads for nobody else, so each reader takes the host's lock.
+#[test]
+fn calls_end_though_each_of_their_nodes_must_become_the_host() {
+    for appends in [false, true] {
+        tell(Shape { nodes: 6, ..ROOMY }, async move |simulation, [a, b, _]| {
+            let (farm, start) = (&simulation.farm, world().now());
+            let is_over = || world().now() - start >= LENGTH / 2;
+            let file = a.make_file("file", bytes(1, 100_000)).await;
+            let work = async |host| {
+                let node = Node::on(simulation, host).await;
+                while !is_over() {
+                    let read = Call::Read { inode: file, bytes: 0..8, cached: false };
+                    let append = Call::Write(file, WriteAt::End, Data(bytes(2, 8)));
+                    node.does(if appends { append } else { read }).await;
+                    world().sleep(Duration::from_millis(5)).await;
+                }
+            };
+            let label = async {
+                while !is_over() {
+                    heat(file, [&a, &b]).await;
+                    let (name, value) = ("user.name".into(), Data(bytes(3, 2400)));
+                    a.does(Call::SetExtended(file, name, value, ExtendedAttributeMode::Set)).await;
+                }
+            };
+            let slow = |host| Fault::SlowPath(host, 120).inflict(farm, LENGTH);
+            let trouble = farm.episode(Vec::new(), true, join_all(farm.nodes().map(slow)));
+            join!(trouble, label, join_all(farm.nodes().map(work)));
         });
     }
 }
