@@ -166,7 +166,6 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [One failure has cost other nodes 12.6 s, and 22.5 s on a SAN, at the farm's peak or on busy machines](failure-costs-over-ten-seconds.md)
 - [A node is fenced if a thread keeps a page locked for 5 s, and no loan of a processor reaches it](locked-page-fences-node.md)
 - [A node can stand still, and be fenced, while a program frees an inode that has tens of gigabytes cached, or a smaller one if no loan of a processor reaches it](event-loop-waits-for-starved-program.md)
-- [A node is fenced if the disk renews leases but completes no flush for ten minutes, while another node wants its lock](stalled-flushes-fence-holder.md)
 - [A healthy node may be fenced when faults overlap, all masters are away, or a thousand members leave together](overlapping-faults-fence-nodes.md)
 - [A healthy node is fenced if it gets no processor for 5 s, writes on a new SAN path, or a starting master finds etcd empty](paused-node-is-fenced.md)
 - [Writeback could wait for good if hundreds of held requests come just before it, and none after](held-writeback-may-wait.md)
@@ -282,6 +281,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [A late lookup brought old attributes in](slow-lookup-sees-old-attributes.md)
 - [Slow masters were excused](slow-master-kept.md)
 - [A small punch that wiped a later store](small-punch-wipes-later-store.md)
+- [A disk that completed no flush for ten minutes got a holder fenced](stalled-flushes-fence-holder.md)
 - [A rename was refused by a new sticky bit and an old name](sticky-bit-judges-an-old-name.md)
 - [The ends of open files were hidden late, or never](stopped-node-gives-old-end.md)
 - [A store under a write lease failed the next sync](store-under-lease-fails-sync.md)

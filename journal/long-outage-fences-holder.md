@@ -26,7 +26,7 @@ By reading: a node that hangs during an outage is fenced only after it.
 ## What is left
 
 A store that takes longer to start still empties every cache. A node cannot tell that from a cut in its own link, so it must drop its pages before its lease ends.
-A disk that renews leases but completes no flush for ten minutes still gets a holder fenced.
+A disk that renews leases but completes no flush is [another case](stalled-flushes-fence-holder.md).
 
 ## Attempts to break it
 

@@ -1,21 +1,22 @@
-# A node is fenced
+# A disk that completed no flush for ten minutes got a holder fenced
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-A node is fenced if the disk renews leases but completes no flush for ten minutes, while another node wants its lock. Stop the nodes' work until the disk is mended.
+In the simulator, the disk renewed leases and completed no flush for 700 s, while one node wanted a lock under which another had written. The writer was fenced, and lost its unsynced data.
 
 ## The cause
 
-A disk that answers some requests excuses a late demote for ten minutes at most. This is by reading.
+A wait for the disk excused a late demote for ten minutes at most. [That clock stood still](long-outage-fences-holder.md) only while no member could renew its lease.
 
-The background is in [A store outage of ten minutes fenced a node](long-outage-fences-holder.md).
+## The fix
 
-## What was tried
-
-That clock now stops while the disk answers nobody, which does not cover this case.
+A holder that has its lease, and whose test flush has been open for a second, pleads `Blocked::Flush`. That has no limit, and starts the holder's time afresh.
+Its renewals show that its path to the disk works, so the fault is the disk's. Fencing it would free nothing, since a replay needs a flush too.
 
 ## The test
 
-None has been written yet. On real mounts it takes ten minutes, so it needs a script of the simulator.
+`nor_does_a_disk_that_renews_leases_and_completes_no_flush` in the simulator.
+
+## The cost
+
+The lock protocol has one more excuse. By reading: if the disk kept back one node's flushes for good, and served its renewals and everybody else, that node would keep its locks until an operator fenced it.

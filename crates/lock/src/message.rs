@@ -224,6 +224,8 @@ pub enum Blocked {
     /// The replay of a dead node's journal.
     Recovery,
     Disk,
+    /// The disk renews its lease, and completes no flush. No survivor could replay its journal either.
+    Flush,
     /// Nothing: the work is long, and is moving.
     Working,
 }

@@ -374,10 +374,10 @@ impl Core {
             self.locks.slow_request_seen.set(Some(now()));
         }
         let is_disk_slow = self.locks.slow_request_seen.get().is_some_and(|seen| !is_long(seen));
-        let blocked = if self.lease.left().is_zero()
-            || self.disk_silent_for() >= LONG_WAIT
-            || self.locks.probe_began.get().is_some_and(is_long)
-        {
+        let has_lease = !self.lease.left().is_zero();
+        let blocked = if has_lease && self.locks.probe_began.get().is_some_and(is_long) {
+            Some(Blocked::Flush)
+        } else if !has_lease || self.disk_silent_for() >= LONG_WAIT {
             Some(Blocked::Disk)
         } else if self.is_anyone_dead.get() {
             Some(Blocked::Recovery)

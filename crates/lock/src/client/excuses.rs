@@ -93,7 +93,7 @@ impl Client {
 
     fn excuse_for(&self, lock: LockId, awaited: &[LockId], due: Instant) -> Option<Blocked> {
         let Excuses { blocked, slow_hosts, progress, .. } = &self.excuses;
-        if let Some(Blocked::Disk | Blocked::Recovery) = blocked {
+        if let Some(Blocked::Disk | Blocked::Flush | Blocked::Recovery) = blocked {
             return *blocked;
         }
         // A demote that had to wait for its holders deserves its own time.

@@ -68,6 +68,8 @@ impl Patience {
     pub fn excuse(&mut self, blocked: Option<Blocked>, settings: &MasterSettings) {
         let MasterSettings { patience, excuse_limit, disk_excuse_limit, .. } = *settings;
         let (limit, more) = match blocked {
+            // Fencing it would free nothing, and it needs its whole time once the disk is back.
+            Some(Blocked::Flush) => return *self = Self::new(patience),
             Some(Blocked::Disk) => (disk_excuse_limit, patience),
             Some(Blocked::Recovery) | None => (excuse_limit, patience),
             // The news is up to a second old.

@@ -88,6 +88,22 @@ fn an_outage_of_any_length_gets_no_holder_fenced() {
 }
 
 #[test]
+fn nor_does_a_disk_that_renews_leases_and_completes_no_flush() {
+    tell_once(ROOMY, async |simulation, [a, b, _]| {
+        let file = a.make_file("file", bytes(1, 100)).await;
+        let read = async {
+            world().sleep(Duration::from_millis(300)).await;
+            a.write(file, 0, bytes(2, 100_000)).await;
+            for _ in 0..27 {
+                _ = b.mount.call(Call::Stat(file)).await;
+            }
+        };
+        join!(simulation.farm.suffer(Fault::StallLongFlushes, Duration::from_secs(700)), read);
+        assert_eq!(b.read(file).await, bytes(2, 100_000));
+    });
+}
+
+#[test]
 fn a_node_can_join_while_the_disk_is_slow_for_all() {
     for milliseconds in [490, 600, 900] {
         tell_once(ROOMY, async move |simulation, [a, b, _]| {
