@@ -16,6 +16,9 @@ so the second step was refused, and the call began again. Appends, and finding w
 A node's own work keeps the host lock from its first step to its last (`Site::stay`). It lets go only to wait for pages, whose holders may need a host to write them back.
 It then takes the lock back while it holds the pages, which is the order that every write keeps. A move between two directories is as before, since it waits for a second inode.
 
+That alone still got nodes fenced in the simulator. By reading, the turns were too short to count as waits, and together took longer than a demote may.
+So each handoff that a call takes part in now counts as progress of the inode's demote, for a minute at most.
+
 ## The test
 
 `calls_end_though_each_of_their_nodes_must_become_the_host` in the simulator, for reads and appends, and [`readers-pass-host-lock-round`](../tests/bugs/stuck/readers-pass-host-lock-round.py).

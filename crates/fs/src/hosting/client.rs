@@ -83,6 +83,9 @@ impl Node {
                 }
             };
             let earlier = letdown.filter(|letdown| letdown.host == (peer, tenure));
+            if letdown.is_some() && earlier.is_none() {
+                self.note_handoff(state.id);
+            }
             let is_alive = self.member.is_member(peer);
             if is_alive && earlier.is_some_and(|earlier| earlier.take_over_at <= now()) {
                 self.take_over_from(peer, state.id, deferred).await?;
@@ -189,6 +192,13 @@ impl Node {
         }
     }
 
+    /// The callers of an inode that is called back take turns as its host. Each turn advances some
+    /// call, and may be too short to excuse a late demote as a wait.
+    fn note_handoff(&self, inode: InodeId) {
+        // Counted down, to differ from the offsets that are the steps of a write-back.
+        self.member.note_progress(lock_of(Kind::Inode, inode), !self.next_number());
+    }
+
     async fn acquire_host_lock(
         &self,
         inode: InodeId,
@@ -198,6 +208,7 @@ impl Node {
         let lock = lock_of(Kind::Host, inode);
         let _holder = self.member.acquire(lock, request).await?;
         let tenure = self.member.tenure(lock).ok_or(LockError::Fenced)?;
+        self.note_handoff(inode);
         deferred.tenure.set(Some(tenure));
         deferred.host.set(None);
         Ok((tenure, deferred.at_work.enter()))
