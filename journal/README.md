@@ -160,7 +160,6 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A call outlasts 30 s if it queues in the kernel behind dozens of calls that each take just under a second](long-queue-outlasts-deadline.md)
 - [A rename, write, sync or page fault outlasts 30 s if the disk is over 100 ms away, or behind writeback in an outage](slow-disk-outlasts-deadline.md)
 - [A starved program holds up other nodes for up to 3.6 s, or 25 s for a `chown`](starved-caller-holds-up-other-nodes.md)
-- [A `chown` takes effect, and gives `EIO` after 25 s, if a node hangs but keeps its lease and holds up no lock](hung-node-holds-up-chown.md)
 - [A node stops, and gives `ENOTCONN`, if its supervisor dies](supervisor-is-not-replaced.md)
 - [A poor link slows the farm, and nobody is fenced, if it is a SAN's, is under 70 ms late, drops only packets over 16 KiB, slows only the data connection, or makes the disk take 1 to 1.5 s](poor-links-are-not-graded.md)
 - [One failure has cost other nodes 12.6 s, and 22.5 s on a SAN, at the farm's peak or on busy machines](failure-costs-over-ten-seconds.md)
@@ -234,6 +233,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [A lock that the close of an earlier file undid](flock-two-holders.md)
 - [A full or stalled log ended or froze any process](full-log-disk.md)
 - [Journals used up the store's reserve](full-store-journals-eat-reserve.md)
+- [A hung node made a `chown` give `EIO` after it had taken effect](hung-node-holds-up-chown.md)
 - [Loans were too short for a program that frees a large inode](idle-lookup-fences-node.md)
 - [A key with no member was never preempted](key-outlives-its-node.md)
 - [A long recall was taken for a hang](large-file-recall-fences-node.md)

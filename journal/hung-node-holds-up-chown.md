@@ -1,21 +1,28 @@
-# A `chown` takes effect, and gives `EIO` after 25 s
+# A hung node made a `chown` give `EIO` after it had taken effect
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-A `chown` takes effect, and gives `EIO` after 25 s, if a node hangs but keeps its lease and holds up no lock. Fence that node.
+A node's blocking threads hung, while it renewed its lease and held up no lock. A `chown` on another node took effect, waited for 25 s, and gave `EIO`.
 
 ## The cause
 
-A new owner is announced to every node that has the inode, and only a late demote gets a node fenced.
+A new owner is [announced to every node](late-replies-and-old-modes.md), and only a late demote got a node fenced.
 
-The background is in [Late replies and old modes](late-replies-and-old-modes.md).
+## The fix
 
-## What was tried
+A node that has been working on such an announcement for a second gives an empty job to the threads that do its recalls. If that has not run after 5 s, the node gives up its incarnation,
+and the `chown` returns. It joins again once the job has run.
 
-Nothing has been tried. It could be blamed as for a demote.
+A late answer is not enough by itself, since a user's starved program can cause one, and must not get the node fenced.
 
 ## The test
 
-[`hung-node-holds-up-chown`](../tests/bugs/stuck/hung-node-holds-up-chown.py) is expected to fail, though it may pass by chance. It stops a daemon's blocking threads with `ptrace`.
+[`hung-node-holds-up-chown`](../tests/bugs/stuck/hung-node-holds-up-chown.py), which stops a daemon's blocking threads with `ptrace`.
+
+## The cost
+
+The hung node loses its unsynced data, as it would have at its next recall.
+
+## What is left
+
+By reading: the answer's `stat` runs in the same pool of 1,024 threads as the calls that users can make the daemon wait for, so it can queue behind them.

@@ -297,6 +297,11 @@ pub trait UpperCache {
     /// no older ones can be used, even unchecked. It may make calls to learn the new ones.
     fn renew_protection(&self, inode: InodeId) -> LocalBoxFuture<'static, ()>;
 
+    /// Ends at once unless the threads that do its recalls have hung. No program can hold it up.
+    fn roll_call(&self) -> LocalBoxFuture<'static, ()> {
+        Box::pin(async {})
+    }
+
     /// Another node holds a directory's lock, and means to rename it. This comes late or not at all
     /// only when nodes or links fail. Returns a receipt if it wants to know that it was not late.
     fn directory_will_move(&self, _from: (InodeId, Bytes), _to: MovedDirectory) -> Option<u64> {

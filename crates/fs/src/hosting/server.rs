@@ -42,7 +42,7 @@ impl Node {
                         return Bytes::new();
                     }
                     (Some(node), Ok(Message::ProtectionChanged(inode))) => {
-                        node.upper.renew_protection(inode).await;
+                        node.give_up_if_hung(node.upper.renew_protection(inode)).await;
                         return Bytes::new();
                     }
                     (Some(node), Ok(Message::Grown(growth))) => {

@@ -2,18 +2,23 @@
 //!
 //! Only one thing here can hold up a recall, which is taking the file's dirty pages. One that stands
 //! still otherwise has hung. The node's other waits may then be waits for its own victims, so they
-//! must not excuse it to the masters.
+//! must not excuse it to the masters. Where no lock is at stake no master is watching, so a node
+//! that keeps another waiting must find out by itself that it has hung.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use glockworks_runtime::{Instant, now};
+use glockworks_runtime::{Instant, now, sleep, timeout};
 
 use crate::interface::InodeId;
+use crate::node::Node;
 
 /// Work that is quicker than this holds nothing up.
 pub(super) const NOTICEABLE: Duration = Duration::from_millis(250);
+/// A roll call has as long as a demote. It is counted in turns, so that a pause uses up only one.
+const ROLL_CALL_TURNS: u32 = 5;
+const TURN: Duration = Duration::from_secs(1);
 
 /// An inode, and a number from [`Node::next_number`](crate::node::Node::next_number).
 type Key = (InodeId, u64);
@@ -70,6 +75,34 @@ impl Recalls {
             !began.any(|began| began.elapsed() >= NOTICEABLE)
         });
         unhindered.map(|(_, recall)| recall.moved.elapsed()).max().unwrap_or_default()
+    }
+}
+
+impl Node {
+    /// For work in the upper cache that another node is waiting for. Its slowness proves nothing,
+    /// since a user's program can be the cause.
+    pub(crate) async fn give_up_if_hung<T>(&self, work: impl Future<Output = T>) -> T {
+        let watch = async {
+            while self.answers_roll_call().await {}
+            self.member.give_up("its threads have hung, and another node is waiting for them");
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            output = work => output,
+            never = watch => never,
+        }
+    }
+
+    async fn answers_roll_call(&self) -> bool {
+        sleep(TURN).await;
+        let mut answer = self.upper.roll_call();
+        for _ in 0..ROLL_CALL_TURNS {
+            if timeout(TURN, &mut answer).await.is_ok() {
+                return true;
+            }
+        }
+        false
     }
 }
 

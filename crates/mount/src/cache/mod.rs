@@ -267,6 +267,10 @@ impl UpperCache for KernelCache {
         async move { _ = cache.install_protection(inode).await }.boxed_local()
     }
 
+    fn roll_call(&self) -> LocalBoxFuture<'static, ()> {
+        self.machine.start_in(crate::machine::Lane::Recall, async |_| ()).boxed_local()
+    }
+
     fn directory_will_move(&self, from: Name, to: MovedDirectory) -> Option<u64> {
         self.expect_move(&from, to)
     }
