@@ -144,7 +144,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A starved program's `sched_setscheduler` gives `EPERM`, its child can shed niceness, and it keeps real-time priority if the daemon is killed, while the node is lending it a processor](loan-refuses-scheduler-calls.md)
 - [A user slows a node for its other users with many starved threads or a flood of closes](starved-threads-slow-a-node.md)
 - [A flood of reads ahead gets a node fenced if `fusectl` cannot be mounted](flood-without-fusectl.md)
-- [A stranger can use up a port's bandwidth, fill the log, or displace a member's handshake by flooding it](stranger-keeps-port-busy.md)
+- [A stranger can use up a port's bandwidth, fill the log, or displace a member's first handshake by flooding it](stranger-keeps-port-busy.md)
 - [A user can delay the start of a supervisor or an undertaker, or the reopening of a SAN device, by holding the lock of `/proc` itself](user-delays-supervisors-start.md)
 
 **Hangs, crashes and healthy nodes that are fenced**
@@ -286,6 +286,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [The ends of open files were hidden late, or never](stopped-node-gives-old-end.md)
 - [A store under a write lease failed the next sync](store-under-lease-fails-sync.md)
 - [A healthy node lost unsynced stores to a mapping](stores-lost-while-masters-away.md)
+- [A stranger with many addresses could displace a member's handshake](stranger-displaces-handshake.md)
 - [A stranger could take every descriptor](stranger-takes-descriptors.md)
 - [A master without etcd could not have a stuck holder fenced](stuck-holder-without-etcd.md)
 - [One bad bit in the superblock lost the volume](superblock-has-no-copy.md)

@@ -1,10 +1,10 @@
-# A stranger can use up a port's bandwidth, fill the log, or displace a member's handshake
+# A stranger can use up a port's bandwidth, fill the log, or displace a member's first handshake
 
 **This bug is open.**
 
 ## How it shows
 
-A stranger can use up a port's bandwidth, fill the log, or displace a member's handshake by flooding it. Firewall the cluster's ports.
+A stranger can use up a port's bandwidth, fill the log, or displace a member's first handshake by flooding it. Firewall the cluster's ports.
 
 ## The cause
 
@@ -14,8 +14,9 @@ The background is in [A stranger could take every descriptor](stranger-takes-des
 
 ## What was tried
 
-Unfinished handshakes are limited, so a flood no longer takes descriptors. No cure is known for the rest.
+Unfinished handshakes are limited, so a flood no longer takes descriptors. A member that has called before [keeps its place](stranger-displaces-handshake.md), unless the stranger shares its address.
+The log's lines could be summed up, which has not been tried. Bandwidth is spent before the process sees a packet, so only a firewall can save it.
 
 ## The test
 
-`tests/bugs/users/stranger-keeps-port-busy.py` displaces a slow handshake from a member's address.
+[`stranger-fills-log`](../tests/bugs/users/stranger-fills-log.py) is expected to fail.

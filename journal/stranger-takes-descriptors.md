@@ -28,7 +28,7 @@ Each process needs a limit of well over 1,024 descriptors, and raises its own to
 ## What is left
 
 A stranger can still use up a port's bandwidth, make the process spend time on handshakes, fill the log with refusals, and keep scrapers from the metrics.
-One who has a thousand addresses, or shares a member's, can displace that member's handshake by calling a thousand times before it ends.
+One who shares a member's address can displace its handshake by calling a thousand times before it ends. One who has a thousand addresses can do that [only to its first](stranger-displaces-handshake.md).
 
 ## Attempts to break it
 
