@@ -151,7 +151,6 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [Every node empties its cache, which stalled a busy farm for 16 s, if the store is away for over a second](store-restart-empties-caches.md)
 - [Programs cannot be killed if a node's daemon, supervisor and undertaker are killed together](killed-node-leaves-unkillable-programs.md)
 - [Calls give `EIO` if a master dies, or a holder is stuck, while etcd has no quorum](dead-master-stays-without-etcd.md)
-- [A node aborts if another member sends a well-formed message that breaks the protocol](members-message-aborts-node.md)
 - [Others get `EIO` for up to a minute if a node is stuck on a lock while it also waits for another, or for its disk](stuck-holder-is-excused.md)
 - [A `flock` or a description's lock can outlive its `close` if several hundred reads ahead are waiting in the kernel](close-behind-reads-keeps-lock.md)
 - [A `flock` or a description's lock can be refused just after its holder has closed the file if the holder's daemon has no descriptors left](unheard-close-refuses-lock.md)
@@ -248,6 +247,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [The connection was aborted before the kernel's cache was empty](lone-daemon-stale-mapping.md)
 - [A store outage of ten minutes fenced a node](long-outage-fences-holder.md)
 - [A link that lost a quarter of the store's answers could take 8 s to be found out](lossy-link-is-graded-late.md)
+- [Another member's message could abort a node](members-message-aborts-node.md)
 - [An `mmap` that deadlocked with a write](mmap-beside-write-deadlocks.md)
 - [A node mounted another farm's disk](mount-of-other-farms-disk.md)
 - [`nice rm` of a cached file got the node fenced](nice-rm-fences-node.md)

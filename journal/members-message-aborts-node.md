@@ -1,21 +1,29 @@
-# A node aborts
+# Another member's message could abort a node
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-A node aborts if another member sends a well-formed message that breaks the protocol. Run one version everywhere.
+In the simulator, hosts gave made-up answers of the right kind. Callers failed on arithmetic that overflowed, for a layout's pages and blocks and for an append's offset.
+By reading, a view with too few shards, passed on by one member, would have ended every node that it reached.
 
 ## The cause
 
-Such a message trips an assertion. Hosts' answers are not fuzzed.
+A host [vetted what it was asked](errors-that-outlasted-their-cause.md), but nobody vetted answers, announcements or views.
 
-The background is in [Errors that outlasted their cause](errors-that-outlasted-their-cause.md).
+## The fix
 
-## What was tried
-
-Nothing has been tried. The node could end its incarnation and join again.
+- `Work::admits` says whether a sound host could have given an answer: its kind, its lengths, its inodes and blocks, and that a listing moves on. Any other is treated as no answer,
+  so the caller becomes the host and does the work itself.
+- An announcement that names no inode of the volume, or an impossible name or size, is refused.
+- A view, or a change to one, is refused if it has the wrong number of shards, a shard without a serving master, or a lease of over an hour. A master ignores it, and a member joins again.
 
 ## The test
 
-None has been written yet. It needs a false member with a certificate.
+`no_answer_from_a_host_aborts_a_member` in the simulator, and `a_view_that_no_master_would_write_is_refused` in `cluster::view`. No test makes up announcements.
+
+## The cost
+
+One pass over each answer. No format or protocol has changed.
+
+## What is left
+
+A possible but false answer is believed, as a member's writes to the disk are. The test runs beneath the mount, so what the mount makes of such answers has not been tried.

@@ -357,7 +357,7 @@ impl Geometry {
     }
 
     /// Whether `run` is some of one group's data blocks.
-    pub(crate) fn holds(&self, run: Run) -> bool {
+    pub fn holds(&self, run: Run) -> bool {
         let group = self.group_of_block(run.start);
         run.length > 0 && group.is_some_and(|group| run.end() <= self.data_blocks(group).end)
     }

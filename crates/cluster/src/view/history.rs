@@ -3,9 +3,10 @@
 
 use std::collections::VecDeque;
 
+use glockworks_lock::SHARD_COUNT;
 use serde::{Deserialize, Serialize};
 
-use super::{Change, Era, View};
+use super::{Change, Era, LONGEST_LEASE, View};
 
 const STAMPS_KEPT: usize = 256;
 const STEPS_KEPT: usize = 8;
@@ -152,6 +153,7 @@ impl View {
     /// The part of `update` that this view lacks.
     pub(crate) fn news_in(&self, update: Update) -> Result<Option<Update>, Unrelated> {
         match update {
+            _ if !update.is_well_formed() => Err(Unrelated),
             Update::Whole(view) => match self.kinship(&view) {
                 Kinship::Same | Kinship::Earlier => Ok(None),
                 Kinship::Later => Ok(Some(Update::Whole(view))),
@@ -178,6 +180,27 @@ impl View {
 }
 
 impl Update {
+    /// False for what no master writes. Views are passed on, so one that broke an assumption of
+    /// their readers would end every process that it reached.
+    fn is_well_formed(&self) -> bool {
+        let is_sound = |step: &Step| {
+            step.changes.iter().all(|change| match change {
+                Change::Admit { candidate, .. } => candidate.is_well_formed(),
+                _ => true,
+            })
+        };
+        match self {
+            Self::Steps { steps, .. } => steps.iter().all(is_sound),
+            Self::Whole(view) => {
+                let mut owners = view.shards.iter().flatten();
+                view.shards.len() == SHARD_COUNT
+                    && owners.all(|&(owner, since)| view.is_serving(owner) && since.0 <= view.epoch)
+                    && view.members.values().all(|entry| entry.lease <= LONGEST_LEASE)
+                    && view.history.steps.iter().all(is_sound)
+            }
+        }
+    }
+
     /// The epoch that its sender has reached.
     pub fn epoch(&self) -> u64 {
         match self {
@@ -214,6 +237,20 @@ mod tests {
             assert_eq!(end.updated(update), Ok(None));
         }
         assert_eq!(start.kinship(&after(&start, 10..266)), Kinship::FarLater);
+    }
+
+    #[test]
+    fn a_view_that_no_master_would_write_is_refused() {
+        let start = after(&View::dawn(Era(1), 0), 1..5);
+        let spoilings: [fn(&mut View); 2] = [
+            |view| view.shards.truncate(1),
+            |view| view.shards[0] = Some((glockworks_lock::MasterId(7), glockworks_lock::Epoch(1))),
+        ];
+        for spoil in spoilings {
+            let mut next = after(&start, 10..11);
+            spoil(&mut next);
+            assert_eq!(start.updated(Update::Whole(Box::new(next))), Err(Unrelated));
+        }
     }
 
     #[test]

@@ -70,12 +70,13 @@ pub(crate) struct Candidate {
 
 /// How many slots one member may refuse to be given.
 pub const SHUNNED_SLOTS_MAX: usize = 64;
+const LONGEST_LEASE: Duration = Duration::from_secs(3600);
 
 impl Candidate {
     /// Every view would carry its name, and a survivor would have to wait out its lease.
     pub fn is_well_formed(&self) -> bool {
         self.name.len() <= 255
-            && self.lease <= Duration::from_secs(3600)
+            && self.lease <= LONGEST_LEASE
             && self.shunned_slots.len() <= SHUNNED_SLOTS_MAX
     }
 }

@@ -6,10 +6,10 @@ use std::rc::Rc;
 use bytes::{Bytes, BytesMut};
 use futures::future::{join, try_join_all};
 use glockworks_cluster::Mode;
-use glockworks_format::{Run, extents, inline};
+use glockworks_format::{Geometry, Run, extents, inline};
 use serde::{Deserialize, Serialize};
 
-use super::{pages_of, regular_file};
+use super::{SIZE_MAX, pages_of, regular_file};
 use crate::hosting::{Deferred, Site, Work, answer};
 use crate::interface::{InodeId, PAGE_BYTES, Result};
 use crate::locking::InodeState;
@@ -31,6 +31,17 @@ pub(crate) struct Layout {
 }
 
 impl Layout {
+    /// Whether its runs are data blocks, in order, for none but `pages`.
+    pub(crate) fn fits(&self, pages: &Range<u64>, geometry: &Geometry) -> bool {
+        let end = self.runs.iter().try_fold(pages.start, |free, &(page, _, length)| {
+            page.checked_add(length.into()).filter(|_| page >= free)
+        });
+        self.size <= SIZE_MAX
+            && self.inline.len() <= inline::BYTES_MAX
+            && end.is_some_and(|end| end <= pages.end)
+            && self.blocks().all(|run| geometry.holds(run))
+    }
+
     fn blocks(&self) -> impl Iterator<Item = Run> {
         self.runs.iter().map(|&(_, start, length)| Run { start, length })
     }

@@ -51,6 +51,12 @@ pub(crate) struct Growth {
     number: u64,
 }
 
+impl Growth {
+    pub(crate) fn is_well_formed(&self) -> bool {
+        self.size <= super::SIZE_MAX
+    }
+}
+
 /// One node's part in watching one file.
 #[derive(Default)]
 pub(crate) struct Watching {

@@ -119,15 +119,20 @@ impl Node {
         }
     }
 
-    /// Fails if there was no answer, with the reason if one is known.
+    /// Fails if there was no answer that could be true, with the reason if one is known.
     async fn send(
         &self,
         peer: Incarnation,
         call: Call<&Work>,
     ) -> std::result::Result<Attempt<Answer>, Option<CallError>> {
-        let (inode, request) = (call.inode, Message::Call(call).encode());
+        let (inode, work, request) = (call.inode, call.work, Message::Call(call).encode());
         let reply = timeout(ANSWER_PATIENCE, self.member.call_about(inode.0, peer, request)).await;
-        postcard::from_bytes::<Reply>(&reply.or(Err(None))??).or(Err(None))
+        let reply = postcard::from_bytes::<Reply>(&reply.or(Err(None))??).or(Err(None))?;
+        if !work.admits(&reply, inode, &self.geometry) {
+            tracing::error!(%peer, inode = inode.0, "a host gave an impossible answer; check its version");
+            return Err(None);
+        }
+        Ok(reply)
     }
 
     /// Becomes the host if there is none.

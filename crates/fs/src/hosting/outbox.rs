@@ -88,9 +88,7 @@ impl Node {
             // Never gives up: the pages' locks must not move while a write to them is in doubt.
             let outcomes = loop {
                 match self.perform_at_host(&state, &deferred, &work).await {
-                    Ok(Answer::Written(outcomes)) if outcomes.len() == waiters.len() => {
-                        break outcomes;
-                    }
+                    Ok(Answer::Written(outcomes)) => break outcomes,
                     Err(Setback::Failed(Error::Fenced)) => return,
                     Ok(_) | Err(_) => {
                         // Otherwise the first copy could arrive late, and undo newer writes.

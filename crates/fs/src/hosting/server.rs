@@ -26,7 +26,10 @@ impl Node {
         self.member.serve(Rc::new(move |caller, request: Bytes| {
             let node = node.upgrade();
             async move {
-                let reply: Reply = match (node, postcard::from_bytes(&request)) {
+                let reply: Reply = match (node, postcard::from_bytes::<Message<Work>>(&request)) {
+                    (Some(node), Ok(message)) if !message.is_well_formed(&node.geometry) => {
+                        Err(Error::Invalid.into())
+                    }
                     (Some(node), Ok(Message::Call(call))) => node.serve(caller, &call).await,
                     (Some(node), Ok(Message::Moving { from, to })) => {
                         let receipt = node.upper.directory_will_move(from, to);

@@ -41,6 +41,10 @@ pub(crate) struct Child {
 }
 
 impl Child {
+    pub(crate) fn parts(self) -> (InodeId, u32) {
+        (self.inode, self.file_type)
+    }
+
     pub(crate) fn is_directory(self) -> bool {
         self.file_type == FileType::Directory.mode_bits()
     }
