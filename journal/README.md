@@ -100,13 +100,11 @@ They are in the order of the [known issues](../README.md#known-issues).
 
 **Lost data**
 - [A store to a pinned page of a mapping is lost, though `msync` returns 0, if a pin that the daemon cannot see, such as an `ioctl`'s, meets a flood of stores, or the page could not be retained, as when the node's lease lapses](unseen-pin-loses-store.md)
-- [`sync` and `syncfs` return 0 and confirm nothing before Linux 6.18, or without loop devices](syncfs-without-loop-device.md)
 - [Unsynced stores to a mapping are lost if a node's supervisor dies while the node has no lease, or its daemon is paused](supervisor-dies-with-kept-stores.md)
 - [A punch that starts or ends within a page can wipe a store that another thread makes during the call after that thread has seen its zeros, or show it old bytes after zeros](punch-edge-is-not-atomic.md)
 - [An old copy of the disk is believed if all processes stop at once and the copy is under 5 s older, or over 32 nodes left together](recent-copy-of-disk-believed.md)
 - [A SAN device that has gone back is believed until the next renewal if it made no pause, or for good if it has every node's last renewal](device-goes-back-unnoticed.md)
 - [A repair can be refused, or a very large one be unsafe to interrupt, when no block is free](repair-of-full-volume.md)
-- [Stores to mappings may be lost before Linux 6.16, where they rest on a workaround that has never run there](old-kernels-writeback.md)
 - [SQLite in WAL mode loses sight of a committed transaction when its node crashes while another has the database open](sqlite-wal-hides-commit.md)
 
 **Two holders of one lock**
@@ -196,7 +194,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A program's store to a mapping breaks its own write lease when the page is written back](store-breaks-own-lease.md)
 - [A dynamic loader on the volume gives writers `ETXTBSY` for as long as it is mapped](mapped-loader-gives-etxtbsy.md)
 - [A removed inode behind `O_PATH` or a working directory gives `ESTALE` before Linux 6.18, or past 65,536 of them](removed-inode-gives-estale.md)
-- [Shared writable mappings are refused before Linux 6.6](old-kernels-refuse-mappings.md)
+- [Shared writable mappings are refused before Linux 6.18, or without loop devices](old-kernels-refuse-mappings.md)
 - [Calls give `EIO` under `--hot-policy bounce` on 96 nodes](bounce-gives-eio.md)
 
 ## Fixed bugs
@@ -297,6 +295,8 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [A node's trial lasted for its whole life](trial-never-ends.md)
 - [A truncate that kept what was set aside](truncate-keeps-preallocation.md)
 - [`umount` succeeded after changes had been lost](umount-hides-lost-changes.md)
+- [Before Linux 6.16, stores to mappings rested on a workaround that had never run there](old-kernels-writeback.md)
+- [`sync` and `syncfs` confirmed nothing before Linux 6.18, or without loop devices](syncfs-without-loop-device.md)
 - [A removed directory came back, but stayed dead on its node](undone-rmdir-stays-dead.md)
 - [An unmount left a few blocks waiting to be freed](unmount-leaves-blocks-pending.md)
 - [A thread that could not be looked at was taken to have ended](unreadable-thread-taken-for-ended.md)

@@ -1,7 +1,7 @@
 # Hearing of syncfs
 
 **The mount is of the kind that has a block device, `fuseblk`, on an empty loop device. That is the only way that we found
-to hear of `syncfs`, and it needs Linux 6.18.** Elsewhere the node mounts as before, and warns.
+to hear of `syncfs`, and it needs Linux 6.18.** Elsewhere the node [commits each change before it answers](syncfs-without-loop-device.md).
 
 ## The problem
 
@@ -17,7 +17,7 @@ The first three were tried on Linux 7.3 with a daemon of forty lines, which took
 | Keep a hidden page dirty, and commit before answering its writeback | `syncfs` returned after 0.2 ms, before the write had even come. Newer kernels do not wait for a FUSE mount's writeback. Kernels before 6.16 wrote from a copy of the page, so by our reading they do not wait either. |
 | Ask for it when mounting | A flag for that has been proposed, but this kernel does not offer it. |
 | Mount as `fuseblk` | `syncfs` took 1.5 s and returned our error. Attaching the loop device took 0.3 ms. |
-| Commit every change before answering it | Not tried. Unpacking an archive would pay a flush for every call. |
+| Commit every change before answering it | Unpacking an archive pays a flush for every call, so this is left for machines that have no other way. |
 
 ## What it cost
 

@@ -7,20 +7,16 @@ a mapped page's lock to another node all the same. On such a kernel, a store tha
 
 ## The cause
 
-Those kernels need [a call through the daemon's own mount](recalling-pages.md) to wait for writeback. A failure of that call was only logged.
+Those kernels needed a call through the daemon's own mount to wait for writeback. A failure of that call was only logged.
 
 ## The fix
 
-That part of the recall is sent again until the call has worked, or the inode or the connection has gone.
+At first that part of the recall was sent again until it had worked. Now [such kernels have no dirty pages](old-kernels-writeback.md), and the wait is deleted.
 
 ## The test
 
-`tests/bugs/lost/old-kernel-recall-goes-on.py`. It shows that the lock waits. The loss itself needs an old kernel, and has not been seen.
+`old-kernels-writeback` in `tests/bugs/lost`.
 
 ## The cost
 
-By reading: a node on such a kernel that cannot reach its own mount for about 7 s is fenced for keeping the lock, and its programs then hear of the loss.
-
-## Attempts to break it
-
-It was only read. An aborted mount ends the retries, and they pause while the supervisor covers. If the daemon's own call keeps failing, the node keeps the lock and is fenced.
+[Shared writable mappings are refused there](old-kernels-refuse-mappings.md).

@@ -4,18 +4,17 @@
 
 ## How it shows
 
-Shared writable mappings are refused before Linux 6.6. Use Linux 6.18 or newer.
+Shared writable mappings are refused before Linux 6.18, or without loop devices. Use Linux 6.18 or newer; the node warns when it mounts.
 
 ## The cause
 
-A handle that can write bypasses the page cache, and older kernels cannot map such a handle shared.
-
-The background is in [A lock for each page](a-lock-for-each-page.md).
+There [`syncfs` does not reach the node](syncfs-without-loop-device.md), so it would confirm stores that a crash can lose. Before 6.16 [a recall could lose them too](old-kernels-writeback.md).
+Before 6.6 the kernel cannot map [a handle that bypasses the page cache](a-lock-for-each-page.md) shared at all. `mmap` gives `ENODEV` for any shared mapping of a file that was opened with `O_RDWR` or `O_DIRECT`.
 
 ## What was tried
 
-No cure is known.
+[Committing a page before its writeback is answered](hearing-of-syncfs.md) does not help, since `syncfs` returned before the writeback had come.
 
 ## The test
 
-No test on one machine can show it. It needs a kernel before Linux 6.6.
+[`old-kernels-refuse-mappings`](../tests/bugs/wrong/old-kernels-refuse-mappings.py) is expected to fail.

@@ -1,21 +1,22 @@
-# Stores to mappings may be lost
+# Before Linux 6.16, stores to mappings rested on a workaround that had never run there
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-Stores to mappings may be lost before Linux 6.16, where they rest on a workaround that has never run there. Use Linux 6.18 or newer.
+It was found by reading. No loss was seen.
 
 ## The cause
 
-Those kernels do not wait for a page's writeback when they drop it, so the daemon has a barrier of its own. No loss has been seen, but it has been run only on newer kernels.
+Those kernels drop a page without waiting for its writeback, so a lock could move while a store was on its way to the daemon. The daemon read each page back to wait for it,
+and that had been run only on newer kernels, which do not need it.
 
-The background is in [Recalling pages from the kernel](recalling-pages.md).
+## The fix
 
-## What was tried
-
-Nothing has been tried.
+Such a kernel is no longer allowed shared writable mappings, so none of its pages is ever dirty (`kernel/handshake.rs`). The workaround is deleted.
 
 ## The test
 
-No test on one machine can show it. It needs a kernel before Linux 6.16.
+`old-kernels-writeback` in `tests/bugs/lost` tells the nodes that their kernel is old, and tries each way to a writable page. It does not run an old kernel.
+
+## The cost
+
+[Those mappings are refused](old-kernels-refuse-mappings.md) on kernels from 6.6 on that had them.

@@ -53,7 +53,7 @@ No format or protocol changed.
 - **A late store can be seen late:** by other nodes for up to a second, unless it is synced, and by loads on this node if another thread has faulted the page in again.
 - **A write of the very bytes that were there before leaves no trace,** so a late store that is merged after it wins, though it may have landed up to a second earlier.
 - **[A search does not see every pin, and some pages are not retained](unseen-pin-loses-store.md).** It misses an `ioctl`, a `process_vm_writev` that sleeps, asynchronous reads from NFS, and those whose entry or descriptor has gone.
-  It ignores a starved thread while room is short. Before Linux 6.16 a page can also leave during its write-back, before the daemon has it.
+  It ignores a starved thread while room is short.
 - **[A store breaks its program's own write lease](store-breaks-own-lease.md).**
 
 ## Attempts to break it

@@ -35,9 +35,7 @@ pool now grows past eight only while its queue stands still.
 memory scenario, with a budget of 64 MiB, daemons peaked at 66 to 71 MiB with the kernel limited to an
 eighth of it. With a sixteenth (2206b64, and other changes in between) the same seed passed.
 
-**Not tested.** Before 6.16 a notification does not wait for writeback under way, so we read each page
-back through our own mount. We ran that path only by forcing it on under 6.18, where the page tests pass
-with it. That shows that it does no harm, not that it is enough.
+**Old kernels.** Before 6.16 a notification does not wait for writeback under way, so [they get no writable pages](old-kernels-writeback.md).
 
 **One load, two pages.** On slow emulated machines, copying 8 KiB out of a mapping took 34 faults and 67 s while another node kept
 rewriting it. A load that crosses a page's edge needs both pages at once, and each was recalled before the other came. A longer

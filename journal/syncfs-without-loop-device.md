@@ -1,21 +1,23 @@
-# `sync` and `syncfs` return 0 and confirm nothing
+# `sync` and `syncfs` confirmed nothing before Linux 6.18, or without loop devices
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-`sync` and `syncfs` return 0 and confirm nothing before Linux 6.18, or without loop devices. Use `fsync`, or a newer kernel; the node warns when it mounts.
+With the loop devices hidden, `syncfs` returned 0, and the node's death then lost the changes that it had covered.
 
 ## The cause
 
-FUSE passes `syncfs` on only for a mount that has a block device, and only since Linux 6.18. Otherwise the kernel returns 0 without a request, so the daemon can neither act nor fail.
+FUSE [passes `syncfs` on](hearing-of-syncfs.md) only for a mount that has a block device, and only since Linux 6.18. Otherwise the kernel returns 0 without a request, so the daemon can neither act nor fail.
 
-The background is in [Hearing of syncfs](hearing-of-syncfs.md).
+## The fix
 
-## What was tried
-
-The node mounts on an empty loop device where it can. Elsewhere the only cures are to refuse a writable mount, or to commit each change before answering. Neither has been tried.
+On such a mount nothing is left for a sync to do. Every write is treated as if it had `O_DSYNC`, and every other change is committed, under its locks, before it is answered (`fs/src/durability.rs`).
+A hot inode's host did that already. A store to a mapping is never answered, and `syncfs` does not wait for its writeback, so shared writable mappings are refused there.
 
 ## The test
 
-[`syncfs-without-loop-device`](../tests/bugs/lost/syncfs-without-loop-device.py) is expected to fail.
+`syncfs-without-loop-device` in `tests/bugs/lost` makes 14 kinds of change, each as the last on a node that is then killed.
+
+## The cost
+
+Only on such machines, and the node says so when it mounts. Each change waits for a flush of the disk, and so for the end of an outage. COST
+[Shared writable mappings are refused](old-kernels-refuse-mappings.md).

@@ -23,7 +23,7 @@ By reading: with the store away, `umount` takes up to 25 s longer to fail.
 
 ## What is left
 
-It needs a kernel that passes `syncfs` on. `umount -l` and `umount -f` do not wait, and so report nothing.
+`umount -l` and `umount -f` do not wait, and so report nothing.
 
 ## Attempts to break it
 

@@ -225,6 +225,7 @@ impl Node {
             Ok((old_size, attributes_of(&change.inode(inode)?)))
         });
         let (old_size, attributes) = changed.await?;
+        self.commit_if_no_sync_will().await?;
         let mut watchers = self.watchers(&held.state).members();
         watchers.retain(|&watcher| watcher != self.member.incarnation());
         // A truncate can only clear set-id bits, and must not wait for every node.
@@ -330,6 +331,7 @@ impl Node {
             change.inode_mut(inode)?.changed = now();
             Ok(())
         })
-        .await
+        .await?;
+        Ok(self.commit_if_no_sync_will().await?)
     }
 }

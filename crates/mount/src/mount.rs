@@ -158,14 +158,14 @@ impl Mount {
         let Self { device, source, mount_point, restrictions, predecessor, .. } = &*self;
         let mut served =
             mount_table::mount(device, source, mount_point, *restrictions, *predecessor)?;
-        let connection = served.connection;
+        let (connection, passes_syncs_on) = (served.connection, served.loop_device.is_some());
         self.own_mount.attach(
             &self.mount_point,
             connection,
             device.clone(),
             served.loop_device.take(),
         );
-        self.service.connect(membership, &self.mount_point, connection).await?;
+        self.service.connect(membership, &self.mount_point, connection, passes_syncs_on).await?;
         self.service.cache.background.attach(connection);
         tuning::limit_dirty_bytes(connection, self.dirty_bytes);
         (self.on_mounted)();

@@ -100,6 +100,7 @@ impl Service {
         membership: &impl Membership,
         mount_point: &Path,
         connection: u64,
+        passes_syncs_on: bool,
     ) -> Result<(), Errno> {
         if self.reader.is_some() {
             return Ok(());
@@ -107,12 +108,7 @@ impl Service {
         self.cache.link.publish_lease(|| membership.lease_left());
         let reader = self.reader.insert(self.cache.machine.requests());
         let first = reader.next().await.ok_or(Errno::ENODEV)??;
-        let kernel = handshake::answer(&*self.cache.machine, first)?;
-        if !kernel.maps_direct_handles {
-            tracing::warn!(
-                "shared writable mappings will be refused; they need Linux 6.6 or newer"
-            );
-        }
+        let kernel = handshake::answer(&*self.cache.machine, first, passes_syncs_on)?;
         self.cache.kernel.set(kernel);
         self.cache.device.set(connection);
         self.cache.link.watch(mount_point, connection).await;

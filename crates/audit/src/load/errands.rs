@@ -81,13 +81,6 @@ fn change(object: Object, errand: Errand, old: u64, new: u64) -> io::Result<()> 
     })
 }
 
-/// `docs/semantics.md` promises nothing of `syncfs` on other machines.
-fn machine_passes_syncfs_on() -> bool {
-    let release = fs::read_to_string("/proc/sys/kernel/osrelease").unwrap_or_default();
-    let version: Vec<u32> = release.split(['.', '-']).map_while(|it| it.parse().ok()).collect();
-    version[..] >= [6, 18][..] && File::open("/dev/loop-control").is_ok()
-}
-
 pub fn run(client: &Client) -> Step<()> {
     let objects = ERRANDS.map(|errand| Object::Errand(client.node, errand));
     let mut values = [0; ERRANDS.len()];
@@ -100,7 +93,6 @@ pub fn run(client: &Client) -> Step<()> {
         *value = look(object)?;
         handles.push(client.chore(Chore::Open, || File::open(layout::path(object)))?);
     }
-    let ways_to_sync = if machine_passes_syncfs_on() { 4 } else { 2 };
     let open_afterwards = |path: &str| File::open(path).inspect(|_| client.lap());
     let mut places = (0..ERRANDS.len()).cycle();
     loop {
@@ -126,7 +118,7 @@ pub fn run(client: &Client) -> Step<()> {
             }
         }
         for &place in changed.iter().rev().take(ERRANDS.len()) {
-            client.act(Request::Sync(objects[place]), || match client.below(ways_to_sync) {
+            client.act(Request::Sync(objects[place]), || match client.below(4) {
                 0 => handles[place].sync_all(),
                 1 => open_afterwards(&layout::path(objects[place]))?.sync_all(),
                 2 => client.sync_whole_mount(&handles[place]),

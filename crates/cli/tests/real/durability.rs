@@ -83,7 +83,7 @@ fn a_strangers_syncfs_does_not_use_up_the_error_of_a_program_whose_child_lost_a_
 fn can_confirm_syncfs(farm: &Farm) -> bool {
     let kernel = procfs::KernelVersion::current().unwrap();
     let can = (kernel.major, kernel.minor) >= (6, 18) && Path::new("/dev/loop-control").exists();
-    assert_eq!(farm.log("node-0").contains("syncfs will confirm nothing"), !can);
+    assert_eq!(farm.log("node-0").contains("each change will wait for the disk"), !can);
     can
 }
 

@@ -158,7 +158,12 @@ impl Node {
         let mut method = Method::of(kind);
         while !bytes.is_empty() {
             let step = |change: &mut Transaction| clear_some(change, inode, &bytes, method);
-            match self.call_patiently(async || self.transact(step).await).await {
+            let attempt = async || {
+                let rest = self.transact(step).await?;
+                self.commit_if_no_sync_will().await?;
+                Ok(rest)
+            };
+            match self.call_patiently(attempt).await {
                 Ok(rest) => {
                     (bytes, method) = (rest, Method::of(kind));
                     self.member.note_progress(lock_of(Kind::Inode, inode), self.next_number());

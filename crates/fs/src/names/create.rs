@@ -127,6 +127,7 @@ impl Node {
             })?
         };
         directory.modified_seconds.set(attributes.changed.seconds);
+        self.commit_if_no_sync_will().await?;
         held.opens.update(|opens| opens + u32::from(open));
         Ok(self.cacheable_name(&directory, self.cacheable(&held, attributes)))
     }
@@ -208,6 +209,7 @@ impl Node {
             }
             Some(linked) => linked?,
         };
+        self.commit_if_no_sync_will().await?;
         Ok(self.cacheable_name(locks.get(parent), self.cacheable(locks.get(inode), attributes)))
     }
 

@@ -96,6 +96,7 @@ impl Node {
                     let work = Work::Remove { name: Bytes::copy_from_slice(name), child };
                     self.change_name_at_host(directory, child.inode, work, false).await?;
                     self.announce_removal(&locks, parent, child).await?;
+                    self.commit_if_no_sync_will().await?;
                     return Ok(unlinked);
                 }
                 // As the host, this node has no doubt to find room for.
@@ -109,6 +110,7 @@ impl Node {
         })
         .await?;
         self.announce_removal(&locks, parent, child).await?;
+        self.commit_if_no_sync_will().await?;
         Ok(unlinked)
     }
 }

@@ -2,7 +2,6 @@
 
 mod absences;
 mod backlog;
-mod barrier;
 mod callers;
 mod changes;
 mod closes;
@@ -253,6 +252,10 @@ impl KernelCache {
 }
 
 impl UpperCache for KernelCache {
+    fn passes_syncs_on(&self) -> bool {
+        self.kernel.get().passes_syncs_on
+    }
+
     fn recall_metadata(&self, inode: InodeId) -> LocalBoxFuture<'static, ()> {
         self.take_back_metadata(inode)
     }

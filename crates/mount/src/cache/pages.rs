@@ -22,7 +22,6 @@ use nix::errno::Errno;
 use rangemap::RangeSet;
 use tokio::sync::oneshot;
 
-use super::barrier::await_writeback;
 use super::callers::Sleeper;
 use super::{Cached, KernelCache, Purpose};
 use crate::machine::{Lane, Worker};
@@ -39,8 +38,6 @@ const DEAR: Duration = Duration::from_millis(150);
 /// [`CUT_DELAY`] to end first, so that a flood of reads cannot take all the threads.
 const PROMPT_CUTS: u8 = 4;
 const CUT_DELAY: Duration = Duration::from_millis(20);
-/// Before a piece is sent again, if we could not wait for its writeback.
-const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// Beyond this many runs, one run that covers them all is remembered instead.
 const MOST_RUNS: usize = 1024;
 /// Dropping gigabytes that many programs have mapped takes seconds, and must not look like a hang.
@@ -294,8 +291,7 @@ impl KernelCache {
 
     /// Ends when every store that has been made to a mapping has reached the file system or the backlog.
     ///
-    /// The pages stay if they can, since a recall would spoil a direct read into one of them. This
-    /// serves `syncfs`, and every kernel that passes that on can wait for writeback.
+    /// The pages stay if they can, since a recall would spoil a direct read into one of them.
     pub async fn write_dirty_pages(&self) {
         self.for_every_file(async |inode| {
             if self.has_writable_pages(inode) && self.write_in_place(inode).await.is_err() {
@@ -412,36 +408,22 @@ impl KernelCache {
         sleepers: Vec<Sleeper>,
         slices_done: Arc<AtomicU64>,
     ) {
-        let Piece { notification, pages, may_be_dirty, not_before, .. } = piece;
-        let needs_barrier = may_be_dirty && !self.kernel.get().invalidation_awaits_writeback;
-        let barrier = needs_barrier.then(|| self.own_calls.clone());
+        let Piece { notification, pages, not_before, .. } = piece;
         let node = self.node_of(inode);
         let notified = self.machine.start_in(Lane::Recall, async move |worker| {
             for sleeper in sleepers {
                 sleeper.let_wake(worker, MINIMUM_HOLD).await;
             }
             worker.sleep(not_before - now()).await;
-            if invalidate_in_slices(worker, node, pages.clone(), &slices_done).await.is_ok()
-                && let Some(barrier) = barrier
-            {
-                return await_writeback(&barrier, worker, (inode, node), pages).await;
-            }
-            Ok(())
+            invalidate_in_slices(worker, node, pages, &slices_done).await
         });
         let cache = self.shared();
         spawn(async move {
-            let outcome = notified.await;
-            if let Err(error) = &outcome {
-                tracing::warn!(node, %error, "cannot wait for writeback, so the file's lock stays here");
-                sleep(RETRY_PAUSE).await;
-            }
+            let _not_cached = notified.await;
             // The supervisor may have taken the dirty pages in our place.
             cache.link.caught_up().await;
             cache.change_pages(inode, |pages| {
-                let sent = pages.pieces.extract_if(.., |it| it.notification == notification).last();
-                if let Some(piece) = sent.filter(|_| outcome.is_err()) {
-                    cache.plan(inode, pages, &piece);
-                }
+                pages.pieces.retain(|piece| piece.notification != notification);
                 pages.wake_finished();
             });
         });

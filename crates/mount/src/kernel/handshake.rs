@@ -19,19 +19,19 @@ const WANTED: u64 = capability::ASYNC_READ
     | capability::CACHE_SYMLINKS
     | capability::DROP_PRIVILEGES
     | capability::EXTENDED_INIT
-    | capability::MAP_DIRECT_HANDLES
     // Makes a cached `read` check the attributes' timeout, which ends with the lease.
     | capability::AUTO_INVALIDATE_DATA;
 
 /// What differs between the kernels that we run on.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Kernel {
-    /// Since Linux 6.6. Without it there are no shared writable mappings.
-    pub maps_direct_handles: bool,
+    /// Since Linux 6.18, on a loop device. Without it, `sync` and `syncfs` return 0 unasked. So each
+    /// change must then be durable before it is answered, and there are no shared writable mappings,
+    /// since a store to one is never answered. That also keeps mappings from the kernels before 6.16,
+    /// which drop a page without waiting for its writeback.
+    pub passes_syncs_on: bool,
     /// Since Linux 6.5: a name can be made to expire without being detached.
     pub expires_names: bool,
-    /// Since Linux 6.16: invalidating a page waits for writeback that is already under way.
-    pub invalidation_awaits_writeback: bool,
     /// Seen on Linux 7.3: the wipe of a punched range starts over even after dropping its last page.
     pub wipe_always_starts_over: bool,
     /// Seen on Linux 7.3: a cached name whose check is refused is not discarded.
@@ -39,7 +39,11 @@ pub struct Kernel {
 }
 
 /// Answers the first request of a mount.
-pub fn answer(machine: &dyn Machine, mut request: Request) -> Result<Kernel, Errno> {
+pub fn answer(
+    machine: &dyn Machine,
+    mut request: Request,
+    passes_syncs_on: bool,
+) -> Result<Kernel, Errno> {
     let init: InitIn = request.take()?;
     if request.header.opcode != abi::opcode::INIT || init.major != abi::MAJOR_VERSION {
         return Err(Errno::EPROTO);
@@ -48,7 +52,8 @@ pub fn answer(machine: &dyn Machine, mut request: Request) -> Result<Kernel, Err
     if offered & capability::EXTENDED_INIT != 0 {
         offered |= u64::from(request.take::<u32>()?) << 32;
     }
-    let agreed = offered & WANTED;
+    let mappings = if passes_syncs_on { capability::MAP_DIRECT_HANDLES } else { 0 };
+    let agreed = offered & (WANTED | mappings);
     let reply = InitOut {
         major: abi::MAJOR_VERSION,
         minor: abi::MINOR_VERSION,
@@ -64,9 +69,8 @@ pub fn answer(machine: &dyn Machine, mut request: Request) -> Result<Kernel, Err
     };
     machine.reply(request.header.unique, reply.as_bytes(), &[])?;
     Ok(Kernel {
-        maps_direct_handles: offered & capability::MAP_DIRECT_HANDLES != 0,
+        passes_syncs_on,
         expires_names: offered & capability::EXPIRE_ONLY != 0,
-        invalidation_awaits_writeback: machine.release().is_some_and(|release| release >= (6, 16)),
         wipe_always_starts_over: machine.release().is_some_and(|release| release >= (7, 3)),
         refusal_leaves_entry: machine.release().is_some_and(|release| release >= (7, 3)),
     })

@@ -102,7 +102,9 @@ pub fn mount(
         Ok((loop_device.known_as(name, create)?, Some(loop_device.into())))
     };
     let (filesystem, loop_device) = on_a_block_device().or_else(|error| {
-        tracing::warn!(%error, "cannot mount on a loop device, so syncfs will confirm nothing");
+        tracing::warn!(%error, 
+            "cannot mount on a loop device, so each change will wait for the disk, and shared \
+             writable mappings will be refused");
         io::Result::Ok((create(device, "fuse", source, restrictions)?, None))
     })?;
     let root = fsmount(filesystem, FsMountFlags::FSMOUNT_CLOEXEC, restrictions.attributes())?;

@@ -102,7 +102,7 @@ impl<F: Operations> Session<F> {
 
     /// Any page in the kernel can be changed through a mapping, however it was filled.
     pub(super) fn fills_writable(&self, inode: InodeId) -> bool {
-        self.cache.kernel.get().maps_direct_handles && self.handles.borrow().is_mappable(inode)
+        self.cache.kernel.get().passes_syncs_on && self.handles.borrow().is_mappable(inode)
     }
 
     /// Also says whether they may be changed. They must be handed out in the same poll.
@@ -166,7 +166,8 @@ impl<F: Operations> Session<F> {
         if placed != offset || appends && may_be_an_append {
             self.handles.borrow_mut().set_astray(handle, placed != offset);
         }
-        let (end, syncs) = (offset + u64::from(length), flags & libc::O_DSYNC as u32 != 0);
+        let end = offset + u64::from(length);
+        let syncs = flags & libc::O_DSYNC as u32 != 0 || !self.cache.kernel.get().passes_syncs_on;
         // The kernel counts an append on from the size that it had when the call began.
         let falls_short = placed > offset;
         let raise =

@@ -42,8 +42,6 @@ const MANY_FRAMES_OF_A_PAGE: Range<usize> = 6..16;
 const MOST_FRAMES_OF_A_PAGE: usize = 128;
 /// How long write-backs wait for suspects to end.
 const ROOM_PATIENCE: Duration = Duration::from_secs(1);
-/// Before Linux 6.16 a page can leave while it is written back. To ask for it then waits for our answer.
-const OLD_KERNEL_PATIENCE: Duration = Duration::from_millis(100);
 /// A fill of ours can be refused, or meet a punch.
 const MERGE_TRIES: usize = 3;
 /// Each takes some microseconds of the thread that must also renew the lease.
@@ -144,12 +142,7 @@ impl<F: Operations> Session<F> {
         }
         let find = async |file: &dyn OwnFile| file.frames(pages).await;
         let found = self.cache.through_own_handle(inode, (Purpose::Probe, Lane::Retain), find);
-        let found = if self.cache.kernel.get().invalidation_awaits_writeback {
-            in_time(found).await?
-        } else {
-            timeout(OLD_KERNEL_PATIENCE, found).await.unwrap_or(Ok(Vec::new()))
-        };
-        match found {
+        match in_time(found).await? {
             // The supervisor has answered in our place, and the pages have gone.
             Err(error) if matches!(error.raw_os_error(), Some(libc::EIO | libc::ESTALE)) => {
                 Ok(Vec::new())

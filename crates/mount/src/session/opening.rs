@@ -187,7 +187,7 @@ impl<F: Operations> Session<F> {
         if access != Access::Read {
             self.cache.ends().watch(inode, self.cache.size_bounds(inode));
         }
-        let can_map_direct = self.cache.kernel.get().maps_direct_handles;
+        let can_map_direct = self.cache.kernel.get().passes_syncs_on;
         if access == Access::Both && can_map_direct {
             let recalled = in_time(self.cache.recall_read_only_pages(inode)).await;
             recalled.inspect_err(|_| self.drop_handle(handle))?;

@@ -76,7 +76,7 @@ impl Daemon {
         stop: impl Future<Output = ()>,
     ) -> Option<Self> {
         let incarnation = Incarnation { member, filesystem: filesystem.clone() };
-        let connected = self.service.connect(&incarnation, "/".as_ref(), 0).await;
+        let connected = self.service.connect(&incarnation, "/".as_ref(), 0, true).await;
         connected.expect("the model's handshake is valid");
         match self.service.serve(filesystem, &incarnation, stop, async {}).await {
             Ok(Ended::Fenced) => return Some(Self { has_been_fenced: true, ..self }),
