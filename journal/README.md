@@ -295,6 +295,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [A node's trial lasted for its whole life](trial-never-ends.md)
 - [A truncate that kept what was set aside](truncate-keeps-preallocation.md)
 - [`umount` succeeded after changes had been lost](umount-hides-lost-changes.md)
+- [With the store away, `umount` took longer than 80 s](umount-outlasts-its-limit.md)
 - [Before Linux 6.16, stores to mappings rested on a workaround that had never run there](old-kernels-writeback.md)
 - [`sync` and `syncfs` confirmed nothing before Linux 6.18, or without loop devices](syncfs-without-loop-device.md)
 - [A removed directory came back, but stayed dead on its node](undone-rmdir-stays-dead.md)

@@ -19,7 +19,7 @@ since it cannot return an error, and operators often run it just before.
 
 ## The cost
 
-By reading: with the store away, `umount` takes up to 25 s longer to fail.
+At first, with the store away, [`umount` took longer to fail](umount-outlasts-its-limit.md).
 
 ## What is left
 

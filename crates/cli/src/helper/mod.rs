@@ -33,7 +33,7 @@ use crate::{ownership, usage};
 /// What mount(8) and umount(8) exit with when they fail.
 const FAILED: u8 = 32;
 const POLL: Duration = Duration::from_millis(20);
-/// A node gives itself 60 seconds to write everything back.
+/// A node gives itself 60 seconds to write everything back. For `umount`, this includes its `syncfs`.
 const LEAVING_TIME: Duration = Duration::from_secs(75);
 /// For the supervisor to empty the kernel's cache. Calls fail meanwhile, and a forced unmount must end.
 const FORCING_TIME: Duration = Duration::from_secs(60);
@@ -162,7 +162,7 @@ fn mount(arguments: &MountArguments) -> Result<()> {
         if options.timeout.is_some_and(|limit| began.elapsed() > limit) {
             let words = log.last_words();
             tender.signal(Signal::SIGTERM);
-            wait_for(&tender, LEAVING_TIME);
+            wait_for(&tender, Instant::now() + LEAVING_TIME);
             bail!("the cluster does not answer; run `glockworks status`. The node said: {words}");
         }
     }
@@ -214,9 +214,10 @@ fn unmount(arguments: &UnmountArguments) -> Result<()> {
         let outcome = glockworks_mount::abort(&mount_point, connection);
         return outcome.with_context(|| format!("cannot unmount {name}"));
     }
+    let deadline = Instant::now() + LEAVING_TIME;
     // The node tells of a loss only once, so that must come out even if the unmount fails.
     let synced = if arguments.lazy { Ok(()) } else { sync(&mount_point) };
-    let unmounted = unmount_and_wait(arguments, &mount_point, connection, restrictions);
+    let unmounted = unmount_and_wait(arguments, &mount_point, connection, restrictions, deadline);
     let Err(error) = synced else { return unmounted };
     let lost =
         format!("changes to {name} that were not synced may be lost ({error}); see the node's log");
@@ -240,6 +241,7 @@ fn unmount_and_wait(
     mount_point: &Path,
     connection: u64,
     restrictions: Restrictions,
+    deadline: Instant,
 ) -> Result<()> {
     let name = mount_point.display();
     let files = Files::of(mount_point)?;
@@ -269,8 +271,9 @@ fn unmount_and_wait(
     let Some(tender) = tender else { return Ok(()) };
     tender.signal(Signal::SIGTERM);
     ensure!(
-        wait_for(&tender, LEAVING_TIME),
-        "{name} is unmounted, but its node is stuck; kill {}",
+        wait_for(&tender, deadline),
+        "{name} is unmounted, but its node is still trying to write back and leave. See its log, \
+         and `glockworks status`; kill {} if it is still there in a minute",
         tender.pid
     );
     // The tender removes its record only after a clean end. A new mount may have put its own there.
@@ -309,9 +312,8 @@ fn unless_busy(attempt: impl Fn() -> std::io::Result<()>) -> std::io::Result<()>
 }
 
 /// Returns whether it has ended.
-fn wait_for(process: &Process, limit: Duration) -> bool {
-    let began = Instant::now();
-    while !process.is_gone() && began.elapsed() < limit {
+fn wait_for(process: &Process, deadline: Instant) -> bool {
+    while !process.is_gone() && Instant::now() < deadline {
         std::thread::sleep(POLL);
     }
     process.is_gone()
