@@ -141,7 +141,6 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A starved reader slows a log's appends on all nodes by up to 1 s, or 15 s if the daemon may not lend it a processor](starved-reader-holds-up-appends.md)
 - [A starved program's `sched_setscheduler` gives `EPERM`, its child can shed niceness, and it keeps real-time priority if the daemon is killed, while the node is lending it a processor](loan-refuses-scheduler-calls.md)
 - [A user slows a node for its other users with many starved threads or a flood of closes](starved-threads-slow-a-node.md)
-- [A flood of reads ahead gets a node fenced if `fusectl` cannot be mounted](flood-without-fusectl.md)
 - [A stranger can use up a port's bandwidth, fill the log, or displace a member's first handshake by flooding it](stranger-keeps-port-busy.md)
 - [A user can delay the start of a supervisor or an undertaker, or the reopening of a SAN device, by holding the lock of `/proc` itself](user-delays-supervisors-start.md)
 
@@ -295,6 +294,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [A node's trial lasted for its whole life](trial-never-ends.md)
 - [A truncate that kept what was set aside](truncate-keeps-preallocation.md)
 - [`umount` succeeded after changes had been lost](umount-hides-lost-changes.md)
+- [Without `fusectl`, a flood of reads ahead got a node fenced](flood-without-fusectl.md)
 - [With the store away, `umount` took longer than 80 s](umount-outlasts-its-limit.md)
 - [Before Linux 6.16, stores to mappings rested on a workaround that had never run there](old-kernels-writeback.md)
 - [`sync` and `syncfs` confirmed nothing before Linux 6.18, or without loop devices](syncfs-without-loop-device.md)

@@ -1,21 +1,21 @@
-# A flood of reads ahead gets a node fenced
+# Without `fusectl`, a flood of reads ahead got a node fenced
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-A flood of reads ahead gets a node fenced if `fusectl` cannot be mounted. Heed the node's warning when it mounts.
+A seccomp filter denied the daemon `fusectl`. A user who flooded the mount with reads ahead, and shared the daemon's core, then got the node fenced.
 
 ## The cause
 
-The kernel's queue can be kept short only through `fusectl`. Without it, a recall's writeback queues behind the flood.
+The kernel's queue [can be kept short](a-short-queue-in-the-kernel.md) only through `fusectl`. Without it, a recall's writeback queued behind the flood.
 
-The background is in [A short queue in the kernel](a-short-queue-in-the-kernel.md).
+## The fix
 
-## What was tried
-
-Nothing has been tried. Such a mount could be refused.
+The node refuses to start, before it joins, and says why (`mount.rs`).
 
 ## The test
 
-[`flood-without-fusectl`](../tests/bugs/users/flood-without-fusectl.py) is expected to fail, though it may pass by chance. A seccomp filter denies the daemon `fusectl`, and the user shares the daemon's core too.
+`flood-without-fusectl` in `tests/bugs/users`.
+
+## The cost
+
+A node that may not mount `fusectl`, as in a user namespace, does not run.

@@ -42,6 +42,11 @@ pub use supervisor::{abort_if_abandoned, empty_and_abort, supervise};
 pub enum MountError {
     #[error("cannot open /dev/fuse: {0}; run as root, with the fuse module loaded")]
     Device(io::Error),
+    #[error(
+        "cannot mount fusectl ({0}), without which any user could get the node fenced; run as the \
+         machine's own root, and allow it that mount"
+    )]
+    Controls(io::Error),
     #[error("cannot mount on {path}: {source}")]
     Mount { path: PathBuf, source: io::Error },
     #[error("the supervisor cannot work: {0}")]

@@ -65,6 +65,7 @@ impl Mount {
         tuning::join_the_writeback_path();
         let device = Device::open().map_err(MountError::Device)?;
         procfs::mount().map_err(failed)?;
+        mount_table::mount_privately("fusectl").map_err(MountError::Controls)?;
         let (supervisor, socket) =
             supervisor::start(&supervisor_arguments).map_err(MountError::Supervisor)?;
         let linux = Linux::new(device.clone());

@@ -65,13 +65,13 @@ pub struct Served {
     pub loop_device: Option<OwnedFd>,
     /// The dead mounts that had to stay under this one, from the top down.
     pub covered: Vec<u64>,
-    abort_switch: Option<File>,
+    abort_switch: File,
     _namespace: File,
 }
 
 impl Drop for Served {
     fn drop(&mut self) {
-        let _ended_already = self.abort_switch.as_mut().map(|switch| switch.write_all(b"1"));
+        let _ended_already = self.abort_switch.write_all(b"1");
     }
 }
 
@@ -94,8 +94,6 @@ pub fn mount(
         if !handshake::passes_syncfs_on() {
             return Err(io::Error::other("that needs Linux 6.18 or newer"));
         }
-        // Such a mount must have an abort switch.
-        mount_privately("fusectl")?;
         let name = source.trim_end_matches('/');
         let create = || create(device, "fuseblk", name, restrictions);
         let loop_device = LoopDevice::new()?;
@@ -109,7 +107,7 @@ pub fn mount(
     })?;
     let root = fsmount(filesystem, FsMountFlags::FSMOUNT_CLOEXEC, restrictions.attributes())?;
     let connection = number_of(&root)?;
-    let abort_switch = abort_switch::open(connection).ok();
+    let abort_switch = abort_switch::open(connection)?;
     attach(&root, path, predecessor)?;
     let mut covered = connections_at(path)?;
     covered.retain(|&other| other != connection);
@@ -178,7 +176,7 @@ fn create(
 }
 
 /// The root of a file system of the kernel's own, which appears in nobody's tree.
-pub(super) fn mount_privately(kind: &str) -> io::Result<OwnedFd> {
+pub fn mount_privately(kind: &str) -> io::Result<OwnedFd> {
     let filesystem = fsopen(kind, FsOpenFlags::FSOPEN_CLOEXEC)?;
     fsconfig_create(&filesystem)?;
     Ok(fsmount(filesystem, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty())?)
