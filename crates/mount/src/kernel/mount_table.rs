@@ -265,7 +265,7 @@ impl Anchor {
     /// Goes by the descriptor: if somebody else is quicker, the path leads to what was underneath.
     fn unmount(&self, flags: MntFlags) -> io::Result<()> {
         let root = self.0.as_ref().expect("only dropping takes it").as_raw_fd();
-        match nix::mount::umount2(format!("/proc/self/fd/{root}").as_str(), flags) {
+        match procfs::within(|| nix::mount::umount2(format!("self/fd/{root}").as_str(), flags))? {
             Err(Errno::EINVAL) => Ok(()),
             outcome => Ok(outcome?),
         }

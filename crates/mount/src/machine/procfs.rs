@@ -82,6 +82,19 @@ pub fn path_of(file: &impl AsRawFd) -> io::Result<PathBuf> {
     read_link(&format!("self/fd/{}", file.as_raw_fd()))
 }
 
+/// For a call that takes only a path: runs it on a thread whose working directory is our top.
+pub fn within<T: Send>(call: impl FnOnce() -> T + Send) -> io::Result<T> {
+    let enter_and_call = || {
+        nix::sched::unshare(nix::sched::CloneFlags::CLONE_FS)?;
+        nix::unistd::fchdir(mount()?)?;
+        Ok(call())
+    };
+    std::thread::scope(|scope| {
+        let thread = std::thread::Builder::new().spawn_scoped(scope, enter_and_call)?;
+        thread.join().expect("a panic ends the process")
+    })
+}
+
 pub fn open_about_thread(thread: u32, file: &str) -> io::Result<File> {
     open(&format!("{thread}/task/{thread}/{file}"))
 }

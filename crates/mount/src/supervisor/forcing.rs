@@ -3,7 +3,6 @@
 //! A mount's daemon, supervisor and undertaker are known by its abort switch, which each keeps open
 //! until it has been used.
 
-use std::fs;
 use std::io::{self, Write};
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -75,7 +74,7 @@ fn keepers(connection: u64, name: &str) -> Vec<u32> {
 }
 
 fn has_switch(thread: u32, connection: u64) -> bool {
-    let mut files = fs::read_dir(format!("/proc/{thread}/fd")).into_iter().flatten().flatten();
     let switch = abort_switch::path_of(connection);
-    files.any(|file| file.path().read_link().is_ok_and(|target| target == switch))
+    let target_of = |descriptor| procfs::read_link(&format!("{thread}/fd/{descriptor}")).ok();
+    procfs::descriptors_of(thread).into_iter().filter_map(target_of).any(|it| it == switch)
 }
