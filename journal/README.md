@@ -118,7 +118,6 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [Mappings show old data for good if root aborts a mount's connection by hand, or a purge outlasts the 60 s of `umount -f` or the 10 s of `down`](aborted-connection-stale-mapping.md)
 - [A machine shows old pages for a second, and believes an old reply when it wakes from a freeze past its lease, on a farm with no fence agent](frozen-machine-stale-mapping.md)
 - [Cached names, attributes and mappings are briefly stale after suspend to RAM](suspend-gives-stale-reads.md)
-- [`sendfile` shows an old page for up to 25 s if the daemon freezes just as it has read that page's writeback](frozen-daemon-keeps-page.md)
 - [A mapping loses a store, and shows the bytes from before it again, while another thread on that node punches the range](lent-page-brings-old-bytes-back.md)
 - [A store to a pinned page is seen a second late, can win over a later write of the old bytes, or fails a sync though it was kept, after a direct read into a mapping](late-store-is-merged-late.md)
 - [An append of over 256 segments through an `io_uring` is torn by other nodes' appends](ring-append-of-segments-is-torn.md)
@@ -294,6 +293,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [A node's trial lasted for its whole life](trial-never-ends.md)
 - [A truncate that kept what was set aside](truncate-keeps-preallocation.md)
 - [`umount` succeeded after changes had been lost](umount-hides-lost-changes.md)
+- [`sendfile` showed an old page if the daemon froze just as it had read its writeback](frozen-daemon-keeps-page.md)
 - [Without `fusectl`, a flood of reads ahead got a node fenced](flood-without-fusectl.md)
 - [With the store away, `umount` took longer than 80 s](umount-outlasts-its-limit.md)
 - [Before Linux 6.16, stores to mappings rested on a workaround that had never run there](old-kernels-writeback.md)

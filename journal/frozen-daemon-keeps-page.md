@@ -1,23 +1,24 @@
-# `sendfile` shows an old page for up to 25 s
+# `sendfile` showed an old page if the daemon froze just as it had read its writeback
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-`sendfile` shows an old page for up to 25 s if the daemon freezes just as it has read that page's writeback. Use `read`.
+The daemon was stopped as its `read` of the device returned a page's writeback, and was fenced. For up to 25 s, `sendfile` gave that page, after another node's fsynced write.
 
 ## The cause
 
-The supervisor cannot drop a page whose write is unanswered, and does not know of one that the daemon has read but not yet listed.
+A page cannot be dropped while its write is unanswered, and the supervisor knew only of the writes that the daemon had listed.
 
-The background is in [The supervisor](the-supervisor.md).
+## The fix
 
-## What was tried
+The daemon reads the first 80 bytes of each request straight into the memory that it shares with the supervisor (`kernel/doorstep.rs`), so the kernel itself lists it.
+The supervisor acknowledges a writeback that it finds there, and keeps a place for it among the writes that it holds. A daemon that wakes unfenced either stores those pages or passes them on to that place.
 
-Nothing has been built. The kernel could be made to send the daemon's requests again as soon as the purge is stuck. But a call that is sent again must fail, since it may have been carried out,
-and a pause of under 4 s is to give no errors. Instead, the daemon could read each request's header straight into the memory that it shares with the supervisor, so that reading a request lists it.
-The supervisor must then keep such a write, in its order, if the daemon passes it on after all, and must not act on a header that is half written.
+Having the kernel send the daemon's requests again would also have freed the page. But such calls must fail, and a short pause is to give no errors.
 
 ## The test
 
-[`frozen-daemon-keeps-page`](../tests/bugs/lost/frozen-daemon-keeps-page.py) is expected to fail.
+`frozen-daemon-keeps-page` in `tests/bugs/lost`. It also wakes a daemon once the page has gone, and checks that the store is kept.
+
+## The cost
+
+By reading: each request is read with `readv`, and 80 bytes are copied once more.

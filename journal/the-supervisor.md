@@ -28,8 +28,7 @@ daemon, which knows nothing of that, gets the lock later. The daemon now ends an
 before it hears their owners again, and a close or unlock that was failed is still passed on
 (`calls_that_failed_in_an_outage_leave_no_lock_behind`).
 
-**Still open.** A page whose write a frozen daemon has read but not yet listed stays visible to `sendfile`
-until calls are failed. A supervisor that dies is not replaced: its node stops.
+**Still open.** A supervisor that dies is not replaced: its node stops.
 
 ## When both are killed
 

@@ -13,10 +13,10 @@ use glockworks_runtime::{now, sleep, timeout};
 use nix::errno::Errno;
 
 use crate::cache::KernelCache;
-use crate::kernel::{Device, OwnMount, mount_table, tuning};
+use crate::kernel::{Device, Doorstep, OwnMount, mount_table, tuning};
 use crate::machine::{Linux, Machine, blocking, procfs};
 use crate::service::{Ended, Membership, Service};
-use crate::supervisor::{self, Link};
+use crate::supervisor::{self, Board, Link};
 use crate::{MountError, Restrictions, identify};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(20);
@@ -68,11 +68,13 @@ impl Mount {
         mount_table::mount_privately("fusectl").map_err(MountError::Controls)?;
         let (supervisor, socket) =
             supervisor::start(&supervisor_arguments).map_err(MountError::Supervisor)?;
-        let linux = Linux::new(device.clone());
+        let board = Board::create_file().map_err(MountError::Supervisor)?;
+        let doorstep = Doorstep::open(&board).map_err(MountError::Supervisor)?;
+        let linux = Linux::of_a_daemon(device.clone(), doorstep);
         let own_mount = linux.own_mount();
         let machine: Rc<dyn Machine> = Rc::new(linux);
-        let link =
-            Link::new(Rc::clone(&machine), &device, socket).map_err(MountError::Supervisor)?;
+        let link = Link::new(Rc::clone(&machine), &device, &board, socket)
+            .map_err(MountError::Supervisor)?;
         Ok(Self {
             mount_point,
             source,

@@ -15,8 +15,8 @@ use nix::errno::Errno;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use zerocopy::IntoBytes;
 
-use super::Request;
 use super::abi::{self, InvalidateEntry, InvalidateInode, OutHeader, Store, notification};
+use super::{Doorstep, Request};
 
 const BUFFER_BYTES: usize = abi::LARGEST_WRITE_BYTES + 4096;
 
@@ -120,17 +120,23 @@ impl AsRawFd for Device {
 /// Takes requests from a device that is mounted.
 pub struct Reader {
     device: Source<Device>,
+    doorstep: Option<Doorstep>,
     buffer: BytesMut,
 }
 
 impl Reader {
-    pub fn new(device: Device) -> Self {
-        Self { device: Source::new(device), buffer: BytesMut::with_capacity(BUFFER_BYTES) }
+    pub fn new(device: Device, doorstep: Option<Doorstep>) -> Self {
+        Self {
+            device: Source::new(device),
+            doorstep,
+            buffer: BytesMut::with_capacity(BUFFER_BYTES),
+        }
     }
 
     /// Cancel-safe. Fails with `ENODEV` once the file system is unmounted.
     pub async fn next(&mut self) -> Result<Request, Errno> {
-        let mut read = |device: &Device| Ok(read_into(device, &mut self.buffer)?);
+        let mut read =
+            |device: &Device| Ok(read_into(device, self.doorstep.as_ref(), &mut self.buffer)?);
         while let Err(error) = poll_fn(|context| self.device.poll_read(context, &mut read)).await {
             match error.raw_os_error().map_or(Errno::EIO, Errno::from_raw) {
                 // The caller was killed while we read its request.
@@ -148,13 +154,23 @@ impl Reader {
 }
 
 #[expect(unsafe_code, reason = "zeroing a megabyte for each large write would be wasted work")]
-fn read_into(device: &Device, buffer: &mut BytesMut) -> Result<(), Errno> {
+fn read_into(
+    device: &Device,
+    doorstep: Option<&Doorstep>,
+    buffer: &mut BytesMut,
+) -> Result<(), Errno> {
     buffer.clear();
-    let room = buffer.spare_capacity_mut();
-    // SAFETY: the kernel writes at most `room.len()` bytes, into memory that we own.
-    let length = unsafe { libc::read(device.as_raw_fd(), room.as_mut_ptr().cast(), room.len()) };
-    let length = Errno::result(length)? as usize;
-    // SAFETY: the kernel has just initialised that many bytes.
+    let head = doorstep
+        .map_or(libc::iovec { iov_base: std::ptr::null_mut(), iov_len: 0 }, Doorstep::clear);
+    let room = &mut buffer.spare_capacity_mut()[head.iov_len..];
+    let parts = [head, libc::iovec { iov_base: room.as_mut_ptr().cast(), iov_len: room.len() }];
+    // SAFETY: the kernel writes only within the two parts, which are ours to change.
+    let length =
+        Errno::result(unsafe { libc::readv(device.as_raw_fd(), parts.as_ptr(), 2) })? as usize;
+    if let Some(doorstep) = doorstep {
+        buffer.extend_from_slice(doorstep.head().as_bytes());
+    }
+    // SAFETY: that many bytes have just been initialised.
     unsafe { buffer.set_len(length) };
     Ok(())
 }

@@ -4,6 +4,7 @@ pub mod abi;
 pub mod abort_switch;
 mod background;
 mod device;
+mod doorstep;
 pub mod handshake;
 mod loop_device;
 pub mod mount_table;
@@ -13,5 +14,6 @@ pub mod tuning;
 
 pub use background::BackgroundLimit;
 pub use device::{Device, Reader};
+pub use doorstep::Doorstep;
 pub use own_mount::{OwnMount, Root};
 pub use request::Request;

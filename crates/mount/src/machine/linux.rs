@@ -23,17 +23,23 @@ use rustix::fs::{
 use super::procfs::{self, Unseen, read_about_thread, status_of};
 use super::{Blocking, Frame, Job, Lane, Machine, OwnFile, Requests, Worker, shelves};
 use crate::kernel::abi::Stat;
-use crate::kernel::{Device, OwnMount, Reader, handshake};
+use crate::kernel::{Device, Doorstep, OwnMount, Reader, handshake};
 
 #[derive(Clone)]
 pub struct Linux {
     device: Device,
+    /// Only the daemon has one.
+    doorstep: Option<Doorstep>,
     own_mount: OwnMount,
 }
 
 impl Linux {
     pub fn new(device: Device) -> Self {
-        Self { device, own_mount: OwnMount::default() }
+        Self { device, doorstep: None, own_mount: OwnMount::default() }
+    }
+
+    pub fn of_a_daemon(device: Device, doorstep: Doorstep) -> Self {
+        Self { doorstep: Some(doorstep), ..Self::new(device) }
     }
 
     /// No call can be made through the mount until this has been attached.
@@ -54,7 +60,8 @@ impl Linux {
 impl Machine for Linux {
     fn requests(&self) -> Requests {
         let next = async |mut reader: Reader| Some((reader.next().await, reader));
-        futures::stream::unfold(Reader::new(self.device.clone()), next).boxed_local()
+        futures::stream::unfold(Reader::new(self.device.clone(), self.doorstep.clone()), next)
+            .boxed_local()
     }
 
     fn reply(&self, unique: u64, first: &[u8], second: &[u8]) -> Result<(), Errno> {

@@ -12,6 +12,7 @@ use std::time::Duration;
 use memmap2::MmapRaw;
 use nix::sys::memfd::{MFdFlags, memfd_create};
 
+use crate::kernel::Doorstep;
 use crate::machine::Machine;
 
 const LEASE_END: usize = 0;
@@ -27,13 +28,15 @@ const HEADER_WORDS: usize = 6;
 const ROW_WORDS: usize = 3;
 /// Only the rows in use take memory.
 const ROWS: usize = 1 << 26;
-const WORDS: usize = HEADER_WORDS + ROWS * ROW_WORDS;
+const WORDS: usize = Doorstep::WORDS + HEADER_WORDS + ROWS * ROW_WORDS;
 const WHOLE_FILE: u64 = u64::MAX;
 const ATTRIBUTES: u64 = u64::MAX - 1;
 const WATCHED: u64 = u64::MAX - 2;
 const WRITE_BACK: u64 = 1 << 63;
 
 pub struct Board {
+    /// It takes the first words.
+    pub doorstep: Doorstep,
     memory: MmapRaw,
     /// For its clock.
     machine: Rc<dyn Machine>,
@@ -53,14 +56,14 @@ pub enum Row {
 }
 
 impl Board {
-    pub fn create(machine: Rc<dyn Machine>) -> io::Result<(Self, File)> {
+    pub fn create_file() -> io::Result<File> {
         let file = File::from(memfd_create("glockworks-board", MFdFlags::MFD_CLOEXEC)?);
         file.set_len((WORDS * size_of::<u64>()) as u64)?;
-        Ok((Self::open(&file, machine)?, file))
+        Ok(file)
     }
 
     pub fn open(file: &File, machine: Rc<dyn Machine>) -> io::Result<Self> {
-        MmapRaw::map_raw(file).map(|memory| Self { memory, machine })
+        Ok(Self { doorstep: Doorstep::open(file)?, memory: MmapRaw::map_raw(file)?, machine })
     }
 
     pub fn lease_left(&self) -> Duration {
@@ -156,6 +159,7 @@ impl Board {
     fn words(&self) -> &[AtomicU64] {
         // SAFETY: the mapping is page-aligned and lives as long as `self`; its file is never
         // resized, and both processes touch it only through these atomics.
-        unsafe { std::slice::from_raw_parts(self.memory.as_ptr().cast(), self.memory.len() / 8) }
+        let all = unsafe { std::slice::from_raw_parts(self.memory.as_ptr().cast(), WORDS) };
+        &all[Doorstep::WORDS..]
     }
 }

@@ -26,7 +26,9 @@ pub struct Cover {
     pub purge: Purge,
     held: Vec<Request>,
     fills_by_user: FxHashMap<u32, usize>,
-    kept: Vec<Request>,
+    /// In the order of their acknowledgement. One that the daemon had read has no pages here unless
+    /// it passes them on, as it does if it has not begun to store them.
+    kept: Vec<Result<Request, u64>>,
     /// What the failed requests among `held` say, so that retries do not pile up.
     unlocks: FxHashSet<(u64, Bytes)>,
     /// Once set, calls fail at once, so that those queued behind them in the kernel end too.
@@ -63,7 +65,11 @@ impl Cover {
             let length = request.peek::<TransferIn>().map_or(0, |write| write.length);
             // The daemon may have passed on a write that was also resent.
             if self.purge.acknowledge(node, unique, length) {
-                self.kept.push(request);
+                self.kept.push(Ok(request));
+            } else if let Some(place) =
+                self.kept.iter_mut().find(|kept| kept.as_ref().err() == Some(&unique))
+            {
+                *place = Ok(request);
             }
             return;
         }
@@ -91,6 +97,15 @@ impl Cover {
                     self.held.push(request);
                 }
             }
+        }
+    }
+
+    /// Lets go of the pages of a write-back that the daemon may have read just as it froze.
+    pub fn acknowledge_unlisted(&mut self, board: &Board) {
+        let Some(request) = board.doorstep.write_back() else { return };
+        let length = request.peek::<TransferIn>().map_or(0, |write| write.length);
+        if self.purge.acknowledge(request.header.node, request.header.unique, length) {
+            self.kept.push(Err(request.header.unique));
         }
     }
 
@@ -123,7 +138,7 @@ impl Cover {
 
     pub fn into_reports(self) -> impl Iterator<Item = Report> {
         let message = |request: Request| Bytes::from(request.to_message());
-        let kept = self.kept.into_iter().map(message).map(Report::Kept);
+        let kept = self.kept.into_iter().flatten().map(message).map(Report::Kept);
         kept.chain(self.held.into_iter().map(|request| Report::Held(Passed::new(&request))))
     }
 }

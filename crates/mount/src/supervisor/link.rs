@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
+use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
@@ -46,8 +47,13 @@ struct State {
 
 impl Link {
     /// The other end of `socket` is the supervisor's standard input.
-    pub fn new(machine: Rc<dyn Machine>, device: &Device, socket: UnixStream) -> io::Result<Self> {
-        let (board, file) = Board::create(machine)?;
+    pub fn new(
+        machine: Rc<dyn Machine>,
+        device: &Device,
+        file: &File,
+        socket: UnixStream,
+    ) -> io::Result<Self> {
+        let board = Board::open(file, machine)?;
         channel::send_descriptors(&socket, [device.as_raw_fd(), file.as_raw_fd()])?;
         let (orders, reports) = channel::open(socket)?;
         Ok(Self::over(board, orders, reports))

@@ -37,7 +37,7 @@ use nix::unistd::Pid;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
-use self::board::Board;
+pub use self::board::Board;
 use self::channel::{Order, Report};
 use self::cover::Cover;
 pub use self::ends::HIDDEN_END;
@@ -152,8 +152,9 @@ pub fn in_this_process(
     daemons: Rc<dyn Machine>,
     machine: Rc<dyn Machine>,
 ) -> (Link, impl AsyncFnOnce(LocalBoxFuture<'static, ()>)) {
-    let (daemons_board, file) = Board::create(daemons).expect("the board takes little memory");
-    let board = Board::open(&file, Rc::clone(&machine)).expect("the board takes little memory");
+    let file = Board::create_file().expect("the board takes little memory");
+    let open = |machine| Board::open(&file, machine).expect("the board takes little memory");
+    let (daemons_board, board) = (open(daemons), open(Rc::clone(&machine)));
     let ((give_orders, orders), (reports, take_reports)) =
         (unbounded_channel(), unbounded_channel());
     let background = BackgroundLimit::default();
@@ -280,6 +281,7 @@ impl Supervisor {
                 () = &mut hiding, if !hiding.is_terminated() => {}
                 () = cover.purge.advance(), if !cover.purge.is_done() => {
                     cover.fail_truncates_in_the_way();
+                    cover.acknowledge_unlisted(&self.board);
                 }
                 request = next_request(&mut reader) => cover.take(request),
             }

@@ -93,10 +93,17 @@ impl Purge {
 
     /// Tells the kernel that its dirty pages are written. Returns false if it had been told.
     pub fn acknowledge(&mut self, node: u64, unique: u64, length: u32) -> bool {
-        let now = now();
-        self.last_progress = now;
-        self.running.iter_mut().filter(|piece| piece.node == node).for_each(|it| it.moved = now);
-        self.machine.reply(unique, LengthOut { length, padding: 0 }.as_bytes(), &[]).is_ok()
+        let is_news =
+            self.machine.reply(unique, LengthOut { length, padding: 0 }.as_bytes(), &[]).is_ok();
+        if is_news {
+            let now = now();
+            self.last_progress = now;
+            self.running
+                .iter_mut()
+                .filter(|piece| piece.node == node)
+                .for_each(|it| it.moved = now);
+        }
+        is_news
     }
 
     /// Makes some progress. Cancel-safe.
