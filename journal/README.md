@@ -113,7 +113,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A running program can be written to from another node if its execute bits are cleared, or set while it is open for writing](running-program-opened-for-writing.md)
 
 **Stale or wrong data**
-- [Mappings and `sendfile` show old data for seconds if a node with gigabytes mapped crashes or is cut off, on a farm with no fence agent](big-cache-stale-mapping.md)
+- [Mappings and `sendfile` show old data for seconds if a node with gigabytes mapped is cut off from the node that fences it, on a farm with no fence agent](big-cache-stale-mapping.md)
 - [Mappings and `sendfile` show old data for good, and `fstat` can give an old size, if a node's daemon, supervisor and undertaker are killed together, on a farm with no fence agent](killed-node-stale-mapping.md)
 - [Mappings show old data for good if root aborts a mount's connection by hand, or a purge outlasts the 60 s of `umount -f` or the 10 s of `down`](aborted-connection-stale-mapping.md)
 - [A machine shows old pages for a second, and believes an old reply when it wakes from a freeze past its lease, on a farm with no fence agent](frozen-machine-stale-mapping.md)
@@ -293,6 +293,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [A node's trial lasted for its whole life](trial-never-ends.md)
 - [A truncate that kept what was set aside](truncate-keeps-preallocation.md)
 - [`umount` succeeded after changes had been lost](umount-hides-lost-changes.md)
+- [A fenced node's locks moved while its kernel was still dropping pages](slow-purge-stale-mapping.md)
 - [`sendfile` showed an old page if the daemon froze just as it had read its writeback](frozen-daemon-keeps-page.md)
 - [Without `fusectl`, a flood of reads ahead got a node fenced](flood-without-fusectl.md)
 - [With the store away, `umount` took longer than 80 s](umount-outlasts-its-limit.md)

@@ -560,6 +560,7 @@ Read by someone who wrote none of the changes.
 | `syncfs-without-loop-device` tries 14 kinds of change, and no longer accepts a refused mount or a failed `syncfs`. The audit uses `syncfs` on every machine. | Stricter. |
 | `flood-without-fusectl` no longer floods the mount, since there is none. | Stricter. Any mount without `fusectl` now counts as the bug. |
 | `frozen-daemon-keeps-page` also recognises the `readv` with which the daemon now reads, and has a second case. | Stricter. |
+| `big-cache-stale-mapping` cuts its node off from the other nodes as well as the masters, since only that still shows its bug. | Yes. It is still expected to fail, and `slow-purge-stale-mapping` must pass. |
 | The model of the kernel can put off saying that it has dropped an inode. | Yes. Only a script that asks for that gets it. |
 | The rig of `san-reverts-under-nodes` has moved to `tests/bugs/shared_device.py`. | Yes. Its lines are the same, and so is the `save` that it now takes from `tools.py`. |
 

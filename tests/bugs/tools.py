@@ -49,6 +49,34 @@ def stall_flushes():
     return lambda: libc.ptrace(17, writer, None, None)
 
 
+def intercept(system_call, judge):
+    """Has a thread call `judge(thread, arguments, answer)` at each such call of the processes that this one starts from now on (x86-64).
+    The call waits until `answer()` lets it go on, or `answer(error)` fails it."""
+    steps = [(0x20, 0, 0, 0), (0x15, 0, 1, system_call), (6, 0, 0, 0x7fc00000), (6, 0, 0, 0x7fff0000)]
+    program = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *step) for step in steps))
+    listener = libc.syscall(317, 1, 8, struct.pack("HP", len(steps), ctypes.addressof(program)))
+    if listener < 0: print("this machine allows no such filter"), verdict(False)
+    def hear():
+        call = bytearray(80); fcntl.ioctl(listener, 0xc0502100, call); number, thread = struct.unpack_from("QI", call)
+        answer = lambda error=0: attempt(fcntl.ioctl, listener, 0xc0182101, struct.pack("QqiI", number, 0, -error, not error))
+        judge(thread, struct.unpack_from("6Q", call, 32), answer)
+    def serve():
+        while True: attempt(hear)
+    threading.Thread(target=serve, daemon=True).start()
+
+
+def memory_of(thread, address, length):
+    with open(f"/proc/{thread}/mem", "rb", 0) as memory: return os.pread(memory.fileno(), length, address)
+
+
+def intercept_recalls(hold):
+    """Hands `hold` the answer to each notification that drops pages."""
+    def is_recall(thread, parts):
+        header, _, body, _ = struct.unpack("4Q", memory_of(thread, parts, 32))
+        return memory_of(thread, header + 4, 12) == struct.pack("=iQ", 2, 0) and struct.unpack("q", memory_of(thread, body + 8, 8))[0] >= 0
+    intercept(20, lambda thread, arguments, answer: hold(answer) if attempt(is_recall, thread, arguments[1]) is True else answer())
+
+
 class Ring:
     """An io_uring with one entry."""
     def __init__(self):

@@ -10,7 +10,7 @@
 //! - The *ledger* on the disk outlives everything else, and exposes a view store or a disk that has
 //!   come back from the past.
 //!
-//! Apart from [`EtcdStore`], [`CommandAgent`] and [`TraceFile`], all of it runs in the simulator.
+//! Apart from [`EtcdStore`], [`CommandAgent`], [`Sentry`] and [`TraceFile`], all of it runs in the simulator.
 
 mod agent;
 mod clock;
@@ -26,6 +26,7 @@ pub mod observer;
 mod orders;
 mod pace;
 mod protocol;
+mod sentry;
 mod status;
 mod store;
 pub mod timing;
@@ -45,6 +46,7 @@ pub use member::{
     Keeper, LongJob, Member, MemberSettings, OpenDisk, RecordCall, RecordLocks, Recovery, Silences,
 };
 pub use orders::{Order, give_order};
+pub use sentry::Sentry;
 pub use status::{ClusterStatus, MasterReport, ask_master_for_hosts, ask_member, inspect, survey};
 pub use store::{
     EtcdSettings, EtcdStore, EtcdTls, MemoryStore, StoreError, StoreFuture, ViewStore, read_view,

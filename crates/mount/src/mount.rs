@@ -2,6 +2,7 @@
 
 use std::ffi::OsString;
 use std::io;
+use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::process::Child;
 use std::rc::Rc;
@@ -55,7 +56,11 @@ impl Mount {
     /// process: the supervisor takes that thread's end for the daemon's.
     ///
     /// The kernel's dirty pages are limited to `buffer_bytes`, and so is the data read ahead.
-    pub async fn prepare(settings: MountSettings, buffer_bytes: u64) -> Result<Self, MountError> {
+    pub async fn prepare(
+        settings: MountSettings,
+        ip: IpAddr,
+        buffer_bytes: u64,
+    ) -> Result<Self, MountError> {
         let MountSettings { mount_point, source, restrictions, on_mounted, supervisor_arguments } =
             settings;
         let mount_point = mount_point.as_path();
@@ -73,7 +78,8 @@ impl Mount {
         let linux = Linux::of_a_daemon(device.clone(), doorstep);
         let own_mount = linux.own_mount();
         let machine: Rc<dyn Machine> = Rc::new(linux);
-        let link = Link::new(Rc::clone(&machine), &device, &board, socket)
+        let sentry = supervisor::sentry::bind(ip).map_err(MountError::Supervisor)?;
+        let link = Link::new(Rc::clone(&machine), &device, &board, sentry, socket)
             .map_err(MountError::Supervisor)?;
         Ok(Self {
             mount_point,

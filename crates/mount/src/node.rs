@@ -49,7 +49,9 @@ pub async fn run(environment: &Environment, mut settings: NodeSettings) -> Resul
     let stop = stop.shared();
 
     let buffer_bytes = settings.filesystem.memory_bytes / BUFFER_SHARE;
-    let mut mount = Mount::prepare(settings.mount.clone(), buffer_bytes).await?;
+    let mut mount =
+        Mount::prepare(settings.mount.clone(), settings.member.ip, buffer_bytes).await?;
+    settings.member.sentry = mount.cache().link.sentry();
     mount.report_to(&environment.observer);
     let serve = async {
         loop {

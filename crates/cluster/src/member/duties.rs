@@ -156,7 +156,12 @@ impl Core {
                 self.confirm_view().await;
                 return Ok(Finding::Slot(usage));
             }
-            Step::WaitOutLease { until, .. } => sleep_until(until).await,
+            Step::WaitOutLease { until, .. } => {
+                sleep_until(until).await;
+                if let Some(sentry) = entry.sentry {
+                    sentry.outwait(self.candidate.address.ip(), entry.address.ip()).await?;
+                }
+            }
             Step::Replay { slot } => self.replay(slot).await?,
             Step::Free { slot } => {
                 self.write_record(&self.check_ledger(slot, decided).await?, slot, Use::Free)

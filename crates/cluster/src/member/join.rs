@@ -87,6 +87,8 @@ pub struct MemberSettings {
     pub shunned_slots: Vec<u32>,
     /// False for a command, which has no pages in a kernel that only a fence agent could stop.
     pub has_mount: bool,
+    /// Says how far its kernel has got with dropping those pages.
+    pub sentry: Option<crate::Sentry>,
     pub lease: Duration,
     pub locks: ClientSettings,
 }
@@ -99,6 +101,7 @@ impl MemberSettings {
             slots,
             shunned_slots: Vec::new(),
             has_mount: true,
+            sentry: None,
             lease: LEASE,
             locks: ClientSettings::default(),
         }
@@ -212,6 +215,7 @@ impl Member {
                 volume_slots: settings.slots,
                 shunned_slots: settings.shunned_slots.clone(),
                 has_mount: settings.has_mount,
+                sentry: settings.sentry,
             },
             environment: environment.clone(),
             disk,

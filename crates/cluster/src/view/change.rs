@@ -166,7 +166,8 @@ impl View {
     }
 
     fn admit(&mut self, member: Incarnation, candidate: Candidate) {
-        let Candidate { name, address, lease, volume_slots, shunned_slots, has_mount } = candidate;
+        let Candidate { name, address, lease, volume_slots, shunned_slots, has_mount, sentry } =
+            candidate;
         self.roster_epoch = self.epoch;
         self.members.entry(member).or_insert(MemberEntry {
             name,
@@ -175,6 +176,7 @@ impl View {
             volume_slots,
             shunned_slots,
             has_mount,
+            sentry,
             joined_epoch: self.epoch,
             slot: None,
             state: MemberState::Live,

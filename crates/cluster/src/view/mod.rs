@@ -66,6 +66,7 @@ pub(crate) struct Candidate {
     pub volume_slots: u32,
     pub shunned_slots: Vec<u32>,
     pub has_mount: bool,
+    pub sentry: Option<crate::Sentry>,
 }
 
 /// How many slots one member may refuse to be given.
@@ -92,6 +93,7 @@ pub struct MemberEntry {
     pub shunned_slots: Vec<u32>,
     /// If so, its machine's kernel caches pages of the volume.
     pub has_mount: bool,
+    pub sentry: Option<crate::Sentry>,
     pub joined_epoch: u64,
     /// Without one, a member takes no locks. It can still fence others, and so free a slot.
     pub slot: Option<u32>,

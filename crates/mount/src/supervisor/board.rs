@@ -23,7 +23,9 @@ const OLDEST_CALL: usize = 3;
 /// When the daemon last published its lease.
 const LAST_SEEN: usize = 4;
 const FORSAKEN: usize = 5;
-const HEADER_WORDS: usize = 6;
+/// Until when a purge that is under way counts as getting on.
+const PURGE_TRUSTED: usize = 6;
+const HEADER_WORDS: usize = 7;
 /// A node, or zero; then what [`Row`] has.
 const ROW_WORDS: usize = 3;
 /// Only the rows in use take memory.
@@ -109,6 +111,20 @@ impl Board {
 
     pub fn forsake(&self) {
         self.words()[FORSAKEN].store(1, SeqCst);
+    }
+
+    pub fn is_purge_getting_on(&self) -> bool {
+        self.machine.uptime() < Duration::from_nanos(self.words()[PURGE_TRUSTED].load(SeqCst))
+    }
+
+    /// Several processes may be purging, and it is enough that one gets on, or has finished.
+    pub fn trust_purge_for(&self, time: Duration) {
+        let until = (self.machine.uptime() + time).as_nanos() as u64;
+        self.words()[PURGE_TRUSTED].fetch_max(until, SeqCst);
+    }
+
+    pub fn end_purge(&self) {
+        self.words()[PURGE_TRUSTED].store(0, SeqCst);
     }
 
     pub fn set_row(&self, index: usize, node: u64, row: &Row) {

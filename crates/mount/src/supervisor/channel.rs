@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use bytes::Bytes;
+use glockworks_cluster::Sentry;
 use glockworks_runtime::{Socket, now, spawn};
 use nix::errno::Errno;
 use nix::sys::socket::{ControlMessage, ControlMessageOwned, MsgFlags, recvmsg, sendmsg};
@@ -20,7 +21,7 @@ use crate::kernel::Request;
 #[derive(Serialize, Deserialize)]
 pub enum Order {
     /// Look after this mount from now on, and say [`Report::Watching`].
-    Watch { mount_point: PathBuf, connection: u64 },
+    Watch { mount_point: PathBuf, connection: u64, sentry: Option<Sentry> },
     /// Treat this request as if you had read it yourself.
     Take(Passed),
     /// Cover for the daemon, empty the kernel's cache afresh, and say [`Report::Purged`].
@@ -104,22 +105,23 @@ where
     Ok((sender, receiver))
 }
 
-pub fn send_descriptors(socket: &UnixStream, descriptors: [RawFd; 2]) -> io::Result<()> {
+/// The device, the board, and the sentry's socket.
+pub fn send_descriptors(socket: &UnixStream, descriptors: [RawFd; 3]) -> io::Result<()> {
     let rights = [ControlMessage::ScmRights(&descriptors)];
     sendmsg::<()>(socket.as_raw_fd(), &[IoSlice::new(&[0])], &rights, MsgFlags::empty(), None)?;
     Ok(())
 }
 
 #[expect(unsafe_code, reason = "descriptors arrive as plain numbers")]
-pub fn receive_descriptors(socket: &UnixStream) -> io::Result<[OwnedFd; 2]> {
-    let (mut byte, mut room) = ([0], nix::cmsg_space!([RawFd; 2]));
+pub fn receive_descriptors(socket: &UnixStream) -> io::Result<[OwnedFd; 3]> {
+    let (mut byte, mut room) = ([0], nix::cmsg_space!([RawFd; 3]));
     let mut parts = [IoSliceMut::new(&mut byte)];
     let flags = MsgFlags::MSG_CMSG_CLOEXEC;
     let message = recvmsg::<()>(socket.as_raw_fd(), &mut parts, Some(&mut room), flags)?;
     let Some(ControlMessageOwned::ScmRights(descriptors)) = message.cmsgs()?.next() else {
         return Err(io::ErrorKind::InvalidData.into());
     };
-    let descriptors = <[RawFd; 2]>::try_from(descriptors).or(Err(io::ErrorKind::InvalidData))?;
+    let descriptors = <[RawFd; 3]>::try_from(descriptors).or(Err(io::ErrorKind::InvalidData))?;
     // SAFETY: the kernel has just made these descriptors for us, so nothing else owns them.
     Ok(descriptors.map(|descriptor| unsafe { OwnedFd::from_raw_fd(descriptor) }))
 }

@@ -25,7 +25,10 @@ pub async fn run(machine: &Rc<dyn Machine>, board: &Board) -> Cover {
     let mut cover = Cover::begin(Rc::clone(machine), board);
     loop {
         let has_resent = cover.refuse(Errno::ENOTCONN);
-        let purged = refuse_until(machine, &mut cover, |cover| cover.purge.is_done());
+        let purged = refuse_until(machine, &mut cover, |cover| {
+            cover.purge.publish(board);
+            cover.purge.is_done()
+        });
         if timeout(RESEND_INTERVAL, purged).await.is_ok()
             || !has_resent && cover.purge.standstill() > LONGEST_STANDSTILL
         {
@@ -49,7 +52,11 @@ pub async fn refuse_for(machine: &Rc<dyn Machine>, cover: &mut Cover, time: Dura
     let _never_ends = timeout(time, refuse_until(machine, cover, |_| false)).await;
 }
 
-async fn refuse_until(machine: &Rc<dyn Machine>, cover: &mut Cover, is_done: fn(&Cover) -> bool) {
+async fn refuse_until(
+    machine: &Rc<dyn Machine>,
+    cover: &mut Cover,
+    is_done: impl Fn(&Cover) -> bool,
+) {
     let mut requests = Some(machine.requests());
     while !is_done(cover) {
         tokio::select! {

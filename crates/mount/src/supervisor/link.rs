@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::fs::File;
 use std::io;
+use std::net::UdpSocket;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::net::UnixStream;
@@ -11,6 +12,7 @@ use std::path::Path;
 use std::rc::Rc;
 use std::time::Duration;
 
+use glockworks_cluster::Sentry;
 use glockworks_runtime::{sleep, spawn};
 use slab::Slab;
 use tokio::sync::Notify;
@@ -30,6 +32,7 @@ pub struct Link(Rc<State>);
 
 struct State {
     board: Board,
+    sentry: Option<Sentry>,
     rows: RefCell<Slab<()>>,
     orders: RefCell<Option<UnboundedSender<Order>>>,
     reports_awaited: Cell<usize>,
@@ -51,21 +54,27 @@ impl Link {
         machine: Rc<dyn Machine>,
         device: &Device,
         file: &File,
+        (sentry, post): (Sentry, UdpSocket),
         socket: UnixStream,
     ) -> io::Result<Self> {
         let board = Board::open(file, machine)?;
-        channel::send_descriptors(&socket, [device.as_raw_fd(), file.as_raw_fd()])?;
+        channel::send_descriptors(
+            &socket,
+            [device.as_raw_fd(), file.as_raw_fd(), post.as_raw_fd()],
+        )?;
         let (orders, reports) = channel::open(socket)?;
-        Ok(Self::over(board, orders, reports))
+        Ok(Self::over(board, Some(sentry), orders, reports))
     }
 
     pub(super) fn over(
         board: Board,
+        sentry: Option<Sentry>,
         orders: UnboundedSender<Order>,
         mut reports: UnboundedReceiver<Report>,
     ) -> Self {
         let link = Self(Rc::new(State {
             board,
+            sentry,
             rows: RefCell::default(),
             orders: RefCell::new(Some(orders)),
             reports_awaited: Cell::new(0),
@@ -105,9 +114,13 @@ impl Link {
     pub async fn watch(&self, mount_point: &Path, connection: u64) {
         tokio::select! {
             biased;
-            () = self.ask(Order::Watch { mount_point: mount_point.into(), connection }) => {}
+            () = self.ask(Order::Watch { mount_point: mount_point.into(), connection, sentry: self.0.sentry }) => {}
             () = self.gone() => {}
         }
+    }
+
+    pub fn sentry(&self) -> Option<Sentry> {
+        self.0.sentry
     }
 
     pub fn publish_lease(&self, lease_left: impl FnOnce() -> Duration) {

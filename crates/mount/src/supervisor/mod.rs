@@ -14,6 +14,7 @@ mod forcing;
 mod last_purge;
 mod link;
 mod purge;
+pub mod sentry;
 mod undertaker;
 
 use std::ffi::{CString, OsStr, OsString};
@@ -109,15 +110,19 @@ async fn supervise_over(
     died: impl Future<Output = ()>,
     forced: LocalBoxFuture<'static, ()>,
 ) -> io::Result<()> {
-    let [device, board] = channel::receive_descriptors(&socket)?;
+    let [device, board, post] = channel::receive_descriptors(&socket)?;
     let (reports, mut orders) = channel::open(socket)?;
-    let Some(Order::Watch { mount_point, connection }) = orders.recv().await else { return Ok(()) };
-    let (descriptors, file) = ([device.as_raw_fd(), board.as_raw_fd()], board.into());
+    let Some(Order::Watch { mount_point, connection, sentry }) = orders.recv().await else {
+        return Ok(());
+    };
+    let (descriptors, file) = ([&device, &board, &post].map(AsRawFd::as_raw_fd), board.into());
     let device = Device::from(device);
     let machine: Rc<dyn Machine> = Rc::new(Linux::new(device.clone()));
     let board = Board::open(&file, Rc::clone(&machine))?;
     let switch = Some((AbortSwitch::of(&device, &mount_point, connection), device.clone()));
-    let charge = Charge { mount_point, connection, processes: [parent_id(), std::process::id()] };
+    sentry.map(|it| sentry::post(it, &post, &device, &file)).transpose()?;
+    let processes = [parent_id(), std::process::id()];
+    let charge = Charge { mount_point, connection, sentry, processes };
     let first_undertaker = undertaker::engage(descriptors, charge.clone()).await?;
     let replace_undertakers = async {
         first_undertaker.await;
@@ -178,7 +183,7 @@ pub fn in_this_process(
             last_purge::run(&supervisor.machine, &supervisor.board).await;
         }
     };
-    (Link::over(daemons_board, give_orders, take_reports), live)
+    (Link::over(daemons_board, None, give_orders, take_reports), live)
 }
 
 struct Supervisor {
@@ -246,6 +251,7 @@ impl Supervisor {
                     is_aborting = true;
                 }
             }
+            cover.purge.publish(&self.board);
             if is_aborting && cover.purge.is_done() && hide_at.is_none() && hiding.is_terminated() {
                 self.abort()?;
                 is_aborting = false;

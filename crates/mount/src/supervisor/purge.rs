@@ -29,6 +29,9 @@ const MOST_AT_ONCE: usize = 8;
 /// cutting them up would only make it busier.
 const MOST_TO_DIVIDE: usize = 128;
 const MOST_IN_ALL: usize = 512;
+/// Other nodes wait for a purge, but not for one that has been stuck for this long. It may be waiting
+/// for a page that a frozen daemon has locked, which shows nothing.
+const STUCK_AFTER: Duration = Duration::from_millis(1500);
 
 pub struct Purge {
     machine: Rc<dyn Machine>,
@@ -78,6 +81,14 @@ impl Purge {
     /// How long it is since a notification returned, or dirty pages were written back.
     pub fn standstill(&self) -> Duration {
         self.last_progress.elapsed()
+    }
+
+    /// Call whenever it may have advanced.
+    pub fn publish(&self, board: &Board) {
+        if self.is_done() {
+            return board.end_purge();
+        }
+        board.trust_purge_for(STUCK_AFTER.saturating_sub(self.standstill()));
     }
 
     pub fn is_stuck_on(&self, node: u64, longer_than: Duration) -> bool {

@@ -14,11 +14,12 @@ use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::time::Duration;
 
+use glockworks_cluster::Sentry;
 use glockworks_runtime::{block_on, sleep};
 use serde::{Deserialize, Serialize};
 
 use super::board::Board;
-use super::{LEASE_MARGIN, channel, last_purge, start_as};
+use super::{LEASE_MARGIN, channel, last_purge, sentry, start_as};
 use crate::kernel::abort_switch::AbortSwitch;
 use crate::kernel::{BackgroundLimit, Device, mount_table};
 use crate::machine::procfs::{self, Unseen, status_of};
@@ -34,6 +35,7 @@ const SHORTEST_LOOK_INTERVAL: Duration = Duration::from_millis(50);
 pub struct Charge {
     pub mount_point: PathBuf,
     pub connection: u64,
+    pub sentry: Option<Sentry>,
     /// The daemon and its supervisor.
     pub processes: [u32; 2],
 }
@@ -49,7 +51,7 @@ pub enum Life {
 
 /// Starts an undertaker. The result ends when that one has died.
 pub async fn engage(
-    descriptors: [RawFd; 2],
+    descriptors: [RawFd; 3],
     charge: Charge,
 ) -> io::Result<impl Future<Output = ()> + use<>> {
     let arguments: Vec<_> = std::env::args_os().skip(1).collect();
@@ -73,7 +75,7 @@ pub fn run(socket: UnixStream) -> io::Result<()> {
     leave_the_control_group();
     let _needs_a_capability =
         procfs::open_to_write("self/oom_score_adj").and_then(|mut file| file.write_all(b"-1000"));
-    let [device, board] = channel::receive_descriptors(&socket)?;
+    let [device, board, post] = channel::receive_descriptors(&socket)?;
     block_on(async {
         let (reports, mut charges) = channel::open::<(), Charge>(socket)?;
         let Some(charge) = charges.recv().await else { return Ok(()) };
@@ -81,7 +83,9 @@ pub fn run(socket: UnixStream) -> io::Result<()> {
         let switch = AbortSwitch::of(&device, &charge.mount_point, charge.connection);
         let _died_meanwhile = reports.send(());
         let machine: Rc<dyn Machine> = Rc::new(Linux::new(device.clone()));
-        let board = Board::open(&board.into(), Rc::clone(&machine))?;
+        let file = board.into();
+        charge.sentry.map(|it| sentry::post(it, &post, &device, &file)).transpose()?;
+        let board = Board::open(&file, Rc::clone(&machine))?;
         await_deaths(&device, &board, charge.processes).await;
         // Its number may belong to another mount by now.
         if !device.is_connected() {

@@ -1,0 +1,98 @@
+//! Asking a fenced machine whether its kernel still has pages of the volume.
+//!
+//! A node begins to drop them before its lease ends, but gigabytes take seconds. So a *sentry* on
+//! its machine, which outlives the daemon, says whether that is still going on, and the node's locks
+//! wait for as long as it does. A machine that cannot be heard leaves only the lease to go by.
+//!
+//! The datagrams carry two secrets from the view, so a stranger can neither ask nor answer.
+
+use std::io;
+use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::time::Duration;
+
+use glockworks_runtime::sleep;
+use serde::{Deserialize, Serialize};
+
+const ASKING_INTERVAL: Duration = Duration::from_millis(10);
+/// Questions are counted, and not timed, so that a pause of the asker is not taken for silence.
+/// Each dead machine costs the first count. The second applies once the sentry has been heard.
+const UNANSWERED_AT_FIRST: u32 = 20;
+const UNANSWERED_LATER: u32 = 200;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sentry {
+    pub port: u16,
+    pub question: u64,
+    pub answer: u64,
+}
+
+impl Sentry {
+    /// Blocks for good, and answers on the socket that has this sentry's port.
+    pub fn stand(self, socket: &UdpSocket, is_dropping_pages: impl Fn() -> bool) -> ! {
+        loop {
+            let mut heard = [0; 8];
+            if let Ok((8, asker)) = socket.recv_from(&mut heard)
+                && heard == self.question.to_le_bytes()
+            {
+                let _asked_again = socket.send_to(&self.reply(is_dropping_pages()), asker);
+            }
+        }
+    }
+
+    /// Ends when `machine` is no longer dropping pages, or does not say. Fails if it cannot be asked.
+    pub(crate) async fn outwait(self, own: IpAddr, machine: IpAddr) -> io::Result<()> {
+        let socket = UdpSocket::bind((own, 0))?;
+        socket.set_nonblocking(true)?;
+        if socket.connect(SocketAddr::new(machine, self.port)).is_err() {
+            return Ok(());
+        }
+        let (mut questions_left, mut heard) = (UNANSWERED_AT_FIRST, [0; 9]);
+        while questions_left > 0 {
+            let _as_if_lost = socket.send(&self.question.to_le_bytes());
+            questions_left -= 1;
+            sleep(ASKING_INTERVAL).await;
+            match socket.recv(&mut heard) {
+                Ok(9) if heard == self.reply(true) => questions_left = UNANSWERED_LATER,
+                Ok(9) if heard == self.reply(false) => break,
+                Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => break,
+                Ok(_) | Err(_) => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn reply(self, is_dropping_pages: bool) -> [u8; 9] {
+        let mut reply = [is_dropping_pages.into(); 9];
+        reply[..8].copy_from_slice(&self.answer.to_le_bytes());
+        reply
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::Ipv4Addr;
+    use std::sync::Arc;
+    use std::sync::atomic::AtomicU32;
+    use std::sync::atomic::Ordering::SeqCst;
+
+    use glockworks_runtime::{block_on, timeout};
+
+    use super::*;
+
+    #[test]
+    fn a_stranger_on_the_sentrys_port_cannot_hold_the_locks() {
+        let here = IpAddr::from(Ipv4Addr::LOCALHOST);
+        let socket = UdpSocket::bind((here, 0)).unwrap();
+        let sentry = Sentry { port: socket.local_addr().unwrap().port(), question: 1, answer: 2 };
+        let asked = Arc::new(AtomicU32::new(0));
+        let count = Arc::clone(&asked);
+        let stranger = Sentry { answer: 3, ..sentry };
+        std::thread::spawn(move || {
+            stranger.stand(&socket, || count.fetch_add(1, SeqCst) < u32::MAX)
+        });
+        block_on(async { timeout(Duration::from_secs(60), sentry.outwait(here, here)).await })
+            .unwrap()
+            .unwrap();
+        assert!(asked.load(SeqCst) <= UNANSWERED_AT_FIRST);
+    }
+}
