@@ -14,7 +14,9 @@ The background is in [Leases from the disk](leases-from-the-disk.md).
 
 ## What was tried
 
-[The daemon's lease and the supervisor's timer](suspended-daemon-trusts-lease.md) now count the sleep. The mount could also inhibit sleep, which has not been tried.
+[The daemon's lease and the supervisor's timer](suspended-daemon-trusts-lease.md) now count the sleep. No more is possible once the machine has slept.
+`thaw_processes` wakes all programs together, and tells none of them first. `fuse_dentry_revalidate` and `fuse_update_get_attr` compare their timeouts with `jiffies`, and send no request while those last.
+So it is [a frozen machine](frozen-machine-stale-mapping.md), and needs a fence agent. A machine can be kept from sleeping with `systemctl mask sleep.target`.
 
 ## The test
 

@@ -8,13 +8,14 @@ A user can delay the start of a supervisor or an undertaker, or the reopening of
 
 ## The cause
 
-Those go through `/proc/self` of the shared `/proc`.
+Those go through `/proc/self` of the shared `/proc`. So does the start of any Rust program, whose runtime has the C library read `/proc/self/maps` before `main`.
 
 The background is in [A user could lock a folder of `/proc`, and the daemon waited for it](proc-read-stops-daemon.md).
 
 ## What was tried
 
-Every look at a caller now goes through a private procfs; these do not yet.
+Every look at a caller now goes through a private procfs, and so do an unmount and the search for a mount's processes.
+With the lock held, the program was started by its path in another procfs. It still hung, at `/proc/self/maps`, as did one that was started by its plain path. So the node's own restart waits too.
 
 ## The test
 
