@@ -186,7 +186,6 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A write gives `ENOSPC` though it has room in allocated space on a full store, with 0.2% free, or just after another node made room](full-store-refuses-allocated-space.md)
 - [A write through an `io_uring` gives `EAGAIN` at an old end of a file whose size another node has changed, and so can a direct read whose entry is used again at once](ring-write-gives-eagain.md)
 - [`O_CREAT` with `O_TRUNC` empties a file and gives `EIO` if it loses a race for the name twice](create-empties-and-fails.md)
-- [A truncate or a punch gives `EIO` beside a `syncfs` if the mount point has been unmounted or made read-only while a bind is in use](own-calls-wait-for-syncfs.md)
 - [An open file description's lock gives `EDEADLK` if two descriptions wait for each other](description-lock-gives-edeadlk.md)
 - [`msync` gives `EIO` though nothing is lost if a program that uses AIO and has a direct file open stores to more of a mapping than the daemon can retain, or one direct read fills that much](suspect-flood-fails-sync.md)
 - [A program's store to a mapping breaks its own write lease when the page is written back](store-breaks-own-lease.md)
@@ -293,6 +292,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [A node's trial lasted for its whole life](trial-never-ends.md)
 - [A truncate that kept what was set aside](truncate-keeps-preallocation.md)
 - [`umount` succeeded after changes had been lost](umount-hides-lost-changes.md)
+- [A `syncfs` waited for a punch that could be waiting for it](own-calls-wait-for-syncfs.md)
 - [A fenced node's locks moved while its kernel was still dropping pages](slow-purge-stale-mapping.md)
 - [`sendfile` showed an old page if the daemon froze just as it had read its writeback](frozen-daemon-keeps-page.md)
 - [Without `fusectl`, a flood of reads ahead got a node fenced](flood-without-fusectl.md)

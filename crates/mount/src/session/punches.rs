@@ -146,11 +146,13 @@ impl<F: Operations> Session<F> {
     }
 
     /// For a call that takes no lock, and must see what has been punched in `inode`, or in any file.
+    /// A `syncfs` waits only for punches that have been answered, since another may be waiting for it.
     pub(super) async fn await_punches(&self, inode: Option<InodeId>) -> Result<(), Errno> {
-        let punches = match inode {
+        let mut punches = match inode {
             Some(inode) => Vec::from_iter(self.cache.punch_of(inode)),
             None => self.cache.all_punches(),
         };
+        punches.retain(|punch| inode.is_some() || punch.being_wiped().is_some());
         if !punches.is_empty() {
             in_time(Box::pin(join_all(punches.iter().map(|punch| punch.effect())))).await?;
         }
