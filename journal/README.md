@@ -176,8 +176,6 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A rename gives `ESTALE` as its node is fenced](fenced-rename-gives-estale.md)
 - [A healthy node's rename or `stat` gives `ESTALE` after waiting over 3 s for a fencing or a processor, or rarely after a lost race](rename-behind-fencing-gives-estale.md)
 - [`getxattr` gives `ESTALE` and then `ENOENT`, in place of `EIO`, on a file that is open only for writing, and was freed while its node was fenced](freed-file-gives-estale-after-fencing.md)
-- [A rename, `unlink` or `chmod` is refused wrongly in a race with other nodes' changes of owners, modes or names](permission-refused-wrongly.md)
-- [A rename of a directory gives `EINVAL` in a race with other nodes' moves of directories](rename-gives-einval.md)
 - [`link` gives `ENOENT` in a rare race with the removal of a name that another node has just made](link-count-too-low.md)
 - [Both the old and the new owner are refused during a `chown`, and the new one just after a fencing](chown-refuses-both-owners.md)
 - [A punch gives `EBUSY` or `EOPNOTSUPP`, and a slow punch or shrink fails a fault or the next sync, while threads of its node fault on the range](punch-beside-faults-gives-ebusy.md)
@@ -254,6 +252,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [One slow write at the store got half of the nodes fenced](one-slow-write-fences-nodes.md)
 - [The daemon guessed for callers that it could not see](outsiders-are-refused.md)
 - [Any sleep in state D was taken for an old call](own-thread-taken-for-overdue-call.md)
+- [A rename or a removal was refused by a new mode and an old name](permission-refused-wrongly.md)
 - [A pinned page that the supervisor dropped lost its store in silence](pin-outlasts-paused-daemon.md)
 - [A store to a pinned page was lost](pinned-page-loses-store.md)
 - [A user could lock a folder of `/proc`, and the daemon waited for it](proc-read-stops-daemon.md)
@@ -264,6 +263,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [Silent nodes kept dead masters in office](rack-loss-stops-farm.md)
 - [A file's readers passed its host lock round for ever, and were fenced](readers-pass-host-lock-round.md)
 - [A rename waited for a truncate that had landed](rename-beside-truncate-stalls.md)
+- [A rename gave `EINVAL` just after another node had moved a directory](rename-gives-einval.md)
 - [A rename that was judged by a directory which had moved](rename-onto-moved-directory-gives-eisdir.md)
 - [A repair put rescued files into a user's `/lost+found`](repair-into-users-lost-found.md)
 - [Masters kept inodes from before a repair](repair-undone-by-master.md)

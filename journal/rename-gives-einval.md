@@ -1,16 +1,27 @@
-# A rename that gives `EINVAL` beside moves of directories
+# A rename gave `EINVAL` just after another node had moved a directory
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-In the simulator, a rename with `RENAME_NOREPLACE` gave `EINVAL`, as for a directory that is moved into itself, while programs on both nodes were moving directories. No order of the calls explains that.
-One of 1,200 seeds of `moves` showed it. It has not been seen on a real mount.
+Seed 30353 of `moves`, at bf39d23. One node moved a directory out of another. After that had returned, a program on a second node, which worked beneath the first directory,
+moved the other into its working directory. It got `EINVAL`, as for a directory that is moved into itself.
 
 ## The cause
 
-It has not been traced, and no fix has been attempted. The kernel gives this error by itself, from its own tree of directories, so that may have been out of date.
+The kernel gives that error by itself, from its own tree, which had not yet followed the move. Walks wait for a move only at its old and new parents, and this one passed through neither.
+
+## The fix
+
+A rename's lookup now checks whether a directory that is still to be moved lies between the rename's two names in the kernel's tree. If so the call starts over,
+and its second pass waits for the moves before it takes any lock. That covers the `ENOTEMPTY` for a target that seems to enclose the source as well.
 
 ## The test
 
-Seed 30353 of `moves`. Any change of timing can make a seed pass, and that is no cure.
+`a_directory_can_be_moved_into_one_that_has_just_left_it` in `crates/sim/tests/scripts/refusals.rs`, which gets `EINVAL` without the fix.
+
+## The cost
+
+By reading, each lookup goes through the moves that are under way on its node. There are usually none.
+
+## What is left
+
+By reading, the error can still come if the kernel cannot follow the move for 2 s, or if the source's name was cached and the rename is an exchange or its target is a directory.

@@ -23,7 +23,7 @@ By reading, up to two more lookups for such a request, in sticky directories onl
 
 ## What is left
 
-By reading, a rename can be refused in the same way if the kernel had its names cached, or if it is the second of two directories that has become sticky. So can a 32-bit program's removal.
+Cached names, a second directory and other modes [have been dealt with since](permission-refused-wrongly.md).
 
 ## Attempts to break it
 

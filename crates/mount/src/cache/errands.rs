@@ -81,6 +81,11 @@ impl Errands {
         all.map(|&(_, directory)| directory).collect()
     }
 
+    /// Each directory that has an errand, with the parent that it is bound for.
+    pub fn courses(&self) -> impl Iterator<Item = (InodeId, InodeId)> {
+        self.all.iter().map(|(&directory, errand)| (directory, errand.latest.parent))
+    }
+
     pub fn is_closed(&self, parent: InodeId) -> bool {
         !self.closed.is_empty() && !self.closers_of(parent).is_empty()
     }

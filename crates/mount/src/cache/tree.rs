@@ -100,10 +100,15 @@ impl Tree {
 
     /// Whether the kernel has `inner` at or beneath `outer`, as far as we know.
     pub fn encloses(&self, outer: InodeId, inner: InodeId) -> bool {
+        self.upwards_from(inner).any(|at| at == outer)
+    }
+
+    /// The directory itself, and then those that the kernel has above it.
+    pub fn upwards_from(&self, directory: InodeId) -> impl Iterator<Item = InodeId> {
         let upwards =
-            std::iter::successors(Some(inner), |at| Some(self.directories.get(at)?.parent));
+            std::iter::successors(Some(directory), |at| Some(self.directories.get(at)?.parent));
         // Records that are out of date can form a loop.
-        upwards.take(self.directories.len() + 1).any(|at| at == outer)
+        upwards.take(self.directories.len() + 1)
     }
 
     /// Whether the kernel has the directory under this name, and no other node seems to have moved it.

@@ -98,8 +98,11 @@ impl<F: Operations> Session<F> {
             Box::pin(self.see_past(call.inode, lapsed)).await?;
         }
         let mut attributes = self.attributes_to_judge_by(call, handle != 0).await;
-        if attributes.as_ref().is_ok_and(|it| it.value.mode & libc::S_ISVTX != 0)
-            && Box::pin(self.check_names_under_sticky_bit(call)).await?
+        let mut judged = None;
+        while let Ok(mode) = attributes.as_ref().map(|it| Protection::from(&it.value))
+            && judged.replace(mode) != Some(mode)
+            && mode.mode & libc::S_IFMT == libc::S_IFDIR
+            && Box::pin(self.check_names_under_mode(call, mode)).await?
         {
             attributes = Box::pin(self.attributes_to_judge_by(call, handle != 0)).await;
         }
@@ -109,7 +112,9 @@ impl<F: Operations> Session<F> {
             return Box::pin(self.show_freed(call)).await;
         }
         let attributes = attributes?;
-        let may_keep = self.admit_shown(&attributes.value).await?;
+        let is_sticky = attributes.value.mode & libc::S_ISVTX != 0;
+        let may_keep = self.admit_shown(&attributes.value).await?
+            && !(is_sticky && self.may_others_rely_on_names(call));
         let keep_for = if may_keep { attributes.keep_for } else { Duration::ZERO };
         let protection = (&attributes.value).into();
         if self.would_drop_pages(&attributes)

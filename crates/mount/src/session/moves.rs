@@ -136,6 +136,35 @@ impl<F: Operations> Session<F> {
         Ok(())
     }
 
+    /// The kernel refuses by itself to move a directory beneath itself, and goes by its own tree.
+    /// Returns the other name of the caller's rename, if that tree may be out of date between the two.
+    pub(super) fn name_across_a_move(
+        &self,
+        call: &Call,
+        place: Place,
+        found: Option<InodeId>,
+    ) -> Option<Name> {
+        let (tree, errands) = (self.cache.tree.borrow(), self.cache.moves.borrow());
+        errands.courses().filter(|it| tree.may_be_elsewhere(it.0)).find_map(|(moving, parent)| {
+            let is_above = |outer| outer != moving && tree.encloses(outer, moving);
+            let is_inside = tree.encloses(moving, place.0);
+            if let Some((first, child)) = self.trails.borrow().first_answer(call.thread(), place)
+                && (is_inside && is_above(child)
+                    || found.is_some_and(is_above) && tree.encloses(moving, first.0))
+            {
+                return Some(first);
+            }
+            // A cached name took no lookup. That is too weak a guess to cost a directory its entry.
+            if !is_inside || found.is_some_and(|found| tree.has(found)) {
+                return None;
+            }
+            let left =
+                tree.upwards_from(moving).skip(1).take_while(|&it| !tree.encloses(it, parent));
+            let is_cached = |(of, name): &Name| !self.cache.cached_children((*of, name)).is_empty();
+            left.flat_map(|it| tree.places_of(it)).find(is_cached)
+        })
+    }
+
     /// Whether a walk to the `..` of this inode would go astray.
     pub(super) fn is_misplaced(&self, attributes: &Attributes) -> bool {
         let tree = self.cache.tree.borrow();

@@ -116,6 +116,18 @@ impl<F: Operations> Session<F> {
                     continue;
                 }
             }
+            if !call.has_names_frozen()
+                && system_call.is_none_or(|it| it == SystemCall::Rename)
+                && let Some(first) = self.name_across_a_move(call, place, inode)
+            {
+                if system_call.is_some() {
+                    return Err(self
+                        .refuse(call, place, vec![first, (place.0, name.clone())])
+                        .into());
+                }
+                system_call = Some(Box::pin(call.system_call_past_walks()).await?);
+                continue;
+            }
             if let Some(child) = child.filter(|child| self.may_need_stand_in(call, &name, child)) {
                 match system_call {
                     Some(SystemCall::Make) => return self.give_stand_in(call, place, child.inode),

@@ -16,6 +16,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
+use glockworks_fs::access::{Credentials, Protection};
 use glockworks_fs::interface::{InodeId, MovedDirectory, Operations};
 use glockworks_runtime::{Instant, now};
 use nix::errno::Errno;
@@ -46,8 +47,6 @@ pub struct Trail {
     answers: [Option<Answer>; 2],
     /// It comes with the directory's attributes withheld, so that the kernel must ask for them.
     refusal: Option<(Refusal, Withheld)>,
-    /// The names that it had just found in the directory whose attributes it is now asking for.
-    to_be_judged: Vec<(Name, InodeId)>,
     last_seen: Instant,
 }
 
@@ -81,6 +80,14 @@ impl Trail {
         Some(earlier).filter(|it| it.is_fresh && it.child.is_some_and(|child| child != place.0))
     }
 
+    /// Whether the kernel may check the permissions of `directory` for a change of these names.
+    fn concerns(&self, directory: InodeId) -> bool {
+        self.answers
+            .iter()
+            .flatten()
+            .any(|it| it.name.0 == directory || it.child == Some(directory))
+    }
+
     fn last_found(&self) -> Option<InodeId> {
         self.answers[0].as_ref()?.child
     }
@@ -98,10 +105,6 @@ impl Trails {
         }
         if call.request.header.opcode == opcode::GETATTR {
             let trail = self.by_thread.get_mut(&call.thread())?;
-            let fresh = trail.answers.iter().flatten().filter(|answer| answer.is_fresh);
-            trail.to_be_judged = (fresh.filter(|answer| answer.name.0 == call.inode))
-                .filter_map(|answer| Some((answer.name.clone(), answer.child?)))
-                .collect();
             trail.answers.iter_mut().flatten().for_each(|answer| answer.is_fresh = false);
             trail.refusal.take_if(|(refusal, _)| matches!(refusal, Refusal::Given(_)));
         }
@@ -133,7 +136,17 @@ impl Trails {
 
     /// The name before `place`, if the two may be those of a rename.
     pub fn first_of_pair(&self, thread: u32, place: Place) -> Option<Name> {
-        Some(self.by_thread.get(&thread)?.before(place)?.name.clone())
+        self.first_answer(thread, place).map(|(name, _)| name)
+    }
+
+    /// As [`Self::first_of_pair`], with what it stood for.
+    pub fn first_answer(&self, thread: u32, place: Place) -> Option<(Name, InodeId)> {
+        let answer = self.by_thread.get(&thread)?.before(place)?;
+        Some((answer.name.clone(), answer.child?))
+    }
+
+    fn latest_name(&self, thread: u32) -> Option<Name> {
+        Some(self.by_thread.get(&thread)?.answers[0].as_ref()?.name.clone())
     }
 
     /// Call for every lookup.
@@ -274,7 +287,7 @@ impl<F: Operations> Session<F> {
         self.note_refusal(call, Refusal::Due(names));
     }
 
-    fn refuse(&self, call: &Call, place: Place, names: Vec<Name>) -> Errno {
+    pub(super) fn refuse(&self, call: &Call, place: Place, names: Vec<Name>) -> Errno {
         self.note_discards(call, place, None);
         let errno = self.start_over(call.thread(), Race::Change(names));
         self.note_refusal(call, Refusal::Given((place.0, place.1.clone())));
@@ -288,27 +301,62 @@ impl<F: Operations> Session<F> {
         trail.last_seen = now();
     }
 
-    /// Call before a sticky directory's attributes are given. The kernel refuses a rename or a removal
-    /// by that mode and the owners of what it has found, and the two may never have been true together.
-    /// Returns whether it had to look, in which case the attributes must be read again.
-    pub(super) async fn check_names_under_sticky_bit(&self, call: &Call) -> Outcome<bool> {
-        let found = (self.trails.borrow_mut().by_thread.get_mut(&call.thread()))
-            .map_or_else(Vec::new, |trail| std::mem::take(&mut trail.to_be_judged));
-        if found.is_empty() || call.second_pass.is_some() {
+    /// Call before a directory's attributes are given. The kernel may refuse a rename or a removal by
+    /// that mode, though its names had changed before the mode came about. Returns whether it had to
+    /// look, in which case the attributes must be read again.
+    pub(super) async fn check_names_under_mode(
+        &self,
+        call: &Call,
+        mode: Protection,
+    ) -> Outcome<bool> {
+        let caller = Credentials::new(call.request.header.user, call.request.header.group);
+        let may_refuse = mode.mode & libc::S_ISVTX != 0 || caller.may_change_names(&mode).is_err();
+        let names = if may_refuse { self.names_to_be_judged(call) } else { Vec::new() };
+        if names.is_empty() || call.second_pass.is_some() {
             return Ok(false);
         }
-        let mut has_changed = false;
-        for ((parent, name), child) in &found {
-            has_changed |=
-                self.filesystem.resolve(*parent, name).await.is_ok_and(|now| now != Some(*child));
-        }
-        if has_changed
-            && matches!(call.system_call().await?, SystemCall::Rename | SystemCall::Remove)
+        let system_call = call.system_call_past_walks().await;
+        if system_call
+            .as_ref()
+            .is_ok_and(|it| !matches!(it, SystemCall::Rename | SystemCall::Remove))
         {
-            let names = found.into_iter().rev().map(|(name, _)| name).collect();
-            return Err(self.start_over(call.thread(), Race::Change(names)).into());
+            return Ok(true);
+        }
+        for ((parent, name), child) in &names {
+            if self.filesystem.resolve(*parent, name).await != Ok(Some(*child)) {
+                system_call?;
+                let mut names = vec![(*parent, name.clone())];
+                names.extend(self.trails.borrow().latest_name(call.thread()));
+                return Err(self.start_over(call.thread(), Race::Change(names)).into());
+            }
         }
         Ok(true)
+    }
+
+    /// Those that may have changed, of the names that the caller has looked up or found cached.
+    fn names_to_be_judged(&self, call: &Call) -> Vec<(Name, InodeId)> {
+        let trails = self.trails.borrow();
+        let trail = trails.by_thread.get(&call.thread()).filter(|it| it.concerns(call.inode));
+        let looked_up = (trail.into_iter().flat_map(|trail| &trail.answers).flatten())
+            .filter(|answer| answer.recalls != Some(self.cache.recalls.get()))
+            .filter_map(|answer| Some((answer.name.clone(), answer.child?)));
+        // A rename's source can be in another directory, if this is where its target was looked up.
+        let overtaken = self.cache.overtaken();
+        let near = overtaken.iter().filter(|it| trail.is_some() || it.directory == call.inode);
+        let cached = near.flat_map(|overtaken| {
+            let likely = overtaken.names.iter().filter(|it| it.2);
+            likely.map(|it| ((overtaken.directory, it.0.clone()), it.1))
+        });
+        looked_up.chain(cached).collect()
+    }
+
+    /// If the kernel kept a sticky directory's attributes, it would judge those names without asking.
+    pub(super) fn may_others_rely_on_names(&self, call: &Call) -> bool {
+        let has_found_one =
+            |trail: &Trail| trail.answers.iter().flatten().any(|it| it.name.0 == call.inode);
+        self.cache.overtaken().iter().any(|it| it.directory == call.inode)
+            || (self.trails.borrow().by_thread.iter())
+                .any(|(&thread, trail)| thread != call.thread() && has_found_one(trail))
     }
 
     /// Call for every request for attributes. Fails if that is where a rename must start over.

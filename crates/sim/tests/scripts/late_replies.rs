@@ -16,11 +16,11 @@ use nix::errno::Errno;
 
 use crate::stage::{ROOMY, seconds};
 
-const USER: u32 = 1;
-const MOMENT: Duration = Duration::from_millis(100);
+pub const USER: u32 = 1;
+pub const MOMENT: Duration = Duration::from_millis(100);
 
 /// The script is given root on the second node, and a user on the first who is inside `/d`.
-fn play(script: impl AsyncFn(&Rc<Simulation>, &Stage, [Actor; 2]) + Copy + 'static) {
+pub fn play(script: impl AsyncFn(&Rc<Simulation>, &Stage, [Actor; 2]) + Copy + 'static) {
     for seed in 0..3 {
         let replay = format!("run this test again; it failed with seed {seed}");
         world::run(seed, replay, Detail::OnFailure, async move {
@@ -156,7 +156,7 @@ fn a_rename_that_has_lost_a_race_fails_if_its_call_cannot_be_read() {
     });
 }
 
-async fn must(stage: &Stage, actor: &Actor, calls: impl IntoIterator<Item = Call>) {
+pub async fn must(stage: &Stage, actor: &Actor, calls: impl IntoIterator<Item = Call>) {
     for call in calls {
         stage.call(actor, call).await.unwrap();
     }

@@ -22,6 +22,7 @@ mod overlaps;
 mod punches;
 mod races;
 mod reaping;
+mod refusals;
 mod regressions;
 mod slow_disks;
 mod stage;
