@@ -173,8 +173,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A call gives `EIO` before its 25 s, or though it needs no master, in an outage, beside other slow calls, or as a suspended job resumes then](early-eio-in-outage.md)
 - [A call gives `EIO` as the store comes back from a pause of 12 s if another node had just changed its directory's mode](chmod-in-outage-gives-eio.md)
 - [An `exec` gives `ETXTBSY` while an open for writing on its node is being refused](refused-writer-refuses-exec.md)
-- [A rename gives `ESTALE` as its node is fenced](fenced-rename-gives-estale.md)
-- [A healthy node's rename or `stat` gives `ESTALE` after waiting over 3 s for a fencing or a processor, or rarely after a lost race](rename-behind-fencing-gives-estale.md)
+- [A healthy node's rename or `stat` gives `ESTALE` if it has lost a race, is held up for over 3 s in the middle of its second try, and loses again](rename-behind-fencing-gives-estale.md)
 - [`getxattr` gives `ESTALE` and then `ENOENT`, in place of `EIO`, on a file that is open only for writing, and was freed while its node was fenced](freed-file-gives-estale-after-fencing.md)
 - [`link` gives `ENOENT` in a rare race with the removal of a name that another node has just made](link-count-too-low.md)
 - [Both the old and the new owner are refused during a `chown`, and the new one just after a fencing](chown-refuses-both-owners.md)
@@ -214,6 +213,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [A damaged journal header kept a dead member from being recovered](damaged-header-stops-replay.md)
 - [Closes that each had a deadline of their own](exit-outlasts-deadline.md)
 - [`fstat` gave a size of 2^62 after a fencing](fenced-fstat-gives-huge-size.md)
+- [A rename gave `ESTALE` as its node was fenced](fenced-rename-gives-estale.md)
 - [A fencing hid the ends of files under a running `stat`](fencing-hides-end-at-once.md)
 - [`FIONREAD` gave nothing for a log that was left open](fionread-of-idle-reader.md)
 - [`sendfile` and mappings missed a log's last appends after its host had crashed](crashed-host-leaves-old-end.md)

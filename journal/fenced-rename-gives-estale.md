@@ -1,21 +1,26 @@
-# A rename gives `ESTALE`
+# A rename gave `ESTALE` as its node was fenced
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-A rename gives `ESTALE` as its node is fenced. Try again.
+A rename between two links of one file gave `ESTALE` as its node was fenced, though both names were there throughout. Tracing it showed something worse in the simulator:
+a rename whose node was fenced between its two lookups returned 0, though another node had won the race for its name.
 
 ## The cause
 
-It is not traced.
+A system call goes on through a fencing, but what the mount knew of its earlier requests ended with the incarnation. A second pass was then taken for a first, and told to start over again,
+which the kernel passes on to the program. And a rename's second lookup was not checked against its first.
 
-The background is in [A second pass that cannot lose](a-second-pass-that-cannot-lose.md).
+That check also took any error for a sign that the first name had changed, so a fencing in the middle of it refused a second pass.
 
-## What was tried
+## The fix
 
-Nothing has been tried.
+The records of second passes and of each thread's latest lookups go on to the next incarnation. Its names are then all in question, and a pass freezes its directories afresh.
+A check that meets a fencing or runs out of time gives `EIO`.
 
 ## The test
 
-[`fenced-rename-gives-estale`](../tests/bugs/wrong/fenced-rename-gives-estale.py) is expected to fail.
+`tests/bugs/wrong/fenced-rename-gives-estale.py`, and both tests in `crates/sim/tests/scripts/second_passes.rs`, which force the order. Without the fix they get `ESTALE` and a second winner.
+
+## The cost
+
+None.

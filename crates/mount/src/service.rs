@@ -19,7 +19,7 @@ use crate::MountError;
 use crate::cache::KernelCache;
 use crate::kernel::handshake;
 use crate::machine::{Machine, Requests};
-use crate::session::{Deadlines, Handles, Session};
+use crate::session::{Deadlines, Handles, Session, Walks};
 use crate::supervisor::{self, LEASE_MARGIN, Link};
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
@@ -58,6 +58,7 @@ pub struct Service {
     pub(crate) cache: Rc<KernelCache>,
     handles: Rc<RefCell<Handles>>,
     deadlines: Rc<Deadlines>,
+    walks: Walks,
     pub(crate) observer: Rc<Observer>,
     /// `None` until the handshake.
     reader: Option<Requests>,
@@ -69,6 +70,7 @@ impl Service {
             cache: KernelCache::new(machine, link, buffer_bytes),
             handles: Rc::default(),
             deadlines: Rc::default(),
+            walks: Walks::default(),
             observer: Rc::default(),
             reader: None,
         }
@@ -143,6 +145,7 @@ impl Service {
             Rc::clone(&self.handles),
             Rc::clone(&self.deadlines),
             Rc::clone(&self.observer),
+            std::mem::take(&mut self.walks),
         );
         session.take_size_reviews();
         let link = self.cache.link.clone();
@@ -155,7 +158,7 @@ impl Service {
             never = when_woken(session.tend_retained_pages()) => match never {},
             outcome = self.serve_until(&session, membership, stop, detach) => outcome,
         };
-        session.abandon();
+        self.walks = session.abandon();
         if let Ok(Ended::Fenced) = outcome {
             membership.abandon();
             session.collect_losses();

@@ -64,6 +64,11 @@ impl Watch {
         }
     }
 
+    /// As [`Self::has_run`], but false too for a thread that may be queued for a lock of the kernel's.
+    pub async fn has_moved_on(&mut self, worker: &dyn Worker) -> bool {
+        state_of(worker, self.caller.thread).await != Ok('D') && self.has_run(worker).await
+    }
+
     /// The processor time of a thread that may still be inside the call, or `None` if it waits for
     /// something else.
     async fn busy_ticks(&self, worker: &dyn Worker) -> Result<Option<u64>, Unseen> {

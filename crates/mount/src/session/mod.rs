@@ -71,6 +71,10 @@ use crate::cache::KernelCache;
 use crate::kernel::Request;
 use crate::kernel::abi::{BatchForgetIn, Forgotten, opcode};
 
+/// What the system calls that are under way have been told. They go on through a fencing.
+#[derive(Default)]
+pub struct Walks(Retries, Trails);
+
 pub struct Session<F> {
     filesystem: F,
     records: RecordLocks,
@@ -111,6 +115,7 @@ impl<F: Operations> Session<F> {
         handles: Rc<RefCell<Handles>>,
         deadlines: Rc<Deadlines>,
         observer: Rc<Observer>,
+        Walks(retries, trails): Walks,
     ) -> Rc<Self> {
         cache.root.set(filesystem.root());
         Rc::new(Self {
@@ -121,8 +126,8 @@ impl<F: Operations> Session<F> {
             observer,
             deadlines,
             shares: Shares::default(),
-            retries: RefCell::default(),
-            trails: RefCell::default(),
+            retries: retries.after_fencing().into(),
+            trails: trails.after_fencing().into(),
             sightings: Rc::default(),
             attempts: Attempts::default(),
             plans: Plans::default(),
@@ -279,8 +284,7 @@ impl<F: Operations> Session<F> {
         self.sweep_sightings();
         self.sweep_attempts();
         self.departures.sweep();
-        let unpinned = self.retries.borrow_mut().sweep();
-        unpinned.into_iter().for_each(|inode| self.filesystem.close(inode));
+        self.sweep_retries();
     }
 
     /// Refuses new calls, lets the others end, takes back all pages, hides the ends of the open files
@@ -311,9 +315,10 @@ impl<F: Operations> Session<F> {
         }
     }
 
-    /// Fails every call in progress.
-    pub fn abandon(&self) {
+    /// Fails every request in progress.
+    pub fn abandon(&self) -> Walks {
         self.parked.stop();
+        Walks(self.retries.take(), self.trails.take())
     }
 
     /// Most calls are answered from the node's caches, and never become a task.

@@ -111,8 +111,8 @@ impl<F: Operations> Session<F> {
             if checked != Some(inode) {
                 let names = self.names_in_question(call, place, inode);
                 if !names.is_empty() {
-                    Box::pin(self.check_pair(call, place, inode, names)).await?;
-                    checked = Some(inode);
+                    let stands = Box::pin(self.check_pair(call, place, inode, names)).await?;
+                    checked = stands.then_some(inode);
                     continue;
                 }
             }

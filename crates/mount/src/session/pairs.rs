@@ -15,9 +15,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::try_join_all;
 use glockworks_fs::access::{Credentials, Protection};
-use glockworks_fs::interface::{InodeId, MovedDirectory, Operations};
+use glockworks_fs::interface::{Error, InodeId, MovedDirectory, Operations};
 use glockworks_runtime::{Instant, now};
 use nix::errno::Errno;
 use rustc_hash::FxHashMap;
@@ -109,6 +109,13 @@ impl Trails {
             trail.refusal.take_if(|(refusal, _)| matches!(refusal, Refusal::Given(_)));
         }
         None
+    }
+
+    /// For a new incarnation. No lock has covered the names that the last one gave.
+    pub fn after_fencing(mut self) -> Self {
+        let answers = self.by_thread.values_mut().flat_map(|trail| &mut trail.answers);
+        answers.flatten().for_each(|answer| answer.recalls = None);
+        self
     }
 
     pub fn start_afresh(&mut self, thread: u32) {
@@ -231,30 +238,37 @@ impl<F: Operations> Session<F> {
     }
 
     /// Fails if the caller must start over, rather than be told that `place` stands for `found`.
+    /// Returns false if a freeze has run out meanwhile, so that nothing is proven.
     pub(super) async fn check_pair(
         &self,
         call: &Call,
         place: Place<'_>,
         found: Option<InodeId>,
         names: Vec<(Name, InodeId)>,
-    ) -> Outcome {
+    ) -> Outcome<bool> {
+        let is_frozen = || call.second_pass.as_ref().is_some_and(|pass| pass.has_frozen(place.0));
+        let was_frozen = is_frozen();
         // A failed lookup would discard an entry. So it is the refusal's own look that fails the call.
         let system_call = call.system_call_past_walks().await.unwrap_or(SystemCall::Rename);
         if !system_call.may_be(SystemCall::Rename) {
-            return Ok(());
+            return Ok(true);
         }
         // A name can leave and come back, so only a freeze proves that one inode has both at once.
-        let is_frozen = || call.second_pass.as_ref().is_some_and(|pass| pass.has_frozen(place.0));
         let stands = async |(name, child): &(Name, InodeId)| {
-            !is_at(name, place)
-                && self.filesystem.resolve(name.0, &name.1).await == Ok(Some(*child))
-                && (found != Some(*child) || is_frozen())
+            Outcome::Ok(
+                !is_at(name, place)
+                    && self.still_stands(name, *child).await?
+                    && (found != Some(*child) || is_frozen()),
+            )
         };
-        let standing = join_all(names.iter().map(stands)).await;
+        let standing = try_join_all(names.iter().map(stands)).await?;
+        if was_frozen && !is_frozen() {
+            return Ok(false);
+        }
         let changed = names.into_iter().zip(standing).filter(|(_, stands)| !stands);
         let (changed, children): (Vec<_>, Vec<_>) = changed.map(|(it, _)| it).unzip();
         if changed.is_empty() {
-            return Ok(());
+            return Ok(true);
         }
         let is_one_inode = found.is_some_and(|found| children.contains(&found));
         let is_one_name = changed.iter().all(|name| is_at(name, place));
@@ -268,7 +282,15 @@ impl<F: Operations> Session<F> {
         if system_call == SystemCall::Rename {
             self.note_refusal(call, Refusal::Due(names));
         }
-        Ok(())
+        Ok(true)
+    }
+
+    /// A fencing or an outage must fail the call as such, since it may be unable to start over.
+    async fn still_stands(&self, (parent, name): &Name, child: InodeId) -> Outcome<bool> {
+        match self.filesystem.resolve(*parent, name).await {
+            Err(error @ (Error::Fenced | Error::Unavailable(_))) => Err(error.into()),
+            found => Ok(found == Ok(Some(child))),
+        }
     }
 
     /// For a rename whose lookup has found a directory that the kernel has under another parent. It
@@ -322,10 +344,10 @@ impl<F: Operations> Session<F> {
         {
             return Ok(true);
         }
-        for ((parent, name), child) in &names {
-            if self.filesystem.resolve(*parent, name).await != Ok(Some(*child)) {
+        for (name, child) in names {
+            if !self.still_stands(&name, child).await? {
                 system_call?;
-                let mut names = vec![(*parent, name.clone())];
+                let mut names = vec![name];
                 names.extend(self.trails.borrow().latest_name(call.thread()));
                 return Err(self.start_over(call.thread(), Race::Change(names)).into());
             }

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use glockworks_fs::access::{Credentials, Rights};
-use glockworks_fs::interface::{Error, InodeId, Kept, Operations, UpperCache};
+use glockworks_fs::interface::{Deadline, Error, InodeId, Kept, Operations, UpperCache};
 use glockworks_runtime::{Instant, next_turn, now, sleep, spawn, timeout};
 use nix::errno::Errno;
 use rustc_hash::FxHashMap;
@@ -24,9 +24,11 @@ use super::Session;
 use super::call::{Call, Outcome};
 use crate::cache::{Caller, Name, Place, SystemCall, Watch, Withheld};
 use crate::kernel::abi::opcode;
-use crate::machine::Worker;
+use crate::machine::{Lane, Worker};
 
 const RETRY_WINDOW: Duration = Duration::from_secs(3);
+/// After a silence this long, we begin to look whether a thread has left its call.
+const LONG_SILENCE: Duration = Duration::from_millis(500);
 /// Enough for the paths of one call. A thread that has moved on soon stops paying.
 const MOST_PINS: u32 = 8;
 const MOST_STEPS: u32 = 128;
@@ -93,6 +95,9 @@ pub struct SecondPass {
     steps_ended: Cell<u32>,
     /// Dropped at the next step, which ends the watch for the thread's leaving.
     silence: Cell<Option<oneshot::Sender<()>>>,
+    /// Since its latest step, the thread has been seen to be neither starved nor queued in the kernel.
+    has_left: Cell<bool>,
+    watch: Cell<Option<Watch>>,
 }
 
 fn has(names: &[Name], place: Place) -> bool {
@@ -167,12 +172,27 @@ impl Retries {
     }
 
     /// Returns the inodes to close.
-    pub fn sweep(&mut self) -> Vec<InodeId> {
-        let is_over = |retry: &Retry| {
-            let is_busy = retry.pass.as_ref().is_some_and(|it| it.steps_ended < it.steps_taken);
-            retry.last_seen.elapsed() > RETRY_WINDOW && !is_busy
+    fn sweep(&mut self) -> Vec<InodeId> {
+        let is_over = |Retry { last_seen, pass, .. }: &Retry| {
+            let goes_on = |pass: &SecondPass| {
+                pass.steps_ended < pass.steps_taken
+                    || !pass.has_left.get() && last_seen.elapsed() < Deadline::LIMIT
+            };
+            last_seen.elapsed() > RETRY_WINDOW && !pass.as_deref().is_some_and(goes_on)
         };
         self.0.extract_if(|_, retry| is_over(retry)).flat_map(|(_, retry)| retry.pinned).collect()
+    }
+
+    /// For a new incarnation. What the last one kept has gone with it, and must be frozen again.
+    pub fn after_fencing(mut self) -> Self {
+        for Retry { last_seen, pinned, pass, .. } in self.0.values_mut() {
+            (*last_seen, *pinned) = (now(), Vec::new());
+            if let Some(pass) = pass {
+                pass.kept.take();
+                pass.steps_ended.set(pass.steps_taken.get());
+            }
+        }
+        self
     }
 
     pub fn into_pinned(self) -> impl Iterator<Item = InodeId> {
@@ -181,6 +201,27 @@ impl Retries {
 }
 
 impl<F: Operations> Session<F> {
+    /// A pass that was forgotten would be taken for a first, and told to start over once more.
+    pub(super) fn sweep_retries(&self) {
+        let mut retries = self.retries.borrow_mut();
+        retries.sweep().into_iter().for_each(|inode| self.filesystem.close(inode));
+        let silent = retries.0.iter().filter(|(_, it)| it.last_seen.elapsed() > LONG_SILENCE);
+        for (&thread, pass) in silent.filter_map(|(thread, it)| Some((thread, it.pass.as_ref()?))) {
+            let caller = Caller { thread, inode: self.cache.root.get(), may_block: false };
+            let mut watch = pass.watch.get().unwrap_or(Watch::new(caller, now()));
+            let look = async move |worker: &dyn Worker| (watch.has_moved_on(worker).await, watch);
+            let look = self.cache.machine.start_in(Lane::Look, look);
+            let (steps, pass) = (pass.steps_ended.get(), Rc::downgrade(pass));
+            spawn(async move {
+                let (has_left, watch) = look.await;
+                if let Some(pass) = pass.upgrade().filter(|it| it.steps_taken.get() == steps) {
+                    pass.has_left.set(has_left);
+                    pass.watch.set(Some(watch));
+                }
+            });
+        }
+    }
+
     pub(super) fn explain_stale(&self, call: &Call) -> Errno {
         let code = call.request.header.opcode;
         // A directory is empty when it goes, so this was true at that moment.
@@ -230,6 +271,8 @@ impl<F: Operations> Session<F> {
         let Some(pass) = retry.pass.take().filter(|pass| pass.advance(call)) else { return };
         pass.steps_taken.update(|steps| steps + 1);
         pass.silence.take();
+        pass.has_left.take();
+        pass.watch.take();
         retry.last_seen = now();
         retry.pass = call.is_part_of_a_walk().then(|| Rc::clone(&pass));
         call.second_pass = Some(pass);

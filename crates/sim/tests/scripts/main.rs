@@ -24,6 +24,7 @@ mod races;
 mod reaping;
 mod refusals;
 mod regressions;
+mod second_passes;
 mod slow_disks;
 mod stage;
 mod stalls;
