@@ -134,7 +134,6 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [`statfs` is up to 3 s late, and briefly counts a deleted, open file as free when other nodes make the changes](statfs-is-late.md)
 
 **What one user can do to others**
-- [A user who may only read makes other users' calls give `EIO` by keeping them slow for 11 s while posing as an overdue call](reader-fails-others-calls.md)
 - [Everybody's record locks give `ENOLCK` if somebody with a range of user numbers uses up the masters' memory](many-user-numbers-deny-locks.md)
 - [A user holds up a directory on all nodes, 3 s at a time by starving calls that have had to start over](starved-second-pass-holds-directory.md)
 - [A starved reader slows a log's appends on all nodes by up to 1 s, or 15 s if the daemon may not lend it a processor](starved-reader-holds-up-appends.md)
@@ -152,7 +151,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A `flock` or a description's lock can be refused just after its holder has closed the file if the holder's daemon has no descriptors left](unheard-close-refuses-lock.md)
 - [A `close` that fails keeps its `fcntl` locks if a fencing cut an earlier writeback of that file short](close-after-fencing-keeps-locks.md)
 - [An `fcntl` deadlock is never found if it spans two files, or over 8,192 locks](fcntl-deadlock-of-two-files.md)
-- [A call outlasts 30 s if it queues in the kernel behind dozens of calls that each take just under a second](long-queue-outlasts-deadline.md)
+- [A call outlasts 30 s if it queues in the kernel behind dozens of calls that each take just under a second, or is already old and queues behind another user's slow call](long-queue-outlasts-deadline.md)
 - [A rename, write, sync or page fault outlasts 30 s if the disk is over 100 ms away, or behind writeback in an outage](slow-disk-outlasts-deadline.md)
 - [A starved program holds up other nodes for up to 3.6 s, or 25 s for a `chown`](starved-caller-holds-up-other-nodes.md)
 - [A node stops, and gives `ENOTCONN`, if its supervisor dies](supervisor-is-not-replaced.md)
@@ -262,6 +261,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [A punch that failed after it had returned 0](punch-undone-by-outage.md)
 - [Silent nodes kept dead masters in office](rack-loss-stops-farm.md)
 - [A file's readers passed its host lock round for ever, and were fenced](readers-pass-host-lock-round.md)
+- [A user who could only read made other users' calls give `EIO`](reader-fails-others-calls.md)
 - [A rename waited for a truncate that had landed](rename-beside-truncate-stalls.md)
 - [A rename gave `EINVAL` just after another node had moved a directory](rename-gives-einval.md)
 - [A rename that was judged by a directory which had moved](rename-onto-moved-directory-gives-eisdir.md)

@@ -599,3 +599,9 @@ Since [records and headers are written twice](rot-in-last-record.md), damage to 
 The daemon [no longer believes a submission queue](reused-ring-entry-overwrites-append.md), which three cases of `real/transfers.rs` relied on. For the ways that use a ring, a write at an
 old end may now give `EAGAIN` once, and appends that race may give it as those with a wiped entry always could. That is a weaker demand on errors. The files must end up byte for byte as before,
 and the other ways may still get no error.
+
+
+## A census that knows each thread's user
+
+The unit tests of `ages` give a user with each blocked thread, and no check of theirs changed. `a_thread_that_poses_as_overdue_fails_no_call_of_another_user` brings back the checks that 4949af5 dropped,
+for a victim who is not the poser: that a younger call is spared, that a blocked thread which has asked once costs nobody anything, and that a call which has just come is spared.

@@ -4,12 +4,14 @@
 
 ## How it shows
 
-A call outlasts 30 s if it queues in the kernel behind dozens of calls that each take just under a second. Spread the calls over several directories.
+A call outlasts 30 s if it queues in the kernel behind dozens of calls that each take just under a second, or is already old and queues behind another user's slow call. Spread the calls over several directories.
 
 ## The cause
 
 A call's age is [limited to 11 s](own-thread-taken-for-overdue-call.md) unless requests have been taking over a second each. So nobody in such a queue
 runs out of time, and every call succeeds, however late. This is by reading.
+
+And [no call is failed for another user's sake](reader-fails-others-calls.md), so an old call waits for as long as a younger one of another user is ahead of it.
 
 ## What was tried
 

@@ -1,7 +1,7 @@
 # Outages and jams
 
 **When a master or the disk has been silent for as long as a call may wait, no call waits for it until it is back. Without such an
-outage, a call is failed for another's sake only if its user's calls have been slow for 11 s.** Both conditions are facts that the daemon
+outage, a call is failed for another's sake only if both are one user's, whose calls have been slow for 11 s.** Both conditions are facts that the daemon
 measures. With them, 0 of 4,000 seeds of a new and harsher simulation break the 30 s or fail a bystander, where 98 of 1,500 did.
 
 ## The problem
@@ -21,10 +21,8 @@ after the outage. On the old code 64 seeds had a call of over 30 s, 13 of them r
    then. From then on a call that would wait for a lock at the lost master fails at once, and any other wait gets 0.5 s, or 20 ms if
    it is the disk that is silent. So the kernel's queues drain in whatever order they are in, and no age needs to be right.
 2. **A guess needs a jam** (`session::jams`). A user is in one when, for 11 s, no 3 s have passed without one of their requests having
-   waited for a second. Only then may their requests be failed for an overdue call. A poser's own slow calls jam only the poser.
-3. **An old call does not join a queue that we could not clear.** A jam takes 11 s to show. So while a user who is not in one has a slow
-   request, another call's walk along its path fails at 17 s, and not at 25.
-4. **The supervisor holds calls for at least 3 s**, however old the oldest is said to be, so a poser cannot expose a restart of the store.
+   waited for a second. Only then may their requests be failed for an overdue call, [which must be their own](reader-fails-others-calls.md).
+3. **The supervisor holds calls for at least 3 s**, however old the oldest is said to be, so a poser cannot expose a restart of the store.
 
 The rules for who may be behind whom are gone. One guess remains: an overdue call is behind the requests about the inode that it last
 asked about, and if a census still finds it blocked at 27 s, it may be behind any slow request.
@@ -65,8 +63,5 @@ After other work on names had been merged, 2 of 2,500 new seeds failed.
 - On a farm that is slow with no outage, the 30 s still rest on ages. In the last 2,500 seeds there was one miss (31496, with the disk 195 ms away).
   A fault was given its page seven times and lost it each time before it could use it. After four alike, `ages` takes such reads for a loop, and starts the call afresh.
 - A user who is in a jam can lose a slow call that was not really in the way, since FUSE does not tell what a thread is queued for.
-  Whoever can keep another user's requests waiting for a second, again and again for 11 s, can bring that about. An independent attack did, with read access alone:
-  a starved reader slowed a shared log, and threads asleep in `vfork` posed as overdue calls. Each of 13 victims on three nodes got about 96 errors.
-  The next step is to fail a call only for one of the same user, or for one whose kernel stack shows that it is queued.
 - `docs/semantics.md` was at first reworded to allow these errors. A second reader objected, and the promise is as it was. They are known bugs.
 - Writeback is never hurried, since it would lose data. One that is held up is answered, and goes on [in a backlog](writebacks-wait-in-turn.md).

@@ -1,21 +1,23 @@
-# A user who may only read makes other users' calls give `EIO`
+# A user who could only read made other users' calls give `EIO`
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-A user who may only read makes other users' calls give `EIO` by keeping them slow for 11 s while posing as an overdue call. No way round is known.
+A starved reader kept other users' appends to a shared log slow for 11 s, while threads that slept in `vfork` posed as overdue calls. Each of 13 victims on three nodes got about 96 errors.
 
 ## The cause
 
-FUSE does not say what a thread is queued for, so a slow call may be failed for the sake of one that only seems to be behind it.
+FUSE does not say what a thread is queued for. So once a user was [in a jam](outages-and-jams.md), their slow calls were failed for any thread that seemed overdue, whoever's it was.
+And a walk along a path was failed after 17 s if any other user had a slow request, lest it should queue behind that.
 
-The background is in [Outages and jams](outages-and-jams.md).
+## The fix
 
-## What was tried
-
-Nothing has been tried. The next step is to fail a call only for one of the same user, or for one whose kernel stack shows that it is queued.
+A call is failed only for the sake of an overdue call of its own user. The rule of 17 s is gone.
 
 ## The test
 
-None has been written yet. It needs a starved reader of a shared log, victims on three nodes, and threads asleep in `vfork`, for about a minute.
+`a_poser_fails_no_call_of_another_user_who_is_in_a_jam` in `crates/mount/tests/mounts/deadlines.rs`, and `a_thread_that_poses_as_overdue_fails_no_call_of_another_user` among the tests of `ages`.
+
+## The cost
+
+By reading, on a farm that is very slow but has no outage, an old call that queues in the kernel behind another user's younger one now waits for that to end, and
+[can outlast 30 s](long-queue-outlasts-deadline.md). Any rule that cleared its way would let one user fail another's calls again.

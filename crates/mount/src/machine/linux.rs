@@ -21,7 +21,9 @@ use rustix::fs::{
 };
 
 use super::procfs::{self, Unseen, read_about_thread, status_of};
-use super::{Blocking, Frame, Job, Lane, Machine, OwnFile, Requests, Worker, shelves};
+use super::{
+    BlockedThread, Blocking, Frame, Job, Lane, Machine, OwnFile, Requests, Worker, shelves,
+};
 use crate::kernel::abi::Stat;
 use crate::kernel::{Device, Doorstep, OwnMount, Reader, handshake};
 
@@ -158,10 +160,17 @@ impl Worker for Linux {
         })
     }
 
-    fn blocked_threads(&self) -> Blocking<'_, Vec<(u32, u64)>> {
+    fn blocked_threads(&self) -> Blocking<'_, Vec<BlockedThread>> {
         let sight = |thread| {
-            let [state, sleeps] = status_of(thread, ["State:", "voluntary_ctxt_switches:"]).ok()?;
-            state.starts_with('D').then_some((thread, sleeps.parse().ok()?))
+            let fields = ["State:", "Uid:", "voluntary_ctxt_switches:"];
+            let [state, users, sleeps] = status_of(thread, fields).ok()?;
+            // The last is the one for files, which is the one that its requests carry.
+            let user = users.split_ascii_whitespace().next_back()?.parse().ok()?;
+            state.starts_with('D').then_some(BlockedThread {
+                thread,
+                user,
+                sleeps: sleeps.parse().ok()?,
+            })
         };
         Box::pin(async move {
             let others = procfs::processes()

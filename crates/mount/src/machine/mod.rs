@@ -37,6 +37,13 @@ pub use self::procfs::Unseen;
 use crate::kernel::Request;
 use crate::kernel::abi::Stat;
 
+pub struct BlockedThread {
+    pub thread: u32,
+    pub user: u32,
+    /// How often it has ever gone to sleep.
+    pub sleeps: u64,
+}
+
 /// On Linux this blocks its thread when it is polled. In the simulator it waits on the seeded clock.
 pub type Blocking<'a, T> = LocalBoxFuture<'a, T>;
 
@@ -154,9 +161,9 @@ pub trait Worker {
     fn read_memory(&self, thread: u32, addresses: Range<u64>) -> Blocking<'_, Option<Vec<u8>>>;
 
     /// Each thread of the machine that is in an uninterruptible sleep, as it is in a queue for a
-    /// kernel lock, with how often it has ever gone to sleep. Ours are left out: a worker goes from
-    /// one queue to the next, and would look like one very old call.
-    fn blocked_threads(&self) -> Blocking<'_, Vec<(u32, u64)>>;
+    /// kernel lock. Ours are left out: a worker goes from one queue to the next, and would look like
+    /// one very old call.
+    fn blocked_threads(&self) -> Blocking<'_, Vec<BlockedThread>>;
 
     /// The ids of all the machine's threads.
     fn threads(&self) -> Blocking<'_, Vec<u32>>;

@@ -5,8 +5,7 @@
 //!
 //! A call that is queued in the kernel cannot be failed, so the requests ahead of it must end.
 //! In an outage they all do, together: see [`Outages`]. On a cluster that is merely slow, a request
-//! is failed for the sake of an overdue call only if its user is in one of the [`Jams`]. And since
-//! a jam takes time to show, an old call is not let into a queue that may be about to become one.
+//! is failed only for the sake of an overdue call of its own user, who must be in one of the [`Jams`].
 
 use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
@@ -24,7 +23,7 @@ use slab::Slab;
 use tokio::sync::Notify;
 
 use super::ages::{Ages, Step};
-use super::jams::{Jams, ONE_FAILURE};
+use super::jams::Jams;
 use super::outages::Outages;
 use crate::cache::KernelCache;
 use crate::kernel::Request;
@@ -38,9 +37,6 @@ const CALM: Duration = Duration::from_secs(2);
 /// the queue has taken less than `OVERTIME` to empty.
 const LAST_CHANCE: Duration = Duration::from_millis(20);
 const OVERTIME: Duration = Duration::from_secs(3);
-/// If a call joins a queue at this age, a jam there shows before its overtime is up.
-const LAST_TO_QUEUE: Duration =
-    Deadline::LIMIT.saturating_add(OVERTIME).saturating_sub(ONE_FAILURE);
 
 /// Bounds a wait in a handler by the deadline of its call.
 pub async fn in_time<T>(work: impl Future<Output = T>) -> Result<T, Errno> {
@@ -204,15 +200,8 @@ impl Deadlines {
 
     fn expire_for_the_kernels_queues(&self) {
         let (parked, outages, now) = (self.parked.borrow(), self.outages.get(), now());
-        // These cannot be failed for an overdue call's sake, and may go on for long.
-        let is_spared = |it: &Parked| now - it.came >= SLOW && !self.is_jammed(it.step.user);
-        let spared = parked.iter().filter(|(_, it)| is_spared(it)).count();
         for (_, it) in parked.iter().filter(|(_, it)| it.is_a_call) {
-            let is_too_old_to_queue = spared > usize::from(is_spared(it))
-                && now - it.began >= LAST_TO_QUEUE
-                && self.follow(|ages| ages.is_on_a_long_walk(it.step, now)) == Some(true);
-            let is_given_up = outages.patience().is_some_and(|patience| now - it.came >= patience);
-            if is_too_old_to_queue || is_given_up {
+            if outages.patience().is_some_and(|patience| now - it.came >= patience) {
                 it.deadline.expire();
             }
             self.expire_if_in_the_way(it);

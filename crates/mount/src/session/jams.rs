@@ -2,8 +2,8 @@
 //!
 //! Which call a thread is queued behind is always a guess, and any program can make a thread look
 //! old and queued. A jam is a fact about the waits that we have served, so it is the condition for
-//! failing a user's call for another call's sake. While the cluster keeps its promises there is
-//! none, and a user who contrives slow calls puts only their own at risk.
+//! failing a user's call for the sake of another of theirs. While the cluster keeps its promises
+//! there is none.
 
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use glockworks_runtime::Instant;
 use rustc_hash::FxHashMap;
 
 /// One failure costs a call less than this.
-pub const ONE_FAILURE: Duration = Duration::from_secs(11);
+const ONE_FAILURE: Duration = Duration::from_secs(11);
 /// A healthy cluster seldom takes this long over a request, even about a hot inode.
 const LONG_WAIT: Duration = Duration::from_secs(1);
 /// A jam is over when its user has had no long wait for this long.

@@ -21,6 +21,7 @@ pub fn each_call_ends_in_time_and_fails_only_what_it_waited_behind() {
         a_call_that_runs_out_of_time_spares_its_neighbours,
         an_old_call_ends_in_time_behind_a_young_one,
         a_thread_that_poses_as_an_old_call_fails_nobody,
+        a_poser_fails_no_call_of_another_user_who_is_in_a_jam,
         a_fault_ends_in_time_though_the_kernel_reads_again,
         the_time_for_which_the_supervisor_held_a_call_counts,
         a_write_that_the_supervisor_has_failed_does_not_land_later,
@@ -108,6 +109,34 @@ fn a_thread_that_poses_as_an_old_call_fails_nobody(farm: &Farm) {
             }
         }
         _ => {
+            sleep(seconds(21));
+            let error = fs::metadata(folder.join("contested")).unwrap_err();
+            assert_eq!(error.kind(), io::ErrorKind::NotFound);
+        }
+    });
+}
+
+/// The victim's calls are slow throughout, and none of them is near its own deadline.
+fn a_poser_fails_no_call_of_another_user_who_is_in_a_jam(farm: &Farm) {
+    let (folder, slow) = (farm.path(0, "folder"), farm.path(0, "contested"));
+    fs::write(&slow, "").unwrap();
+    fs::create_dir(&folder).unwrap();
+    together(3, |index| match index {
+        0 => {
+            nix::unistd::setfsuid(54322.into());
+            (0..3).for_each(|_| assert!(File::open(&slow).is_ok()));
+        }
+        1 => {
+            nix::unistd::setfsuid(54323.into());
+            sleep(seconds(1));
+            for (name, time) in [("first", seconds(21)), ("second", seconds(7))] {
+                assert!(!folder.join(name).exists());
+                (0..40).for_each(|_| sleep(Duration::from_micros(100)));
+                sleep_uninterruptibly(time);
+            }
+        }
+        _ => {
+            nix::unistd::setfsuid(54322.into());
             sleep(seconds(21));
             let error = fs::metadata(folder.join("contested")).unwrap_err();
             assert_eq!(error.kind(), io::ErrorKind::NotFound);

@@ -11,7 +11,7 @@ use glockworks_fs::access::Protection;
 use glockworks_fs::interface::{InodeId, PAGE_BYTES};
 use glockworks_mount::abi;
 use glockworks_mount::machine::{
-    Blocking, Frame, Job, Lane, Machine, OwnFile, Requests, Unseen, Worker,
+    BlockedThread, Blocking, Frame, Job, Lane, Machine, OwnFile, Requests, Unseen, Worker,
 };
 use glockworks_runtime::Instant;
 use nix::errno::Errno;
@@ -222,12 +222,18 @@ impl Worker for Thread {
         Box::pin(async { false })
     }
 
-    fn blocked_threads(&self) -> Blocking<'_, Vec<(u32, u64)>> {
+    fn blocked_threads(&self) -> Blocking<'_, Vec<BlockedThread>> {
         Box::pin(async {
             let threads = self.kernel.threads.borrow();
-            let sleeps =
-                |(&id, it): (_, &Weak<Activity>)| Some((id, it.upgrade()?.sleeps_if_blocked()?));
-            threads.iter().filter_map(sleeps).collect()
+            let sight = |(&thread, it): (_, &Weak<Activity>)| {
+                let it = it.upgrade()?;
+                Some(BlockedThread {
+                    thread,
+                    user: it.identity.user,
+                    sleeps: it.sleeps_if_blocked()?,
+                })
+            };
+            threads.iter().filter_map(sight).collect()
         })
     }
 

@@ -12,8 +12,8 @@ use glockworks_fs::interface::Deadline;
 use glockworks_runtime::Instant;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::jams::ONE_FAILURE;
 use crate::kernel::abi::opcode;
+use crate::machine::BlockedThread;
 
 /// A rename within a directory asks for its attributes four times, and looks up in it as often.
 const MOST_REPEATS: usize = 4;
@@ -56,14 +56,15 @@ pub struct Ages {
     queued: Vec<u32>,
     /// As of the last review: when the oldest call began that may be queued in the kernel.
     oldest_queued: Option<Instant>,
-    /// The same, of those that may be behind younger calls, since they are not in their first queue.
-    oldest_overtaken: Option<Instant>,
-    /// The inodes that those queued calls which are out of time have last asked about.
-    wanted_by_overdue_calls: FxHashSet<u64>,
+    /// The same for each user, of those that may be behind younger calls, since they are not in their first queue.
+    oldest_overtaken: FxHashMap<u32, Instant>,
+    /// The user of each queued call that is out of time, and the inode that it last asked about.
+    wanted_by_overdue_calls: FxHashSet<(u32, u64)>,
 }
 
 #[derive(Clone, Copy)]
 struct Blocked {
+    user: u32,
     /// It was not blocked before this.
     since: Instant,
     sleeps: u64,
@@ -74,6 +75,7 @@ struct Blocked {
 
 #[derive(Default)]
 struct Thread {
+    user: u32,
     began: Instant,
     /// The present call's requests so far, with when each came and when it was answered.
     steps: VecDeque<(Step, Instant, Instant)>,
@@ -202,6 +204,7 @@ impl Ages {
         let came = std::mem::replace(&mut thread.last_heard, now);
         thread.unanswered = thread.unanswered.saturating_sub(1);
         let began = thread.began;
+        thread.user = step.user;
         thread.steps.push_back((step, came, now));
         thread.dropping_pages = drops_pages(step.operation).then_some((step.inode, began));
         let ended = if ran_out {
@@ -230,13 +233,13 @@ impl Ages {
         self.departed = self.departed.filter(is_older).or(Some((now, began)));
     }
 
-    /// Takes in a census that began at `taken`: each blocked thread, and how often it has ever slept.
-    pub fn count(&mut self, found: impl IntoIterator<Item = (u32, u64)>, taken: Instant) {
+    /// Takes in a census that began at `taken`.
+    pub fn count(&mut self, found: impl IntoIterator<Item = BlockedThread>, taken: Instant) {
         // A census that comes late must not make those whom it finds look old.
         let longest_gap = CENSUS_INTERVAL + HANDOVER;
         let last_census = std::mem::replace(&mut self.last_census, taken).max(taken - longest_gap);
         let before = std::mem::take(&mut self.blocked);
-        for (id, sleeps) in found {
+        for BlockedThread { thread: id, user, sleeps } in found {
             let earlier = before.get(&id);
             let has_stayed = earlier.filter(|earlier| sleeps <= earlier.sleeps + MOST_SLEEPS);
             if earlier.is_some() && has_stayed.is_none() {
@@ -244,7 +247,8 @@ impl Ages {
             }
             let since = has_stayed.map_or(last_census, |earlier| earlier.since);
             let has_stirred = has_stayed.is_some_and(|it| it.has_stirred || it.sleeps != sleeps);
-            self.blocked.insert(id, Blocked { since, sleeps, has_stirred, was_in_a_jam: false });
+            self.blocked
+                .insert(id, Blocked { user, since, sleeps, has_stirred, was_in_a_jam: false });
         }
         let released = before.into_iter().filter(|(id, _)| !self.blocked.contains_key(id));
         let released = Vec::from_iter(released).into_iter();
@@ -269,29 +273,39 @@ impl Ages {
     /// It is needed even while no request is old. A new call can be taken for as old as the last
     /// census, and any user can keep the ages followed with requests that are only a little slow.
     pub fn needs_a_census(&self, now: Instant) -> bool {
-        let is_due = |time| self.last_census < time && time <= now;
-        now - self.last_census >= CENSUS_INTERVAL || self.end_of_doubt().is_some_and(is_due)
+        let mut ends = self.oldest_overtaken.keys().filter_map(|&user| self.end_of_doubt(user));
+        now - self.last_census >= CENSUS_INTERVAL
+            || ends.any(|end| self.last_census < end && end <= now)
     }
 
-    /// If a census from this time on still finds the oldest overtaken call blocked, it is not where we thought.
-    fn end_of_doubt(&self) -> Option<Instant> {
-        Some(self.oldest_overtaken? + Deadline::LIMIT + BENEFIT_OF_THE_DOUBT)
+    /// If a census from this time on still finds the user's oldest overtaken call blocked, it is not where we thought.
+    fn end_of_doubt(&self, user: u32) -> Option<Instant> {
+        Some(*self.oldest_overtaken.get(&user)? + Deadline::LIMIT + BENEFIT_OF_THE_DOUBT)
     }
 
     /// Works out what the two questions below depend on. Call often.
     pub fn review_queues(&mut self, now: Instant) {
         let unseen_call = |id| self.threads.get(id)?.unseen_call();
         let is_overdue = |began| (Deadline::LIMIT..PROMISED).contains(&(now - began));
-        let overdue = self.queued.iter().filter_map(unseen_call).filter(|it| is_overdue(it.1));
-        self.wanted_by_overdue_calls = overdue.map(|(inode, _)| inode).collect();
-        let calls = self.blocked.iter().map(|(id, blocked)| match unseen_call(id) {
-            Some((_, began)) => (began, true),
-            None => (blocked.since, blocked.has_stirred),
+        let overdue = self.queued.iter().filter_map(|id| {
+            let (inode, began) = unseen_call(id)?;
+            is_overdue(began).then(|| (self.threads[id].user, inode))
         });
-        let calls = calls.filter(|&(began, _)| now - began < PROMISED);
-        self.oldest_queued = calls.clone().map(|(began, _)| began).min();
-        self.oldest_overtaken =
-            calls.filter_map(|(began, has_moved)| has_moved.then_some(began)).min();
+        self.wanted_by_overdue_calls = overdue.collect();
+        self.oldest_queued = None;
+        self.oldest_overtaken.clear();
+        for (id, blocked) in &self.blocked {
+            let known = unseen_call(id).map(|(_, began)| (began, true));
+            let (began, has_moved) = known.unwrap_or((blocked.since, blocked.has_stirred));
+            if now - began >= PROMISED {
+                continue;
+            }
+            self.oldest_queued = Some(self.oldest_queued.unwrap_or(began).min(began));
+            if has_moved {
+                let oldest = self.oldest_overtaken.entry(blocked.user).or_insert(began);
+                *oldest = began.min(*oldest);
+            }
+        }
     }
 
     pub fn oldest_queued(&self) -> Option<Instant> {
@@ -301,21 +315,14 @@ impl Ages {
     /// Whether a call that is out of time may be queued behind this request. The kernel does not
     /// say which lock a thread wants, but that is nearly always the lock of what it has just asked
     /// about. If it stays queued, or has never asked, every call that is not quick is a suspect.
+    ///
+    /// Any program can pose as such a call, so only those of the request's own user count.
     pub fn may_hold_up_an_overdue_call(&self, step: Step, now: Instant) -> bool {
         let is_slow =
             |it: &Thread| it.has_queued || it.failures > 0 || it.seen_waiting(now) >= HANDOVER;
-        self.wanted_by_overdue_calls.contains(&step.inode)
-            || self.end_of_doubt().is_some_and(|end| self.last_census >= end)
+        self.wanted_by_overdue_calls.contains(&(step.user, step.inode))
+            || self.end_of_doubt(step.user).is_some_and(|end| self.last_census >= end)
                 && self.threads.get(&step.thread).is_some_and(is_slow)
-    }
-
-    /// Whether the request is a step along a path, in a call that has really waited for long. The
-    /// age alone does not show that, since a loop with short pauses can be taken for one call.
-    pub fn is_on_a_long_walk(&self, step: Step, now: Instant) -> bool {
-        let has_waited = |it: &Thread| it.has_queued || it.seen_waiting(now) >= ONE_FAILURE;
-        may_be_followed(step.operation)
-            && step.operation != opcode::READ
-            && self.threads.get(&step.thread).is_some_and(has_waited)
     }
 }
 

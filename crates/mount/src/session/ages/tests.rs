@@ -12,6 +12,10 @@ fn step(thread: u32, operation: u32, inode: u64) -> Step {
     Step { thread, user: 0, operation, inode, name: 0 }
 }
 
+fn blocked(thread: u32, sleeps: u64) -> BlockedThread {
+    BlockedThread { thread, user: 0, sleeps }
+}
+
 /// Makes the requests one after another from `start`, each taking three seconds.
 fn request(ages: &mut Ages, thread: u32, start: u64, operations: &[u32]) {
     request_names(ages, thread, start, operations, u64::MAX);
@@ -55,7 +59,7 @@ fn time_in_a_kernel_queue_counts_and_time_spent_otherwise_does_not() {
         request(&mut ages, 1, 100, &WALK);
         ages.asked(2, at(106));
         for time in (108..=120).step_by(3) {
-            ages.count(sleeps_per_second.map(|sleeps| (1, sleeps * time)), at(time));
+            ages.count(sleeps_per_second.map(|sleeps| blocked(1, sleeps * time)), at(time));
         }
         ages.review_queues(at(120));
         assert_eq!(ages.oldest_queued() == Some(at(100)), began == 100);
@@ -72,7 +76,7 @@ fn a_stranger_is_as_old_as_the_call_that_it_follows_only_if_it_was_seen_queueing
         let mut ages = Ages::new(at(100));
         ages.asked(2, at(100));
         for time in (103..=121).step_by(3) {
-            ages.count((time >= first_seen).then_some((1, 0)), at(time));
+            ages.count((time >= first_seen).then_some(blocked(1, 0)), at(time));
         }
         ages.answered(step(2, opcode::MKDIR, DIRECTORY), at(124), false);
         assert_eq!(ages.asked(1, at(comes)), at(began));
@@ -96,7 +100,7 @@ fn a_fault_keeps_its_age_while_the_kernel_asks_again_and_a_failed_readlink_does_
 fn an_overdue_call_suspects_the_inode_that_it_asked_about_and_later_any_slow_call() {
     let mut ages = Ages::new(at(100));
     request(&mut ages, 1, 100, &WALK.repeat(3));
-    ages.count([(1, 0)], at(121));
+    ages.count([blocked(1, 0)], at(121));
     let mut ask = |thread, inode, came| {
         ages.departed = None;
         ages.asked(thread, at(came));
@@ -111,7 +115,7 @@ fn an_overdue_call_suspects_the_inode_that_it_asked_about_and_later_any_slow_cal
     assert_eq!(review(&mut ages, 125), [true, false]);
     assert_eq!(review(&mut ages, 127), [true, false]);
     assert!(ages.needs_a_census(at(127)));
-    ages.count([(1, 0)], at(127));
+    ages.count([blocked(1, 0)], at(127));
     assert_eq!(review(&mut ages, 127), [true, true]);
     ages.asked(4, at(127));
     assert!(!ages.may_hold_up_an_overdue_call(step(4, opcode::MKDIR, ELSEWHERE), at(127)));
@@ -124,7 +128,7 @@ fn a_thread_that_is_blocked_for_reasons_of_its_own_costs_nobody_anything() {
     let mut ages = Ages::new(at(100));
     ages.asked(2, at(100));
     for time in 101..200 {
-        ages.count([(1, 0)], at(time));
+        ages.count([blocked(1, 0)], at(time));
         ages.review_queues(at(time));
         assert!(!ages.may_hold_up_an_overdue_call(step(2, opcode::FSYNC, DIRECTORY), at(time)));
     }
@@ -135,11 +139,36 @@ fn a_thread_that_poses_as_an_old_call_does_not_make_a_new_one_old() {
     let mut ages = Ages::new(at(100));
     for time in (100..130).step_by(3) {
         if ages.needs_a_census(at(time)) {
-            ages.count([(1, 0)], at(time));
+            ages.count([blocked(1, 0)], at(time));
         }
         ages.asked(1, at(time));
         ages.answered(step(1, opcode::GETATTR, time), at(time), false);
     }
     assert_eq!(ages.asked(1, at(127)), at(100));
     assert!(at(127) - ages.asked(2, at(127)) <= CENSUS_INTERVAL);
+}
+
+/// The poser may have asked about the very inode, or have only gone from one sleep to the next.
+#[test]
+fn a_thread_that_poses_as_overdue_fails_no_call_of_another_user() {
+    for (has_asked, user) in [(true, 0), (true, 1), (false, 0), (false, 1)] {
+        let mut ages = Ages::new(at(100));
+        if has_asked {
+            request(&mut ages, 1, 100, &WALK[..1]);
+        }
+        // One victim has waited for long, and the other has just come out of a queue.
+        ages.asked(2, at(103));
+        for time in (103..=127).step_by(3) {
+            ages.count([blocked(1, time), BlockedThread { user, ..blocked(3, 0) }], at(time));
+        }
+        ages.asked(3, at(127));
+        for time in [127, 128, 129] {
+            ages.review_queues(at(time));
+            for (thread, inode) in [(2, DIRECTORY), (2, ELSEWHERE), (3, DIRECTORY), (3, ELSEWHERE)]
+            {
+                let victim = Step { user, ..step(thread, opcode::MKDIR, inode) };
+                assert_eq!(ages.may_hold_up_an_overdue_call(victim, at(time)), user == 0);
+            }
+        }
+    }
 }
