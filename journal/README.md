@@ -173,7 +173,6 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A call gives `EIO` as the store comes back from a pause of 12 s if another node had just changed its directory's mode](chmod-in-outage-gives-eio.md)
 - [An `exec` gives `ETXTBSY` while an open for writing on its node is being refused](refused-writer-refuses-exec.md)
 - [A healthy node's rename or `stat` gives `ESTALE` if it has lost a race, is held up for over 3 s in the middle of its second try, and loses again](rename-behind-fencing-gives-estale.md)
-- [`getxattr` gives `ESTALE` and then `ENOENT`, in place of `EIO`, on a file that is open only for writing, and was freed while its node was fenced](freed-file-gives-estale-after-fencing.md)
 - [`link` gives `ENOENT` in a rare race with the removal of a name that another node has just made](link-count-too-low.md)
 - [Both the old and the new owner are refused during a `chown`, and the new one just after a fencing](chown-refuses-both-owners.md)
 - [A punch gives `EBUSY` or `EOPNOTSUPP`, and a slow punch or shrink fails a fault or the next sync, while threads of its node fault on the range](punch-beside-faults-gives-ebusy.md)
@@ -222,6 +221,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [An `RWF_APPEND` write overwrote another node's append if its `io_uring` entry was used again](reused-ring-entry-overwrites-append.md)
 - [The file position was wrong after an append that followed another node's](append-position-is-wrong.md)
 - [A lock that the close of an earlier file undid](flock-two-holders.md)
+- [`getxattr` gave `ESTALE` and then `ENOENT`, in place of `EIO`](freed-file-gives-estale-after-fencing.md)
 - [A full or stalled log ended or froze any process](full-log-disk.md)
 - [Journals used up the store's reserve](full-store-journals-eat-reserve.md)
 - [A hung node made a `chown` give `EIO` after it had taken effect](hung-node-holds-up-chown.md)

@@ -1,21 +1,21 @@
-# `getxattr` gives `ESTALE` and then `ENOENT`, in place of `EIO`
+# `getxattr` gave `ESTALE` and then `ENOENT`, in place of `EIO`
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-`getxattr` gives `ESTALE` and then `ENOENT`, in place of `EIO`, on a file that is open only for writing, and was freed while its node was fenced. Treat them as `EIO`.
+A file that was open only for writing was freed while its node was fenced. `getxattr` on it gave `ESTALE` and then `ENOENT`, where `write` gave `EIO`.
 
 ## The cause
 
-It is not traced. Such calls name the inode and no handle, so they seem to miss the check that fails a handle.
+Such a request names the inode and no handle, so it missed the check for a broken handle. It was taken for a call on a path that had lost a race.
 
-The background is in [Inodes that are removed but still held](removed-but-still-held.md).
+## The fix
 
-## What was tried
-
-A file that is open for reading now gives `EIO`, as a side effect of [another fix](fenced-fstat-gives-huge-size.md).
+A request that finds its inode freed gets `EIO` if the file is open on this node, since only a fencing lets that happen.
 
 ## The test
 
-[`freed-file-gives-estale-after-fencing`](../tests/bugs/wrong/freed-file-gives-estale-after-fencing.py) is expected to fail.
+`tests/bugs/wrong/freed-file-gives-estale-after-fencing.py`.
+
+## The cost
+
+None.

@@ -228,6 +228,10 @@ impl<F: Operations> Session<F> {
         if matches!(code, opcode::LOOKUP | opcode::READDIR) {
             return Errno::ENOENT;
         }
+        // An open file is freed only while its node is fenced, and its handles then give this.
+        if self.handles.borrow().is_open(call.inode) {
+            return Errno::EIO;
+        }
         let earlier = self.retries.borrow().0.get(&call.thread()).and_then(|retry| retry.stale);
         // No path leads to the same dead inode twice, so the caller is inside it. A link is the
         // exception: there, the request's inode is the directory, which may be alive.
