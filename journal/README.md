@@ -170,7 +170,6 @@ They are in the order of the [known issues](../README.md#known-issues).
 **False errors**
 - [A sync or a `close` gives `EIO`, mostly though nothing is lost, if another node overwrites bytes during or within a second of a direct read into their mapping, or a write through `/proc/PID/mem`](overwritten-late-store-gives-eio.md)
 - [A call gives `EIO` before its 25 s, or though it needs no master, in an outage, beside other slow calls, or as a suspended job resumes then](early-eio-in-outage.md)
-- [A call gives `EIO` as the store comes back from a pause of 12 s if another node had just changed its directory's mode](chmod-in-outage-gives-eio.md)
 - [An `exec` gives `ETXTBSY` while an open for writing on its node is being refused](refused-writer-refuses-exec.md)
 - [A healthy node's rename or `stat` gives `ESTALE` if it has lost a race, is held up for over 3 s in the middle of its second try, and loses again](rename-behind-fencing-gives-estale.md)
 - [`link` gives `ENOENT` in a rare race with the removal of a name that another node has just made](link-count-too-low.md)
@@ -201,6 +200,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [A blank record in the ledger spared a machine the fence agent](blank-record-spares-fence-agent.md)
 - [The lease queued behind the node's own data](busy-store-link-fences-writers.md)
 - [Recalls queued behind waits that a user controlled](busy-threads-fence-node.md)
+- [A call gave `EIO` as the store came back from a pause of 12 s](chmod-in-outage-gives-eio.md)
 - [A change of owner had three deadlines](chown-outlasts-deadline.md)
 - [`chown` waited for a member that served no calls](chown-waits-for-lock-client.md)
 - [A `close` that failed and kept its locks](close-that-fails-keeps-lock.md)

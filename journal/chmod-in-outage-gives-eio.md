@@ -1,21 +1,22 @@
-# A call gives `EIO` as the store comes back from a pause of 12 s
+# A call gave `EIO` as the store came back from a pause of 12 s
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-A call gives `EIO` as the store comes back from a pause of 12 s if another node had just changed its directory's mode. Try again.
+The store paused for 12 s just after another node had changed a directory's mode. A user's call in that directory got `EIO` as the store came back.
 
 ## The cause
 
-The time allowed for giving the kernel a new mode runs on through the pause.
+The mount [asks until the kernel has kept a new mode](late-replies-and-old-modes.md), and gives up after 5 s, in case a program has every reply dropped.
+One try waited through the whole pause and used all that time up, so the first reply that was dropped was the last.
 
-The background is in [Late replies and old modes](late-replies-and-old-modes.md).
+## The fix
 
-## What was tried
-
-Nothing has been tried.
+No try counts for more than a second. The calls that wait for it still have their own deadlines.
 
 ## The test
 
-[`chmod-in-outage-gives-eio`](../tests/bugs/wrong/chmod-in-outage-gives-eio.py) is expected to fail.
+`tests/bugs/wrong/chmod-in-outage-gives-eio.py`.
+
+## The cost
+
+None.

@@ -24,6 +24,8 @@ use crate::machine::OwnFile;
 
 /// Only a program that keeps changing the inode on this node can have every reply dropped.
 const PATIENCE: Duration = Duration::from_secs(5);
+/// A try that takes longer has waited for the cluster or a processor, which says nothing of such a program.
+const LONGEST_TRY: Duration = Duration::from_secs(1);
 
 /// Yields whether it has succeeded.
 pub type Install = Shared<LocalBoxFuture<'static, bool>>;
@@ -64,18 +66,19 @@ impl KernelCache {
     }
 
     async fn ask_until_kept(&self, inode: InodeId) -> io::Result<()> {
-        let mut first_asked = None;
+        let (mut last_ended, mut spent) = (None, Duration::ZERO);
         while self.protections.borrow_mut().begin_install(inode) {
             self.outwait_descriptions(inode).await;
-            let began = *first_asked.get_or_insert_with(now);
+            let began = last_ended.unwrap_or_else(now);
             let ask = async move |file: &dyn OwnFile| {
                 file.fresh_size().await?;
                 Ok(Protection { inode, ..file.cached_protection().await? })
             };
-            let asked = self.through_own_mount(inode, Purpose::Refresh, ask);
-            match asked.await {
+            let asked = self.through_own_mount(inode, Purpose::Refresh, ask).await;
+            (last_ended, spent) = (Some(now()), spent + began.elapsed().min(LONGEST_TRY));
+            match asked {
                 Ok(kept) if self.protections.borrow_mut().end_install(kept) => break,
-                Ok(_) if began.elapsed() < PATIENCE => {}
+                Ok(_) if spent < PATIENCE => {}
                 Ok(_) => return Err(io::ErrorKind::TimedOut.into()),
                 // The kernel does not have the inode, or it has been deleted.
                 Err(error) if error.raw_os_error() == Some(libc::ESTALE) => break,
