@@ -169,7 +169,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 
 **False errors**
 - [A sync or a `close` gives `EIO`, mostly though nothing is lost, if another node overwrites bytes during or within a second of a direct read into their mapping, or a write through `/proc/PID/mem`](overwritten-late-store-gives-eio.md)
-- [A call gives `EIO` before its 25 s, or though it needs no master, in an outage, beside other slow calls, or as a suspended job resumes then](early-eio-in-outage.md)
+- [A call gives `EIO` before its 25 s in an outage of over 5 s, beside its user's other slow calls, or as a suspended job resumes then](early-eio-in-outage.md)
 - [An `exec` gives `ETXTBSY` while an open for writing on its node is being refused](refused-writer-refuses-exec.md)
 - [A healthy node's rename or `stat` gives `ESTALE` if it has lost a race, is held up for over 3 s in the middle of its second try, and loses again](rename-behind-fencing-gives-estale.md)
 - [`link` gives `ENOENT` in a rare race with the removal of a name that another node has just made](link-count-too-low.md)

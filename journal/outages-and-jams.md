@@ -18,7 +18,7 @@ after the outage. On the old code 64 seeds had a call of over 30 s, 13 of them r
 ## The rules
 
 1. **An outage has one deadline** (`session::outages`). It passes after 25 s of silence, or after 5 s if some call is 25 s old by
-   then. From then on a call that would wait for a lock at the lost master fails at once, and any other wait gets 0.5 s, or 20 ms if
+   then. From then on a call that would wait for a lock at the lost master fails at once, and any other wait but one for the disk gets about 0.5 s, or all get 20 ms if
    it is the disk that is silent. So the kernel's queues drain in whatever order they are in, and no age needs to be right.
 2. **A guess needs a jam** (`session::jams`). A user is in one when, for 11 s, no 3 s have passed without one of their requests having
    waited for a second. Only then may their requests be failed for an overdue call, [which must be their own](reader-fails-others-calls.md).

@@ -19,11 +19,14 @@ const SENIOR: Duration = Duration::from_secs(4);
 #[derive(Clone)]
 pub struct Deadline(Rc<State>);
 
+#[derive(Default)]
 struct State {
     end: Cell<Instant>,
     head_start: Duration,
     skips_lost_masters: Cell<bool>,
     expired: Notify,
+    waits_for_the_disk: Cell<u32>,
+    left_the_disk: Cell<Instant>,
 }
 
 thread_local! {
@@ -43,8 +46,7 @@ impl Deadline {
     /// For a call that has already lasted for `age`.
     pub fn new(age: Duration, end: Instant) -> Self {
         let head_start = if age >= SENIOR { age / 2 } else { Duration::ZERO };
-        let (skips_lost_masters, expired) = Default::default();
-        Self(Rc::new(State { end: Cell::new(end), head_start, skips_lost_masters, expired }))
+        Self(Rc::new(State { end: Cell::new(end), head_start, ..State::default() }))
     }
 
     /// That of the call that is running. Work that belongs to no call gets a fresh one.
@@ -79,6 +81,27 @@ impl Deadline {
         {
             deadline.expire();
         }
+    }
+
+    /// Marks `work` as a wait of the running call that no lost master can be the cause of.
+    pub async fn at_the_disk<T>(work: impl Future<Output = T>) -> T {
+        struct Wait(Rc<State>);
+        impl Drop for Wait {
+            fn drop(&mut self) {
+                self.0.waits_for_the_disk.update(|waits| waits - 1);
+                self.0.left_the_disk.set(now());
+            }
+        }
+        let _wait = CURRENT.with_borrow(Clone::clone).map(|Self(state)| {
+            state.waits_for_the_disk.update(|waits| waits + 1);
+            Wait(state)
+        });
+        work.await
+    }
+
+    /// When the call was last in such a wait.
+    pub fn last_at_the_disk(&self) -> Instant {
+        if self.0.waits_for_the_disk.get() > 0 { now() } else { self.0.left_the_disk.get() }
     }
 
     /// Drops `work` when the deadline passes. Work that need not wait is done however late it is.

@@ -20,6 +20,7 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, Shared};
+use glockworks_cluster::Deadline;
 use glockworks_disk::{Disk, DiskError};
 use glockworks_format::{
     BLOCK_BYTES, BlockKind, Damage, Geometry, Inode, Place, Run, read_superblock,
@@ -283,7 +284,7 @@ impl Storage {
     }
 
     async fn wait(&self, mut condition: impl FnMut() -> bool) -> Result<()> {
-        self.progress.until(|| self.stopped.get() || condition()).await;
+        Deadline::at_the_disk(self.progress.until(|| self.stopped.get() || condition())).await;
         if self.stopped.get() { Err(Error::Fenced) } else { Ok(()) }
     }
 
@@ -391,8 +392,8 @@ impl Storage {
         async move {
             let _reading = ticket;
             let mut data = match read {
-                Some(read) if newer.is_empty() => return Ok(read.await?),
-                Some(read) => BytesMut::from(read.await?),
+                Some(read) if newer.is_empty() => return Ok(Deadline::at_the_disk(read).await?),
+                Some(read) => BytesMut::from(Deadline::at_the_disk(read).await?),
                 None => BytesMut::zeroed(length),
             };
             for (block, page) in newer {

@@ -94,7 +94,8 @@ impl Deadlines {
         let patience = self.outages.get().patience().filter(|_| is_a_call);
         let end = if is_a_call { began } else { now } + Deadline::LIMIT;
         let end = (now + LAST_CHANCE).clamp(end, end + OVERTIME);
-        let end = patience.map_or(end, |patience| end.min(now + patience));
+        let at_once = patience.filter(|_| self.outages.get().lacks_the_disk());
+        let end = at_once.map_or(end, |patience| end.min(now + patience));
         let deadline = Deadline::new(now - began, end);
         if patience.is_some() {
             deadline.skip_lost_masters();
@@ -201,7 +202,9 @@ impl Deadlines {
     fn expire_for_the_kernels_queues(&self) {
         let (parked, outages, now) = (self.parked.borrow(), self.outages.get(), now());
         for (_, it) in parked.iter().filter(|(_, it)| it.is_a_call) {
-            if outages.patience().is_some_and(|patience| now - it.came >= patience) {
+            let at_the_disk = (!outages.lacks_the_disk()).then(|| it.deadline.last_at_the_disk());
+            let since = it.came.max(at_the_disk.unwrap_or(it.came));
+            if outages.patience().is_some_and(|patience| now - since >= patience) {
                 it.deadline.expire();
             }
             self.expire_if_in_the_way(it);

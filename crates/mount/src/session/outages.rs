@@ -17,8 +17,9 @@ const OUTAGE: Duration = Duration::from_secs(5);
 /// After an outage, calls can be slow for this long, while the masters rebuild their tables.
 const AFTERMATH: Duration = Duration::from_secs(5);
 /// Without a master, the disk and the locks that the node has still work, and need time to. This
-/// limits a request that waits for the master at second hand, as behind a demote.
-const PATIENCE_WITHOUT_A_MASTER: Duration = Duration::from_millis(500);
+/// limits a request that waits for the master at second hand, as behind a demote. It starts afresh
+/// after each wait for the disk, and is enforced up to a tick late.
+const PATIENCE_WITHOUT_A_MASTER: Duration = Duration::from_millis(400);
 /// Enough for a read, if it is only the flushes that hang.
 const PATIENCE_WITHOUT_THE_DISK: Duration = Duration::from_millis(20);
 
@@ -47,6 +48,11 @@ impl Outages {
     /// How long a request may still wait, if the node has given up on something.
     pub fn patience(self) -> Option<Duration> {
         self.patience
+    }
+
+    /// Whether it is the disk that has been given up.
+    pub fn lacks_the_disk(self) -> bool {
+        self.patience == Some(PATIENCE_WITHOUT_THE_DISK)
     }
 
     /// Whether an outage is going on, or has only just ended.

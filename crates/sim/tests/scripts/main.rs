@@ -18,6 +18,7 @@ mod late_replies;
 mod long_scans;
 mod lost_masters;
 mod moves;
+mod outages;
 mod overlaps;
 mod punches;
 mod races;
