@@ -129,7 +129,6 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A write to a hot file takes effect after it has given `EIO` when its host can be reached again](failed-write-lands-later.md)
 - [`getcwd` gives `ENOENT` or tildes, and mounts beneath a directory are detached in some races with another node's move of it](getcwd-fails-beside-moves.md)
 - [`getcwd` keeps a removed or old path if its node was slow or fenced, or the remover crashed](getcwd-keeps-removed-path.md)
-- [A directory may stay dead on one node if its `rmdir` gave `EIO` in an outage, and a fencing then undid it](timed-out-rmdir-stays-removed.md)
 - [`getcwd` gives an old path for up to a second after another node's rename, and during its `rmdir`](getcwd-lags-behind-rename.md)
 - [`statfs` is up to 3 s late, and briefly counts a deleted, open file as free when other nodes make the changes](statfs-is-late.md)
 
@@ -289,6 +288,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [A flood of stores held up a recall, and got the node fenced](suspect-flood-fences-node.md)
 - [A daemon trusted its lease after suspend to RAM](suspended-daemon-trusts-lease.md)
 - [A `syncfs` failed once the mount point had gone](syncfs-after-lazy-umount-fails.md)
+- [A directory stayed removed on one node after a fencing had brought it back](timed-out-rmdir-stays-removed.md)
 - [A node's trial lasted for its whole life](trial-never-ends.md)
 - [A truncate that kept what was set aside](truncate-keeps-preallocation.md)
 - [`umount` succeeded after changes had been lost](umount-hides-lost-changes.md)

@@ -1,21 +1,22 @@
-# A directory may stay dead on one node
+# A directory stayed removed on one node after a fencing had brought it back
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-A directory may stay dead on one node if its `rmdir` gave `EIO` in an outage, and a fencing then undid it. Mount that node again.
+An `rmdir` gave `EIO` behind a commit that did not end, a `stat` saw the directory as removed, and a fencing then undid the removal. The node went on taking the directory for dead.
+When it was really removed, during a later fencing, `getcwd` there kept its path for good.
 
 ## The cause
 
-If the commit times out, the removal stays in memory. A `stat` that sees it marks the directory as removed in the daemon's tree, and nothing clears that mark. This is by reading.
+The removal stays in memory when its commit times out. The `stat` marked the directory as removed in the mount's tree, and nothing cleared that mark. So its entry was no longer looked after.
 
-The background is in [A removed directory came back, but stayed dead on its node](undone-rmdir-stays-dead.md).
+## The fix
 
-## What was tried
-
-An `rmdir` that returns 0 is now durable, which cured the case that was seen. The likely cure for the rest is to clear the mark in `catch_up`, for each directory that is found alive after a fencing.
+After a fencing the mount already looks at each directory that the kernel has. It now clears the mark of each that it finds alive.
 
 ## The test
 
-None has been written yet. Two scripts with stalled flushes did not show it, since their `stat` got `EIO` too. It seems to need a commit that times out while the disk still answers, and then a fencing.
+`a_directory_is_like_any_other_once_a_fencing_has_undone_its_removal` in `crates/sim/tests/scripts/outages.rs`.
+
+## The cost
+
+None.

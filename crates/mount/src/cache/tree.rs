@@ -219,6 +219,11 @@ impl Tree {
         self.directories.entry(directory).and_modify(|known| known.is_removed = true);
     }
 
+    /// A fencing has undone whatever removal of it was seen here.
+    pub fn note_life(&mut self, directory: InodeId) {
+        self.directories.entry(directory).and_modify(|known| known.is_removed = false);
+    }
+
     /// `caller` is getting an answer that makes it discard the entry that it found at `place`.
     pub fn note_discard(&mut self, place: Place, directory: InodeId, caller: Caller) {
         if let Some(known) = self.directories.get_mut(&directory) {

@@ -92,6 +92,7 @@ impl<F: Operations> Session<F> {
             let Ok(Step { parent, is_removed: false, .. }) = self.read_step(directory).await else {
                 continue;
             };
+            self.cache.tree.borrow_mut().note_life(directory);
             let is_there = self.cache.tree.borrow().occupant((parent, &name)) == Some(directory);
             if !is_there || self.filesystem.resolve(parent, &name).await != Ok(Some(directory)) {
                 drop(self.cache.follow(MovedDirectory { directory, parent, name }));

@@ -140,6 +140,11 @@ impl Program {
         self.0.thread.kernel.drop_inodes_unannounced(delay).await;
     }
 
+    /// As `/proc` shows it, which like `getcwd` sends no request.
+    pub fn name_of_working_directory(&self) -> Vec<u8> {
+        self.0.thread.kernel.dentries.shown_name(&self.0.working_directory.borrow())
+    }
+
     /// `EFAULT` stands for `SIGBUS`.
     pub async fn call(&self, call: Call) -> Result<Answer> {
         let state = Rc::clone(&self.0);

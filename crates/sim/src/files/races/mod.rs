@@ -69,6 +69,10 @@ impl Actor {
         self.program.starve_after(opcode, length);
     }
 
+    pub fn name_of_working_directory(&self) -> Vec<u8> {
+        self.program.name_of_working_directory()
+    }
+
     /// Has its node's kernel drop all unused inodes, and tell the daemon only after `delay`.
     pub async fn drop_inodes_unannounced(&self, delay: Duration) {
         self.program.drop_inodes_unannounced(delay).await;
