@@ -14,7 +14,8 @@ The background is in [Late replies and old modes](late-replies-and-old-modes.md)
 
 ## What was tried
 
-No cure is known while the kernel checks modes.
+Nothing has been built. In the kernel's source, `fuse_do_setattr` calls `setattr_prepare` on the cached owner before it sends anything, and only a mount without `default_permissions` skips that.
+So no reply can prevent the refusal. By reading, the one way left is for every node to hold the inode's kernel lock until all have the new owner, and then a slow node would hold up that file on all others.
 
 ## The test
 

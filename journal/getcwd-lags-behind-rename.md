@@ -14,7 +14,8 @@ The background is in [Directories that move](directories-that-move.md).
 
 ## What was tried
 
-No cure is known in FUSE.
+Nothing has been built. In the kernel's source, the `getcwd` system call reads the tree through `d_unlinked` and `prepend_path` under RCU. It calls no operation of the file system, and takes no lock that a daemon could hold.
+So it cannot be made to wait, and two kernels must differ for a moment. By reading, a rename that waited for the other kernels before it returned would deadlock with a rename on one of them, since each holds its own kernel's lock on renames.
 
 ## The test
 
