@@ -273,6 +273,10 @@ async fn is_at_rest(worker: &dyn Worker, thread: u32) -> bool {
     }
 }
 
+pub async fn is_runnable(worker: &dyn Worker, thread: u32) -> bool {
+    state_of(worker, thread).await == Ok('R')
+}
+
 pub async fn waits_for_a_page(worker: &dyn Worker, thread: u32) -> bool {
     worker.read_about_thread(thread, "wchan").await.is_ok_and(|place| is_a_wait_for_a_page(&place))
 }

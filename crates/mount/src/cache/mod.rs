@@ -40,7 +40,7 @@ use tokio::sync::Notify;
 
 pub use self::backlog::ALL_PAGES;
 use self::backlog::Backlog;
-pub use self::callers::{Caller, SystemCall, Watch};
+pub use self::callers::{Caller, SystemCall, Watch, is_runnable};
 pub use self::changes::{Name, Place};
 use self::closes::Transfers;
 use self::errands::Errands;

@@ -16,6 +16,8 @@ pub struct Stack {
     pub is_walking: bool,
     /// Its lookup checks an entry that the kernel has, and discards that if the answer differs.
     pub is_checking_an_entry: bool,
+    /// It is looking up a name that it is about to make.
+    pub is_making: bool,
 }
 
 impl Stack {
@@ -28,6 +30,7 @@ impl Stack {
                 return Some(Self {
                     is_walking: text.contains(" link_path_walk") || text.contains(" lookup_fast"),
                     is_checking_an_entry: text.contains(" fuse_dentry_revalidate"),
+                    is_making: text.contains(" filename_create"),
                 });
             }
             worker.sleep(Duration::from_micros(20 << look)).await;
