@@ -272,6 +272,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [Rot in a journal's last record lost fsynced changes silently](rot-in-last-record.md)
 - [One rotten record kept a crashed node's locks until a repair](rotten-journal-holds-locks.md)
 - [A device went back under running nodes, and nobody noticed](san-reverts-under-nodes.md)
+- [An allocation on a full volume gave `EIO` in place of `ENOSPC`](scraps-give-eio.md)
 - [A node without a lease kept its locks](slow-disk-path-freezes-farm.md)
 - [A late lookup brought old attributes in](slow-lookup-sees-old-attributes.md)
 - [Slow masters were excused](slow-master-kept.md)

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::rc::Rc;
+use std::time::Duration;
 
 use glockworks_cluster::{Kind, Mode};
 use glockworks_format::extents::{self, LOGICAL_END};
@@ -15,6 +16,9 @@ use crate::locking::lock_of;
 use crate::node::Node;
 use crate::setback::Attempt;
 use crate::storage::{Step, Transaction};
+
+/// After this long, the volume's usage shows what other nodes had freed before a call began.
+const USAGE_LAG: Duration = Duration::from_secs(7);
 
 /// Makes a hole of `pages`, however many extents they have. The reaper frees their blocks.
 pub(crate) fn cut_out(change: &mut Transaction, inode: InodeId, pages: Range<u64>) -> Step<()> {
@@ -44,8 +48,9 @@ pub(crate) fn resize(change: &mut Transaction, inode: InodeId, size: u64) -> Ste
     Ok(())
 }
 
-/// Gives blocks to the first hole in `pages`, or part of it. Returns the page to go on from.
-fn allocate_ahead(change: &mut Transaction, inode: InodeId, pages: Range<u64>) -> Step<u64> {
+/// Gives blocks to the first hole in `pages`, or part of it. Returns the pages of that hole which
+/// are left, and whose start is the page to go on from.
+fn allocate_ahead(change: &mut Transaction, inode: InodeId, pages: Range<u64>) -> Step<Range<u64>> {
     let (size, tree) = (regular_file(change, inode)?.size.get(), change.tree(inode));
     if pages.start == 0
         && extents::floor(change, tree, 0)?.is_none()
@@ -65,12 +70,12 @@ fn allocate_ahead(change: &mut Transaction, inode: InodeId, pages: Range<u64>) -
         })
     })?;
     if !has_ended {
-        return Ok(hole.start);
+        return Ok(hole.start..hole.start);
     }
     if hole.is_empty() {
-        return Ok(hole.end);
+        return Ok(hole.end..hole.end);
     }
-    Ok(fill_hole(change, inode, hole, true)?.logical_end())
+    Ok(fill_hole(change, inode, hole.clone(), true)?.logical_end()..hole.end)
 }
 
 impl Node {
@@ -88,7 +93,7 @@ impl Node {
         let mut pages = bytes.start / PAGE_BYTES..bytes.end.div_ceil(PAGE_BYTES);
         let note_progress =
             || self.member.note_progress(lock_of(Kind::Inode, inode), self.next_number());
-        let mut kept = None;
+        let (mut kept, began) = (None, glockworks_runtime::now());
         if !matches!(kind, SpaceChange::Allocate { .. }) {
             kept = Some(self.lock_exactly(inode, Mode::Exclusive).await?);
             self.rehearse_clearing(inode, &bytes, kind).await?;
@@ -106,16 +111,23 @@ impl Node {
                 }
             };
             let step = self.transact_resizing(held, |change| {
-                let next = allocate_ahead(change, inode, pages.clone())?;
+                let left = allocate_ahead(change, inode, pages.clone())?;
                 let stored = change.inode_mut(inode)?;
                 stored.changed = now();
-                if next >= pages.end && !keep_size && stored.size.get() < bytes.end {
+                if left.start >= pages.end && !keep_size && stored.size.get() < bytes.end {
                     touch(stored);
                     resize(change, inode, bytes.end)?;
                 }
-                Ok(next)
+                Ok(left)
             });
-            pages.start = step.await?;
+            let left = step.await?;
+            pages.start = left.start;
+            // While others delete, each search finds a scrap, and the call would run out of time.
+            if began.elapsed() > USAGE_LAG
+                && self.usage().await?.free_bytes / PAGE_BYTES < left.end.saturating_sub(left.start)
+            {
+                return Err(Error::NoSpace.into());
+            }
             note_progress();
         }
         self.commit_if_no_sync_will().await?;
