@@ -14,7 +14,13 @@ The background is in [When etcd, or the disk, comes back from the past](when-etc
 
 ## What was tried
 
-Nothing has been tried. Recording the serial at the last leave would cover a clean stop, but not a power cut.
+A build was made in which the eldest node advances the ledger every 50 ms, and not every 5 s. The copy was refused in two runs of the script, and believed in the third. That would
+have etcd write twenty times a second for ever, and only narrows the gap, so it was dropped.
+
+No period can close it. Once every process has died, only the disk and etcd remain. If etcd has heard nothing since the copy was taken, the copy and etcd together are just what a power cut at that moment
+would have left, and that must be accepted. So a cure must have each `fsync` wait for a durable write to something other than the disk. That is either etcd, though the farm is promised to work without it, or a disk in each node, which none needs so far.
+
+Recording the serial at the last leave would cover a clean stop of over 32 nodes, and has not been tried.
 
 ## The test
 

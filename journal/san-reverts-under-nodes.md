@@ -27,7 +27,7 @@ used to at one second. The block store is as before.
 
 ## What is left
 
-A device that goes back with no pause is believed until the node's next renewal, and requests that were waiting for it are answered by the old copy. Only a check with every request could end that.
+Reads that were waiting were still answered by the old copy, until [the check came to follow each read](device-goes-back-unnoticed.md).
 A replica is not noticed if it has every node's last renewal, and lacks only later writes.
 
 ## Attempts to break it

@@ -7,6 +7,7 @@
 
 mod anchor;
 mod calls;
+mod doubted;
 mod duties;
 mod health;
 mod hindsight;
@@ -37,6 +38,7 @@ use tokio::sync::Notify;
 use self::anchor::Anchor;
 use self::calls::Calls;
 pub use self::calls::{CallError, CallHandler};
+use self::doubted::DoubtedDisk;
 use self::duties::Duties;
 use self::health::Health;
 pub use self::hindsight::Hindsight;
@@ -118,7 +120,10 @@ impl Member {
     }
 
     pub fn disk(&self) -> Rc<dyn Disk> {
-        Rc::clone(&self.core.disk)
+        let (core, disk) = (&self.core, Rc::clone(&self.core.disk));
+        let Some(hindsight) = core.environment.hindsight.clone() else { return disk };
+        let (era, slots) = (core.view.borrow().era, core.candidate.volume_slots);
+        Rc::new(DoubtedDisk { disk, hindsight, era, slots })
     }
 
     /// For how long it may still answer from its caches. Zero is a pause, not an end.

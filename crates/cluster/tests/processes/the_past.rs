@@ -103,3 +103,26 @@ fn a_device_that_loses_a_renewal_is_refused_by_all_until_the_view_store_is_empti
         rig.join_with(on_a_device(&rig)).await.unwrap();
     });
 }
+
+#[test]
+fn a_read_from_a_device_that_has_lost_a_renewal_fails_without_waiting_for_the_next() {
+    run(async |rig| {
+        let member = rig.join_with(on_a_device(&rig)).await.unwrap();
+        let lease = (64 << 10) + (5 << 20) + u64::from(member.slot()) * 512;
+        let old = member.disk().read(lease, 512).await.unwrap();
+        let renewal = async || member.disk().read(lease, 512).await.unwrap();
+        // The second renewal from now begins only once the first has been remembered.
+        for _ in 0..2 {
+            let last = renewal().await;
+            while renewal().await == last {
+                sleep(Duration::from_millis(10)).await;
+            }
+        }
+        sleep(Duration::from_millis(50)).await;
+
+        rig.medium.decay(lease, &old);
+        assert_eq!(member.disk().read(0, 512).await, Err(glockworks_disk::DiskError::Fenced));
+        member.fenced().await;
+        assert_eq!(member.end_reason(), Some(JoinError::DiskWentBack.to_string()));
+    });
+}
