@@ -149,7 +149,6 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A `flock` or a description's lock can outlive its `close` if several hundred reads ahead are waiting in the kernel](close-behind-reads-keeps-lock.md)
 - [A `flock` or a description's lock can be refused just after its holder has closed the file if the holder's daemon has no descriptors left](unheard-close-refuses-lock.md)
 - [A `close` that fails keeps its `fcntl` locks if a fencing cut an earlier writeback of that file short](close-after-fencing-keeps-locks.md)
-- [An `fcntl` deadlock is never found if it spans two files, or over 8,192 locks](fcntl-deadlock-of-two-files.md)
 - [A call outlasts 30 s if it queues in the kernel behind dozens of calls that each take just under a second, or is already old and queues behind another user's slow call](long-queue-outlasts-deadline.md)
 - [A rename, write, sync or page fault outlasts 30 s if the disk is over 100 ms away, or behind writeback in an outage](slow-disk-outlasts-deadline.md)
 - [A starved program holds up other nodes for up to 3.6 s, or 25 s for a `chown`](starved-caller-holds-up-other-nodes.md)
@@ -179,7 +178,6 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A write gives `ENOSPC` though it has room in allocated space on a full store, with 0.2% free, or just after another node made room](full-store-refuses-allocated-space.md)
 - [A write through an `io_uring` gives `EAGAIN` at an old end of a file whose size another node has changed, and so can a direct read whose entry is used again at once](ring-write-gives-eagain.md)
 - [`O_CREAT` with `O_TRUNC` empties a file and gives `EIO` if it loses a race for the name twice](create-empties-and-fails.md)
-- [An open file description's lock gives `EDEADLK` if two descriptions wait for each other](description-lock-gives-edeadlk.md)
 - [`msync` gives `EIO` though nothing is lost if a program that uses AIO and has a direct file open stores to more of a mapping than the daemon can retain, or one direct read fills that much](suspect-flood-fails-sync.md)
 - [A program's store to a mapping breaks its own write lease when the page is written back](store-breaks-own-lease.md)
 - [A dynamic loader on the volume gives writers `ETXTBSY` for as long as it is mapped](mapped-loader-gives-etxtbsy.md)
@@ -208,7 +206,9 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [A pin that no search could find lost its store after five seconds](counted-pin-loses-store.md)
 - [After a crash, young files needed a search of their whole directory](crash-in-big-directory.md)
 - [A damaged journal header kept a dead member from being recovered](damaged-header-stops-replay.md)
+- [An open file description's lock gave `EDEADLK`](description-lock-gives-edeadlk.md)
 - [Closes that each had a deadline of their own](exit-outlasts-deadline.md)
+- [An `fcntl` deadlock over two files was never found](fcntl-deadlock-of-two-files.md)
 - [`fstat` gave a size of 2^62 after a fencing](fenced-fstat-gives-huge-size.md)
 - [A rename gave `ESTALE` as its node was fenced](fenced-rename-gives-estale.md)
 - [A fencing hid the ends of files under a running `stat`](fencing-hides-end-at-once.md)

@@ -35,6 +35,5 @@ that was free. Now it has the usual deadline until a master says that it is queu
 
 ## Limits
 
-Deadlocks are found within one file only. FUSE does not say which `fcntl` locks belong to an open
-file description, so those can get `EDEADLK` too, which Linux would not give them. Record locks do
+Deadlocks are [found among processes](fcntl-deadlock-of-two-files.md), and [not among descriptions](description-lock-gives-edeadlk.md), as on Linux. Record locks do
 not count towards a master's memory budget; [each user's allowance](bounding-record-locks.md) bounds them instead.

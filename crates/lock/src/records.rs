@@ -38,7 +38,11 @@ pub struct Target {
 
 impl Target {
     pub const fn shard(self) -> ShardId {
-        ShardId::of(self.file)
+        match self.family {
+            // A deadlock can span any files, so one master must see them all. Any shard would do.
+            Family::Fcntl => ShardId::of(7),
+            Family::Flock | Family::Execution => ShardId::of(self.file),
+        }
     }
 }
 
@@ -86,14 +90,24 @@ impl Range {
     }
 }
 
+/// What a call does if another owner's lock is in its way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Waiting {
+    No,
+    /// Unless that would close a cycle of such waits.
+    AsProcess,
+    /// Any thread that shares the description can free its locks, so no cycle proves a deadlock.
+    AsDescription,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Operation {
-    /// With `wait`, the deadline is lifted once the master says that another application's lock is
+    /// If it waits, the deadline is lifted once the master says that another application's lock is
     /// in the way, since that may be held for ever.
     Set {
         mode: RecordMode,
         range: Range,
-        wait: bool,
+        wait: Waiting,
         /// Whose allowance it comes out of.
         user: u32,
     },
@@ -125,7 +139,7 @@ pub type RecordResult = Result<Option<Conflict>, RecordError>;
 pub enum RecordError {
     #[error("another process holds a conflicting lock")]
     WouldBlock,
-    #[error("waiting would deadlock with other processes that lock this file")]
+    #[error("waiting would deadlock with other processes")]
     Deadlock,
     #[error("the wait was interrupted")]
     Interrupted,
@@ -150,7 +164,7 @@ pub enum FromOwner {
         owner: Owner,
         mode: RecordMode,
         range: Range,
-        wait: bool,
+        wait: Waiting,
         user: u32,
     },
     /// Asks whether the owner may make two ranges of one, since a `Lower` cannot be refused.

@@ -168,7 +168,7 @@ fn applications_locks_are_shown_with_their_processes_and_only_a_deadlock_is_stuc
     assert_eq!(pick(&lock["holders"], &fields), json!([["node-0", pid, "write 100-149"]]));
     assert_eq!(pick(&lock["waiters"], &fields), json!([["node-1", pid, "write 120-"]]));
 
-    // A master finds deadlocks only among the fcntl locks of one file, so this one lasts.
+    // A master finds deadlocks only among fcntl locks, so this one lasts.
     let cross = |node, first, second| {
         let await_other =
             format!("touch has-{first}; until test -e has-{second}; do sleep 0.05; done");

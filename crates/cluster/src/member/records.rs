@@ -7,7 +7,7 @@ use std::task::{Context, Poll};
 
 use futures::future::LocalBoxFuture;
 use glockworks_lock::records::{
-    Operation, Owner, Range, RecordError, RecordMode, RecordResult, Target,
+    Operation, Owner, Range, RecordError, RecordMode, RecordResult, Target, Waiting,
 };
 use glockworks_lock::{DEFAULT_WAIT, LockError, Ticket};
 use glockworks_runtime::now;
@@ -52,7 +52,7 @@ impl RecordLocks {
         owner: Owner,
         mode: RecordMode,
         range: Range,
-        wait: bool,
+        wait: Waiting,
         user: u32,
     ) -> RecordCall {
         self.start(target, owner, Operation::Set { mode, range, wait, user })
@@ -85,7 +85,7 @@ impl RecordLocks {
             let found = outcome.await.unwrap_or(Err(RecordError::Fenced))?;
             // After a pause, the grant may be of a lock that has since gone to someone else.
             if let Operation::Set { wait, .. } = operation {
-                let deadline = if wait { now() + DEFAULT_WAIT } else { deadline };
+                let deadline = if wait == Waiting::No { deadline } else { now() + DEFAULT_WAIT };
                 core.await_lease(deadline).await.map_err(|error| match error {
                     LockError::Fenced => RecordError::Fenced,
                     LockError::TimedOut | LockError::WouldBlock { .. } => RecordError::TimedOut,

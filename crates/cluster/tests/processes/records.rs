@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use glockworks_cluster::records::{Family, Owner, Range, RecordError, RecordMode, Target};
+use glockworks_cluster::records::{Family, Owner, Range, RecordError, RecordMode, Target, Waiting};
 use glockworks_cluster::{Member, RecordCall};
 use glockworks_runtime::timeout;
 
@@ -13,6 +13,7 @@ fn flock(file: u64) -> Target {
 }
 
 fn lock(member: &Member, file: u64, wait: bool) -> RecordCall {
+    let wait = if wait { Waiting::AsDescription } else { Waiting::No };
     member.records().set(flock(file), OWNER, RecordMode::Write, Range::WHOLE, wait, 0)
 }
 

@@ -9,7 +9,7 @@ use super::context::Context;
 use super::{Client, ClientAction};
 use crate::records::{
     Answer, Family, FromOwner, HeldRecord, Holding, MAX_KEEPS, Operation, Owner, Range,
-    RecordError, RecordMode, RecordResult, Target,
+    RecordError, RecordMode, RecordResult, Target, Waiting,
 };
 use crate::{DEFAULT_WAIT, MasterId, RequestId, ShardId, Ticket, ToMaster};
 
@@ -41,7 +41,7 @@ struct Question {
 enum Purpose {
     Test,
     Set {
-        wait: bool,
+        wait: Waiting,
         user: u32,
     },
     /// An unlock in the middle of a range. Its mode means nothing.

@@ -8,11 +8,11 @@ use glockworks_runtime::Instant;
 use super::accounts::{Accounts, COST_OF_A_WAITER, cost_of};
 use super::holdings::{Holdings, Party};
 use super::peers::Scope;
-use super::waiters::Waiters;
+use super::waiters::{Waiters, Waits};
 use super::{RecordClaim, RecordDump};
 use crate::records::{
-    Answer, Conflict, Family, FromOwner, HeldRecord, Holding, Owner, Range, RecordMode, Since,
-    Target,
+    Answer, Conflict, FromOwner, HeldRecord, Holding, Owner, Range, RecordMode, Since, Target,
+    Waiting,
 };
 use crate::{Incarnation, RequestId, ToClient};
 
@@ -31,6 +31,7 @@ const CROWD_DELAY: Duration = Duration::from_millis(1);
 #[derive(Clone, Debug, Default, Hash)]
 pub(super) struct RecordTable {
     files: BTreeMap<Target, File>,
+    waits: Waits,
     /// What came during the rebuild, in order.
     parked: Vec<(Incarnation, Target, FromOwner)>,
     /// The files whose crowds have not been served since an unlock.
@@ -52,6 +53,7 @@ pub(super) struct Raise {
     pub user: u32,
     mode: RecordMode,
     range: Range,
+    pub wait: Waiting,
     since: Since,
 }
 
@@ -72,10 +74,10 @@ impl RecordTable {
         match message {
             FromOwner::Raise { id, owner, mode, range, wait, user } => {
                 let (since, user) = (Since(scope.context.now), payer(owner.id).unwrap_or(user));
-                let raise = Raise { member, id, owner, user, mode, range, since };
-                let must_queue = wait && self.unserved.contains(&target);
+                let raise = Raise { member, id, owner, user, mode, range, wait, since };
+                let must_queue = wait != Waiting::No && self.unserved.contains(&target);
                 let answer = match accounts.has_room_for(user, budget) {
-                    true => file.request(raise, wait, must_queue, target.family, accounts),
+                    true => self.request(target, raise, must_queue, accounts),
                     false => Answer::TooMany,
                 };
                 reply(member, target, id, answer, scope);
@@ -102,7 +104,7 @@ impl RecordTable {
                 }
                 reply(member, target, id, Answer::Done, scope);
                 if file.waiters.len() <= MOST_SERVED_AT_ONCE {
-                    file.serve_waiters(target, scope);
+                    file.serve_waiters(target, &mut self.waits, scope);
                 } else {
                     self.unserved.insert(target);
                     scope.context.crowds_due.get_or_insert(scope.context.now + CROWD_DELAY);
@@ -113,11 +115,63 @@ impl RecordTable {
                 let answer = conflict.map_or(Answer::Done, |(_, found)| Answer::Conflict(found));
                 reply(member, target, id, answer, scope);
             }
-            FromOwner::Withdraw { id } => file.waiters.remove(member, id, accounts),
+            FromOwner::Withdraw { id } => {
+                file.waiters.remove(member, id, &mut self.waits, accounts)
+            }
         }
+        let file = &self.files[&target];
         if file.held.by_party().is_empty() && file.waiters.is_empty() {
             self.files.remove(&target);
         }
+    }
+
+    /// `must_queue` keeps a program that locks in a loop from passing an unserved crowd for ever.
+    fn request(
+        &mut self,
+        target: Target,
+        raise: Raise,
+        must_queue: bool,
+        accounts: &mut Accounts,
+    ) -> Answer {
+        if raise.wait == Waiting::AsProcess && self.would_deadlock(target, &raise) {
+            return Answer::Deadlock;
+        }
+        let file = self.files.entry(target).or_default();
+        let conflict = raise.conflicts(&file.held).next();
+        match conflict {
+            None if !must_queue => {
+                raise.apply(&mut file.held, raise.since, accounts);
+                Answer::Done
+            }
+            Some((_, conflict)) if raise.wait == Waiting::No => Answer::Conflict(conflict),
+            _ => {
+                file.waiters.push(target, raise, &mut self.waits, accounts);
+                Answer::Queued
+            }
+        }
+    }
+
+    /// Whether those in the way are waiting, directly or through others, for the asker.
+    fn would_deadlock(&self, target: Target, raise: &Raise) -> bool {
+        let (mut to_follow, mut steps_left) = (vec![(target, *raise)], MOST_STEPS_OF_A_SEARCH);
+        let mut followed = BTreeSet::new();
+        while let Some((target, wait)) = to_follow.pop() {
+            for blocker in wait.blockers(&self.files[&target].held) {
+                if blocker == raise.party() {
+                    return true;
+                }
+                let its_own = (blocker, RequestId(0))..=(blocker, RequestId(u64::MAX));
+                let mut waits = self.waits.range(its_own).map(|(_, &wait)| wait).peekable();
+                if waits.peek().is_some() && followed.insert(blocker) {
+                    let before = to_follow.len();
+                    to_follow.extend(waits.take(steps_left / STEPS_OF_A_WAIT));
+                    steps_left -= (to_follow.len() - before) * STEPS_OF_A_WAIT;
+                }
+                let Some(left) = steps_left.checked_sub(1) else { return false };
+                steps_left = left;
+            }
+        }
+        false
     }
 
     pub fn replace_holdings(
@@ -155,7 +209,7 @@ impl RecordTable {
     fn serve(&mut self, targets: impl IntoIterator<Item = Target>, scope: &mut Scope) {
         for target in targets {
             let file = self.files.entry(target).or_default();
-            file.serve_waiters(target, scope);
+            file.serve_waiters(target, &mut self.waits, scope);
             if file.held.by_party().is_empty() {
                 self.files.remove(&target);
             }
@@ -175,7 +229,7 @@ impl RecordTable {
         for file in self.files.values_mut() {
             let leaving = file.waiters.iter().filter(|waiter| members.contains(&waiter.member));
             for waiter in Vec::from_iter(leaving.copied()) {
-                file.waiters.remove(waiter.member, waiter.id, accounts);
+                file.waiters.remove(waiter.member, waiter.id, &mut self.waits, accounts);
             }
         }
     }
@@ -227,32 +281,7 @@ impl File {
         dump
     }
 
-    /// `must_queue` keeps a program that locks in a loop from passing an unserved crowd for ever.
-    fn request(
-        &mut self,
-        raise: Raise,
-        wait: bool,
-        must_queue: bool,
-        family: Family,
-        accounts: &mut Accounts,
-    ) -> Answer {
-        let conflict = raise.conflicts(&self.held).next();
-        match conflict {
-            None if !must_queue => {
-                raise.apply(&mut self.held, raise.since, accounts);
-                return Answer::Done;
-            }
-            Some((_, conflict)) if !wait => return Answer::Conflict(conflict),
-            _ => {}
-        }
-        if family == Family::Fcntl && self.would_deadlock(&raise) {
-            return Answer::Deadlock;
-        }
-        self.waiters.push(raise, accounts);
-        Answer::Queued
-    }
-
-    fn serve_waiters(&mut self, target: Target, scope: &mut Scope) {
+    fn serve_waiters(&mut self, target: Target, waits: &mut Waits, scope: &mut Scope) {
         let mut served = Vec::new();
         for waiter in self.waiters.iter() {
             if waiter.blockers(&self.held).next().is_none() {
@@ -262,33 +291,8 @@ impl File {
             }
         }
         for (member, id) in served {
-            self.waiters.remove(member, id, &mut scope.context.accounts);
+            self.waiters.remove(member, id, waits, &mut scope.context.accounts);
         }
-    }
-
-    /// Whether those in the way are waiting, directly or through others, for the asker.
-    fn would_deadlock(&self, raise: &Raise) -> bool {
-        if !self.held.by_party().contains_key(&raise.party()) {
-            return false;
-        }
-        let (mut to_follow, mut steps_left) = (vec![raise], MOST_STEPS_OF_A_SEARCH);
-        let mut followed = BTreeSet::new();
-        while let Some(wait) = to_follow.pop() {
-            for blocker in wait.blockers(&self.held) {
-                if blocker == raise.party() {
-                    return true;
-                }
-                let mut waits = self.waiters.of(blocker).peekable();
-                if waits.peek().is_some() && followed.insert(blocker) {
-                    let before = to_follow.len();
-                    to_follow.extend(waits.take(steps_left / STEPS_OF_A_WAIT));
-                    steps_left -= (to_follow.len() - before) * STEPS_OF_A_WAIT;
-                }
-                let Some(left) = steps_left.checked_sub(1) else { return false };
-                steps_left = left;
-            }
-        }
-        false
     }
 }
 

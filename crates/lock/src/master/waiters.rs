@@ -3,19 +3,22 @@
 //! One user can have tens of thousands of them, and end them all at once. So nothing that a single
 //! call does here may look through all the others.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
 
 use super::accounts::{Accounts, COST_OF_A_WAITER};
 use super::holdings::Party;
 use super::records::Raise;
+use crate::records::{Target, Waiting};
 use crate::{Incarnation, RequestId};
+
+/// What processes wait for, on all of a shard's files.
+pub(super) type Waits = BTreeMap<(Party, RequestId), (Target, Raise)>;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Waiters {
     by_place: BTreeMap<u64, Raise>,
     places_by_request: BTreeMap<(Incarnation, RequestId), u64>,
-    places_by_party: BTreeSet<(Party, u64)>,
 }
 
 /// Only the order of the places matters.
@@ -39,25 +42,34 @@ impl Waiters {
         self.by_place.values()
     }
 
-    pub fn of(&self, party: Party) -> impl Iterator<Item = &Raise> {
-        let places = self.places_by_party.range((party, 0)..=(party, u64::MAX));
-        places.map(|(_, place)| &self.by_place[place])
-    }
-
-    pub fn push(&mut self, raise: Raise, accounts: &mut Accounts) {
-        self.remove(raise.member, raise.id, accounts);
+    pub fn push(
+        &mut self,
+        target: Target,
+        raise: Raise,
+        waits: &mut Waits,
+        accounts: &mut Accounts,
+    ) {
+        self.remove(raise.member, raise.id, waits, accounts);
         accounts.charge(raise.user, COST_OF_A_WAITER);
         let place = self.by_place.last_key_value().map_or(0, |(last, _)| last + 1);
         self.by_place.insert(place, raise);
         self.places_by_request.insert((raise.member, raise.id), place);
-        self.places_by_party.insert((raise.party(), place));
+        if raise.wait == Waiting::AsProcess {
+            waits.insert((raise.party(), raise.id), (target, raise));
+        }
     }
 
-    pub fn remove(&mut self, member: Incarnation, id: RequestId, accounts: &mut Accounts) {
+    pub fn remove(
+        &mut self,
+        member: Incarnation,
+        id: RequestId,
+        waits: &mut Waits,
+        accounts: &mut Accounts,
+    ) {
         if let Some(place) = self.places_by_request.remove(&(member, id))
             && let Some(raise) = self.by_place.remove(&place)
         {
-            self.places_by_party.remove(&(raise.party(), place));
+            waits.remove(&(raise.party(), id));
             accounts.refund(raise.user, COST_OF_A_WAITER);
         }
     }

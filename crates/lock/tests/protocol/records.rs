@@ -4,7 +4,7 @@ use glockworks_lock::MasterSettings;
 use glockworks_lock::records::RecordMode::{Read, Write};
 use glockworks_lock::records::{
     Conflict, Family, MAX_KEEPS, Operation, Owner, Range, RecordError, RecordMode, RecordResult,
-    Target,
+    Target, Waiting,
 };
 use proptest::prelude::*;
 
@@ -20,11 +20,11 @@ pub const fn bytes(first: u64, last: u64) -> Range {
 }
 
 pub const fn set(mode: RecordMode, range: Range) -> Operation {
-    Operation::Set { mode, range, wait: false, user: 0 }
+    Operation::Set { mode, range, wait: Waiting::No, user: 0 }
 }
 
 pub const fn wait(mode: RecordMode, range: Range) -> Operation {
-    Operation::Set { mode, range, wait: true, user: 0 }
+    Operation::Set { mode, range, wait: Waiting::AsProcess, user: 0 }
 }
 
 impl Rig {
@@ -138,6 +138,36 @@ fn a_cycle_of_waits_is_refused() {
 }
 
 #[test]
+fn a_cycle_over_several_files_is_refused_until_one_of_its_waits_has_ended() {
+    let (mut rig, file) = (Rig::new(3), |node| Target { file: 100 + node as u64, ..FCNTL });
+    for node in [A, B, C] {
+        assert_eq!(rig.call_on(node, file(node), set(Write, Range::WHOLE)), DONE);
+    }
+    let all = wait(Write, Range::WHOLE);
+    assert_eq!([rig.call_on(A, file(B), all), rig.call_on(B, file(C), all)], [None; 2]);
+    assert_eq!(rig.call_on(C, file(A), all), Some(Err(RecordError::Deadlock)));
+    for ticket in rig.nodes[B].record_calls.clone() {
+        rig.on_node(B, |node| node.client.interrupt_record(ticket));
+    }
+    rig.outcome(B);
+    assert_eq!(rig.call_on(C, file(A), all), None);
+}
+
+#[test]
+fn a_cycle_with_a_description_in_it_is_no_deadlock() {
+    use Waiting::{AsDescription, AsProcess};
+    for waits in [[AsDescription, AsProcess], [AsProcess, AsDescription]] {
+        let mut rig = Rig::new(2);
+        rig.call(A, set(Write, bytes(0, 0)));
+        rig.call(B, set(Write, bytes(1, 1)));
+        for (node, wait) in [A, B].into_iter().zip(waits) {
+            let both = Operation::Set { mode: Write, range: bytes(0, 1), wait, user: 0 };
+            assert_eq!(rig.call(node, both), None);
+        }
+    }
+}
+
+#[test]
 fn two_flock_upgrades_do_not_deadlock() {
     let mut rig = Rig::new(2);
     rig.call_on(A, FLOCK, set(Read, Range::WHOLE));
@@ -220,7 +250,7 @@ fn interrupted_waits_do_not_pile_up_while_the_master_is_silent() {
 fn a_user_who_has_spent_their_allowance_takes_nothing_from_others() {
     let mut rig = Rig::new(1);
     let lock = |rig: &mut Rig, id, user| {
-        let operation = Operation::Set { mode: Read, range: Range::WHOLE, wait: false, user };
+        let operation = Operation::Set { mode: Read, range: Range::WHOLE, wait: Waiting::No, user };
         rig.on_node(A, |node| node.record(FCNTL, Owner { id, pid: 100 }, operation));
         rig.outcome(A)
     };
@@ -245,7 +275,7 @@ fn small_master() -> MasterSettings {
 
 /// Takes a read lock for a new owner.
 fn lock_as(rig: &mut Rig, node: usize, id: u64, user: u32) -> Option<RecordResult> {
-    let operation = Operation::Set { mode: Read, range: Range::WHOLE, wait: false, user };
+    let operation = Operation::Set { mode: Read, range: Range::WHOLE, wait: Waiting::No, user };
     rig.on_node(node, |node| node.record(FCNTL, Owner { id, pid: 100 }, operation));
     rig.outcome(node)
 }
@@ -289,7 +319,7 @@ fn splits_that_are_all_asked_for_at_once_stay_within_the_share() {
 #[test]
 fn waiters_come_out_of_their_users_share_until_they_leave() {
     let mut rig = rig_with_a_small_master(2);
-    rig.call(A, Operation::Set { mode: Write, range: Range::WHOLE, wait: false, user: 1000 });
+    rig.call(A, Operation::Set { mode: Write, range: Range::WHOLE, wait: Waiting::No, user: 1000 });
     for _ in 0..2 {
         for id in 2..1000 {
             let owner = Owner { id, pid: 100 };

@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use glockworks_cluster::RecordCall;
 use glockworks_cluster::records::{
-    Conflict, Family, Owner, Range, RecordError, RecordMode, RecordResult, Target,
+    Conflict, Family, Owner, Range, RecordError, RecordMode, RecordResult, Target, Waiting,
 };
 use glockworks_fs::interface::{InodeId, Operations};
 use glockworks_runtime::sleep;
@@ -133,7 +133,7 @@ impl<F: Operations> Session<F> {
     /// One more try is enough, since whatever is in its way then was taken during this call.
     pub(super) async fn try_lock(&self, wanted: &Wanted, user: u32) -> RecordResult {
         let &Wanted { target, owner, mode: Some(mode), range } = wanted else { return Ok(None) };
-        let set = || self.records.set(target, owner, mode, range, false, user);
+        let set = || self.records.set(target, owner, mode, range, Waiting::No, user);
         match set().await {
             Err(RecordError::WouldBlock) if self.find_conflict(wanted).await?.is_none() => {
                 set().await
@@ -169,7 +169,12 @@ impl<F: Operations> Session<F> {
             Some(mode) => {
                 self.handles.borrow().check(request.handle)?;
                 if opcode == opcode::SETLKW {
-                    let set = self.records.set(target, owner, mode, range, true, user);
+                    let wait = if is_of_a_description {
+                        Waiting::AsDescription
+                    } else {
+                        Waiting::AsProcess
+                    };
+                    let set = self.records.set(target, owner, mode, range, wait, user);
                     self.interruptibly(unique, set).await
                 } else {
                     self.try_lock(&wanted, user).await
