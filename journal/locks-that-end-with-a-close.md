@@ -1,7 +1,7 @@
 # Locks that end with a close
 
 **No node is refused a lock until the holder's node has dealt with the closes that are waiting there. `ETXTBSY` now holds across the cluster, as one more
-such lock.** Neither costs the main job anything, since it takes no record locks and writes no executable files.
+such lock.**
 
 ## A lock outlived its `close`
 
@@ -29,15 +29,13 @@ conflicts with it for each file that is open for writing. The section above is w
 
 | Option | Verdict |
 |---|---|
-| Every open for writing asks a master | That adds about four round trips to each task of the main job. |
+| Every open for writing asks a master | Built, though it adds about four round trips to each task of the main job. |
 | A node that runs a file tells all the others | Each `execve` would wait for the slowest of 96 nodes. |
-| Only files with an execute bit are claimed for writing | Built. |
+| Only files with an execute bit are claimed for writing | It was built first, and [missed files whose mode changed](running-program-opened-for-writing.md). |
 
-So an `execve` from the volume costs one round trip to a master, unless the program is running on that node already. The same goes for opening an executable file for writing.
+So an `execve` from the volume costs one round trip to a master, unless the program is running on that node already. The same goes for opening a file for writing.
 A fencing takes the locks, and the node takes them again when it is back. It does not break the handles, as it does for a program's own locks, since that would kill every running program.
 
 ## What is left
 
-- A running program can be written to from another node once all of its execute bits have been cleared.
-- A file that is open for writing can be run if some *other* node than the writer's has made it executable since.
 - A dynamic loader that lies on the volume is protected for as long as it is mapped. Linux itself protects it only during the `execve`.

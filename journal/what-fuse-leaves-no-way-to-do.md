@@ -92,7 +92,7 @@ their zeros, their `ESTALE` and their `ENOENT` from `getcwd`.
 | `getcwd` differs between nodes for a moment | **No.** It sends no request†, and two kernels cannot change at once. | It tells other nodes nothing until their next lookup†. |
 | `sched_setscheduler` gives `EPERM` during a loan | **Yes.** The loan is ours. Lend only to threads that have used the mount, or let the starved caller's wait end in `EIO`. | It lends nothing. |
 | A removed inode gives `ESTALE` before Linux 6.18 | **Probably.** Keep it until `fuse_evict_inode` reports it, and hurry that with `fuse_reverse_inval_entry`. Space would come back later. | It keeps the inode, by a lock that each cached copy holds. |
-| `ETXTBSY` is missed when execute bits change | **Yes.** Take the cluster lock at every open for writing, whatever the mode. It may also stay. | `gfs2_open` does nothing about it across nodes. |
+| `ETXTBSY` is missed when execute bits change | **Yes, and [it is done](running-program-opened-for-writing.md).** Take the cluster lock at every open for writing, whatever the mode. | `gfs2_open` does nothing about it across nodes. |
 | Stores are lost when all masters are away | **Yes.** Answer the write-back, and keep the pages in the daemon until a master is back. | It waits without end†. |
 | A hidden end makes `FIONREAD` wrong, or gives `SIGXFSZ` | **Yes for an idle file**, whose end is hidden only for speed. **No once the lease is lost**, since `generic_write_checks`† runs before any request, and the other choice is a false end of file. | It has no hidden size. Its `FIONREAD` goes by an old one†. |
 | A starved reader slows appends on all nodes | **Only by giving up the page cache for such readers.** Otherwise the wait is what keeps the zeros away. | It does not wait, and has the race above. |

@@ -15,7 +15,6 @@ use nix::errno::Errno;
 use super::Session;
 use super::call::{Call, Outcome};
 use super::deadlines::in_time;
-use super::programs::{Claim, EXECUTE_BITS};
 use crate::cache::{ALL_PAGES, History, Lapsed, Notice, Purpose, SystemCall};
 use crate::kernel::abi::{AttributesOut, GetAttributesIn, SetAttributesIn, Stat, UsageOut, change};
 use crate::supervisor::HIDDEN_END;
@@ -251,10 +250,6 @@ impl<F: Operations> Session<F> {
         let change = async |caller: &_| self.change_attributes(caller, call.inode, changes).await;
         let mut attributes = self.on_behalf_of(call, &[call.inode], change).await?;
         self.note_changed_here((&attributes).into());
-        if has(change::MODE) && attributes.mode & EXECUTE_BITS != 0 {
-            let _runs_already =
-                self.claim(call.inode, Claim::Write, call.request.header.user).await;
-        }
         self.admit_imposed(&mut attributes, call.thread()).await?;
         self.cache.await_description(call.inode, call.caller());
         if let Some(notice) = notice {

@@ -21,12 +21,12 @@ use super::handles::Access;
 use super::late_stores::WHOLE_FILE;
 use super::lockers::Locker;
 use super::names::new_inode;
-use super::programs::EXECUTE_BITS;
 use super::retries::Race;
 use crate::cache::{ALL_PAGES, SizeWatch};
 use crate::kernel::abi::{self, CreateIn, EntryOut, FlushIn, OpenIn, OpenOut, opened};
 
 const REOPENED_AT_ONCE: usize = 256;
+const EXECUTE_BITS: u32 = 0o111;
 
 fn has_flag(flags: u32, flag: i32) -> bool {
     flags & flag as u32 != 0

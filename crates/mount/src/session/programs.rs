@@ -2,8 +2,8 @@
 //!
 //! A node *claims* a file with a record lock of a family that programs cannot reach. To run it takes
 //! a read lock on all of it, and to write it takes a write lock on one byte that is picked at random.
-//! So each kind of claim keeps out the other kind, and not its own. Only a file with an execute bit
-//! is claimed for writing, which spares nearly all opens a round trip to a master.
+//! So each kind of claim keeps out the other kind, and not its own. A file's mode says nothing here,
+//! since it can change while the file is running, or is open for writing.
 
 use std::rc::Rc;
 
@@ -17,8 +17,6 @@ use super::deadlines::in_time;
 use super::handles::Access;
 use super::locks::Wanted;
 use crate::kernel::abi;
-
-pub const EXECUTE_BITS: u32 = 0o111;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Claim {
@@ -59,7 +57,8 @@ fn target(inode: InodeId) -> Target {
 impl<F: Operations> Session<F> {
     /// Call once the handle has been counted, so that no close gives the claim up meanwhile.
     pub(super) async fn claim_for(&self, handle: u64) -> Result<(), Errno> {
-        match self.claim_needed_by(handle) {
+        let claim = self.handles.borrow().claim_of(handle);
+        match claim {
             Some((inode, claim, user)) => self.claim(inode, claim, user).await,
             None => Ok(()),
         }
@@ -67,21 +66,24 @@ impl<F: Operations> Session<F> {
 
     /// For a handle that can no longer be refused.
     pub(super) fn claim_in_background(self: &Rc<Self>, handle: u64) {
-        if let Some((inode, claim, user)) = self.claim_needed_by(handle) {
+        let claim = self.handles.borrow().claim_of(handle);
+        if let Some((inode, claim, user)) = claim {
             let session = Rc::clone(self);
             self.start(None, async move { _ = session.claim(inode, claim, user).await });
         }
     }
 
     /// Does nothing unless some handle stands behind the claim.
-    pub(super) async fn claim(&self, inode: InodeId, claim: Claim, user: u32) -> Result<(), Errno> {
+    async fn claim(&self, inode: InodeId, claim: Claim, user: u32) -> Result<(), Errno> {
         if self.holds_claim(inode, claim) || !self.handles.borrow().has_claim(inode, claim) {
             return Ok(());
         }
-        let taken = in_time(Box::pin(self.try_lock(&claim.lock(inode), user))).await?;
+        // Open files must not use up the allowance for their user's own locks.
+        let account = !user;
+        let taken = in_time(Box::pin(self.try_lock(&claim.lock(inode), account))).await?;
         self.drop_unused_claim(inode, claim);
         match taken {
-            // A user who has spent their allowance of locks can still open files.
+            // A user who has spent that allowance can still open files.
             Ok(_) | Err(RecordError::TooMany) => Ok(()),
             Err(RecordError::WouldBlock) => Err(Errno::ETXTBSY),
             Err(_) => Err(Errno::EIO),
@@ -90,9 +92,6 @@ impl<F: Operations> Session<F> {
 
     /// For a truncate by path, which has no handle.
     pub(super) async fn check_not_running(&self, inode: InodeId) -> Result<(), Errno> {
-        if !self.is_executable(inode) {
-            return Ok(());
-        }
         let lock = Claim::Write.lock(inode);
         match in_time(Box::pin(self.find_conflict(&lock))).await? {
             Ok(conflict) => conflict.map_or(Ok(()), |_| Err(Errno::ETXTBSY)),
@@ -109,16 +108,5 @@ impl<F: Operations> Session<F> {
 
     fn holds_claim(&self, inode: InodeId, claim: Claim) -> bool {
         self.records.holds_any(target(inode), claim.owner().id)
-    }
-
-    fn claim_needed_by(&self, handle: u64) -> Option<(InodeId, Claim, u32)> {
-        let claim = self.handles.borrow().claim_of(handle);
-        claim.filter(|&(inode, claim, _)| claim == Claim::Run || self.is_executable(inode))
-    }
-
-    /// The kernel has just been shown the mode, to judge the call by.
-    fn is_executable(&self, inode: InodeId) -> bool {
-        let shown = self.cache.protections.borrow().get(inode);
-        shown.is_some_and(|(file, _)| file.mode & EXECUTE_BITS != 0)
     }
 }
