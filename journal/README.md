@@ -145,8 +145,6 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [Programs cannot be killed if a node's daemon, supervisor and undertaker are killed together](killed-node-leaves-unkillable-programs.md)
 - [Calls give `EIO` if a master dies, or a holder is stuck, while etcd has no quorum](dead-master-stays-without-etcd.md)
 - [Others get `EIO` for up to a minute if a node is stuck on a lock while it also waits for another, or for its disk](stuck-holder-is-excused.md)
-- [A `flock` or a description's lock can outlive its `close` if several hundred reads ahead are waiting in the kernel](close-behind-reads-keeps-lock.md)
-- [A `flock` or a description's lock can be refused just after its holder has closed the file if the holder's daemon has no descriptors left](unheard-close-refuses-lock.md)
 - [A `close` that fails keeps its `fcntl` locks if a fencing cut an earlier writeback of that file short](close-after-fencing-keeps-locks.md)
 - [A call outlasts 30 s if it queues in the kernel behind dozens of calls that each take just under a second, or is already old and queues behind another user's slow call](long-queue-outlasts-deadline.md)
 - [A rename, write, sync or page fault outlasts 30 s if the disk is over 100 ms away, or behind writeback in an outage](slow-disk-outlasts-deadline.md)
@@ -199,6 +197,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [A call gave `EIO` as the store came back from a pause of 12 s](chmod-in-outage-gives-eio.md)
 - [A change of owner had three deadlines](chown-outlasts-deadline.md)
 - [`chown` waited for a member that served no calls](chown-waits-for-lock-client.md)
+- [A lock outlived a close that queued behind other requests](close-behind-reads-keeps-lock.md)
 - [A `close` that failed and kept its locks](close-that-fails-keeps-lock.md)
 - [Many closes of a mapped file got the node fenced](closes-of-mapped-file-fence-node.md)
 - [A user could swap the configuration, which names a command that root runs](configuration-under-users-folder.md)
@@ -302,6 +301,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [Before Linux 6.16, stores to mappings rested on a workaround that had never run there](old-kernels-writeback.md)
 - [`sync` and `syncfs` confirmed nothing before Linux 6.18, or without loop devices](syncfs-without-loop-device.md)
 - [A removed directory came back, but stayed dead on its node](undone-rmdir-stays-dead.md)
+- [A lock was refused after a close that its holder's daemon could not wait for](unheard-close-refuses-lock.md)
 - [An unmount left a few blocks waiting to be freed](unmount-leaves-blocks-pending.md)
 - [A thread that could not be looked at was taken to have ended](unreadable-thread-taken-for-ended.md)
 - [A fenced node's write could land, and a failed agent was ignored](weak-reservations-late-write.md)

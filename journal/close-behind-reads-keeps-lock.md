@@ -1,22 +1,22 @@
-# A `flock` or a description's lock can outlive its `close`
+# A lock outlived a close that queued behind other requests
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-A `flock` or a description's lock can outlive its `close` if several hundred reads ahead are waiting in the kernel. Unlock before closing.
+A `flock` or a description's lock was still held after its last close had returned, if that came behind thousands of other closes. By reading, reads ahead did the same.
 
 ## The cause
 
-The kernel sends the last close in the background, where it can queue unseen behind reads ahead. This is by reading.
+The kernel sends a last close in the background, where only so many requests are let through at a time. [Before a lock is refused](locks-that-end-with-a-close.md),
+its holder's daemon made a call through its own mount, and took the answer to mean that all earlier closes had come. But that call passed the background's queue.
 
-The background is in [A lock that outlived its close when a node was slow](ofd-lock-outlives-close.md).
+## The fix
 
-## What was tried
-
-The daemon waits for the reads that it has been sent, but cannot see the others.
-Nine trials with 30,000 reads ahead of another file, queued while the daemon was stopped, did not show it.
+The call opens and closes the root, and the release of that handle does go through the background's queue. `cache::closes` numbers these handles, and waits for the release of one that was opened after the question.
 
 ## The test
 
-None has been written yet. It needs hundreds of reads ahead that are held in the kernel's queue at the moment of the close.
+[`close-behind-reads-keeps-lock`](../tests/bugs/stuck/close-behind-reads-keeps-lock.py).
+
+## The cost
+
+By reading: a refusal waits for whatever is in the background's queue on the holder's node, and gives `ENOLCK` if its call runs out of time first.

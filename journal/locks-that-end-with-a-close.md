@@ -14,8 +14,8 @@ the answer. So a program could close a file, tell another node to go ahead, and 
 | Wait a little before refusing | It slows every refusal, and is still wrong when the holder's node is slow. |
 | Ask the holder's node before refusing | Built. |
 
-The master names the node that is in the way. That node makes one request through its own mount, which comes after every `RELEASE` in the kernel's one
-queue, and then one to the master, which comes after its unlocks. The asker then tries again. `F_GETLK` does the same. A refusal now takes five round trips and not one.
+The master names the node that is in the way. That node [closes a handle of its own](close-behind-reads-keeps-lock.md), whose release comes after every `RELEASE` in the kernel's
+queue, and then sends one request to the master, which comes after its unlocks. The asker then tries again. `F_GETLK` does the same. A refusal now takes five round trips and not one.
 A lock that is granted, or waited for, costs what it did.
 
 The asker [waits until its call's deadline](ofd-lock-outlives-close.md), and the holder's node for the reads ahead that hold a `RELEASE` back.

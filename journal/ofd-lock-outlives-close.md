@@ -24,11 +24,6 @@ has left the cluster, and gives `ENOLCK` if its call runs out of time first.
 By reading: a refusal takes one more request through the holder's mount. A call that asked not to wait for a lock, an `F_GETLK` or an open that may give `ETXTBSY`
 now waits while the holder's node is failing, until that has been fenced. It also waits for that node's reads of the file, and so for an outage of the store.
 
-## What is left
-
-By reading: if several hundred reads ahead are waiting in the kernel for their turn, a `RELEASE` queues behind them, where our own request does not. A lock can then outlive
-its `close` until they have been read. It never has two holders.
-
 ## Attempts to break it
 
 With the holder's daemon frozen, `flock`, `F_SETLK`, `F_GETLK` and `execve` on another node each waited 4.7 s, for its fencing, and gave no error but the refusal.

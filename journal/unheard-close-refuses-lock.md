@@ -1,21 +1,22 @@
-# A lock can be refused just after its holder has closed the file
+# A lock was refused after a close that its holder's daemon could not wait for
 
-**This bug is open.** It was found by reading, and has not been seen.
+## How it showed
 
-## How it shows
-
-A `flock` or a description's lock can be refused just after its holder has closed the file, if the holder's daemon has no descriptors left. A later try gets it. Unlock before closing.
+A `flock` was refused just after its holder had closed the file, while the holder's daemon had no descriptors left.
 
 ## The cause
 
-The kernel reports a last close only after `close` has returned. So before a lock is refused, the holder's daemon [makes a call through its own mount](ofd-lock-outlives-close.md),
-which queues behind that report. `drain_queue` in `mount/src/cache/closes.rs` ignores a failure of this call, though one that never reached the kernel's queue proves nothing.
-The call also fails if the mount point leads elsewhere, and a `syncfs` holds up the way round for a second.
+Before a lock is refused, the holder's daemon [makes a call through its own mount](close-behind-reads-keeps-lock.md), to hear of the closes that are on their way.
+It ignored a failure of that call, though one that never reached the kernel proves nothing.
 
-## What was tried
+## The fix
 
-Nothing yet. The cure is to pass the failure on to the node that asked, which should then give `ENOLCK`.
+The call is made again until it succeeds, or the mount has ended. The node that asked gives `ENOLCK` if its own call runs out of time first.
 
 ## The test
 
-None has been written yet. The daemon must have no descriptors while a release is still in the kernel's queue, and that lasts only microseconds.
+The second case of [`close-behind-reads-keeps-lock`](../tests/bugs/stuck/close-behind-reads-keeps-lock.py).
+
+## The cost
+
+By reading: while a daemon has no descriptors, calls that meet one of its locks wait, where they were refused at once.

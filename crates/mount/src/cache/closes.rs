@@ -1,18 +1,45 @@
 //! Hearing of every close that has returned to its program.
 //!
 //! The kernel queues a handle's release before `close` returns, unless a read ahead or a writeback is
-//! using the handle. It then does so as the last of those is answered. It has one queue, so a request
-//! of our own comes after all that was queued before.
+//! using the handle. It then does so as the last of those is answered. Releases wait their turn in the
+//! background's queue, which other requests pass. So we open and close our root, whose release is a *marker* that comes after them.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
+use std::io::ErrorKind;
 use std::rc::Rc;
+use std::time::Duration;
 
 use glockworks_fs::interface::InodeId;
+use glockworks_runtime::sleep;
 use tokio::sync::Notify;
 
 use super::{KernelCache, Purpose};
 use crate::machine::OwnFile;
+
+/// The handles of the directories that we open ourselves are numbered from here.
+const FIRST_MARKER: u64 = 1 << 63;
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+
+#[derive(Default)]
+pub struct Markers {
+    opened: Cell<u64>,
+    last_released: Cell<u64>,
+    released: Notify,
+}
+
+impl Markers {
+    pub fn next_handle(&self) -> u64 {
+        FIRST_MARKER + self.opened.replace(self.opened.get() + 1)
+    }
+
+    /// Returns false if the handle is a program's.
+    pub fn note_release(&self, handle: u64) -> bool {
+        self.last_released.update(|last| last.max(handle));
+        self.released.notify_waiters();
+        handle >= FIRST_MARKER
+    }
+}
 
 /// The unanswered requests that may be holding a release back, numbered as they came.
 #[derive(Default)]
@@ -50,8 +77,20 @@ impl KernelCache {
     }
 
     async fn drain_queue(&self) {
+        let first = self.markers.next_handle();
         let nothing = async |_: &dyn OwnFile| Ok(());
-        let _passed = self.through_own_mount(self.root.get(), Purpose::Probe, nothing).await;
+        // A call that fails, as for want of descriptors, proves nothing. Whoever asks has a deadline.
+        while let Err(error) =
+            self.through_own_mount(self.root.get(), Purpose::Probe, nothing).await
+        {
+            if error.kind() == ErrorKind::NotConnected {
+                return;
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+        while self.markers.last_released.get() < first {
+            self.markers.released.notified().await;
+        }
     }
 }
 

@@ -182,7 +182,7 @@ impl<F: Operations> Session<F> {
         if call.request.must_not_be_repeated() {
             return call.fail(Errno::EIO);
         }
-        let winds_down = matches!(code, opcode::FLUSH | opcode::RELEASE);
+        let winds_down = matches!(code, opcode::FLUSH | opcode::RELEASE | opcode::RELEASEDIR);
         if self.closing.get() && !winds_down && !call.request.is_write_back() {
             return call.fail(Errno::ENOTCONN);
         }

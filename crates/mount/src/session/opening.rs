@@ -223,8 +223,8 @@ impl<F: Operations> Session<F> {
     }
 
     pub(super) fn release_directory(&self, mut call: Call) {
-        // Those that our own threads open have no handle, and were not counted.
-        if let Ok(1..) = call.request.peek::<u64>() {
+        // Those that our own threads open were not counted.
+        if call.request.peek().is_ok_and(|handle| !self.cache.markers.note_release(handle)) {
             self.cache.protections.borrow_mut().count_directory_opens(call.inode, -1);
         }
         call.deliver(&[], &[]);

@@ -48,7 +48,10 @@ impl<F: Operations> Session<F> {
                 let flags = opened::KEEP_CACHE | opened::NO_FLUSH;
                 call.deliver(OpenOut { flags, ..OpenOut::default() }.as_bytes(), &[]);
             }
-            (opcode::OPENDIR, _) => _ = call.deliver(OpenOut::default().as_bytes(), &[]),
+            (opcode::OPENDIR, _) => {
+                let handle = self.cache.markers.next_handle();
+                call.deliver(OpenOut { handle, ..OpenOut::default() }.as_bytes(), &[]);
+            }
             (opcode::READ, Purpose::Probe) => call.fail(Errno::EIO),
             (opcode::SETATTR, Purpose::Probe) => {
                 self.cache.forget_old_ends(call.inode);
