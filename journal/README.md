@@ -177,7 +177,6 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [`O_CREAT` with `O_TRUNC` empties a file and gives `EIO` if it loses a race for the name twice](create-empties-and-fails.md)
 - [`msync` gives `EIO` though nothing is lost if a program that uses AIO and has a direct file open stores to more of a mapping than the daemon can retain, or one direct read fills that much](suspect-flood-fails-sync.md)
 - [A program's store to a mapping breaks its own write lease when the page is written back](store-breaks-own-lease.md)
-- [A dynamic loader on the volume gives writers `ETXTBSY` for as long as it is mapped](mapped-loader-gives-etxtbsy.md)
 - [A removed inode behind `O_PATH` or a working directory gives `ESTALE` before Linux 6.18, or past 65,536 of them](removed-inode-gives-estale.md)
 - [Shared writable mappings are refused before Linux 6.18, or without loop devices](old-kernels-refuse-mappings.md)
 - [Calls give `EIO` under `--hot-policy bounce` on 96 nodes](bounce-gives-eio.md)
@@ -238,6 +237,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [A store outage of ten minutes fenced a node](long-outage-fences-holder.md)
 - [A link that lost a quarter of the store's answers could take 8 s to be found out](lossy-link-is-graded-late.md)
 - [Another member's message could abort a node](members-message-aborts-node.md)
+- [A mapped dynamic loader gave writers `ETXTBSY`](mapped-loader-gives-etxtbsy.md)
 - [An `mmap` that deadlocked with a write](mmap-beside-write-deadlocks.md)
 - [A node mounted another farm's disk](mount-of-other-farms-disk.md)
 - [`nice rm` of a cached file got the node fenced](nice-rm-fences-node.md)

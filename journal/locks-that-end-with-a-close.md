@@ -36,6 +36,4 @@ conflicts with it for each file that is open for writing. The section above is w
 So an `execve` from the volume costs one round trip to a master, unless the program is running on that node already. The same goes for opening a file for writing.
 A fencing takes the locks, and the node takes them again when it is back. It does not break the handles, as it does for a program's own locks, since that would kill every running program.
 
-## What is left
-
-- A dynamic loader that lies on the volume is protected for as long as it is mapped. Linux itself protects it only during the `execve`.
+A dynamic loader is [not kept from writers](mapped-loader-gives-etxtbsy.md) once it has been opened.

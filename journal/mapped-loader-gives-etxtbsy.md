@@ -1,21 +1,25 @@
-# A dynamic loader on the volume gives writers `ETXTBSY`
+# A mapped dynamic loader gave writers `ETXTBSY`
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-A dynamic loader on the volume gives writers `ETXTBSY` for as long as it is mapped. Replace it by renaming.
+A dynamic loader on the volume could not be opened for writing for as long as any program had it mapped. Linux protects a loader only during `execve`.
 
 ## The cause
 
-The daemon sees a file opened for running, and then closed. It cannot see that Linux stops protecting a loader when `execve` ends.
+The kernel opens a loader as it opens a program, and the mapping keeps the handle. So the daemon kept [its lock on running](locks-that-end-with-a-close.md#etxtbsy) until the last unmapping.
 
-The background is in [Locks that end with a close](locks-that-end-with-a-close.md).
+## The fix
 
-## What was tried
-
-No cure is known in FUSE.
+The caller's stack shows whether the open is from `load_elf_binary`, which opens only loaders. Such an open is still refused if any node has the file open for writing, and then gives the lock up.
 
 ## The test
 
-[`mapped-loader-gives-etxtbsy`](../tests/bugs/wrong/mapped-loader-gives-etxtbsy.py) is expected to fail.
+[`mapped-loader-gives-etxtbsy`](../tests/bugs/wrong/mapped-loader-gives-etxtbsy.py).
+
+## The cost
+
+By reading: each `execve` from the volume reads its caller's stack once.
+
+## What is left
+
+A kernel that shows no stacks keeps the old behaviour. Another node can open the loader for writing during the rest of that `execve`, a moment sooner than on Linux.

@@ -217,6 +217,13 @@ impl Handles {
         self.files.get(&inode).is_some_and(|file| file.claims[claim as usize] > 0)
     }
 
+    pub fn end_claim(&mut self, handle: u64) {
+        if let Some(Handle { inode, claim, .. }) = self.handles.get_mut(&handle) {
+            let file = self.files.get_mut(inode).expect("every handle is counted");
+            claim.take().into_iter().for_each(|claim| file.claims[claim as usize] -= 1);
+        }
+    }
+
     /// With the user who opened it.
     pub fn claim_of(&self, handle: u64) -> Option<(InodeId, Claim, u32)> {
         let handle = self.handles.get(&handle)?;

@@ -13,6 +13,7 @@ use glockworks_runtime::random;
 use nix::errno::Errno;
 
 use super::Session;
+use super::call::Call;
 use super::deadlines::in_time;
 use super::handles::Access;
 use super::locks::Wanted;
@@ -61,6 +62,15 @@ impl<F: Operations> Session<F> {
         match claim {
             Some((inode, claim, user)) => self.claim(inode, claim, user).await,
             None => Ok(()),
+        }
+    }
+
+    /// Linux keeps writers from a dynamic loader only until it is mapped, but its handle stays open.
+    pub(super) async fn end_claim_of_a_loader(&self, call: &Call, handle: u64) {
+        let Some((inode, Claim::Run, _)) = self.handles.borrow().claim_of(handle) else { return };
+        if in_time(call.stack()).await.ok().flatten().is_some_and(|stack| stack.is_loading) {
+            self.handles.borrow_mut().end_claim(handle);
+            self.drop_unused_claim(inode, Claim::Run);
         }
     }
 
