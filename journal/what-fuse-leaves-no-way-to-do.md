@@ -33,6 +33,8 @@ A function marked † was not read, and the last section says [what was](#what-w
 `fuse_dir_operations` has no entry for locks, so the `flock` call grants them by itself. GFS2 is right here, since `gfs2_dir_fops` has one.
 [The earlier study](locks-on-directories.md) says that only a change to Linux will do, and that a BPF hook cannot wait for other nodes. Both claims are too strong.
 
+Both ways below have since [been tried](directory-lock-two-holders.md#what-was-tried), and neither could be used.
+
 - **An exact way, where BPF security hooks are on.** `flock` calls `security_file_lock` first, for unlocks too, and a program on that hook may sleep. It may call
   `bpf_get_file_xattr` (since Linux 6.8), which sends us an ordinary `GETXATTR` and waits. So let it ask for a reserved name on our directories, and return our error.
   The daemon reads the call's arguments from `/proc`, and learns the handle by an `ioctl` on a copy of the caller's descriptor. It takes the cluster lock before
