@@ -8,13 +8,15 @@ An `exec` gives `ETXTBSY` while an open for writing on its node is being refused
 
 ## The cause
 
-It is not traced. An open for writing seems to count as a writer on its node until the refusal comes.
+`do_dentry_open` counts a writer on the inode before it sends the request, and stops only when the refused caller next runs. `do_open_execat` looks at that count after the daemon has
+answered its own open, and fails without another request. The daemon can neither refuse the writer before it is counted, nor have the `exec` try again.
 
 The background is in [Locks that end with a close](locks-that-end-with-a-close.md).
 
 ## What was tried
 
-Nothing has been tried.
+The daemon held its answer to an `exec` until every open for writing that it knew of had been refused. In two runs of the script, 198 of 278 and 198 of 269 `exec`s still failed,
+against 96 and 97 in a hundred without the wait. The refused caller is still counted until it runs, and its next open is counted before the daemon hears of it. So the wait was taken out again.
 
 ## The test
 

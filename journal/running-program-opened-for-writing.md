@@ -20,7 +20,7 @@ These locks come out of an allowance of their own for each user, so that open fi
 ## The cost
 
 A node's first open of a file for writing waits for one round trip to a master, and its last close sends one more message. A create sends the same two, and waits for neither.
-COST
+On a busy machine with the master on it, an open and close in a loop took 47 to 103 µs, against 40 to 51 before. The main job was not measured.
 By reading: such an open now waits while the file's master is being replaced, even if the node has the file's lock cached.
 
 ## What is left
