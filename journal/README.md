@@ -121,8 +121,8 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A store to a pinned page is seen a second late, can win over a later write of the old bytes, or fails a sync though it was kept, after a direct read into a mapping](late-store-is-merged-late.md)
 - [An append of over 256 segments through an `io_uring` is torn by other nodes' appends](ring-append-of-segments-is-torn.md)
 - [The file position is wrong after an append that overlaps another node's change of the size](racing-append-position-is-wrong.md)
-- [A cached read shows zeros in place of an append if its thread gets no processor for 3 s at one point in the kernel](starved-reader-sees-zeros.md)
-- [A cached read shows zeros past the end if this node writes to a file that another has just shortened](zeros-past-the-end.md)
+- [A cached read shows zeros in place of an append if its thread has sent no request for the file, and loses its processor at one point in the kernel](unknown-reader-sees-zeros.md)
+- [A cached read shows zeros past the end if a write on this node overlaps another node's truncate](zeros-past-the-end.md)
 - [`stat` or `SEEK_END` gives 2^62, or an old size for 50 ms if its thread stands still as the node's lease ends, or a reply is overtaken](hidden-end-is-seen.md)
 - [`FIONREAD` counts from an old size while another node's truncate is under way, and `sendfile` can stop at one just as a crashed host's recovery ends](fionread-beside-truncate.md)
 - [A write to a hot file takes effect after it has given `EIO` when its host can be reached again](failed-write-lands-later.md)
@@ -134,7 +134,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 **What one user can do to others**
 - [Everybody's record locks give `ENOLCK` if somebody with a range of user numbers uses up the masters' memory](many-user-numbers-deny-locks.md)
 - [A user holds up a directory on all nodes, 3 s at a time by starving calls that have had to start over](starved-second-pass-holds-directory.md)
-- [A starved reader slows a log's appends on all nodes by up to 1 s, or 15 s if the daemon may not lend it a processor](starved-reader-holds-up-appends.md)
+- [A starved reader slows a log's appends on all nodes by up to 1 s, or until they give `EIO` if the daemon may not lend it a processor](starved-reader-holds-up-appends.md)
 - [A starved program's `sched_setscheduler` gives `EPERM`, its child can shed niceness, and it keeps real-time priority if the daemon is killed, while the node is lending it a processor](loan-refuses-scheduler-calls.md)
 - [A user slows a node for its other users with many starved threads or a flood of closes](starved-threads-slow-a-node.md)
 - [A stranger can use up a port's bandwidth, fill the log, or displace a member's first handshake by flooding it](stranger-keeps-port-busy.md)
@@ -210,6 +210,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [A rename gave `ESTALE` as its node was fenced](fenced-rename-gives-estale.md)
 - [A fencing hid the ends of files under a running `stat`](fencing-hides-end-at-once.md)
 - [`FIONREAD` gave nothing for a log that was left open](fionread-of-idle-reader.md)
+- [A reader that was starved for 3 s saw zeros in place of an append](starved-reader-sees-zeros.md)
 - [`sendfile` and mappings missed a log's last appends after its host had crashed](crashed-host-leaves-old-end.md)
 - [`FIONREAD` counted from an old size after another node's truncate](fionread-gives-old-size.md)
 - [An append of over 1 MiB or 256 segments was torn](long-append-is-torn.md)

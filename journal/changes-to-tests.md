@@ -605,3 +605,8 @@ and the other ways may still get no error.
 
 The unit tests of `ages` give a user with each blocked thread, and no check of theirs changed. `a_thread_that_poses_as_overdue_fails_no_call_of_another_user` brings back the checks that 4949af5 dropped,
 for a victim who is not the poser: that a younger call is spared, that a blocked thread which has asked once costs nobody anything, and that a call which has just come is spared.
+
+## An append behind a starved reader
+
+The daemon [no longer gives up on a reader](starved-reader-sees-zeros.md), so an append can now run into its deadline. `starved-reader-holds-up-appends`, which is expected to fail,
+counts an `EIO` after more than 20 s as showing its bug. Any other error still fails the run.

@@ -33,7 +33,7 @@ up each append for seconds.
 
 We know the thread that opened a cached handle, and those that have sent a request through one: the latest 64 for each file. A reader that
 has inherited or shares a descriptor, and so far has been served wholly from the kernel's caches, is unknown. So is one outside the daemon's
-process namespace that was handed a descriptor. And the wait ends after 3 s, which matters only to a daemon that may not lend a processor.
+process namespace that was handed a descriptor.
 
 ## Zeros past the end
 
@@ -43,7 +43,7 @@ Its last page could lie outside the write, and stay cached under the wrong size 
 asks for them one by one, and only a page that the writer is about to drop is handed out.
 
 What is left needs a reader that loses its processor between taking that page and looking at the size, or a writer that we cannot see. Refusing that page too
-would give `EIO` to a program that follows a log as it is rotated, far more often than it now sees zeros.
+[was tried](zeros-past-the-end.md), and gave `EIO` far more often than a reader now sees zeros.
 
 ## `SEEK_END` after a truncate
 

@@ -1,21 +1,25 @@
-# A cached read shows zeros in place of an append
+# A starved reader saw zeros in place of an append
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-A cached read shows zeros in place of an append if its thread gets no processor for 3 s at one point in the kernel. Read through a handle that is open for writing too.
+In the simulator, a cached read whose thread got no processor for over 3 s gave four bytes of a log and four zeros, where another program had appended.
 
 ## The cause
 
-The kernel takes a page before it looks at the size. The daemon waits for the readers that it knows before it raises a size, but gives up after 3 s.
+The kernel takes a page before it looks at the size. The daemon [waits for a file's readers](readers-of-a-growing-file.md) before it raises the size, but gave up after 3 s.
 
-The background is in [Readers of a growing file](readers-of-a-growing-file.md).
+## The fix
 
-## What was tried
-
-Waiting for every runnable thread, and failing the growth in place of giving up, would cure it. That was turned down for its cost.
+That limit is deleted, and a raise no longer overtakes a reader. The call that grows the file waits until the reader has run, or gives `EIO` at its deadline.
 
 ## The test
 
-None has been written yet. A thread must lose its processor between two steps in the kernel, which the simulator's kernel does not model.
+The simulator's `followers::a_reader_that_is_starved_for_seconds_sees_no_zeros_either`.
+
+## The cost
+
+By reading, none if the daemon may lend a processor. If it may not, [a starved reader holds up growth](starved-reader-holds-up-appends.md) for as long as it is starved, and other uses of the file with it.
+
+## What is left
+
+[A reader that the daemon does not know](unknown-reader-sees-zeros.md) is not waited for.

@@ -4,7 +4,7 @@
 
 ## How it shows
 
-A cached read shows zeros past the end if this node writes to a file that another has just shortened. Read through a handle that is open for writing too.
+A cached read shows zeros past the end if a write on this node overlaps another node's truncate. Read through a handle that is open for writing too.
 
 ## The cause
 
@@ -14,8 +14,11 @@ The background is in [Readers of a growing file](readers-of-a-growing-file.md).
 
 ## What was tried
 
-Nothing has been tried. That page could be refused with an error.
+A truncate now [lowers every watcher's size](fionread-gives-old-size.md) before it returns, so a later append no longer starts from the old end. That leaves writes that overlap it.
+
+Refusing the page was built, and run in the simulator. A writer was starved after its reply, another node cut its bytes off, and a starved reader sent the last page, 400 times.
+Without the refusal all 400 answers were right. With it, 362 were `EIO`, which a mapping would get as `SIGBUS`. So it was taken out.
 
 ## The test
 
-None has been written yet. A thread must lose its processor between two steps in the kernel, which the simulator's kernel does not model.
+None shows it yet. The reader must stand still from its waking until the writer has raised the size, which the trial above never brought about.

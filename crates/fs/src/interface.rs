@@ -346,7 +346,7 @@ pub trait UpperCache {
     }
 
     /// A watched file has grown, or is about to, and its old last page has been recalled. Ends when
-    /// no read can stop short of `size` without asking. That takes seconds at most, and needs no lock.
+    /// no read can stop short of `size` without asking. That needs no lock, but can wait for a reader to run.
     fn follow_growth(&self, _inode: InodeId, _size: u64) -> LocalBoxFuture<'static, ()> {
         Box::pin(async {})
     }

@@ -12,8 +12,9 @@ def main():
         while True: os.read(log, 1 << 16)
     others, end, longest, count = [fork(work, 54321) for work in [reader] * 4 + [busy] * 8], time.time() + 10, 0, 0
     while time.time() < end and longest < 1:
-        began = time.time(); count += os.write(logs[count % 2], b"."); longest = max(longest, time.time() - began); time.sleep(0.01)
+        began = time.time(); answer = attempt(os.write, logs[count % 2], b"."); count += 1; longest = max(longest, time.time() - began); time.sleep(0.01)
     signal_all(others, signal.SIGKILL); print(f"the longest of {count} appends took {longest:.1f} s")
+    assert answer == 1 or answer == "EIO" and longest > 20
     return longest >= 1
 assert libc.prctl(24, 23, 0, 0, 0) == 0   # the daemons get no CAP_SYS_NICE
 run(main)

@@ -18,7 +18,8 @@
 //! - A size can be lowered only under the inode's lock. So whoever shortens the file lets that go,
 //!   and then has each watcher ask for the size.
 //!
-//! A watcher needs no lock to follow growth, and answers within seconds. If it does not, it is being fenced.
+//! A watcher needs no lock to follow growth. If it does not answer within seconds, it is being
+//! fenced, or one of its readers gets no processor.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;

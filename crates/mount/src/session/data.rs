@@ -187,7 +187,7 @@ impl<F: Operations> Session<F> {
             self.make_durable(call.inode).await?;
         }
         if must_wait {
-            Box::pin(self.cache.outwait_readers(call.inode, end)).await;
+            in_time(Box::pin(self.cache.outwait_readers(call.inode, end))).await?;
         }
         self.admit_extension(call.inode, end, call.thread());
         if may_be_an_append {

@@ -81,6 +81,30 @@ fn a_starved_reader_sees_no_zeros_in_place_of_an_append() {
     });
 }
 
+/// Each append comes while the reader may be standing still between its page and the size.
+#[test]
+fn a_reader_that_is_starved_for_seconds_sees_no_zeros_either() {
+    play(4, async |stage, seed| {
+        let flags = O_CREAT | O_WRONLY | O_APPEND;
+        let writer = open(stage, seed as usize % 2, flags, Temper::PROMPT).await;
+        stage.call(&writer, Call::Write(0, u64::MAX)).await.unwrap();
+        let starved = Temper { starved: Some((4, Duration::from_secs(6))), computes: false };
+        let reader = open(stage, 0, O_RDONLY, starved).await;
+        for offset in (0..WORDS).map(|word| word * WORD + WORD / 2) {
+            stage.call(&reader, Call::Read(0)).await.unwrap();
+            let append = async {
+                world().sleep(Duration::from_millis(10)).await;
+                stage.call(&writer, Call::Write(0, u64::MAX)).await.unwrap();
+            };
+            let (read, ()) = join(stage.call(&reader, Call::Read(offset)), append).await;
+            assert!(matches!(read, Ok(Answer::End | Answer::Number(u64::MAX))), "{read:?}");
+        }
+        for actor in [writer, reader] {
+            stage.call(&actor, Call::Close).await.unwrap();
+        }
+    });
+}
+
 /// The kernel's size is too great when the call starts, and too small by the time that we look at it.
 #[test]
 fn seek_end_gives_no_size_from_before_a_truncate() {

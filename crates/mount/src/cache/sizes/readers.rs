@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use glockworks_fs::interface::InodeId;
-use glockworks_runtime::{now, sleep, spawn, timeout};
+use glockworks_runtime::{now, sleep, spawn};
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
@@ -25,8 +25,6 @@ const PAUSE: Duration = Duration::from_millis(1);
 /// Any user who may read a file can starve a thread on purpose, and its writers on all nodes wait
 /// meanwhile. So a reader that takes longer than this is lent a processor.
 const USUAL_WAIT: Duration = Duration::from_millis(20);
-/// For a daemon that may not do that.
-const LONGEST_WAIT: Duration = Duration::from_secs(3);
 
 /// Only files that have a handle which reads through the page cache are listed.
 #[derive(Default)]
@@ -141,7 +139,7 @@ impl KernelCache {
         };
         let running = self.machine.start_in(Lane::Look, look).await;
         let runs = running.into_iter().map(|caller| self.next_run(caller));
-        let _in_time = timeout(LONGEST_WAIT, join_all(runs)).await;
+        join_all(runs).await;
         if let Some(file) =
             self.readers.borrow_mut().files.get_mut(&inode).filter(|it| it.ends == ends)
         {
@@ -149,7 +147,7 @@ impl KernelCache {
         }
     }
 
-    /// Ends when the thread has run since this call, or has been given up on. A thread may have
+    /// Ends when the thread has run since this call. A thread may have
     /// thousands of growing files open, so they all share one watch of it.
     fn next_run(&self, caller: Caller) -> oneshot::Receiver<()> {
         let (done, run) = oneshot::channel();
@@ -179,7 +177,7 @@ impl KernelCache {
     async fn watch_reader(&self, caller: Caller) {
         let began = now();
         let mut reader = Reader { watch: Watch::new(caller, began), times: Vec::new() };
-        while began.elapsed() < LONGEST_WAIT {
+        loop {
             let is_starved = began.elapsed() >= USUAL_WAIT;
             let look = async move |worker: &dyn Worker| {
                 if is_starved {
@@ -189,7 +187,7 @@ impl KernelCache {
             };
             let Some(running) = self.machine.start_in(Lane::Look, look).await else { return };
             reader = running;
-            sleep(PAUSE).await;
+            sleep(PAUSE.max(began.elapsed() / 64)).await;
         }
     }
 }

@@ -7,6 +7,7 @@
 //! A raise must wait for each reply that would take the size back, and so for that reply's caller to
 //! run. Other nodes cannot wait for ever. So in the end the raise *overtakes* the reply: the kernel
 //! is given the size all the same, but no page beyond the old one until the caller has run.
+//! A reader that may have the old last page is never overtaken, since it would show zeros.
 
 use std::collections::hash_map::Entry;
 use std::rc::{Rc, Weak};
@@ -21,7 +22,7 @@ use tokio::sync::oneshot;
 use crate::cache::KernelCache;
 use crate::supervisor::{HIDDEN_END, Listing};
 
-/// Every node that uses the file may be waiting meanwhile. Readers are given up on a little sooner.
+/// Every node that uses the file may be waiting meanwhile.
 const LONGEST_WAIT: Duration = Duration::from_millis(3200);
 
 /// Starts giving the kernel a file's true size, and drops the sender when that is done.
@@ -81,6 +82,7 @@ impl KernelCache {
             self.overtake_replies(inode, size);
         }
         let follow = async move {
+            cache.outwait_readers(inode, size).await;
             if let Some(raise) = raise {
                 if timeout(LONGEST_WAIT, raise).await.is_ok() {
                     return;
