@@ -14,7 +14,8 @@ The background is in [Changes that land twice, late, or in the wrong place](chan
 
 ## What was tried
 
-Nothing has been tried.
+Nothing has been built. Taking the write out of the outbox would not be enough, since the script's append is already on its way, and the sender cannot reach the host to withdraw it.
+The host would have to refuse work that comes after its caller's deadline. That needs the deadline in the host's own clock, which the sender could work out from the host's earlier answers.
 
 ## The test
 

@@ -18,6 +18,8 @@ Not hiding the ends would give old ones in their place. [Hiding them in time](st
 
 The board lists the files whose attributes a thread may not have taken in. Hiding just those later has not been tried, and would give their old ends for as long.
 
+For `SEEK_END`, the supervisor could first [take the kernel's lock on the file](hidden-end-kills-appender.md#what-was-tried). That has not been tried either. A `stat` takes no lock, so it would remain.
+
 ## The test
 
 [`hidden-end-is-seen`](../tests/bugs/wrong/hidden-end-is-seen.py) is expected to fail. It takes the processor from 16 programs for 0.9 s, and 9 or 10 of them get the false size.
