@@ -173,7 +173,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [An append under `RLIMIT_FSIZE` gets `SIGXFSZ` while its node has no lease](hidden-end-kills-appender.md)
 - [Filling the volume gave other nodes `EIO` and `SIGBUS` on an overloaded farm](full-volume-gives-eio.md)
 - [A write gives `ENOSPC` though it has room in allocated space on a full store, with 0.2% free, or just after another node made room](full-store-refuses-allocated-space.md)
-- [A write through an `io_uring` gives `EAGAIN` at an old end of a file whose size another node has changed, and so can a direct read whose entry is used again at once](ring-write-gives-eagain.md)
+- [A write through an `io_uring` gives `EAGAIN` at an old end of a file, as `RWF_APPEND` often does beside another node's appends, and so can a direct read whose entry is used again at once](ring-write-gives-eagain.md)
 - [`O_CREAT` with `O_TRUNC` empties a file and gives `EIO` if it loses a race for the name twice](create-empties-and-fails.md)
 - [`msync` gives `EIO` though nothing is lost if a program that uses AIO and has a direct file open stores to more of a mapping than the daemon can retain, or one direct read fills that much](suspect-flood-fails-sync.md)
 - [A program's store to a mapping breaks its own write lease when the page is written back](store-breaks-own-lease.md)

@@ -14,7 +14,7 @@ When a dead member leaves the view, each node [reviews the size](fionread-gives-
 
 ## The test
 
-The simulator's `followers::a_reader_finds_the_last_append_of_a_host_that_has_crashed`.
+`tests/bugs/lost/crashed-host-leaves-old-end.py`. The first call after the crash must end the deferral, or it makes its node the host.
 
 ## The cost
 

@@ -24,5 +24,6 @@ No kernel without stacks was at hand.
 ## The cost
 
 [More writes give `EAGAIN`](ring-write-gives-eagain.md): any through an `io_uring` at an old end, and not just those whose entry has gone. Appends through a handle with `O_APPEND` are spared.
-By reading, that reaches programs on several nodes that grow one file together through an `io_uring`, and on a kernel without stacks all such programs.
+With no fault, `RWF_APPEND` writes through a ring to a shared log got it in 8 of 13 runs of the promise check, against none of 40 before.
+By reading, it also reaches programs on several nodes that grow one file together through an `io_uring`, and on a kernel without stacks all such programs.
 A host's `Append` has one more field.

@@ -1,9 +1,8 @@
 //! Programs that follow a growing file, through real mounts on the kernel's model.
 
-use std::pin::pin;
 use std::time::Duration;
 
-use futures::future::{join, pending, select};
+use futures::future::join;
 use glockworks_fs::interface::PAGE_BYTES;
 use glockworks_lock::HotPolicy;
 use glockworks_mount::abi::opcode;
@@ -242,41 +241,6 @@ fn a_reader_whose_node_fails_holds_appends_up_for_under_ten_seconds() {
         for actor in writers {
             stage.call(&actor, Call::Close).await.unwrap();
         }
-    });
-}
-
-/// The host commits an append of its own, and dies before it can tell the reader. The next call ends
-/// the deferral, so no other host is chosen.
-#[test]
-fn a_reader_finds_the_last_append_of_a_host_that_has_crashed() {
-    play(8, async |stage, seed| {
-        let (doomed, survivor) = [(1, 2), (2, 1)][seed as usize % 2];
-        let flags = O_CREAT | O_WRONLY | O_APPEND;
-        let writers = [
-            open(stage, 1, flags, Temper::PROMPT).await,
-            open(stage, 2, flags, Temper::PROMPT).await,
-        ];
-        let reader = open(stage, 0, O_RDONLY, Temper::PROMPT).await;
-        for word in 0..10 {
-            stage.call(&writers[word % 2], Call::Write(0, 1)).await.unwrap();
-        }
-        stage.call(&writers[survivor - 1], Call::Close).await.unwrap();
-        let (farm, host) = (&stage.simulation.farm, Host::Node(doomed as u16));
-        let route = (host.address(), Host::Node(0).address());
-        farm.links.cut(route);
-        let crash = async {
-            world().sleep(Duration::from_millis(200)).await;
-            farm.suffer(Fault::PowerOff(host), Duration::from_secs(20)).await;
-        };
-        let append = join(stage.call(&writers[doomed - 1], Call::Write(0, 7)), pending::<()>());
-        select(pin!(append), pin!(crash)).await;
-        farm.links.mend(route);
-        let other = stage.cast(survivor, 0, Temper::PROMPT);
-        stage.call(&other, Call::SetMode("/log".into(), 0o644)).await.unwrap();
-        let sent = stage.call(&reader, Call::Send(10 * WORD)).await;
-        let Ok(Answer::Number(size)) = stage.call(&reader, Call::SeekEnd).await else { panic!() };
-        assert_eq!(sent, Ok(if size > 10 * WORD { Answer::Number(7) } else { Answer::End }));
-        stage.call(&reader, Call::Close).await.unwrap();
     });
 }
 
