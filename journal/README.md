@@ -171,7 +171,8 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [Both the old and the new owner are refused during a `chown`, and the new one just after a fencing](chown-refuses-both-owners.md)
 - [A punch gives `EBUSY` or `EOPNOTSUPP`, and a slow punch or shrink fails a fault or the next sync, while threads of its node fault on the range](punch-beside-faults-gives-ebusy.md)
 - [An append under `RLIMIT_FSIZE` gets `SIGXFSZ` while its node has no lease](hidden-end-kills-appender.md)
-- [Filling the volume gave other nodes `EIO` and `SIGBUS` on an overloaded farm](full-volume-gives-eio.md)
+- [A full volume gives `EIO` or `SIGBUS` in place of `ENOSPC`, and writes take seconds, while other programs keep freeing a little, or on an overloaded farm](full-volume-gives-eio.md)
+- [A rename gives `EIO` after 25 s with no fault if many nodes move names between nested directories that all of them change, and the disk is 40 ms away](hot-moves-give-eio.md)
 - [A write gives `ENOSPC` though it has room in allocated space on a full store, with 0.2% free, or just after another node made room](full-store-refuses-allocated-space.md)
 - [A write through an `io_uring` gives `EAGAIN` at an old end of a file, as `RWF_APPEND` often does beside another node's appends, and so can a direct read whose entry is used again at once](ring-write-gives-eagain.md)
 - [`O_CREAT` with `O_TRUNC` empties a file and gives `EIO` if it loses a race for the name twice](create-empties-and-fails.md)

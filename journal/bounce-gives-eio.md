@@ -18,4 +18,5 @@ The default policy is the cure. This one is kept for comparisons.
 
 ## The test
 
-None has been written yet. It needs 96 nodes under load, for minutes.
+[`bounce-gives-eio`](../tests/bugs/wrong/bounce-gives-eio.py) is expected to fail, though it may pass by chance. It has 16 nodes, and the store's answers are 0.1 s late.
+Under the default policy, no call of the same load took over 2.1 s.

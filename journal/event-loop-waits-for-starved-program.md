@@ -20,4 +20,4 @@ hold the last reference to each inode that has many pages, which has not been tr
 
 ## The test
 
-None has been written yet. It is `idle-lookup-fences-node.py` with a file of tens of gigabytes, or with a daemon that lacks `CAP_SYS_NICE`.
+[`event-loop-waits-for-starved-program`](../tests/bugs/stuck/event-loop-waits-for-starved-program.py) is expected to fail, though it may pass by chance. Its daemons lack `CAP_SYS_NICE`, and 500 MiB are then enough.

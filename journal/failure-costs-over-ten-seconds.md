@@ -18,4 +18,6 @@ The rest has not been measured again.
 
 ## The test
 
-None has been written yet. It needs 96 nodes at the farm's peak, which takes a whole machine for minutes, or a SAN.
+[`failure-costs-over-ten-seconds`](../tests/bugs/stuck/failure-costs-over-ten-seconds.py) is expected to fail, though it may pass by chance. It shows one way to the symptom on four nodes.
+With the store's answers 0.15 s late, a call took 0.9 s with no fault, and 14.4 s when the holder of its lock had stopped: 5 s of silence, and 8.4 s to replay 4,000 new directories.
+Whether a slow replay also explains the waits at the peak and on the SAN is not known.

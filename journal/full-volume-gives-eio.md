@@ -6,11 +6,18 @@
 
 Filling the volume gave other nodes `EIO` and `SIGBUS` on an overloaded farm. Heed the warning of `status` at 95%.
 
+Four or five nodes are enough, if some programs keep deleting while others keep writing. In [a check of the promises](promise-checks.md), the `fallocate` that was filling the volume gave `EIO`,
+and a frame of 6 MB took 11.3 s to write on the same node.
+
 ## The cause
 
-It is not traced. It was seen in the soak, with 96 nodes on 8 cores and the seed 1050396809.
+`Node::find_room` gives `ENOSPC` only when a search finds nothing. While others delete, each search finds a scrap, and takes a group's lock for it. So a large call goes on, scrap by scrap,
+until its 25 s are over, and then it gives `EIO`. A node makes one search at a time, so its other writers queue behind that call. The trace of the slow frame's node shows about 50 groups taken
+in each second of its wait. That the frame waited in that queue is by reading.
 
-The background is in [The soak runs](soak-runs.md).
+The first sighting, in the soak with 96 nodes on 8 cores and the seed 1050396809, is not traced. There it was reads of a shared page that failed.
+
+The background is in [The soak runs](soak-runs.md) and [Searching a full volume](searching-a-full-volume.md).
 
 ## What was tried
 
@@ -18,4 +25,4 @@ Nothing has been tried.
 
 ## The test
 
-None has been written yet. It needs 96 nodes on overloaded processors, for minutes.
+[`full-volume-gives-eio`](../tests/bugs/wrong/full-volume-gives-eio.py) is expected to fail, though it may pass by chance. It shows the `fallocate`, on four nodes.

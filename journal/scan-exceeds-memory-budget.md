@@ -18,4 +18,5 @@ Nothing has been tried.
 
 ## The test
 
-None has been written yet. It took a scan of 30 million files, for 43 minutes.
+[`scan-exceeds-memory-budget`](../tests/bugs/stuck/scan-exceeds-memory-budget.py) is expected to fail, though it may pass by chance. With the least budget, 16 MiB, a scan of 40,000 files is enough.
+With 32 MiB the same scan reached 26. Which part of the memory is over was not measured.

@@ -18,4 +18,5 @@ No cure is known. It slows only that node.
 
 ## The test
 
-None has been written yet. It needs a measure of slowness that holds on a busy machine.
+[`starved-threads-slow-a-node`](../tests/bugs/users/starved-threads-slow-a-node.py) is expected to fail, though it may pass by chance. Beside 40 starved programs, root waited 4.3 s to make and remove a name in their directory,
+and 0.08 s in another. With the same programs at the usual priority it waited 0.9 s. The flood of closes has no script.

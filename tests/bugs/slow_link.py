@@ -16,3 +16,8 @@ def delay(source, seconds):                                      # NFQUEUE, sinc
             while held and held[0][0] <= time.time(): send(1, field(2, struct.pack(">I", 1) + held.popleft()[1]))
     fork(line)
     subprocess.run(f"iptables -A INPUT -s {source} -j NFQUEUE --queue-num 1 --queue-bypass".split(), check=True)
+
+
+def delay_store(seconds):
+    """Makes every answer of the store late, for all nodes alike."""
+    delay(open(f"{DIR}/run/store.ip").read().strip(), seconds)
