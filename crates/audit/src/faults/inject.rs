@@ -138,7 +138,7 @@ impl<'a> Injection<'a> {
 
             JumpClock => self.jump_clocks(),
             FillVolume => self.reach(NobodyElseFenced).fill_volume(number, Self::stay_full),
-            SaturateCpus => self.reach(NobodyElseFenced).saturate_cpus(),
+            SaturateCpus => self.reach(OnlyWaits).saturate_cpus(),
             HangDaemon => {
                 let length = self.length(PAST_THE_LEASE);
                 self.strike(number).hang(number, length)

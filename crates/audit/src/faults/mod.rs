@@ -201,7 +201,7 @@ impl Stage<'_> {
         });
         let recovered = injected.and_then(|()| {
             let spared = |process| !injections.iter().any(|it| it.may_end.contains(&process));
-            self.restart_the_dead(|process| round.len() == 1 && spared(process))?;
+            self.restart_the_dead(spared)?;
             self.wait_for_work(RECOVERY_LIMIT)
         });
         // Recorded even if something broke, since the judges need it to explain the calls.

@@ -1,8 +1,11 @@
 //! How long calls took, and which of them failed.
 
+use std::collections::HashSet;
+
 use super::contention::{Hold, holds};
+use super::durability::UNSYNCED_LIFE;
 use super::{Promise, Verdict};
-use crate::record::{Call, Chore, Fault, Reach, Record, Reply, Request};
+use crate::record::{Call, Chore, Fault, Node, Reach, Record, Reply, Request};
 use crate::time::{Nanos, SECOND, Span, seconds};
 
 const LONGEST_CALL: Nanos = 30 * SECOND;
@@ -10,6 +13,8 @@ const LONGEST_ADDED_WAIT: Nanos = 10 * SECOND;
 /// A fault's 10 s are added to the longest wait without one, so a farm that is slow all the time
 /// would loosen that limit for itself.
 const LONGEST_CALM_WAIT: Nanos = 3 * SECOND;
+/// A lock that visits every node in turn is slower, but should not cost more than a failure may.
+const LONGEST_CALM_BOUNCE: Nanos = 10 * SECOND;
 
 pub fn judge(record: &Record, verdict: &mut Verdict) {
     let holds = holds(record);
@@ -43,7 +48,8 @@ pub fn judge(record: &Record, verdict: &mut Verdict) {
     if !record.calls.is_empty() {
         verdict.remarks.push(format!("longest wait without a fault: {:.2} s", seconds(calm)));
     }
-    verdict.overload = (calm > LONGEST_CALM_WAIT && !record.header.bounces).then_some(calm);
+    let limit = if record.header.bounces { LONGEST_CALM_BOUNCE } else { LONGEST_CALM_WAIT };
+    verdict.overload = (calm > limit && !record.header.overloaded).then_some(calm);
     for fault in record.faults.iter().filter(|fault| fault.reach == Reach::Unnoticed) {
         // A wait that spans two faults is put down to the later one.
         let cause = |wait| record.faults_during(wait).map(|fault| fault.active).max();
@@ -147,7 +153,8 @@ fn judge_failure(record: &Record, call: &Call, verdict: &mut Verdict) {
 
 /// A loss waits for the next sync, however late that comes and whenever its descriptor was opened.
 /// But the node must really have been fenced, an `fsync` must be of something that its client had
-/// changed and not synced by then, and each is told only once.
+/// changed and not synced by then, a `syncfs` must be on a node that had such a change, and each is
+/// told only once.
 fn reports_a_loss(record: &Record, sync: &Call) -> bool {
     let Request::Sync(object) = sync.request else { return false };
     let earlier =
@@ -170,14 +177,31 @@ fn reports_a_loss(record: &Record, sync: &Call) -> bool {
                 && it.span.to < fenced
         };
         let was_at_risk = changed.is_some_and(|at| !earlier.clone().any(|it| confirms(it, at)));
-        let node_had_changes = record.calls.iter().any(|it| {
-            it.node == sync.node && it.request.changed().is_some() && it.span.from < fault.recovered
-        });
         let last_fenced = fences.next_back().map_or(fenced, |&(_, at)| at);
         let was_told = earlier.clone().filter(|it| is_alike(it)).any(|it| {
             it.span.from > fault.recovered || it.reply == Reply::Done && it.span.from > last_fenced
         });
-        (was_at_risk || sync.syncs_whole_mount && node_had_changes) && !was_told
+        !was_told
+            && (was_at_risk
+                || sync.syncs_whole_mount && had_changes_to_lose(record, sync.node, fault))
+    })
+}
+
+/// Whether the fault met a change that neither a sync nor its age had made safe.
+fn had_changes_to_lose(record: &Record, node: Node, fault: &Fault) -> bool {
+    let mut synced = HashSet::new();
+    let calls = record.calls.iter().filter(|it| it.node == node && it.span.from < fault.recovered);
+    calls.rev().any(|call| {
+        if let (Request::Sync(object), Reply::Done) = (call.request, &call.reply)
+            && call.span.to < fault.active.from
+        {
+            synced.insert((call.client, object));
+        }
+        call.request.changed().is_some_and(|object| {
+            let is_young = call.span.to + UNSYNCED_LIFE > fault.active.from;
+            (is_young || object.is_stored_through_a_mapping())
+                && !synced.contains(&(call.client, object))
+        })
     })
 }
 
@@ -226,6 +250,7 @@ mod tests {
         assert!(!calm_until(3.9).counts_as_overloaded());
         assert!(calm_until(4.1).counts_as_overloaded());
         assert!(!calm_until(4.1).bouncing().counts_as_overloaded());
+        assert!(calm_until(11.1).bouncing().counts_as_overloaded());
         assert!(!calm_until(9.0).crash(1, 1.0).counts_as_overloaded());
     }
 
@@ -270,6 +295,18 @@ mod tests {
         fails(changed().done(1, 0.7, SYNC).fence(1, 1.5), 9.0).breaks(Promise::Containment);
         fails(Story::new().join(1, 0.1).crash(1, 1.0).fence(1, 1.5), 9.0)
             .breaks(Promise::Containment);
+    }
+
+    #[test]
+    fn a_late_syncfs_may_fail_only_if_there_was_something_to_lose() {
+        let changed =
+            |at| Story::new().join(1, 0.1).done(1, at, Request::Append(Object::Log(0), 1));
+        let fails = |story: Story| {
+            let fenced = story.crash(1, 7.0).fence(1, 7.5);
+            fenced.call(1, 15.0, SYNC, Reply::Error(libc::EIO)).afresh().of_the_whole_mount()
+        };
+        fails(changed(6.0)).passes();
+        fails(changed(6.0).done(1, 6.5, SYNC)).breaks(Promise::Containment);
     }
 
     #[test]

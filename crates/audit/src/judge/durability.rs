@@ -9,7 +9,7 @@ use crate::record::{Call, Chore, Object, Record, Reply, Request, Via};
 use crate::time::{Nanos, SECOND, Span};
 
 /// A crash may lose "about the last five seconds" of changes that were not synced.
-const UNSYNCED_LIFE: Nanos = 10 * SECOND;
+pub const UNSYNCED_LIFE: Nanos = 5 * SECOND;
 /// For this long after a frozen machine wakes, its mappings and `sendfile` may show old pages.
 const THAW: Nanos = SECOND;
 
