@@ -109,7 +109,27 @@ impl Translator {
             // The next incarnation has served it, which the workload has no way to account for.
             thread.sync_all().await.or(thread.sync_all().await)?;
         }
-        answer.and_then(|answer| if self.is_over() { Err(Errno::EIO) } else { Ok(answer) })
+        match answer {
+            Ok(_) if self.is_over() => Err(Errno::EIO),
+            Err(Errno::ESTALE) if self.is_over() && self.has_lost_subject(thread, call).await => {
+                Err(Errno::EIO)
+            }
+            answer => answer,
+        }
+    }
+
+    /// A call that outlives a fencing is served by the next incarnation, when an inode that it names
+    /// may rightly have gone. If all of them can still be found, its `ESTALE` is judged as any other.
+    async fn has_lost_subject(&self, thread: &Thread, call: &Call) -> bool {
+        let directories = call.names().into_iter().map(|at| at.directory);
+        for inode in directories.chain(call.inode()) {
+            thread.begin_call(libc::SYS_openat);
+            if in_time(call, self.reach(thread, inode, Trust::Nothing)).await.is_err() {
+                world().count("calls whose inode went while their node was fenced", 1);
+                return true;
+            }
+        }
+        false
     }
 
     async fn attempt(&self, thread: &Thread, call: &Call, trust: Trust) -> Result<Answer> {
