@@ -16,6 +16,8 @@ use crate::config::Config;
 
 /// Of what the machine can carry, so that a stall stands out and its backlog clears.
 const OFFERED_SHARE: f64 = 0.3;
+/// The least that is offered, or the load would follow the cluster's own speed and any would pass.
+const LEAST_TASKS_PER_CORE_S: f64 = 12.0;
 /// Each task leaves 64 KiB behind.
 const MOST_TASKS_PER_S: f64 = 400.0;
 const PROCESSES_PER_NODE: u64 = 8;
@@ -41,7 +43,8 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     // Not /tmp, which is often in memory.
     let parent = std::env::var_os("TMPDIR").unwrap_or("/var/tmp".into());
     let folder = tempfile::Builder::new().prefix("glockworks-demo-").tempdir_in(parent)?.keep();
-    let night = night(&folder, nodes, arguments.seconds.into());
+    let least_rate = cores.min(8) as f64 * LEAST_TASKS_PER_CORE_S;
+    let night = night(&folder, nodes, arguments.seconds.into(), least_rate);
     heading("Stopping, and checking the volume");
     let stopped = glockworks(&["down"], &folder)?;
     let (report, faults, is_whole) = night?;
@@ -73,7 +76,12 @@ pub fn run(arguments: &Arguments) -> Result<()> {
 }
 
 /// Also returns whether the cluster was whole again at the end.
-fn night(folder: &Path, nodes: u16, seconds: f64) -> Result<(Report, Vec<Fault>, bool)> {
+fn night(
+    folder: &Path,
+    nodes: u16,
+    seconds: f64,
+    least_rate: f64,
+) -> Result<(Report, Vec<Fault>, bool)> {
     heading(&format!("Starting etcd, the store, 3 masters and {nodes} nodes"));
     ensure!(
         glockworks(&["up", "--nodes", &nodes.to_string()], folder)?,
@@ -97,7 +105,7 @@ fn night(folder: &Path, nodes: u16, seconds: f64) -> Result<(Report, Vec<Fault>,
     }
     println!("Flat out, it does {:.0} tasks a second.", trial.per_s);
 
-    let rate = (trial.per_s * OFFERED_SHARE).min(MOST_TASKS_PER_S).ceil();
+    let rate = (trial.per_s * OFFERED_SHARE).clamp(least_rate, MOST_TASKS_PER_S).ceil();
     heading(&format!("Offering {rate} tasks a second, and killing a node and a master meanwhile"));
     let mut faults = Ok(Vec::new());
     let report = render::perform(&job(seconds, Some(rate)), |start_ns| {
