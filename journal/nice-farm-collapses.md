@@ -14,8 +14,9 @@ The background is in [A hostile user](a-hostile-user.md).
 
 ## What was tried
 
-Loans have since been [limited to threads that hold somebody up](loan-resets-niceness.md), which may have ended it. That has not been measured.
+Loans have since been [limited to threads that hold somebody up](loan-resets-niceness.md), which has not ended it. On four cores, 16 nodes and 400 processes did as much at a niceness
+of 10 or 19 as at 0. With 32 nodes and 800 processes, a render that took 12 s had not ended after 35 s at a niceness of 10. Where the time now goes was not measured.
 
 ## The test
 
-None has been written yet. It needs 96 nodes that overload a whole machine for minutes.
+[`nice-farm-collapses`](../tests/bugs/stuck/nice-farm-collapses.py) is expected to fail, though it may pass by chance. It puts 20 nodes and 500 processes on two cores.
