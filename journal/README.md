@@ -125,6 +125,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A cached read shows zeros past the end if a write on this node overlaps another node's truncate](zeros-past-the-end.md)
 - [`stat` or `SEEK_END` gives 2^62, or an old size for 50 ms if its thread stands still as the node's lease ends, or a reply is overtaken](hidden-end-is-seen.md)
 - [`FIONREAD` counts from an old size while another node's truncate is under way, and `sendfile` can stop at one just as a crashed host's recovery ends](fionread-beside-truncate.md)
+- [`FIONREAD` gives zero or less, and no error, once its node's daemon has died](dead-mount-gives-false-fionread.md)
 - [A write to a hot file takes effect after it has given `EIO` when its host can be reached again](failed-write-lands-later.md)
 - [`getcwd` gives `ENOENT` or tildes, and mounts beneath a directory are detached in some races with another node's move of it](getcwd-fails-beside-moves.md)
 - [`getcwd` keeps a removed or old path if its node was slow or fenced, or the remover crashed](getcwd-keeps-removed-path.md)

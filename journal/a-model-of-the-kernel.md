@@ -89,7 +89,7 @@ With 64 it was seen once in 250 seeds, at `f65361b`. That and the other wrong an
 
 ## A call that outlives a fencing
 
-**The fault is in the simulator, and is not mended.** At `b051587`, `mounts` failed seeds 197, 981 and 1021 of the first 1,200. The seeds have
+**The fault was in the simulator.** At `b051587`, `mounts` failed seeds 197, 981 and 1021 of the first 1,200. The seeds have
 shifted since, so they now pass. In each, `GETATTR` succeeded and the `OPEN` after it gave `ESTALE`, which looked like an inode freed too early.
 
 But in each, the node was fenced while that `GETATTR` waited, and its next incarnation answered. By then the file had gone, in a way that
@@ -98,11 +98,12 @@ after the fencing. `GETATTR` still answers for such an inode, and `OPEN` gives `
 That walk gave `ENOENT`, which is right, and is what a program that opens by name would see.
 
 The `ESTALE` that was judged is the translator's own, for an inode to which it finds no path (`sim/src/files/translator/places.rs`).
-The workloads take a program to end with its incarnation, so `Translator::perform` turns a success that comes later into `EIO`. But it passes a late refusal on,
-and that is judged as if the node had never been fenced.
+The workloads take a program to end with its incarnation, so `Translator::perform` turns a success that comes later into `EIO`. But it passed a late refusal on,
+and that was judged as if the node had never been fenced.
 
 As a trial we turned a late `ESTALE` into `EIO` too, and all three seeds then passed to their ends. We did not keep that, since it would also hide a wrong
-`ESTALE` just after a fencing. A strict cure is to check the refusal against what the recovery left, and to accept it only if the inode has really gone.
+`ESTALE` just after a fencing. Now the translator looks for the call's inodes in what the recovery left, and accepts the refusal only if one cannot be found.
+No seed that needs this has been found since.
 
 ## Fresh seeds at 18e4d50
 

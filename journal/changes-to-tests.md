@@ -600,7 +600,6 @@ The daemon [no longer believes a submission queue](reused-ring-entry-overwrites-
 old end may now give `EAGAIN` once, and appends that race may give it as those with a wiped entry always could. That is a weaker demand on errors. The files must end up byte for byte as before,
 and the other ways may still get no error.
 
-
 ## A census that knows each thread's user
 
 The unit tests of `ages` give a user with each blocked thread, and no check of theirs changed. `a_thread_that_poses_as_overdue_fails_no_call_of_another_user` brings back the checks that 4949af5 dropped,
@@ -610,3 +609,19 @@ for a victim who is not the poser: that a younger call is spared, that a blocked
 
 The daemon [no longer gives up on a reader](starved-reader-sees-zeros.md), so an append can now run into its deadline. `starved-reader-holds-up-appends`, which is expected to fail,
 counts an `EIO` after more than 20 s as showing its bug. Any other error still fails the run.
+
+## Excuses that were taken away
+
+Each of these only tightens. None was run more than a few times, so a soak may yet find that the product does not always meet them.
+
+| Test | Now | Still excused |
+|---|---|---|
+| The audit's age at which a change is safe | 5 s, and not 10 | |
+| Saturated processors | They excuse waits, and no error | |
+| A wait with no fault under `bounce` | Over 10 s makes the run overloaded | 96 nodes, where [calls fail](bounce-gives-eio.md) |
+| Overlapping faults | No daemon may end by itself | [Any node may be fenced](overlapping-faults-fence-nodes.md) |
+| A late `EIO` from `syncfs` in the audit | The fault must have met a change on that node that was not yet safe. `sync-fails-with-nothing-lost` fences a node that has none, and allows no error | The record cannot show that such a change was really lost. `mounts` still allows each inode's first sync after a fencing to fail |
+| An `ESTALE` in `mounts`, from a call that outlives its incarnation | It counts as an interruption only if an inode that the call names can no longer be found. It used to fail the seed even then | `ESTALE` for an inode that has no name, since the workloads name inodes by number |
+| `glockworks demo` | It offers at least 12 tasks a second for each of the first eight cores, whatever its trial carried | It is still no evidence for any promise |
+
+`audit races` stays out of `make test`, and keeps its excuse. With `--strict`, 8 of about 650 races failed at d1a19aa, all because [`getcwd` lags behind a rename](getcwd-lags-behind-rename.md).

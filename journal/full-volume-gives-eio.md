@@ -21,8 +21,8 @@ The background is in [The soak runs](soak-runs.md) and [Searching a full volume]
 
 ## What was tried
 
-Nothing has been tried.
+A long allocation now [gives `ENOSPC` if the hole that it is filling is larger than the free space](scraps-give-eio.md). That leaves one of many small holes, and the other writers' waits.
 
 ## The test
 
-[`full-volume-gives-eio`](../tests/bugs/wrong/full-volume-gives-eio.py) is expected to fail, though it may pass by chance. It shows the `fallocate`, on four nodes.
+[`full-volume-gives-eio`](../tests/bugs/wrong/full-volume-gives-eio.py) is expected to fail, though it may pass by chance. It shows a `fallocate` over many small holes, on four nodes.

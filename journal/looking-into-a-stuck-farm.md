@@ -41,7 +41,7 @@ comparison of throughput with and without.
 
 It first offered 12 tasks a second for each core. On a machine that others were using (load over 100), 16 nodes did 148 of
 the 216 offered. Waits passed 5 s before the first kill and reached 22 s, 102 tasks were never begun, and it rightly said
-FAILED. It now runs flat out for 3 s, and offers 30% of that.
+FAILED. It now runs flat out for 3 s, and offers 30% of that, but at least 12 for each of the first eight cores.
 
 Its next run had 8 nodes on the same busy machine, which then carried only 104 tasks a second. A
 stall of a second at 26 s had no fault behind it. It came at about the 768th task, when the fourth frame was created. Polling

@@ -9,8 +9,39 @@ Known bugs are not excused. *Kept* means only that these runs did not show other
 | 5eb8357 | 418 | 239 | 1,660 | 50 million | 16 | 51 | 81 |
 | a180fcd | 84 | 67 | 300 | 9.0 million | 27 | 40 | 81 |
 | 7b25525 | 114 | 71 | 444 | 12.0 million | 13 | 53 | 82 |
+| d1a19aa | 40 | 25 | 144 | 3.5 million | 12 | 50 | 86 |
+| deb9a2b | 21 | 6 | 79 | 1.5 million | 3 | 58 | 87 |
 
 The rows do not compare directly, since they have different shares of runs that were aimed at one kind of call or fault.
+
+## At deb9a2b
+
+Eleven runs drew everything from a fresh seed. Ten were aimed at appends, sizes, outages and a full volume, and left out locks on directories and `exec`. Two ran at once, on four cores, with a build of the dev profile.
+The longest call took 1.0 s with no fault, 6.0 s on a bystander of one fault, and 25.0 s in all. Every violation was read.
+
+| Bug | Promises that it broke | Runs | A seed |
+|---|---|---|---|
+| [A write through an `io_uring` gives `EAGAIN`](ring-write-gives-eagain.md). No run showed it before [the cure for a reused entry](reused-ring-entry-overwrites-append.md), and now it needs no fault | P37 | 13 | 18721911 |
+| **New:** [`FIONREAD` on a dead mount](dead-mount-gives-false-fionread.md), which d1a19aa has too | P19, P37 | 2 | 18721912 |
+| [A lock on a directory](directory-lock-two-holders.md) | P30 | 3 | 18721921 |
+
+## At d1a19aa
+
+Twenty runs drew everything from a fresh seed. Twenty were aimed at the calls and faults behind known bugs, and left out the calls that show the four commonest. Two ran at once, on four cores.
+The longest call took 0.8 s with no fault, 6.0 s on a bystander of one fault, and 27.3 s in all. Every kind of violation was read.
+
+| Bug | Promises that it broke | Runs | A seed |
+|---|---|---|---|
+| **New:** [`mkdir` gives `ESTALE`](mkdir-gives-estale.md) | P37 | 1 | 81915829 |
+| [A rename gives `ESTALE` as its node is fenced](fenced-rename-gives-estale.md) | P37 | 1 | 81915801 |
+| [A late store that is overwritten gives `EIO`](overwritten-late-store-gives-eio.md) | P14; and P17, P49, P51 and P74, by the fault that happened to be under way | 2 | 81915821 |
+| [Old data once a node's three processes are killed](killed-node-stale-mapping.md) | P3, P6, P20, P49 | 1 | 81915798 |
+| [A lock from `SEEK_END`](lock-from-end-two-holders.md) | P30 | 7 | 81915814 |
+| [A lock on a directory](directory-lock-two-holders.md) | P30 | 4 | 81915819 |
+| [`FIONREAD` gives an old size](fionread-gives-old-size.md) | P19, P37 | 4 | 81915815 |
+| [A refused writer refuses an `exec`](refused-writer-refuses-exec.md) | P34, P37 | 1 | 81915826 |
+
+Neither check showed conflicting modes, a synced `write` lost, a healthy node fenced, a call of over 30 s, a panic or an unclean `fsck`.
 
 ## At 7b25525
 
@@ -28,9 +59,9 @@ One of 176,656 histories was too tangled to decide. The longest call took 3.0 s 
 | [A lock on a directory](directory-lock-two-holders.md) | P30 | 17 | 17107061 |
 | [`FIONREAD` gives an old size](fionread-gives-old-size.md) | P19, P37 | 18 | 17107064 |
 | [A refused writer refuses an `exec`](refused-writer-refuses-exec.md) | P34, P37 | 6 | 17107049 |
-| Writing a frame of 6 MB took 11.3 s, on a volume that was kept full | P17, P52 | 1 | 17107117 |
+| [Writing a frame of 6 MB took 11.3 s, on a volume that was kept full](full-volume-gives-eio.md) | P17, P52 | 1 | 17107117 |
 
-The last row is not listed as a bug, and was not traced. The recorder times all of a frame's writes as one call, and holds it to the 10 s of P17, which does not cover a full volume.
+The last row has since been traced. The recorder times all of a frame's writes as one call, and holds it to the 10 s of P17, which does not cover a full volume.
 It is the only violation of P17. No run showed conflicting modes, a synced `write` lost, a healthy node fenced, a panic or an unclean `fsck`.
 The bugs that the check before it found are still open, though these runs met only one of them.
 

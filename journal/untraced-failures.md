@@ -12,8 +12,9 @@ None is traced. They are recorded in [carrying the peak](carrying-the-peak.md), 
 
 ## What was tried
 
-Nothing has been tried.
+Nothing has been traced. In 61 runs of [the outside recorder](promise-checks.md), with up to nine nodes on four shared cores, no call without a fault took over 1 s, no daemon ended by itself, and every run ended.
+Those runs do not count broken connections. A render of 800 processes on 32 nodes and four cores had no error either.
 
 ## The test
 
-None has been written yet. None of them has been seen a second time, so nobody knows what a test would need.
+There is none. Each was seen once, in a long run that filled a whole machine, and the short runs above did not bring any back.

@@ -1,4 +1,4 @@
-"""A program asks for much space on a full volume, while others keep freeing a little. Each search for room finds a scrap, so the call neither
+"""A program asks for space for a file of many small holes on a full volume, while others keep freeing a little. Each search for room finds a scrap, so the call neither
 fails for lack of space nor gets enough, and ends with `EIO` when its time is up. The store's answers are 10 ms late, as on a busy farm.
 Right: `ENOSPC`, the only error that a full volume may give."""
 from watch import *
@@ -10,14 +10,16 @@ def fill():
         os.mkdir(f"{M[node]}/old{node}")
         for n in range(FILES):
             with open(f"{M[node]}/old{node}/{n}", "wb") as f: os.posix_fallocate(f.fileno(), 0, 8192)
-    os.mknod(M[0] + "/frame"); filler, at = os.open(M[0] + "/filler", os.O_CREAT | os.O_WRONLY), 0
+    frame = os.open(M[0] + "/frame", os.O_CREAT | os.O_WRONLY)
+    for at in range(0, 32 << 20, 12288): os.posix_fallocate(frame, at, 4096)
+    filler, at = os.open(M[0] + "/filler", os.O_CREAT | os.O_WRONLY), 0
     for step in 64 << 20, 1 << 20, 4096:
         while attempt(os.posix_fallocate, filler, at, step) is None: at += step
     full[0] = True
 def free(node):
     for n in range(FILES): attempt(os.unlink, f"{M[node]}/old{node}/{n}"); time.sleep(0.02)
 def ask():
-    try: os.posix_fallocate(os.open(M[0] + "/frame", os.O_WRONLY), 0, 64 << 20); answer[0] = -1
+    try: os.posix_fallocate(os.open(M[0] + "/frame", os.O_WRONLY), 0, 32 << 20); answer[0] = -1
     except OSError as error: answer[0] = error.errno
 def main():
     fork(fill)
