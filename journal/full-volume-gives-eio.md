@@ -11,7 +11,7 @@ and a frame of 6 MB took 11.3 s to write on the same node.
 
 ## The cause
 
-`Node::find_room` gives `ENOSPC` only when a search finds nothing. While others delete, each search finds a scrap, and takes a group's lock for it. So a large call goes on, scrap by scrap,
+`Node::find_room` gives `ENOSPC` only when a search finds nothing. While others delete, each search finds a scrap, and takes a group's lock for it. So a large call can go on, scrap by scrap,
 until its 25 s are over, and then it gives `EIO`. A node makes one search at a time, so its other writers queue behind that call. The trace of the slow frame's node shows about 50 groups taken
 in each second of its wait. That the frame waited in that queue is by reading.
 
@@ -21,8 +21,9 @@ The background is in [The soak runs](soak-runs.md) and [Searching a full volume]
 
 ## What was tried
 
-A long allocation now [gives `ENOSPC` if the hole that it is filling is larger than the free space](scraps-give-eio.md). That leaves one of many small holes, and the other writers' waits.
+A long allocation now [gives `ENOSPC` if the hole that it is filling is larger than the free space](scraps-give-eio.md). That leaves one that would just fit, and the other writers' waits.
 
 ## The test
 
-[`full-volume-gives-eio`](../tests/bugs/wrong/full-volume-gives-eio.py) is expected to fail, though it may pass by chance. It shows a `fallocate` over many small holes, on four nodes.
+None shows what is left. A `fallocate` over 2,700 small holes, beside two nodes that were deleting, gave `ENOSPC` after 7 s.
+A test needs free space that is scattered over thousands of groups, or an overloaded farm.
