@@ -100,7 +100,6 @@ They are in the order of the [known issues](../README.md#known-issues).
 
 **Lost data**
 - [A store to a pinned page of a mapping is lost, though `msync` returns 0, if a pin that the daemon cannot see, such as an `ioctl`'s, meets a flood of stores, or the page could not be retained, as when the node's lease lapses](unseen-pin-loses-store.md)
-- [Unsynced stores to a mapping are lost if a node's supervisor dies while the node has no lease, or its daemon is paused](supervisor-dies-with-kept-stores.md)
 - [A punch that starts or ends within a page can wipe a store that another thread makes during the call after that thread has seen its zeros, or show it old bytes after zeros](punch-edge-is-not-atomic.md)
 - [An old copy of the disk is believed if all processes stop at once and the copy is under 5 s older, or over 32 nodes left together](recent-copy-of-disk-believed.md)
 - [A SAN device that has gone back by less than half a second is believed until a node misses its last renewal, and for good if none does](device-goes-back-unnoticed.md)
@@ -289,6 +288,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [A master without etcd could not have a stuck holder fenced](stuck-holder-without-etcd.md)
 - [One bad bit in the superblock lost the volume](superblock-has-no-copy.md)
 - [A node that lost its supervisor in a short outage was killed](supervisor-dies-in-short-outage.md)
+- [Unsynced stores to a mapping were lost with a supervisor](supervisor-dies-with-kept-stores.md)
 - [A flood of stores held up a recall, and got the node fenced](suspect-flood-fences-node.md)
 - [A daemon trusted its lease after suspend to RAM](suspended-daemon-trusts-lease.md)
 - [A `syncfs` failed once the mount point had gone](syncfs-after-lazy-umount-fails.md)

@@ -13,7 +13,7 @@ pages that the undertaker had not kept.
 ## The fix
 
 The undertaker kills nobody. It fails all calls, empties the cache, says so on the board that they share, and aborts the connection. No caller can hear the daemon after that, so it cannot confirm
-a sync that lacks pages. It stops waiting for them, writes back the rest once it has a lease, and leaves (`serve_requests` in `mount/src/service.rs`).
+a sync that lacks pages. It takes [those that were kept](supervisor-dies-with-kept-stores.md), writes everything back once it has a lease, and leaves (`serve_requests` in `mount/src/service.rs`).
 
 A daemon that sees its supervisor die also recalls the kernel's pages at once. It used to wait for the calls in progress first, which can outlast the lease.
 
@@ -24,10 +24,6 @@ A daemon that sees its supervisor die also recalls the kernel's pages at once. I
 ## The cost
 
 By reading: a paused daemon is no longer killed, and so not started again until it is woken or killed. Its mount gives `ENOTCONN` meanwhile.
-
-## What is left
-
-[Stores to mappings are lost](supervisor-dies-with-kept-stores.md) if the daemon cannot take them in time.
 
 ## Attempts to break it
 

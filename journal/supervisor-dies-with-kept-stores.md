@@ -1,19 +1,26 @@
-# Unsynced stores to a mapping are lost with a supervisor
+# Unsynced stores to a mapping were lost with a supervisor
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-Unsynced stores to a mapping are lost if a node's supervisor dies while the node has no lease, or its daemon is paused. The mount then gives `ENOTCONN`, so no sync confirms them. Call `msync` for what must last.
+Unsynced stores to a mapping were lost if a node's supervisor died while the node had no lease, or its daemon was paused. The mount then gave `ENOTCONN`, so no sync confirmed them.
 
 ## The cause
 
-The kernel's cache must be empty before the lease ends, and a dirty page leaves it only once its write has been answered. A supervisor keeps such pages in its own memory, and the undertaker keeps none.
+The kernel's cache must be empty before the lease ends, and a dirty page leaves it only once its write has been answered. A supervisor kept such pages in its own memory, and the undertaker kept none.
 
-## What was tried
+## The fix
 
-All other changes [are now written back](supervisor-dies-in-short-outage.md). Keeping the pages in memory that all three processes share has not been tried.
+Whoever answers such a write first adds it to the end of the board's file, which all three processes share (`supervisor::kept`). The pages no longer travel over the supervisor's socket.
+The daemon reads them when it gets the mount back, or when the undertaker has ended it, and frees their memory as it goes.
 
 ## The test
 
-[`supervisor-dies-with-kept-stores`](../tests/bugs/lost/supervisor-dies-with-kept-stores.py) is expected to fail.
+`tests/bugs/lost/supervisor-dies-with-kept-stores.py`, in which the supervisor has taken the pages, and `undertaker-takes-stores.py` beside it, in which it dies before.
+
+## The cost
+
+By reading: emptying the cache takes three more system calls for each write that it answers.
+
+## What is left
+
+By reading, one write is still lost if the daemon had only just read it when it froze, the supervisor answered it, and the supervisor then dies. No sync confirms it.

@@ -198,7 +198,7 @@ impl Service {
             if was_asked {
                 detach.await;
             }
-            // The calls in progress may outlast the lease, and the undertaker keeps no dirty page.
+            // The calls in progress may outlast the lease, and the undertaker then fails them.
             let save_stores = async {
                 if !was_asked {
                     self.cache.recall_all_pages().await;

@@ -12,6 +12,7 @@ use std::time::Duration;
 use memmap2::MmapRaw;
 use nix::sys::memfd::{MFdFlags, memfd_create};
 
+use super::kept::Kept;
 use crate::kernel::Doorstep;
 use crate::machine::Machine;
 
@@ -39,6 +40,8 @@ const WRITE_BACK: u64 = 1 << 63;
 pub struct Board {
     /// It takes the first words.
     pub doorstep: Doorstep,
+    /// It comes after the last word.
+    pub kept: Kept,
     memory: MmapRaw,
     /// For its clock.
     machine: Rc<dyn Machine>,
@@ -65,7 +68,8 @@ impl Board {
     }
 
     pub fn open(file: &File, machine: Rc<dyn Machine>) -> io::Result<Self> {
-        Ok(Self { doorstep: Doorstep::open(file)?, memory: MmapRaw::map_raw(file)?, machine })
+        let kept = Kept::open(file, (WORDS * size_of::<u64>()) as u64)?;
+        Ok(Self { doorstep: Doorstep::open(file)?, kept, memory: MmapRaw::map_raw(file)?, machine })
     }
 
     pub fn lease_left(&self) -> Duration {
@@ -173,8 +177,8 @@ impl Board {
 
     #[expect(unsafe_code, reason = "shared memory has no safe interface")]
     fn words(&self) -> &[AtomicU64] {
-        // SAFETY: the mapping is page-aligned and lives as long as `self`; its file is never
-        // resized, and both processes touch it only through these atomics.
+        // SAFETY: the mapping is page-aligned and lives as long as `self`; its file never
+        // gets shorter, and both processes touch it only through these atomics.
         let all = unsafe { std::slice::from_raw_parts(self.memory.as_ptr().cast(), WORDS) };
         &all[Doorstep::WORDS..]
     }

@@ -46,8 +46,8 @@ pub enum Report {
     Hidden(u64),
     /// A request that has not been answered.
     Held(Passed),
-    /// A write of dirty pages that the kernel believes to be done.
-    Kept(Bytes),
+    /// The writes that have been [kept](super::kept) before this place are the daemon's.
+    Kept(u64),
     HandedBack,
 }
 

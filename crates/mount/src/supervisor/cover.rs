@@ -1,5 +1,6 @@
 //! The supervisor standing in for a daemon that has no lease.
 
+use std::io;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::board::Board;
 use super::channel::{Passed, Report};
 use super::ends;
+use super::kept::Kept;
 use super::purge::Purge;
 use crate::kernel::Request;
 use crate::kernel::abi::{self, TransferIn, opcode};
@@ -26,9 +28,9 @@ pub struct Cover {
     pub purge: Purge,
     held: Vec<Request>,
     fills_by_user: FxHashMap<u32, usize>,
-    /// In the order of their acknowledgement. One that the daemon had read has no pages here unless
-    /// it passes them on, as it does if it has not begun to store them.
-    kept: Vec<Result<Request, u64>>,
+    kept: Kept,
+    /// The places of the writes that the daemon had read. It passes on those that it has not begun to store.
+    blanks: FxHashMap<u64, u64>,
     /// What the failed requests among `held` say, so that retries do not pile up.
     unlocks: FxHashSet<(u64, Bytes)>,
     /// Once set, calls fail at once, so that those queued behind them in the kernel end too.
@@ -44,7 +46,8 @@ impl Cover {
             purge,
             held: Vec::new(),
             fills_by_user: FxHashMap::default(),
-            kept: Vec::new(),
+            kept: board.kept.clone(),
+            blanks: FxHashMap::default(),
             unlocks: FxHashSet::default(),
             refusal: None,
         }
@@ -62,14 +65,8 @@ impl Cover {
     pub fn take(&mut self, mut request: Request) {
         let abi::InHeader { opcode, unique, node, .. } = request.header;
         if request.is_write_back() {
-            let length = request.peek::<TransferIn>().map_or(0, |write| write.length);
-            // The daemon may have passed on a write that was also resent.
-            if self.purge.acknowledge(node, unique, length) {
-                self.kept.push(Ok(request));
-            } else if let Some(place) =
-                self.kept.iter_mut().find(|kept| kept.as_ref().err() == Some(&unique))
-            {
-                *place = Ok(request);
+            if self.keep(&request).is_err() {
+                self.machine.fail(unique, Errno::ENOMEM);
             }
             return;
         }
@@ -105,8 +102,23 @@ impl Cover {
         let Some(request) = board.doorstep.write_back() else { return };
         let length = request.peek::<TransferIn>().map_or(0, |write| write.length);
         if self.purge.acknowledge(request.header.node, request.header.unique, length) {
-            self.kept.push(Err(request.header.unique));
+            let blank = vec![0; request.to_message().len() + length as usize];
+            let place = self.kept.add(&blank).expect("no sync may succeed without these pages");
+            self.blanks.insert(request.header.unique, place);
         }
+    }
+
+    /// The kernel is told last, so that it can send the pages again if this process dies.
+    fn keep(&mut self, request: &Request) -> io::Result<()> {
+        let abi::InHeader { unique, node, .. } = request.header;
+        if let Some(place) = self.blanks.remove(&unique) {
+            self.kept.fill(place, request).expect("its memory was taken with the blank");
+            return Ok(());
+        }
+        let length = request.peek::<TransferIn>().map_or(0, |write| write.length);
+        let place = self.kept.add(&request.to_message())?;
+        // The daemon may have passed on a write that was also resent.
+        if self.purge.acknowledge(node, unique, length) { Ok(()) } else { self.kept.set_end(place) }
     }
 
     pub fn fail_truncates_in_the_way(&mut self) {
@@ -137,8 +149,7 @@ impl Cover {
     }
 
     pub fn into_reports(self) -> impl Iterator<Item = Report> {
-        let message = |request: Request| Bytes::from(request.to_message());
-        let kept = self.kept.into_iter().flatten().map(message).map(Report::Kept);
-        kept.chain(self.held.into_iter().map(|request| Report::Held(Passed::new(&request))))
+        let held = self.held.into_iter().map(|request| Report::Held(Passed::new(&request)));
+        [Report::Kept(self.kept.end())].into_iter().chain(held)
     }
 }

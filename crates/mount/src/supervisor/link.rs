@@ -41,7 +41,9 @@ struct State {
     /// Whatever pages have not come by now never will, and no caller hears our replies.
     has_written_off: Cell<bool>,
     held: RefCell<VecDeque<Request>>,
-    kept: RefCell<VecDeque<Request>>,
+    /// The place of the next write that has been kept, and the end of those that have been handed back.
+    next_kept: Cell<u64>,
+    end_of_kept: Cell<u64>,
     hidden: RefCell<Vec<u64>>,
     refused: Cell<bool>,
     gone: Cell<bool>,
@@ -81,7 +83,8 @@ impl Link {
             catching_up: Cell::new(false),
             has_written_off: Cell::new(false),
             held: RefCell::default(),
-            kept: RefCell::default(),
+            next_kept: Cell::new(0),
+            end_of_kept: Cell::new(0),
             hidden: RefCell::default(),
             refused: Cell::new(false),
             gone: Cell::new(false),
@@ -95,9 +98,7 @@ impl Link {
                     Report::Refused => state.refused.set(true),
                     Report::Hidden(node) => state.hidden.borrow_mut().push(node),
                     Report::Held(passed) => state.held.borrow_mut().extend(passed.into_request()),
-                    Report::Kept(message) => {
-                        state.kept.borrow_mut().extend(Request::parse(message))
-                    }
+                    Report::Kept(end) => state.end_of_kept.set(end),
                     Report::Watching | Report::Purged | Report::HandedBack => {
                         state.reports_awaited.update(|n| n - 1)
                     }
@@ -205,7 +206,16 @@ impl Link {
     }
 
     pub fn next_kept(&self) -> Option<Request> {
-        self.0.kept.borrow_mut().pop_front()
+        let State { board, next_kept, end_of_kept, .. } = &*self.0;
+        let end = if board.is_forsaken() { board.kept.end() } else { end_of_kept.get() };
+        while next_kept.get() < end {
+            let (request, next) = board.kept.take(next_kept.get());
+            next_kept.set(next);
+            if request.is_some() {
+                return request;
+            }
+        }
+        None
     }
 
     /// Returns the requests that the supervisor held.

@@ -11,6 +11,7 @@ mod channel;
 mod cover;
 mod ends;
 mod forcing;
+mod kept;
 mod last_purge;
 mod link;
 mod purge;
