@@ -156,7 +156,6 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A node can stand still, and be fenced, while a program frees an inode that has tens of gigabytes cached, or a smaller one if no loan of a processor reaches it](event-loop-waits-for-starved-program.md)
 - [A healthy node may be fenced when faults overlap, all masters are away, or a thousand members leave together](overlapping-faults-fence-nodes.md)
 - [A healthy node is fenced if it gets no processor for 5 s, writes on a new SAN path, or a starting master finds etcd empty](paused-node-is-fenced.md)
-- [Writeback could wait for good if hundreds of held requests come just before it, and none after](held-writeback-may-wait.md)
 - [An overloaded machine can collapse if it runs many nodes, and all of their jobs have a niceness of 10 or more](nice-farm-collapses.md)
 - [A node passes its memory budget by 5%, and a rebuilt master can too, when it scans millions of files](scan-exceeds-memory-budget.md)
 - [A call waits until a frozen daemon wakes before Linux 6.9](old-kernels-frozen-call.md)
@@ -214,6 +213,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [A reader that was starved for 3 s saw zeros in place of an append](starved-reader-sees-zeros.md)
 - [`sendfile` and mappings missed a log's last appends after its host had crashed](crashed-host-leaves-old-end.md)
 - [`FIONREAD` counted from an old size after another node's truncate](fionread-gives-old-size.md)
+- [Writeback waited behind reads that the daemon held](held-writeback-may-wait.md)
 - [An append of over 1 MiB or 256 segments was torn](long-append-is-torn.md)
 - [`mkdir` of a name that existed gave `ESTALE`](mkdir-gives-estale.md)
 - [An `RWF_APPEND` write landed in a hole at an old end](ring-append-lands-in-hole.md)

@@ -32,7 +32,5 @@ queue behind them.
 ## What is left
 
 - The limit is set through `fusectl`. Where that cannot be mounted it stays at 65,535, and the log says so.
-- In the kernel's source as we know it, raising the limit does not itself start a request that was held back; the next background
-  request to begin or end does. Writeback could be left waiting if hundreds of requests that we must all hold come just before it,
-  and none after. We have not seen that.
+- Raising the limit does not itself start a request that was held back, so the daemon [causes a release](held-writeback-may-wait.md). The supervisor does not.
 - Closes are not made to wait for room, and a user with thousands of threads can still queue one request for each.

@@ -1,21 +1,22 @@
-# Writeback could wait for good
+# Writeback waited behind reads that the daemon held
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-Writeback could wait for good if hundreds of held requests come just before it, and none after. Any read ahead or close on the node frees it.
+The kernel's queue of background requests was filled to its limit with reads ahead that needed a master, and the masters were away. An `msync` that needed no master then waited for 25 s, until those reads failed.
+In other runs some other request freed it within a second.
 
 ## The cause
 
-Raising the limit of the kernel's queue does not itself start a request that was held back. This is by reading, and has not been seen.
+The daemon [raises the limit](a-short-queue-in-the-kernel.md) as it reads such requests. But that does not start one that was held back. Only the next background request to begin or end does.
 
-The background is in [A short queue in the kernel](a-short-queue-in-the-kernel.md).
+## The fix
 
-## What was tried
-
-Nothing has been tried. The daemon could cause a request after each raise.
+After such a raise, a thread of the daemon opens and closes the mount's root. The release is a background request.
 
 ## The test
 
-None has been written yet. It has never been seen, and the simulator's kernel does not model that queue's limit.
+`tests/bugs/stuck/held-writeback-may-wait.py`.
+
+## The cost
+
+By reading: two more requests for every 256 that the daemon comes to hold.

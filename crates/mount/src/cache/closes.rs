@@ -15,7 +15,7 @@ use glockworks_runtime::sleep;
 use tokio::sync::Notify;
 
 use super::{KernelCache, Purpose};
-use crate::machine::OwnFile;
+use crate::machine::{Lane, OwnFile};
 
 /// The handles of the directories that we open ourselves are numbered from here.
 const FIRST_MARKER: u64 = 1 << 63;
@@ -74,6 +74,12 @@ impl KernelCache {
         self.drain_queue().await;
         self.transfers.outwait(inode).await;
         self.drain_queue().await;
+    }
+
+    /// A higher limit on requests in the background starts none that was held back, but the next release does.
+    pub async fn start_held_back_requests(self: Rc<Self>) {
+        let (root, nothing) = (self.root.get(), async |_: &dyn OwnFile| Ok(()));
+        let _closed = self.through_own_handle(root, (Purpose::Probe, Lane::Call), nothing).await;
     }
 
     async fn drain_queue(&self) {

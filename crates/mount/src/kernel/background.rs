@@ -49,6 +49,11 @@ impl BackgroundLimit {
         is_short
     }
 
+    /// Whether the kernel may have reached the limit before it was last raised.
+    pub fn is_busy(&self) -> bool {
+        self.unanswered.get() >= STEP
+    }
+
     pub fn count_answer(&self) {
         self.unanswered.update(|count| count - 1);
     }

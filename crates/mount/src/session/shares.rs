@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use glockworks_fs::interface::{Deadline, InodeId, Operations, PAGE_BYTES};
+use glockworks_runtime::spawn;
 use nix::errno::Errno;
 use rustc_hash::FxHashMap;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -135,6 +136,9 @@ impl<F: Operations> Session<F> {
     pub(super) fn take_background_room(&self) -> impl Drop + use<F> {
         if self.cache.background.count_request() {
             self.leave_room_for_the_supervisor();
+            if self.cache.background.is_busy() {
+                spawn(Rc::clone(&self.cache).start_held_back_requests());
+            }
         }
         scopeguard::guard(Rc::clone(&self.cache), |cache| cache.background.count_answer())
     }
