@@ -11,12 +11,18 @@ The punch then zeroes the word, so the file ends up right. Commit 5eb8357 has th
 
 ## The cause
 
-It has not been traced. A fault that the kernel's wipe waits for is [lent the page](punching-beside-stores.md) with its old contents, and the wipe then drops that page, dirty or not.
-A second fault within the same wipe seems to be lent the same old contents.
+A fault that the kernel's wipe waits for is [lent the page](punching-beside-stores.md) with its old contents, and the wipe then drops that page, dirty or not.
+A second fault within the same wipe is lent the same old contents. The first one's stores have gone without a writeback, and a page of zeros would have its stores wiped in turn.
 
 ## What was tried
 
-No cure has been tried.
+Two trial builds, of which neither was kept.
+
+- **Refusing a second loan of a page within one wipe.** The storing process died in both of two runs, so this only trades the old bytes for a signal.
+- **Holding each thread that faults in the range until the punch has ended**, with `PTRACE_SEIZE` and `PTRACE_INTERRUPT`. The script then passed twice, with over 2,000 punches each,
+  and so did [that of the edges](punch-edge-is-not-atomic.md). But a run with sixteen storing processes never ended, most likely because those that were killed stayed with their tracer.
+  By reading, a cure of this kind must also reap them, pass on signals that come meanwhile, and do without a thread that a debugger has. It would miss a thread that uses a lent page without a request.
+  It is the most promising way.
 
 ## The test
 

@@ -14,7 +14,11 @@ The background is in [Punching beside stores](punching-beside-stores.md).
 
 ## What was tried
 
-No exact cure is known.
+Two trial builds, of which neither was kept.
+
+- **No limit on the number of threads.** The script passed twice. In the run that counted, its sixteen processes all lived, and 15 punches took 8 s. That is too few to show that no wipe takes 2.5 s, which would kill
+  the faulting programs with `SIGBUS`. [Earlier trials](punching-beside-stores.md#figures) had wipes that never ended, and a refusal does less harm.
+- **[Holding the faulting threads](lent-page-brings-old-bytes-back.md#what-was-tried) as well.** The script passed, but a variant that waits for its processes never ended.
 
 ## The test
 

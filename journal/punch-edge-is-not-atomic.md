@@ -16,8 +16,8 @@ The background is in [Punching beside stores](punching-beside-stores.md).
 
 ## What was tried
 
-Nothing more has been tried. Refusing such a punch on a file that is mapped for writing would end it.
+A trial build [held the faulting threads](lent-page-brings-old-bytes-back.md#what-was-tried) until the punch had ended. The script then passed twice, with about 4,000 punches each, but the build was not fit to keep.
 
 ## The test
 
-None has been written yet. A thread must see an edge's zeros, and store to another page, within one wipe in the kernel.
+[`punch-edge-is-not-atomic`](../tests/bugs/lost/punch-edge-is-not-atomic.py) is expected to fail. It shows old bytes after zeros within a few hundred punches.

@@ -4,7 +4,7 @@
 
 ## How it shows
 
-A rename, write, sync or page fault outlasts 30 s if the disk is over 100 ms away, or behind writeback in an outage. No way round is known.
+A rename, write, sync or page fault outlasts 30 s if the disk is over 100 ms away. No way round is known.
 
 ## The cause
 
@@ -14,7 +14,7 @@ The background is in [Outages and jams](outages-and-jams.md).
 
 ## What was tried
 
-No small cure is known.
+Calls no longer [wait behind writeback in an outage](writebacks-wait-in-turn.md). Nothing has been tried for a slow disk.
 
 ## The test
 
