@@ -20,7 +20,8 @@ Otherwise [every appender under a size limit](hidden-end-kills-appender.md) woul
 
 ## The cost
 
-Each growth now waits for a round trip to every other node that has the file open. An earlier trial of this halved four nodes' appends, from 5,000 to 2,500 a second.
+Each growth now waits for a round trip to every other node that has the file open. Four nodes' appends fell from 4,800 and 4,700 a second to 1,700 and 3,600.
+That compares a release build with a debug one, on a busy machine.
 By reading, a host sends a message to each appending node for every group of appends, and a node that fails with the file open for writing holds its growth up until it has been fenced.
 
 ## What is left

@@ -22,7 +22,8 @@ Other nodes cannot be kept out meanwhile, since the next piece can wait without 
 ## The cost
 
 A long append that races another node's is short, and its program must write the rest, as most libraries do.
-By reading, each append of 256 bytes or more through a handle with `O_APPEND` costs a look at `/proc`, as those to a hot file did already, and a `writev` costs two.
+Each append of 256 bytes or more through a handle with `O_APPEND` costs a look at `/proc`, as those to a hot file did already, and a `writev` costs two.
+One node's appends of 1,000 bytes fell from 43,000 and 32,000 a second to 7,600 and 11,000. That compares a release build with a debug one, on a busy machine.
 
 Where the count is unknown, a call's first piece can be taken for a later one, and then gives `EAGAIN` if it races. That needs an `io_uring`, or a long `RWF_APPEND` write that follows one which raced nothing.
 
