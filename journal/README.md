@@ -206,6 +206,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [An open file description's lock gave `EDEADLK`](description-lock-gives-edeadlk.md)
 - [Closes that each had a deadline of their own](exit-outlasts-deadline.md)
 - [An `fcntl` deadlock over two files was never found](fcntl-deadlock-of-two-files.md)
+- [A node was fenced for losing the disk after it had the disk again](fenced-after-disk-returned.md)
 - [`fstat` gave a size of 2^62 after a fencing](fenced-fstat-gives-huge-size.md)
 - [A rename gave `ESTALE` as its node was fenced](fenced-rename-gives-estale.md)
 - [A fencing hid the ends of files under a running `stat`](fencing-hides-end-at-once.md)

@@ -163,6 +163,8 @@ impl Core {
                 let (node, lapse_ms) = (&self.candidate.name, before.elapsed().as_millis());
                 tracing::warn!(node, lapse_ms, "the lease was renewed late; this node was paused");
                 self.environment.observer.count(|totals| &mut totals.late_renewals);
+                // The masters may be about to fence it for having lost the disk.
+                self.news.notify_one();
             }
             self.announce();
         }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::join;
 use glockworks_fs::interface::{ExtendedAttributeMode, WriteAt};
+use glockworks_sim::devices::Host;
 use glockworks_sim::farm::Fault;
 use glockworks_sim::files::Shape;
 use glockworks_sim::files::call::{Call, Data};
@@ -100,6 +101,20 @@ fn nor_does_a_disk_that_renews_leases_and_completes_no_flush() {
         };
         join!(simulation.farm.suffer(Fault::StallLongFlushes, Duration::from_secs(700)), read);
         assert_eq!(b.read(file).await, bytes(2, 100_000));
+    });
+}
+
+/// The cuts begin at every stage of a renewal and of a pulse.
+#[test]
+fn a_node_that_has_the_disk_again_just_in_time_is_not_fenced() {
+    tell(ROOMY, async |simulation, [a, ..]| {
+        let (farm, route) = (&simulation.farm, (a.host.address(), Host::Disk.address()));
+        for _ in 0..10 {
+            world().sleep(Duration::from_millis(3000 + world().dice.below(500))).await;
+            farm.links.cut(route);
+            world().sleep(Duration::from_millis(4900)).await;
+            farm.links.mend(route);
+        }
     });
 }
 
