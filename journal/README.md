@@ -217,6 +217,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [Writeback waited behind reads that the daemon held](held-writeback-may-wait.md)
 - [An append of over 1 MiB or 256 segments was torn](long-append-is-torn.md)
 - [`mkdir` of a name that existed gave `ESTALE`](mkdir-gives-estale.md)
+- [Nodes took over a mebibyte more than a full store had room for](old-share-overfills-store.md)
 - [An `RWF_APPEND` write landed in a hole at an old end](ring-append-lands-in-hole.md)
 - [An `RWF_APPEND` write overwrote another node's append if its `io_uring` entry was used again](reused-ring-entry-overwrites-append.md)
 - [The file position was wrong after an append that followed another node's](append-position-is-wrong.md)

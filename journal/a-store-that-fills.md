@@ -17,7 +17,7 @@ did not help, and `status` said 0% used. Every test had filled the volume, and n
 | Have the store allocate each range before a node uses it | Exact, but a round trip on the way of creates and streams, for a disk that is nearly never full |
 | **A share of the reported headroom, and a reserve** | No call waits while there is room. It is exact only as far as the reserve goes |
 
-Only the last was built. A node's share is half of the headroom, divided among the members, less what it has yet to write. It asks again in the
+Only the last was built. A node's share is a quarter of the headroom, divided among the members, less what it has yet to write. It asks again in the
 background after each 4 MiB, or at the first write after a second. Only bytes that go where there were none count: new data, inodes and tree nodes.
 
 The reserve is a file that holds nothing. The store shortens it whenever the host refuses a write, and grows it back before it reports headroom.

@@ -98,8 +98,9 @@ impl Node {
             ..headroom
         });
         let share = headroom.map_or(u64::MAX, |Headroom { free_bytes, .. }| {
-            // Half is left over, since every node may ask again before the others have written.
-            let share = free_bytes / (2 * members);
+            // Most is left over, since every node may ask again before the others have written,
+            // and a slow one may spend its share after the others have used up the rest.
+            let share = free_bytes / (4 * members);
             share.max(needed_bytes).min(free_bytes)
         });
         backing.limit.set(spent.saturating_add(share.saturating_sub(unwritten)));
