@@ -11,13 +11,25 @@ Known bugs are not excused. *Kept* means only that these runs did not show other
 | 7b25525 | 114 | 71 | 444 | 12.0 million | 13 | 53 | 82 |
 | d1a19aa | 40 | 25 | 144 | 3.5 million | 12 | 50 | 86 |
 | deb9a2b | 21 | 6 | 79 | 1.5 million | 3 | 58 | 87 |
+| e137ff3 | 12 | 7 | 42 | 0.8 million | 7 | 50 | 91 |
 
 The rows do not compare directly, since they have different shares of runs that were aimed at one kind of call or fault.
+
+## At e137ff3
+
+Every run drew everything from a fresh seed. Two ran at once, on four cores. No violation showed a new bug.
+
+| Bug | Promises that it broke | Runs | A seed |
+|---|---|---|---|
+| [A late store that is overwritten](overwritten-late-store-gives-eio.md) was lost, and the `close` said so | P2, P3, P14, P25 | 1 | 28006242 |
+| [A write through an `io_uring` gives `EAGAIN`](ring-write-gives-eagain.md) | P37 | 5 | 28006241 |
+| [A lock on a directory](directory-lock-two-holders.md) | P30 | 2 | 28006245 |
+| [A refused writer refuses an `exec`](refused-writer-refuses-exec.md) | P34, P37 | 1 | 28006242 |
 
 ## At deb9a2b
 
 Eleven runs drew everything from a fresh seed. Ten were aimed at appends, sizes, outages and a full volume, and left out locks on directories and `exec`. Two ran at once, on four cores, with a build of the dev profile.
-The longest call took 1.0 s with no fault, 6.0 s on a bystander of one fault, and 25.0 s in all. Every violation was read.
+The longest call took 1.0 s with no fault, 6.0 s on a bystander of one fault, and 25.0 s in all. Every kind of violation was read.
 
 | Bug | Promises that it broke | Runs | A seed |
 |---|---|---|---|
@@ -41,7 +53,7 @@ The longest call took 0.8 s with no fault, 6.0 s on a bystander of one fault, an
 | [`FIONREAD` gives an old size](fionread-gives-old-size.md) | P19, P37 | 4 | 81915815 |
 | [A refused writer refuses an `exec`](refused-writer-refuses-exec.md) | P34, P37 | 1 | 81915826 |
 
-Neither check showed conflicting modes, a synced `write` lost, a healthy node fenced, a call of over 30 s, a panic or an unclean `fsck`.
+None of these three checks showed conflicting modes, a synced `write` lost, a healthy node fenced, a call of over 30 s, a panic or an unclean `fsck`.
 
 ## At 7b25525
 
