@@ -625,3 +625,7 @@ Each of these only tightens. None was run more than a few times, so a soak may y
 | `glockworks demo` | It offers at least 12 tasks a second for each of the first eight cores, whatever its trial carried | It is still no evidence for any promise |
 
 `audit races` stays out of `make test`, and keeps its excuse. With `--strict`, 8 of about 650 races failed at d1a19aa, all because [`getcwd` lags behind a rename](getcwd-lags-behind-rename.md).
+
+## A process that outlived its trial
+
+`fencing-hides-end-at-once` now ends its asking process after every trial, since [one that lived on spoiled the next](fencing-hides-end-at-once.md#attempts-to-break-it). Its limit and its workload are the same.

@@ -30,3 +30,6 @@ A thread that stands still for longer [can still see the hidden end](hidden-end-
 A second reading found a hang that the fix had made likelier. If a daemon asked for its mount back, and was fenced while the ends were still being hidden, the supervisor
 handed the mount back and never reported the purge. So the node never joined again. The supervisor now answers every purge first. This was not seen on a real mount.
 The test, `a_mount_is_not_handed_back_while_a_purge_is_unanswered`, gives the two orders the other way round, which needs no race.
+
+The script itself showed the bug by chance, in 1 of 18 runs side by side. A trial that missed the hidden end left its asking process running, and that process then wrote its times
+into the next trial's shared value, which had been given the same memory. With such a miss forced, the old script showed the bug, and the mended one did not. It still shows it on the code from before the fix.

@@ -10,13 +10,14 @@ def trial(node):
     log, last_answered = os.open(M[node] + "/log", os.O_RDONLY), multiprocessing.RawValue("d")
     def ask():
         while True: began = time.monotonic(); os.fstat(log); last_answered.value = began; time.sleep(0.002)
+    def end_asker(): os.kill(asker, signal.SIGKILL), wait(asker)   # or it would write to the next trial's value, which gets this one's memory
     asker = fork(ask); until(lambda: last_answered.value); before_hiding = last_answered.value
     fence = subprocess.Popen([BIN, "fence", f"node-{node}", "--config", DIR], stdout=subprocess.DEVNULL)
     while (latest := last_answered.value) and kernels_size(log) < 1 << 62:
-        if fence.poll() is not None: return print("the hidden end came and went unseen")
+        if fence.poll() is not None: end_asker(); return print("the hidden end came and went unseen")
         before_hiding = latest; time.sleep(0.0005)
     gap = time.monotonic() - before_hiding                       # a delay of this script can only make it longer
-    print(f"the end was hidden {gap * 1000:.0f} ms after the last stat"); fence.wait(), os.kill(asker, signal.SIGKILL)
+    print(f"the end was hidden {gap * 1000:.0f} ms after the last stat"); fence.wait(), end_asker()
     return gap < 0.1
 def main():
     save(M[3] + "/log", b"line\n")
