@@ -629,3 +629,8 @@ Each of these only tightens. None was run more than a few times, so a soak may y
 ## A process that outlived its trial
 
 `fencing-hides-end-at-once` now ends its asking process after every trial, since [one that lived on spoiled the next](fencing-hides-end-at-once.md#attempts-to-break-it). Its limit and its workload are the same.
+
+## A verdict on a line of its own
+
+A script's verdict was printed in two writes where `PYTHONUNBUFFERED` is set, and so were its children's lines. A child that was printing at that moment, as those of `hot-moves-give-eio` do,
+could run into it, and the run then failed for want of a verdict. With a child that prints all the time, 78 of 100 runs had none. The rig now gives it in one write, after a line break, and 100 of 100 had one.
