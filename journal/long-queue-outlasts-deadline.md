@@ -9,7 +9,7 @@ A call outlasts 30 s if it queues in the kernel behind dozens of calls that each
 ## The cause
 
 A call's age is [limited to 11 s](own-thread-taken-for-overdue-call.md) unless requests have been taking over a second each. So nobody in such a queue
-runs out of time, and every call succeeds, however late. This is by reading.
+runs out of time, and every call succeeds, however late.
 
 And [no call is failed for another user's sake](reader-fails-others-calls.md), so an old call waits for as long as a younger one of another user is ahead of it.
 
@@ -20,4 +20,5 @@ The limit now gives way to any user's waits of over a second. If it gave way to 
 
 ## The test
 
-None has been written yet. Fifty threads must each hold one directory's kernel lock for 0.8 s.
+Both are expected to fail. In [`long-queue-outlasts-deadline`](../tests/bugs/stuck/long-queue-outlasts-deadline.py), 103 of 250 calls had ended after 31 s.
+In [`old-call-waits-behind-other-user`](../tests/bugs/stuck/old-call-waits-behind-other-user.py), a `mkdir` took 32.5 s. At d1a19aa it got `EIO` after 20.3 s, which was too early.
