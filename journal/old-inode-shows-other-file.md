@@ -13,7 +13,7 @@ An old copy of an inode has a good checksum, and nothing said how new it must be
 Each inode has a witness too: a sector of its own, in a second table after the inodes. It is needed only against claims to blocks that the file has given up. So it is written only once the file has shrunk,
 which a flag records, and read only for a file that has blocks. An inode that is older than its witness gives `EIO`, and the log names it. `fsck` reports it, and a repair frees it and lists that as a loss.
 
-A witness outlives its inode, and generations are drawn from only 23 bits. So that a later inode in the same sector is never condemned by it, the top 24 bits of an inode's version are drawn at random too, and must match.
+A witness outlives its inode, and generations are drawn from only 23 bits. So that a later inode in the same sector is never condemned by it, the top 24 bits of an inode's version are drawn at random too, when the file gets its first block, and must match.
 
 ## The test
 
@@ -29,3 +29,13 @@ A volume of about 100 GiB or more has half as many inodes, one for 32 KiB. A sma
 ## What is left
 
 An inode that goes back is still believed if all its blocks are still its own, or if the disk loses the witness's write too. The file then lacks its last changes, as when a block of its data goes back.
+
+## Attempts to break it
+
+**The fix made new data unreadable**, in 4 of 40 fresh seeds of `decay`. An old copy of an inode that had no blocks was believed, since it claims nothing. Once the file was written to, it had blocks and
+was still older than its witness. So it gave `EIO`, even after a repair had called the volume clean, and a deleted one was never freed.
+
+The top of the version was drawn when the inode was made. It is now drawn when a file that has never shrunk gets its first block, so the witness of the lost history no longer counts. An empty copy of a file that has
+shrunk needs nothing, since its next write replaces the witness. This costs nothing more. The test is `a_file_that_went_back_to_being_empty_keeps_what_is_written_to_it_afterwards`, in `crates/format/tests/format/repairing.rs`.
+
+About 800 fresh seeds of `files`, `mounts` and `repair`, which crash nodes and cut the power, gave no false verdict of a witness. A volume of 40 TB has room for about 1,200 million inodes, or 300 million with large sectors.

@@ -19,7 +19,7 @@ pub(crate) fn generation(id: u64) -> u32 {
     (id >> SECTOR_NUMBER_BITS) as u32
 }
 
-/// The bits of an inode's version from here up are drawn when it is made, and those below count.
+/// The bits of an inode's version from here up are drawn at random, and those below count.
 pub(crate) const LIFE_SHIFT: u32 = 40;
 
 pub(crate) fn sector_number(id: u64) -> u64 {
@@ -141,8 +141,9 @@ impl Inode {
         this
     }
 
-    /// Starts a new inode's version at a `random` place, so that the witness of an earlier inode in
-    /// its sector is not taken for its own, even if the two have drawn the same generation.
+    /// Moves the version of a file that gets its first block to a `random` place, so that it is not
+    /// condemned by whatever witness is there: that of an earlier inode with the same id, or its own
+    /// from before the disk put it back to an empty copy.
     pub fn begin_life(&mut self, random: u64) {
         self.header.version.set(random << LIFE_SHIFT);
     }

@@ -94,7 +94,7 @@ impl Tree {
         blocks: &mut B,
         place: Place,
     ) -> Result<Pointer, B::Error> {
-        // The inode's version only rises, so no earlier node at this address had the same stamp.
+        // The inode's version never repeats, so no earlier node at this address had the same stamp.
         let version = &mut view_mut::<Header>(blocks.write(self.root)?).version;
         version.set(version.get().wrapping_add(1));
         let stamp = *version;
@@ -128,8 +128,12 @@ impl Tree {
         }
         let count = read(blocks, self.root)?.blocks_below();
         let inode = self.inode_mut(blocks)?;
-        if count < inode.blocks.get() && inode.file_type() == Some(FileType::Regular) {
-            inode.set_flag(Inode::HAS_SHRUNK, true);
+        if inode.file_type() == Some(FileType::Regular) {
+            if count < inode.blocks.get() {
+                inode.set_flag(Inode::HAS_SHRUNK, true);
+            } else if count > 0 && inode.blocks == 0 && !inode.has_flag(Inode::HAS_SHRUNK) {
+                inode.begin_life(glockworks_runtime::random());
+            }
         }
         inode.blocks.set(count);
         Ok(())

@@ -415,3 +415,26 @@ fn an_inode_from_before_its_file_gave_up_blocks_is_damaged() {
     assert!(repair(&*disk));
     assert!(!list(&disk).contains_key("/file"));
 }
+
+#[test]
+fn a_file_that_went_back_to_being_empty_keeps_what_is_written_to_it_afterwards() {
+    let (mut sample, _) = sample();
+    let (geometry, volume) = (sample.volume.geometry, &mut sample.volume);
+    let file = volume.create(sample.root, "file", FileType::Regular);
+    let address = file.root().address;
+    volume.store();
+    let empty = volume.cache[&address].clone();
+    for _ in 0..3 {
+        volume.give_blocks(file, 0, 2);
+        extents::remove(volume, file, 0..2, usize::MAX).unwrap();
+        volume.store();
+    }
+    let (witness, testimony) = geometry.witness_for(address, &volume.cache[&address]).unwrap();
+    block_on(volume.disk.write_forced(witness, testimony)).unwrap();
+
+    volume.cache.insert(address, empty);
+    volume.give_blocks(file, 0, 2);
+    volume.store();
+    let verdict = block_on(geometry.ask_inode_witness(&*volume.disk, &volume.cache[&address]));
+    assert_eq!(verdict, Ok(Ok(())));
+}

@@ -29,9 +29,7 @@ fn make_inode(
     }
     let geometry = change.geometry;
     let sector = change.create_block(geometry.inode_place(inode.0))?;
-    let stored = Inode::initialize(sector, geometry, inode.0, new.mode);
-    stored.begin_life(glockworks_runtime::random());
-    set_attributes(stored, new, parent);
+    set_attributes(Inode::initialize(sector, geometry, inode.0, new.mode), new, parent);
     if !new.link_target.is_empty() {
         inline::write(change, change.tree(inode), &new.link_target)?;
     }
