@@ -27,3 +27,9 @@ Nodes that first mount after the store has filled [keep their journals short](la
 ## Attempts to break it
 
 The simulator's script fails if the journals are not counted. It had been given 1 MiB more than before for what needs no new storage, and is [held to the old amount](changes-to-tests.md) again.
+
+The script showed the bug again once, on a busy machine, where the store held 110 MiB more than the nodes had written. At a checkpoint the store rounds short writes up to 64 KiB, and a new volume's 2,048 journal headers come to 128 MiB.
+It stopped doing that only when less than its reserve was free, and decided once for each checkpoint. So a slow first checkpoint could take the room that the nodes had left for their journals.
+
+The store now asks before each of its files, and stops rounding when less than 4 GiB, or a quarter of a small host, is free. By reading, that costs one `statvfs` for each file that a checkpoint syncs, and scattered writes on ext4
+become slow a little sooner as the host fills. The test is `short_writes_are_not_rounded_up_into_the_room_that_nodes_leave_for_their_journals`, in `crates/disk/tests/store/full.rs`.

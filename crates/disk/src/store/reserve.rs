@@ -20,6 +20,8 @@ const RESERVE_FILE: &str = "reserve";
 /// A node may have accepted 32 MiB when the host fills.
 const SMALLEST_BYTES: u64 = 64 << 20;
 const LARGEST_BYTES: u64 = 8 << 30;
+/// The journals of 128 nodes.
+const JOURNALS_BYTES: u64 = 4 << 30;
 const STEP_BYTES: u64 = 2 << 20;
 /// Neither offered as headroom nor taken back, so that the file's length does not flap.
 const SLACK_BYTES: u64 = 4 * STEP_BYTES;
@@ -91,8 +93,11 @@ impl Reserve {
         Some(Space { free_bytes: host.free_bytes.saturating_sub(owed + SLACK_BYTES), ..host })
     }
 
+    /// Whether the room that is left may be what nodes have set aside for their journals.
     pub fn is_nearly_needed(&self) -> bool {
-        self.space().is_some_and(|space| space.free_bytes < self.wanted_bytes)
+        self.space().is_some_and(|Space { free_bytes, total_bytes }| {
+            free_bytes < self.wanted_bytes.max((total_bytes / 4).min(JOURNALS_BYTES))
+        })
     }
 
     /// Takes back as much as the host can spare. If it cannot, the headroom stays lower instead.

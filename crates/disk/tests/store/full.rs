@@ -14,10 +14,10 @@ use crate::rig::{MIB, Rig, filled, run};
 struct Host(TempDir);
 
 impl Host {
-    fn new() -> Self {
+    fn new(size: &str) -> Self {
         let host = Self(TempDir::new().unwrap());
         let mut mount = Command::new("mount");
-        mount.args(["-t", "tmpfs", "-o", "size=128m", "store"]).arg(host.0.path());
+        mount.args(["-t", "tmpfs", "-o", &format!("size={size}"), "store"]).arg(host.0.path());
         assert!(mount.status().unwrap().success());
         host
     }
@@ -39,7 +39,7 @@ impl Drop for Host {
 fn a_full_host_still_allows_leases_fencing_a_restart_and_discards() {
     for loses_unflushed in [false, true] {
         run(async {
-            let host = Host::new();
+            let host = Host::new("128m");
             let mut rig = Rig::with(1024 * MIB, |settings| {
                 settings.directory = host.0.path().join("store");
                 settings.lose_unflushed_writes = loses_unflushed;
@@ -79,4 +79,25 @@ fn a_full_host_still_allows_leases_fencing_a_restart_and_discards() {
             }
         });
     }
+}
+
+#[test]
+fn short_writes_are_not_rounded_up_into_the_room_that_nodes_leave_for_their_journals() {
+    run(async {
+        let host = Host::new("512m");
+        let mut rig =
+            Rig::with(1024 * MIB, |settings| settings.directory = host.0.path().join("store"));
+        let disk = rig.join(1).await;
+        let free_bytes = async || disk.headroom().await.unwrap().unwrap().free_bytes;
+        let other = vec![1; (free_bytes().await - 100 * MIB) as usize];
+        fs::write(host.0.path().join("other"), other).unwrap();
+
+        for stripe in 0..500 {
+            disk.write(stripe * MIB, filled(1, 512)).await.unwrap();
+        }
+        disk.flush().await.unwrap();
+        // A start ends with a checkpoint, which is when writes are rounded up.
+        rig.restart();
+        assert!(free_bytes().await > 95 * MIB);
+    });
 }

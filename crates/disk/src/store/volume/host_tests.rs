@@ -136,7 +136,7 @@ fn scattered_writes_tie_up_no_more_of_the_host_than_they_use() {
             }
             .unwrap();
         }
-        stripes.sync(false).unwrap();
+        stripes.sync(false, || false).unwrap();
         let taken = before - host.unreserved_bytes();
         assert!(taken < WRITES * MIB / 4, "{} MiB, logged: {is_logged}", taken / MIB);
     }

@@ -105,8 +105,8 @@ impl Volume {
             Record::Padding { .. } => Ok(()),
         };
         let replayed = ring.replay(checkpoint, |it| reserve.cover(Need::Vital, || apply(it)));
-        stripes.set_frugal(reserve.is_nearly_needed());
-        let end = replayed.and_then(|end| stripes.sync(true).map(|()| end)).at(directory)?;
+        let end = replayed.at(directory)?;
+        stripes.sync(true, || reserve.is_nearly_needed()).at(directory)?;
         if !manifest.matches_log(checkpoint.run_id, end) {
             return Err(StoreError::Damaged(log_path));
         }
@@ -141,8 +141,7 @@ impl Volume {
         let sync = |hurry| {
             self.reserve.refill();
             self.stored_bytes.store(self.stripes.stored_bytes(), Ordering::Relaxed);
-            self.stripes.set_frugal(self.reserve.is_nearly_needed());
-            self.stripes.sync(hurry)
+            self.stripes.sync(hurry, || self.reserve.is_nearly_needed())
         };
         self.log.run_checkpointer(sync, |position| self.regions.retire(position));
     }

@@ -6,7 +6,6 @@ use std::io::{self, IoSliceMut};
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::{iter, thread};
 
 use parking_lot::Mutex;
@@ -40,8 +39,6 @@ pub enum Route {
 
 pub struct Stripes {
     files: Vec<Backing>,
-    /// The host is nearly full, so short writes take no more space than they need.
-    is_frugal: AtomicBool,
 }
 
 struct Backing {
@@ -62,9 +59,9 @@ impl Backing {
         let _ = fallocate(&self.cached, FallocateFlags::KEEP_SIZE, offset, length);
     }
 
-    fn sync(&self, is_frugal: bool) -> io::Result<()> {
+    fn sync(&self, is_frugal: impl Fn() -> bool) -> io::Result<()> {
         let Some(granules) = self.dirty.lock().take() else { return Ok(()) };
-        let granules = if is_frugal { BTreeSet::new() } else { granules };
+        let granules = if is_frugal() { BTreeSet::new() } else { granules };
         for run in Vec::from_iter(granules).chunk_by(|one, next| one + 1 == *next) {
             self.allocate_exactly(run[0] * GRANULE_BYTES, run.len() as u64 * GRANULE_BYTES);
         }
@@ -96,15 +93,11 @@ impl Stripes {
             Ok(Backing { cached, through, direct, dirty: Mutex::new(Some(BTreeSet::new())) })
         };
         let files = paths(directory, manifest).map(open).collect::<Result<_, _>>()?;
-        Ok(Self { files, is_frugal: AtomicBool::new(false) })
+        Ok(Self { files })
     }
 
     pub fn stored_bytes(&self) -> u64 {
         self.files.iter().flat_map(|it| it.cached.metadata()).map(|it| it.blocks() * 512).sum()
-    }
-
-    pub fn set_frugal(&self, is_frugal: bool) {
-        self.is_frugal.store(is_frugal, Ordering::Relaxed);
     }
 
     /// Does nothing on a host that cannot allocate ahead.
@@ -198,11 +191,12 @@ impl Stripes {
     }
 
     /// One file at a time, so that the log's writes never queue behind much; or several, in a `hurry`.
-    pub fn sync(&self, hurry: bool) -> io::Result<()> {
+    /// Short writes take no more space than they need if `is_frugal`. That is asked for each file,
+    /// since nodes may be filling the host meanwhile.
+    pub fn sync(&self, hurry: bool, is_frugal: impl Fn() -> bool + Sync) -> io::Result<()> {
         let unsynced = Mutex::new(self.files.iter());
-        let is_frugal = self.is_frugal.load(Ordering::Relaxed);
         let work =
-            || iter::from_fn(|| unsynced.lock().next()).try_for_each(|it| it.sync(is_frugal));
+            || iter::from_fn(|| unsynced.lock().next()).try_for_each(|it| it.sync(&is_frugal));
         thread::scope(|scope| {
             // A thread that cannot be started just leaves more for the others.
             let others: Vec<_> = (1..if hurry { HURRIED_SYNCS } else { 1 })
