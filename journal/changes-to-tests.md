@@ -594,6 +594,9 @@ Since [records and headers are written twice](rot-in-last-record.md), damage to 
 | The format's tests use journals of 128 KiB, not 64. | Their rings are as long as before. |
 | The test that a repair with no free block warns has a larger tree to make. | A small one now goes through a journal, and needs no warning. The old volume is cut short at every point instead. |
 
+Someone who did not make these changes has checked them, and finds each as strict. The eight requests are the former five, two reads that look for a record in the second half, and the second header, so one more would still fail.
+The refusals are checked as before, and a single damaged copy must now lose nothing. The fuzzers write only a record's first copy, so replay has to face what they spoil.
+
 ## Writes through an `io_uring` at an old end
 
 The daemon [no longer believes a submission queue](reused-ring-entry-overwrites-append.md), which three cases of `real/transfers.rs` relied on. For the ways that use a ring, a write at an

@@ -99,9 +99,18 @@ impl Ring {
         free.min(before_end).max(free.saturating_sub(before_end))
     }
 
-    /// The longest record that is sure to fit once the tail has caught up with the head.
+    /// The longest record that is sure to fit once the tail has caught up with the head, without a
+    /// [rewind](Self::rewind).
     pub fn record_bytes_max(&self) -> u64 {
         self.capacity_bytes() / 2
+    }
+
+    /// Moves an empty ring to its start, so that a record can have all of it. The header for the
+    /// new tail must be durable before that record is written.
+    pub fn rewind(&mut self) {
+        assert_eq!(self.used_bytes(), 0, "only an empty ring can be rewound");
+        self.head.position = self.head.position.next_multiple_of(self.capacity_bytes());
+        self.tail = self.head;
     }
 
     /// Makes `record` the next one. `None`, with nothing changed, if the tail must move first.

@@ -305,3 +305,24 @@ fn a_short_ring_keeps_to_the_start_of_its_journal_and_is_replayed_across_its_end
     }
     assert_eq!(block_on(replay(&*disk, 0)).unwrap().records, 100);
 }
+
+#[test]
+fn a_rewound_ring_takes_a_record_of_more_than_half_its_length() {
+    let (disk, geometry) = small_disk(512);
+    let record_of = |blocks| {
+        let mut record = RecordBuilder::new();
+        for block in geometry.data_blocks(0).take(blocks) {
+            record.change(block * BLOCK_BYTES, None, &[7; 4096]);
+        }
+        record
+    };
+    let mut ring = open_ring(&*disk, &geometry, 0);
+    force(&*disk, ring.place(&record_of(7)).unwrap());
+    ring.move_tail(ring.head());
+    assert!(ring.place(&record_of(12)).is_none());
+    ring.rewind();
+    force(&*disk, ring.header(ring.tail()));
+    force(&*disk, ring.place(&record_of(12)).unwrap());
+    let Replayed { records, blocks } = block_on(replay(&*disk, 0)).unwrap();
+    assert_eq!((records, blocks), (1, 12));
+}

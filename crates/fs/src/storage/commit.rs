@@ -108,7 +108,10 @@ impl<'a> Committer<'a> {
 
     /// The new header goes out beside the commit, so that moving the tail delays nobody.
     async fn commit_and_move_tail(&mut self) -> Result<(), DiskError> {
-        let roomy = self.ring.free_bytes() >= self.ring.record_bytes_max();
+        // A record also holds what it forgets, and its last sector's padding.
+        let gathered = self.storage.cache.borrow().gathered_bytes() as u64;
+        let longest = self.ring.record_bytes_max().max(gathered + self.ring.capacity_bytes() / 8);
+        let roomy = self.ring.free_bytes() >= longest;
         let Some((commit, mark)) = self.worthwhile_tail() else { return self.commit().await };
         let written = self.write_forced(self.ring.header(mark));
         // A commit that runs out of room writes a header of its own, which must not race this one.
@@ -157,6 +160,10 @@ impl<'a> Committer<'a> {
             let mut write = self.append(number, &record);
             if write.is_none() && !record.is_empty() {
                 self.place_everything().await?;
+                if record.len() as u64 > self.ring.free_bytes() {
+                    self.ring.rewind();
+                    self.write_forced(self.ring.header(self.ring.tail())).await?;
+                }
                 write = Some(self.append(number, &record).expect("commits are kept small"));
             }
             self.write_forced(write.into_iter().flatten()).await?;

@@ -247,7 +247,7 @@ impl<'a> Transaction<'a> {
         }
         let lengths = self.changes.copies.iter().map(|copy| copy.bytes.len());
         let record_bytes: usize = lengths.map(RecordBuilder::change_bytes_max).sum();
-        if record_bytes as u64 > self.geometry.ring_bytes() / 4 {
+        if record_bytes as u64 > self.geometry.ring_bytes() / 2 {
             tracing::error!("refused a change that is too large for this volume's journals");
             return Err(Error::NoSpace.into());
         }

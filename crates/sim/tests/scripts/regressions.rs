@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use futures::join;
+use glockworks_fs::interface::ExtendedAttributeMode::Set;
 use glockworks_sim::farm::Fault;
-use glockworks_sim::files::call::{Call, FIRST_OWNERSHIP};
+use glockworks_sim::files::call::{Call, Data, FIRST_OWNERSHIP};
 use glockworks_sim::files::{Shape, Volume};
 
-use crate::stage::{ROOMY, TINY, bytes, heat, seconds, tell};
+use crate::stage::{ROOMY, TINY, bytes, heat, seconds, tell, tell_once};
 
 #[test]
 fn a_host_keeps_its_lock_while_page_locks_fill_the_cache() {
@@ -66,5 +67,22 @@ fn a_node_that_restarts_in_a_full_farm_waits_for_the_masters() {
         seconds(30).await;
         farm.masters().for_each(|master| farm.start(master));
         farm.until_whole().await;
+    });
+}
+
+#[test]
+fn the_largest_extended_attributes_fit_the_smallest_journals_wherever_their_heads_are() {
+    tell_once(ROOMY, async |simulation, [a, b, _]| {
+        let file = a.create(a.root, "file").await;
+        let name = |round| format!("user.{}", round % 20).into();
+        let value = |round: u8| bytes(round, (64 << 10) - usize::from(round % 7) * 1000);
+        for round in 0..100 {
+            a.does(Call::SetExtended(file, name(round), Data(value(round)), Set)).await;
+        }
+        a.does(Call::Sync(file)).await;
+        simulation.farm.suffer(Fault::Kill(a.host), Duration::from_secs(1)).await;
+        for round in 80..100 {
+            assert!(b.does(Call::GetExtended(file, name(round))).await.data() == value(round));
+        }
     });
 }
