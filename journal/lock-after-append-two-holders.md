@@ -10,7 +10,7 @@ The kernel counts from the file position, which it [sets before it knows where a
 
 ## The fix
 
-A handle is *astray* from an append that lands elsewhere than the kernel believes, until the next one that does not. The daemon [sees which locks are from `SEEK_CUR`](lock-from-end-two-holders.md),
+A handle is *astray* from an append that lands elsewhere than the kernel believes, until the next one that does not and that moves the position. The daemon [sees which locks are from `SEEK_CUR`](lock-from-end-two-holders.md),
 and gives those `ENOLCK` on such a handle. It cannot move them instead: it hears of no seek, so it cannot tell a position that stems from the append from one that the program has chosen since.
 A range that comes out as the whole file is let through, since it covers whatever was meant.
 
@@ -22,6 +22,7 @@ A range that comes out as the whole file is let through, since it covers whateve
 
 Availability: such a lock is refused even if the program has since set the position with `SEEK_SET`. Ranges from `SEEK_SET` and `SEEK_END` always work.
 
-## What is left
+## Attempts to break it
 
-By reading: a `pwrite` through a handle that appends moves no position, but counts as the next append.
+A `pwrite` through a handle that appends moves no position, but counted as the next append. In 183 of 183 tries a lock from the wrong position was then let through.
+The daemon now looks at the caller before it clears the mark, which costs one look after each lost race. `relative-lock-is-misplaced` has this case.

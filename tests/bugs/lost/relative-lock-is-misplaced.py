@@ -30,11 +30,23 @@ def from_the_position(node):
         assert lock(witness, fcntl.F_OFD_GETLK, fcntl.F_RDLCK, os.SEEK_SET, place, 10) == (fcntl.F_WRLCK, os.SEEK_SET, place, 10)
         lock(log, fcntl.F_OFD_SETLK, fcntl.F_UNLCK, os.SEEK_SET, 0, 0)
     print(f"node {node}: {refused} of 300 locks from the position were refused")
+def after_a_pwrite():
+    """It appends, but leaves a wrong position as it is."""
+    save(M[0] + "/mixed", b""); log, witness = os.open(M[0] + "/mixed", os.O_WRONLY | os.O_APPEND), os.open(M[0] + "/mixed", os.O_RDONLY)
+    def append_for_ever(file):
+        while True: os.write(file, b"rival\n")
+    rival = fork(lambda: append_for_ever(os.open(M[1] + "/mixed", os.O_WRONLY | os.O_APPEND)))
+    is_refused, end = lambda: lock(log, fcntl.F_OFD_GETLK, fcntl.F_WRLCK, os.SEEK_CUR, -5, 5) == "ENOLCK", time.time() + 5
+    while os.write(log, b"mine\n") and not is_refused() and time.time() < end: pass
+    os.kill(rival, signal.SIGKILL), wait(rival)
+    if not is_refused(): return print("no append lost a race")
+    os.fstat(log), os.pwrite(log, b"more\n", 0), os.pwrite(log, b"more\n", 0); refused = is_refused(); print("after a pwrite the lock is still refused:", refused)
+    return not refused
 def main():
     right, seen = from_the_end(DIR, DIR), from_the_end(M[0], M[1]); print(f"on Linux: {right}\nhere:     {seen}")
     save(M[0] + "/log", b""); ends = [wait(child) for child in [fork(lambda: from_the_position(node)) for node in (0, 1)]]
     assert set(ends) <= {0, 1}
     # An append that meets no rival sets the position right again.
     log = os.open(M[0] + "/log", os.O_WRONLY | os.O_APPEND); os.write(log, b"first"), os.write(log, b"again"), os.lockf(log, os.F_TLOCK, -5)
-    return seen != right or any(ends)
+    return after_a_pwrite() or seen != right or any(ends)
 run(main)

@@ -6,8 +6,9 @@
 use glockworks_fs::interface::Operations;
 use nix::errno::Errno;
 
-use super::arguments_of;
+use super::decode::Shape;
 use super::memory::Process;
+use super::{Direction, Intent, arguments_of};
 use crate::machine::Worker;
 use crate::session::Session;
 use crate::session::call::Call;
@@ -57,6 +58,13 @@ impl LockIntent {
 }
 
 impl<F: Operations> Session<F> {
+    /// A `pwrite` appends too if its handle does, but leaves the position as it was.
+    pub(in crate::session) async fn append_moves_position(&self, call: &Call) -> bool {
+        let direction = Direction::Write { handle_appends: true };
+        let shape = self.callers_arguments(call, direction).await.map(|it| it.shape(direction));
+        matches!(shape, Ok(Shape::Transfer(Intent { position: None, .. })))
+    }
+
     pub(in crate::session) async fn lock_intent(&self, call: &Call) -> Result<LockIntent, Errno> {
         if call.is_from_outside() {
             return Err(Errno::ENOLCK);
