@@ -637,3 +637,11 @@ Each of these only tightens. None was run more than a few times, so a soak may y
 
 A script's verdict was printed in two writes where `PYTHONUNBUFFERED` is set, and so were its children's lines. A child that was printing at that moment, as those of `hot-moves-give-eio` do,
 could run into it, and the run then failed for want of a verdict. With a child that prints all the time, 78 of 100 runs had none. The rig now gives it in one write, after a line break, and 100 of 100 had one.
+
+## The tests of record locks
+
+Read by someone who wrote neither change. `a_hidden_end_misplaces_no_lock_and_does_not_stay_in_a_writers_way` is stricter than it was.
+The record tests of `protocol` and `processes` say `Waiting` where they said true or false, and assert what they did.
+
+In `split-lock-hangs-farm`, the process that keeps the waiter waiting now lives for 400 s, and not 150. The unlocks [have become slower](lock-from-end-two-holders.md#the-cost),
+and on a slow machine it could have ended before them, which would have let the script pass without its fault.
