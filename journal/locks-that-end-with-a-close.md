@@ -29,11 +29,12 @@ conflicts with it for each file that is open for writing. The section above is w
 
 | Option | Verdict |
 |---|---|
-| Every open for writing asks a master | Built, though it adds about four round trips to each task of the main job. |
+| Every open for writing waits for a master | That adds about four round trips to each task of the main job, and [fails while the masters are away](open-for-writing-needs-master.md). |
+| Every one tells a master, but waits only if the file has ever been executable | Built. |
 | A node that runs a file tells all the others | Each `execve` would wait for the slowest of 96 nodes. |
 | Only files with an execute bit are claimed for writing | It was built first, and [missed files whose mode changed](running-program-opened-for-writing.md). |
 
-So an `execve` from the volume costs one round trip to a master, unless the program is running on that node already. The same goes for opening a file for writing.
+So an `execve` from the volume costs one round trip to a master, unless the program is running on that node already. The same goes for opening such a file for writing.
 A fencing takes the locks, and the node takes them again when it is back. It does not break the handles, as it does for a program's own locks, since that would kill every running program.
 
 A dynamic loader is [not kept from writers](mapped-loader-gives-etxtbsy.md) once it has been opened.

@@ -10,7 +10,7 @@ An open for writing took [the cluster's lock on running](locks-that-end-with-a-c
 
 ## The fix
 
-Every open for writing takes that lock, and every truncate by path tests it. The code that followed the mode is gone.
+Every open for writing takes that lock. It waits for it, and a truncate by path tests it, [if the file has ever been executable](open-for-writing-needs-master.md).
 These locks come out of an allowance of their own for each user, so that open files leave room for the user's `fcntl` locks.
 
 ## The test
@@ -19,10 +19,14 @@ These locks come out of an allowance of their own for each user, so that open fi
 
 ## The cost
 
-A node's first open of a file for writing waits for one round trip to a master, and its last close sends one more message. A create sends the same two, and waits for neither.
-On a busy machine with the master on it, an open and close in a loop took 47 to 103 µs, against 40 to 51 before. The main job was not measured.
-By reading: such an open now waits while the file's master is being replaced, even if the node has the file's lock cached.
+A node's first open of a file for writing sends one message to a master, and its last close one more. The main job was not measured.
+By reading: with the second allowance, one user can take twice as much of a node's and a master's room for record locks, which is a third of a master's memory.
 
 ## What is left
 
-By reading: a user who has about 87,000 files open for writing on one node is given further ones without the lock. A new file has it only once the master has answered.
+By reading: a user who has about 87,000 files open for writing on one node is given further ones without the lock. A new file that is executable from the start has it only once the master has answered.
+
+## Attempts to break it
+
+As first built, every such open waited for a master, and so [failed while the masters were away](open-for-writing-needs-master.md).
+By reading: these locks are spread over all shards, unlike those of `fcntl`, and a fencing breaks no handle for the sake of one.

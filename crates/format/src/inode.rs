@@ -108,6 +108,8 @@ impl Inode {
     pub const DYING: u32 = 2;
     /// A flag: the file has given up blocks, which an older copy of its inode would still claim.
     pub const HAS_SHRUNK: u32 = 4;
+    /// A flag: the file has had an execute bit, so it may be running whatever its mode is now.
+    pub const WAS_EXECUTABLE: u32 = 8;
 
     pub fn has_flag(&self, flag: u32) -> bool {
         self.flags.get() & flag != 0

@@ -57,6 +57,10 @@ pub(crate) fn is_directory(inode: &Inode) -> bool {
     inode.file_type() == Some(FileType::Directory)
 }
 
+fn may_be_running(inode: &Inode) -> bool {
+    !is_directory(inode) && (inode.mode.get() & 0o111 != 0 || inode.has_flag(Inode::WAS_EXECUTABLE))
+}
+
 pub(crate) fn attributes_of(inode: &Inode) -> Attributes {
     let time =
         |time: Time| Timestamp { seconds: time.seconds.get(), nanoseconds: time.nanoseconds.get() };
@@ -65,6 +69,7 @@ pub(crate) fn attributes_of(inode: &Inode) -> Attributes {
         inode: InodeId(inode.id()),
         parent: is_directory(inode).then(|| InodeId(inode.parent.get())),
         mode: inode.mode.get(),
+        may_be_running: may_be_running(inode),
         links: inode.links.get(),
         user: inode.user.get(),
         group: inode.group.get(),
@@ -117,6 +122,7 @@ fn apply(change: &mut Transaction, inode: InodeId, changes: &AttributeChanges) -
         drop_privileges(stored);
     }
     if let Some(permissions) = changes.permissions {
+        stored.set_flag(Inode::WAS_EXECUTABLE, may_be_running(stored));
         stored.mode.set(stored.mode.get() & libc::S_IFMT | permissions & !libc::S_IFMT);
     }
     stored.user.set(changes.user.unwrap_or(stored.user.get()));

@@ -352,6 +352,12 @@ impl Operations for Filesystem {
         self.node().close(inode);
     }
 
+    async fn may_be_running(&self, inode: InodeId) -> Result<bool> {
+        let node = self.node();
+        let look = async || node.seen_under_lock(&*node.lock(inode, Mode::Shared).await?).await;
+        Ok(node.call(look).await?.may_be_running)
+    }
+
     async fn read(&self, inode: InodeId, offset: u64, length: u32) -> Result<Bytes> {
         call!(self.read(inode, offset, length))
     }

@@ -37,6 +37,8 @@ pub struct Attributes {
     pub parent: Option<InodeId>,
     /// File type and permission bits, as in `st_mode`.
     pub mode: u32,
+    /// It is a file that has an execute bit, or has had one.
+    pub may_be_running: bool,
     pub links: u32,
     pub user: u32,
     pub group: u32,
@@ -475,6 +477,9 @@ pub trait Operations: 'static {
     async fn open(&self, caller: &Credentials, inode: InodeId, wanted: Rights) -> Result<Opened>;
 
     fn close(&self, inode: InodeId);
+
+    /// [`Attributes::may_be_running`], which needs no call to a hot file's host.
+    async fn may_be_running(&self, inode: InodeId) -> Result<bool>;
 
     /// Ends when `holder` has freed the record locks that went with closes which have returned there,
     /// or is no longer a member. It has no deadline.

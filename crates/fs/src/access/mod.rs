@@ -57,12 +57,19 @@ impl Node {
     /// The caller holds the inode's lock. A hot inode's host is asked at most once in a deferral, so
     /// the answer may still show set-id bits that a write has cleared since.
     pub(crate) async fn protection(self: &Rc<Self>, state: &InodeState) -> Attempt<Protection> {
-        let attributes = match state.deferred().map(|deferred| deferred.last_seen.get()) {
+        Ok(Protection::from(&self.seen_under_lock(state).await?))
+    }
+
+    /// Only what no host changes is sure to be current.
+    pub(crate) async fn seen_under_lock(
+        self: &Rc<Self>,
+        state: &InodeState,
+    ) -> Attempt<Attributes> {
+        Ok(match state.deferred().map(|deferred| deferred.last_seen.get()) {
             None => attributes_of(&self.inspect(View::Current, |at| at.inode(state.id)).await?),
             Some(Some(seen)) => seen,
             Some(None) => Box::pin(self.describe(state)).await?,
-        };
-        Ok(Protection::from(&attributes))
+        })
     }
 
     /// Applies `rule` to an inode whose lock the caller holds. Root passes without a look at it.

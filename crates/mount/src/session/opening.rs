@@ -26,7 +26,6 @@ use crate::cache::{ALL_PAGES, SizeWatch};
 use crate::kernel::abi::{self, CreateIn, EntryOut, FlushIn, OpenIn, OpenOut, opened};
 
 const REOPENED_AT_ONCE: usize = 256;
-const EXECUTE_BITS: u32 = 0o111;
 
 fn has_flag(flags: u32, flag: i32) -> bool {
     flags & flag as u32 != 0
@@ -43,7 +42,7 @@ fn rights_to_open(flags: u32) -> Rights {
 }
 
 impl<F: Operations> Session<F> {
-    pub(super) async fn open(&self, call: &mut Call) -> Outcome {
+    pub(super) async fn open(self: &Rc<Self>, call: &mut Call) -> Outcome {
         let OpenIn { flags, .. } = call.request.take()?;
         let rights = rights_to_open(flags);
         let watch = self.watch_size(call.inode, flags);
@@ -111,8 +110,7 @@ impl<F: Operations> Session<F> {
         let is_hard = !has_type(&file, libc::S_IFREG) || self.handles.borrow().is_open(file.inode);
         // It may also become such a case while we empty it, and a second pass would empty it again.
         let may_empty_twice = has_flag(flags, libc::O_TRUNC) && call.second_pass.is_none();
-        let may_be_running = file.mode & EXECUTE_BITS != 0;
-        if is_hard || may_empty_twice || may_be_running {
+        if is_hard || may_empty_twice || file.may_be_running {
             return Err(self
                 .start_over(call.thread(), Race::Creation((call.inode, name.clone())))
                 .into());

@@ -2,18 +2,20 @@
 //!
 //! A node *claims* a file with a record lock of a family that programs cannot reach. To run it takes
 //! a read lock on all of it, and to write it takes a write lock on one byte that is picked at random.
-//! So each kind of claim keeps out the other kind, and not its own. A file's mode says nothing here,
-//! since it can change while the file is running, or is open for writing.
+//! So each kind of claim keeps out the other kind, and not its own.
+//!
+//! A file that has never had an execute bit cannot be running, so its writers need no master. Their
+//! claim is only sent. It arrives before the file's lock can move to whoever would set such a bit.
 
 use std::rc::Rc;
 
 use glockworks_cluster::records::{Family, Owner, Range, RecordError, RecordMode, Target};
-use glockworks_fs::interface::{InodeId, Operations};
+use glockworks_fs::interface::{Deadline, InodeId, Operations};
 use glockworks_runtime::random;
 use nix::errno::Errno;
 
 use super::Session;
-use super::call::Call;
+use super::call::{Call, Outcome};
 use super::deadlines::in_time;
 use super::handles::Access;
 use super::locks::Wanted;
@@ -57,12 +59,15 @@ fn target(inode: InodeId) -> Target {
 
 impl<F: Operations> Session<F> {
     /// Call once the handle has been counted, so that no close gives the claim up meanwhile.
-    pub(super) async fn claim_for(&self, handle: u64) -> Result<(), Errno> {
-        let claim = self.handles.borrow().claim_of(handle);
-        match claim {
-            Some((inode, claim, user)) => self.claim(inode, claim, user).await,
-            None => Ok(()),
+    pub(super) async fn claim_for(self: &Rc<Self>, handle: u64) -> Outcome {
+        let Some((inode, claim, user)) = self.handles.borrow().claim_of(handle) else {
+            return Ok(());
+        };
+        if claim == Claim::Run || self.filesystem.may_be_running(inode).await? {
+            return Ok(self.claim(inode, claim, user).await?);
         }
+        self.claim_in_background(handle);
+        Ok(())
     }
 
     /// Linux keeps writers from a dynamic loader only until it is mapped, but its handle stays open.
@@ -74,12 +79,17 @@ impl<F: Operations> Session<F> {
         }
     }
 
-    /// For a handle that can no longer be refused.
+    /// For a handle that can no longer be refused. It keeps asking while the masters are away.
     pub(super) fn claim_in_background(self: &Rc<Self>, handle: u64) {
         let claim = self.handles.borrow().claim_of(handle);
         if let Some((inode, claim, user)) = claim {
             let session = Rc::clone(self);
-            self.start(None, async move { _ = session.claim(inode, claim, user).await });
+            self.start(None, async move {
+                let has_failed = session.claim(inode, claim, user).await.is_err();
+                if has_failed && Deadline::current().has_passed() && !session.closing.get() {
+                    session.claim_in_background(handle);
+                }
+            });
         }
     }
 
@@ -101,11 +111,14 @@ impl<F: Operations> Session<F> {
     }
 
     /// For a truncate by path, which has no handle.
-    pub(super) async fn check_not_running(&self, inode: InodeId) -> Result<(), Errno> {
+    pub(super) async fn check_not_running(&self, inode: InodeId) -> Outcome {
+        if !self.filesystem.may_be_running(inode).await? {
+            return Ok(());
+        }
         let lock = Claim::Write.lock(inode);
         match in_time(Box::pin(self.find_conflict(&lock))).await? {
-            Ok(conflict) => conflict.map_or(Ok(()), |_| Err(Errno::ETXTBSY)),
-            Err(_) => Err(Errno::EIO),
+            Ok(conflict) => conflict.map_or(Ok(()), |_| Err(Errno::ETXTBSY.into())),
+            Err(_) => Err(Errno::EIO.into()),
         }
     }
 

@@ -73,6 +73,7 @@ impl Volume {
             inode,
             parent: (mode & libc::S_IFMT == libc::S_IFDIR).then_some(ROOT),
             mode,
+            may_be_running: false,
             links: 1,
             user,
             group,
@@ -393,6 +394,10 @@ impl Operations for Node {
         let _held = self.lock(inode, false).await?;
         self.0.volume.with(inode, |it| it.opens += 1);
         Ok(Opened { contended: false, size: 0 })
+    }
+
+    async fn may_be_running(&self, inode: InodeId) -> Result<bool> {
+        Ok(self.0.volume.with(inode, |it| it.attributes.mode & 0o111 != 0))
     }
 
     /// These nodes make no calls to each other.
