@@ -118,16 +118,18 @@ fn a_thread_that_poses_as_an_old_call_fails_nobody(farm: &Farm) {
 
 /// The victim's calls are slow throughout, and none of them is near its own deadline.
 fn a_poser_fails_no_call_of_another_user_who_is_in_a_jam(farm: &Farm) {
+    // A census sees the threads of the other tests too, so none of them may have this user.
+    const VICTIM: u32 = 54400;
     let (folder, slow) = (farm.path(0, "folder"), farm.path(0, "contested"));
     fs::write(&slow, "").unwrap();
     fs::create_dir(&folder).unwrap();
     together(3, |index| match index {
         0 => {
-            nix::unistd::setfsuid(54322.into());
+            nix::unistd::setfsuid(VICTIM.into());
             (0..3).for_each(|_| assert!(File::open(&slow).is_ok()));
         }
         1 => {
-            nix::unistd::setfsuid(54323.into());
+            nix::unistd::setfsuid((VICTIM + 1).into());
             sleep(seconds(1));
             for (name, time) in [("first", seconds(21)), ("second", seconds(7))] {
                 assert!(!folder.join(name).exists());
@@ -136,7 +138,7 @@ fn a_poser_fails_no_call_of_another_user_who_is_in_a_jam(farm: &Farm) {
             }
         }
         _ => {
-            nix::unistd::setfsuid(54322.into());
+            nix::unistd::setfsuid(VICTIM.into());
             sleep(seconds(21));
             let error = fs::metadata(folder.join("contested")).unwrap_err();
             assert_eq!(error.kind(), io::ErrorKind::NotFound);
