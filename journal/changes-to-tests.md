@@ -645,3 +645,15 @@ The record tests of `protocol` and `processes` say `Waiting` where they said tru
 
 In `split-lock-hangs-farm`, the process that keeps the waiter waiting now lives for 400 s, and not 150. The unlocks [have become slower](lock-from-end-two-holders.md#the-cost),
 and on a slow machine it could have ended before them, which would have let the script pass without its fault.
+
+## A second reading of the tests of names, and of the audit
+
+| Change | Verdict |
+|---|---|
+| The census of the `ages` tests | As strict: the old checks are unchanged. |
+| The audit's excuses | Each is stricter. Commits come every 2 s, which leaves 3 s of margin. `short` under both policies, `saturate-cpus` and `overlapping` passed, two at a time on four cores. Under `bounce`, the longest calm wait was 0.19 s of the 10 allowed. |
+| A late `ESTALE` in the simulator's `mounts` | Looser, and rightly: a fencing may undo the making of an inode. It is excused only if the inode can no longer be reached. |
+| The demo's least load | Stricter. It is not part of `make test`. |
+| The new scripts for overload, and `sync-fails-with-nothing-lost` | Each reached a verdict with four scripts on four cores, and the last passed 10 of 10. Only the printing of a verdict was at risk. |
+
+`a_poser_fails_no_call_of_another_user_who_is_in_a_jam` now has users of its own. By reading, a queued thread of the test beside it had its victim's user, and could have passed for that user's overdue call.

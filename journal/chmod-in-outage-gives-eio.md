@@ -20,3 +20,7 @@ No try counts for more than a second. The calls that wait for it still have thei
 ## The cost
 
 None.
+
+## Attempts to break it
+
+The script is a race: it showed the bug in one of three runs at d1a19aa. So one clean run of it proves little.

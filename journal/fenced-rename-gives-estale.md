@@ -24,3 +24,10 @@ A check that meets a fencing or runs out of time gives `EIO`.
 ## The cost
 
 None.
+
+## Attempts to break it
+
+The script did not show the bug. But where another node kept changing the names themselves, two renames on the fenced node gave `ESTALE` in one run of 14 fencings, and none in 60 more fencings.
+That was not traced. A fencing ends a freeze, so it fits [what is still open](rename-behind-fencing-gives-estale.md).
+
+By reading, a thread that sleeps in `vfork` has its pass remembered for 25 s, but holds no directory for that long: a freeze ends after 3 s whatever becomes of the pass.

@@ -19,3 +19,7 @@ A request that finds its inode freed gets `EIO` if the file is open on this node
 ## The cost
 
 None.
+
+## Attempts to break it
+
+The script shows the bug at d1a19aa. By reading, only files count as open here, so a call in an open directory still starts over.

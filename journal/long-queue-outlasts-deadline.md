@@ -18,6 +18,11 @@ And [no call is failed for another user's sake](reader-fails-others-calls.md), s
 The limit now gives way to any user's waits of over a second. If it gave way to shorter ones too, a job that is resumed from a freezer would again get
 `EIO` at once, which is worse. A cure must tell a frozen thread from a queued one, perhaps by its `wchan`. That has not been tried.
 
+For the call behind another user's, a rule was built that fails a request of any user for an overdue call, once that request has had a fair time of its own. It was run against
+`each_call_ends_in_time_and_fails_only_what_it_waited_behind`, with the young call given to a second user. With a fair time of 3 s, a poser failed another user's lookup again. With 11 s, the cost of one failure,
+the old call took 31.0 s. No fair time can serve both: the call in front may have begun when the old one was nearly 25 s old, so it would have to be under 5 s, and one failure makes innocent calls slower than that.
+By reading, proof that the old call is queued would not help, since a poser can really queue. What is left to try is to keep the old call in the daemon, where it can be failed, while another user's slow request has the lock that it wants.
+
 ## The test
 
 Both are expected to fail. In [`long-queue-outlasts-deadline`](../tests/bugs/stuck/long-queue-outlasts-deadline.py), 103 of 250 calls had ended after 31 s.

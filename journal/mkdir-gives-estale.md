@@ -26,3 +26,7 @@ By reading, such a thread gets its answer up to 20 ms after it has fallen asleep
 ## What is left
 
 By reading, a `mkdir` through io_uring can still get `ESTALE` from a daemon that may not read kernel stacks.
+
+## Attempts to break it
+
+By reading, a starved thread that is waited for here cannot get its node fenced: a recall that it holds up starts the search for starved threads, which lends it a processor. That was not run.

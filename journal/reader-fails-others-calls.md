@@ -19,5 +19,10 @@ A call is failed only for the sake of an overdue call of its own user. The rule 
 
 ## The cost
 
-By reading, on a farm that is very slow but has no outage, an old call that queues in the kernel behind another user's younger one now waits for that to end, and
-[can outlast 30 s](long-queue-outlasts-deadline.md). Any rule that cleared its way would let one user fail another's calls again.
+On a farm that is very slow but has no outage, an old call that queues in the kernel behind another user's younger one now waits for that to end, and
+[can outlast 30 s](long-queue-outlasts-deadline.md). One took 32.5 s in a test.
+The fix stays, since the old bug was worse: any reader could make other users' calls fail, whereas this call is late only when it and the calls ahead of it are all slow.
+
+## Attempts to break it
+
+`own-thread-taken-for-overdue-call`, `resumed-job-gets-eio` and `eio-for-everyone` did not show. The cost above is real, and [a cure for it was built and failed](long-queue-outlasts-deadline.md).

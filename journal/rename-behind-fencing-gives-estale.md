@@ -22,6 +22,7 @@ Two ways to lose are cured. Both needed only a wait of 3 s, as for another node'
 - By reading, a freeze could run out while a lookup was checking the rename's other name. The lookup now freezes again and looks again.
 
 What is left is a first name that really changes once the freeze has run out. The kernel has that name already, and allows no third pass.
+A fencing of its own node also ends a freeze, and [a fenced node has given `ESTALE`](fenced-rename-gives-estale.md) in such a race.
 
 ## The test
 

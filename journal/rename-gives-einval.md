@@ -25,3 +25,7 @@ By reading, each lookup goes through the moves that are under way on its node. T
 ## What is left
 
 By reading, the error can still come if the kernel cannot follow the move for 2 s, or if the source's name was cached and the rename is an exchange or its target is a directory.
+
+## Attempts to break it
+
+Programs on three nodes moved three directories into each other at random, in two runs of 14 fencings each. No directory was lost to a loop, and the nodes that were compared agreed on the tree.
