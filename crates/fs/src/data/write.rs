@@ -4,9 +4,11 @@
 
 use std::ops::Range;
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use glockworks_cluster::{Holder, Kind, Mode};
+use glockworks_cluster::{Holder, Kind, LockError, Mode};
+use glockworks_runtime::sleep;
 
 use super::contents::write_segment;
 use super::{pages_of, regular_file};
@@ -20,6 +22,7 @@ use crate::storage::{Transaction, View};
 
 /// How many pages' locks a host fetches ahead of the end of a log.
 const APPEND_LOCKS_AHEAD: u64 = 8;
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 impl Node {
     pub(crate) async fn write(
@@ -111,8 +114,7 @@ impl Node {
                 Ok(())
             }
             Some((state, Mode::Exclusive, _)) => {
-                let written = self.transact(|change| write_segment(change, inode, &segment)).await;
-                written.inspect_err(|setback| {
+                self.write_when_room_can_be_locked(inode, &segment).await.inspect_err(|setback| {
                     if matches!(setback, Setback::Failed(_)) {
                         self.note_refused_pages(state, pages_of(offset, segment.data.len()));
                     }
@@ -121,6 +123,25 @@ impl Node {
             _ => {
                 tracing::error!(inode = inode.0, offset, "refused a page written without its lock");
                 Err(Error::Unavailable("a page was written back without its lock".into()).into())
+            }
+        }
+    }
+
+    /// A lock that somebody has waited for in vain times out at once, until it moves. That spares a
+    /// program the wait, but dirty pages would be lost.
+    async fn write_when_room_can_be_locked(
+        self: &Rc<Self>,
+        inode: InodeId,
+        segment: &Segment,
+    ) -> Attempt<()> {
+        let mut excuse = None;
+        loop {
+            match self.transact(|change| write_segment(change, inode, segment)).await {
+                Err(Setback::Failed(error)) if error == LockError::TimedOut.into() => {
+                    excuse.get_or_insert_with(|| self.member.begin_long_job());
+                    sleep(RETRY_PAUSE).await;
+                }
+                written => return written,
             }
         }
     }

@@ -263,3 +263,43 @@ fn stores_outlast_an_outage_and_no_call_waits_for_their_writebacks_in_turn() {
         sync_and_close(stage, [storer, far]).await;
     });
 }
+
+/// A lock that somebody has waited for in vain is refused at once to those who come later. Here that
+/// is the group which the node wanted as its spare.
+#[test]
+fn stores_to_a_hole_outlast_a_group_lock_that_is_refused_at_once() {
+    play(4, async |stage, _| {
+        let (storer, filler) =
+            (map(stage, 0, Temper::PROMPT).await, stage.cast(0, 0, Temper::PROMPT));
+        stage.call(&filler, Call::Open("/filler".into(), O_CREAT | O_RDWR, 0o666)).await.unwrap();
+        let fill = async |page| stage.call(&filler, Call::Write(page * PAGE, OLD)).await;
+        for page in 0..4 {
+            fill(page).await.unwrap();
+        }
+        stage.call(&storer, Call::Truncate(16 * PAGE)).await.unwrap();
+        world().sleep(Duration::from_secs(1)).await;
+        let farm = &stage.simulation.farm;
+        let outage = async {
+            farm.masters().for_each(|master| farm.kill(master));
+            for page in 0.. {
+                if fill(page).await.is_err() {
+                    break;
+                }
+            }
+            world().sleep(Duration::from_secs(10)).await;
+            for page in 0..16 {
+                stage.call(&storer, Call::Store(page * PAGE, NEW)).await.unwrap();
+            }
+            assert_eq!(stage.call(&storer, Call::Sync).await, Err(Errno::EIO));
+            world().sleep(Duration::from_secs(60)).await;
+            farm.masters().for_each(|master| farm.start(master));
+            world().sleep(Duration::from_secs(10)).await;
+        };
+        farm.episode(vec![], true, outage).await;
+        let far = map(stage, 1, Temper::PROMPT).await;
+        for page in 0..16 {
+            assert_eq!(stage.call(&far, Call::Read(page * PAGE)).await, Ok(Answer::Number(NEW)));
+        }
+        sync_and_close(stage, [storer, far]).await;
+    });
+}
