@@ -571,7 +571,7 @@ Read by someone who wrote none of the changes.
 | In `queues`, the bystander is judged for the whole outage. A node that loses a store under the real mount's code has no excuse for its end. | Stricter. The stand-in kernel has no backlog, and keeps its excuse. |
 | `stall_flushes` in `tests/bugs/tools.py` passes over a thread of the store that ends while the threads are being listed. | Yes. It used to end the script without a verdict. It must still find exactly one writer of the log. |
 
-The stand-in's limit on the second half of a punch cannot be restored, since that half must still outwait any outage.
+The stand-in's limit on the second half of a punch cannot be restored, since that half must still outwait any outage. Someone who wrote neither change has read both, and agrees.
 
 ## Two cores for scripts that mostly wait
 
@@ -657,3 +657,8 @@ and on a slow machine it could have ended before them, which would have let the 
 | The new scripts for overload, and `sync-fails-with-nothing-lost` | Each reached a verdict with four scripts on four cores, and the last passed 10 of 10. Only the printing of a verdict was at risk. |
 
 `a_poser_fails_no_call_of_another_user_who_is_in_a_jam` now has users of its own. By reading, a queued thread of the test beside it had its victim's user, and could have passed for that user's overdue call.
+
+## A store that came before the notice
+
+`no_page_is_dirtied_while_a_truncate_waits_for_a_processor` began its store as soon as the other thread was inside `ftruncate`. The store could then come before the notice, which is allowed, and the test failed.
+With its daemon paused for 20 ms at a time it failed in 4 of 6 runs. It now stores once the notice has recalled the file's first page, and passed 6 of 6 such runs. Its times and its assertion are the same.

@@ -253,6 +253,7 @@ pub fn no_page_is_dirtied_while_a_truncate_waits_for_a_processor() {
         file.set_len((2 * PAGES * PAGE) as u64).unwrap();
     };
     starve_within(libc::SYS_ftruncate, truncate, |is_over| {
+        eventually("the notice has recalled the first page", || !mapping.has_first_page());
         mapping.word((PAGES - 1) * PAGE).store(2, SeqCst);
         assert!(is_over.load(SeqCst), "the store came between the notice and the truncate");
     });

@@ -1,6 +1,7 @@
 //! What the tests have in common.
 
 use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::process::Command;
 use std::sync::Barrier;
@@ -33,6 +34,13 @@ impl Mapping {
 
     pub fn address(&self) -> u64 {
         self.0.as_ptr().addr() as u64
+    }
+
+    /// Whether its first page could be used without a fault.
+    pub fn has_first_page(&self) -> bool {
+        let (table, mut entry) = (File::open("/proc/self/pagemap").unwrap(), [0; 8]);
+        table.read_exact_at(&mut entry, self.address() / PAGE as u64 * 8).unwrap();
+        u64::from_ne_bytes(entry) >> 63 == 1
     }
 
     pub fn sync(&self) -> std::io::Result<()> {
