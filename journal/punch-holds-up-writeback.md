@@ -24,8 +24,13 @@ That script used to fail now and then. Many copies side by side showed these way
 - A store waited for [two writebacks in turn](writebacks-wait-in-turn.md).
 - A node was fenced as having lost the disk, as [one that is on notice](notice-in-a-stall-fences-node.md) was.
 - The rig read the name of a thread of the store that had just ended, and gave no verdict. It now passes over such a thread.
-- With fourteen copies on four cores, making the files took over 40 s, which is longer than the script waits. That is unchanged.
+- With fourteen copies on four cores, making the files took over 40 s, which is longer than the script waits. That is overload, and no hang: each file adds two programs that never rest, and the time
+  to make the next one grew steadily from 0.1 s to about 5 s. One copy makes all sixteen in a second.
 
 ## The cost
 
 It is that of [the backlog](writebacks-wait-in-turn.md#the-cost).
+
+## Attempts to break it
+
+The script passed 21 of 21 runs, seven at a time on four cores. With fourteen at a time, twelve runs gave no verdict for the reason above, and no call in any of them took over 30 s.

@@ -28,3 +28,12 @@ If it still does not move, all writable pages are recalled into it, and faults o
 All by reading. In an outage a node may use another eighth of its memory budget. A sync or a close that runs out of time gives `EIO` although nothing is lost.
 Once the backlog has overflowed, a fault on any mappable file of that node waits, and raises `SIGBUS` if the outage outlasts it.
 After an `munmap` whose writeback was slow, `stat` on that node can show the old modification time until the pages have landed.
+
+## Attempts to break it
+
+- The script showed the bug in 2 of 2 runs before the fix, and in none of 16 after it, eight at a time on four cores.
+- Fifteen files had two writebacks of each page in the backlog while flushes stalled. Each then met one call: a write, an append, a punch, a truncate, `O_TRUNC`, a read, a new mapping, a read after the last close,
+  another node's read or write, `msync`, `fsync` through another handle, `syncfs`, `close` or `utimes`. Every call waited for the stall to end, and both nodes then read the right bytes.
+- A program stored 400 MiB during a stall. It was stopped after 27 MiB, and nothing was lost.
+- A node was fenced with a backlog, and another node wrote to one of its pages. The newer bytes stayed, and the first node's `fsync` gave `EIO`.
+- A writeback could still [lose its stores to a lock that is refused at once](stores-lost-while-masters-away.md#the-fix), which is fixed.
