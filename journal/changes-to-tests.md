@@ -613,6 +613,9 @@ for a victim who is not the poser: that a younger call is spared, that a blocked
 The daemon [no longer gives up on a reader](starved-reader-sees-zeros.md), so an append can now run into its deadline. `starved-reader-holds-up-appends`, which is expected to fail,
 counts an `EIO` after more than 20 s as showing its bug. Any other error still fails the run.
 
+A second reader found that this hid a new bug, [which is fixed](starved-reader-fails-appends.md). `starved-reader-fails-appends` now has that case, a daemon without `CAP_SYS_NICE`, and allows no error.
+`starved-reader-holds-up-appends` shows what is left, with loans that are cut short, and counts a wait of 0.3 s where it used to need 1 s.
+
 ## Excuses that were taken away
 
 Each of these only tightens. None was run more than a few times, so a soak may yet find that the product does not always meet them.
@@ -662,3 +665,8 @@ and on a slow machine it could have ended before them, which would have let the 
 
 `no_page_is_dirtied_while_a_truncate_waits_for_a_processor` began its store as soon as the other thread was inside `ftruncate`. The store could then come before the notice, which is allowed, and the test failed.
 With its daemon paused for 20 ms at a time it failed in 4 of 6 runs. It now stores once the notice has recalled the file's first page, and passed 6 of 6 such runs. Its times and its assertion are the same.
+
+## `EAGAIN` through a ring
+
+A second reader checked `real/transfers.rs`. **It is less strict than it was**: it allows a ring `EAGAIN` at an old end and in a race. The old checks cannot pass together with `ring-append-races-growth`,
+[since the daemon sees the same in both](ring-write-gives-eagain.md#what-was-tried). The dropped checks are now `intact-ring-entry-gives-eagain`, which is expected to fail. The checks of the files' bytes are unchanged.

@@ -24,3 +24,8 @@ By reading: after each recovery, every node makes one lock request, or one call 
 
 Nothing makes other nodes wait for a review. So by reading, one of them can see the unconfirmed append a moment sooner than the watcher's `sendfile`, just as the recovery ends.
 The README lists that with [the other moments at which a size is old](fionread-beside-truncate.md).
+
+## Attempts to break it
+
+Two nodes each held 15,000 files open that a third had then grown, and a fourth, which had a shared log open for appending, was paused until it was fenced. No call failed.
+Appends to the log waited for 6.0 s at most, and no create, or append to one of the open files, took 0.1 s.

@@ -28,3 +28,7 @@ Nodes have one more kind of message.
 ## What is left
 
 [The old size can still show for a moment](fionread-beside-truncate.md).
+
+## Attempts to break it
+
+For 15 s, each of four nodes truncated one file to random sizes, appended to it, read it and stored to a mapping of it. No call failed, none took over 0.7 s, and nobody was fenced.

@@ -30,3 +30,7 @@ Where the count is unknown, a call's first piece can be taken for a later one, a
 ## What is left
 
 [Small segments through an `io_uring`](ring-append-of-segments-is-torn.md) are still torn.
+
+## Attempts to break it
+
+A refused piece resets the count, as it should. A call that ends early for another reason does not, [which is open](append-after-a-fault-is-torn.md).

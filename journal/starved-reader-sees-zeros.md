@@ -18,8 +18,12 @@ The simulator's `followers::a_reader_that_is_starved_for_seconds_sees_no_zeros_e
 
 ## The cost
 
-By reading, none if the daemon may lend a processor. If it may not, [a starved reader holds up growth](starved-reader-holds-up-appends.md) for as long as it is starved, and other uses of the file with it.
+[A starved reader holds up growth](starved-reader-holds-up-appends.md) until loans of a processor have let it run. A daemon that may not give them [has no cached readers](starved-reader-fails-appends.md).
 
 ## What is left
 
 [A reader that the daemon does not know](unknown-reader-sees-zeros.md) is not waited for.
+
+## Attempts to break it
+
+Without `CAP_SYS_NICE`, a user who could only read a log [gave other nodes `EIO`](starved-reader-fails-appends.md), which is fixed. With it, a user who kept cutting the loans short delayed an append by 2.7 s at most.

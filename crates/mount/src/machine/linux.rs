@@ -23,6 +23,7 @@ use rustix::fs::{
 use super::procfs::{self, Unseen, read_about_thread, status_of};
 use super::{
     BlockedThread, Blocking, Frame, Job, Lane, Machine, OwnFile, Requests, Worker, shelves,
+    starvation,
 };
 use crate::kernel::abi::Stat;
 use crate::kernel::{Device, Doorstep, OwnMount, Reader, handshake};
@@ -33,15 +34,16 @@ pub struct Linux {
     /// Only the daemon has one.
     doorstep: Option<Doorstep>,
     own_mount: OwnMount,
+    may_lend: bool,
 }
 
 impl Linux {
     pub fn new(device: Device) -> Self {
-        Self { device, doorstep: None, own_mount: OwnMount::default() }
+        Self { device, doorstep: None, own_mount: OwnMount::default(), may_lend: false }
     }
 
     pub fn of_a_daemon(device: Device, doorstep: Doorstep) -> Self {
-        Self { doorstep: Some(doorstep), ..Self::new(device) }
+        Self { doorstep: Some(doorstep), may_lend: starvation::may_lend(), ..Self::new(device) }
     }
 
     /// No call can be made through the mount until this has been attached.
@@ -92,6 +94,10 @@ impl Machine for Linux {
         std::str::from_utf8(&figures).ok()?.split_ascii_whitespace().nth(2)?.parse().ok()
     }
 
+    fn may_lend(&self) -> bool {
+        self.may_lend
+    }
+
     fn uptime(&self) -> Duration {
         ClockId::CLOCK_BOOTTIME.now().expect("Linux always has this clock").into()
     }
@@ -133,7 +139,7 @@ impl Worker for Linux {
     }
 
     fn lend_a_processor(&self, thread: u32) -> Blocking<'_, ()> {
-        Box::pin(async move { super::starvation::lend_once(thread) })
+        Box::pin(async move { starvation::lend_once(thread) })
     }
 
     fn read_about_thread(

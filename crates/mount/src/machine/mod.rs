@@ -76,6 +76,9 @@ pub trait Machine {
     /// How often the thread has been given a processor.
     fn turns_of(&self, thread: u32) -> Option<u64>;
 
+    /// Whether [`Worker::lend_a_processor`] is allowed.
+    fn may_lend(&self) -> bool;
+
     /// The time since boot, which all processes share.
     fn uptime(&self) -> Duration;
 

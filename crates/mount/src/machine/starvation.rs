@@ -279,6 +279,16 @@ impl Relief {
     }
 }
 
+/// It tries on a new thread, so that the caller's own priority is left alone.
+pub fn may_lend() -> bool {
+    let trial = std::thread::Builder::new().spawn(|| Precedence::give(0, LENDER).is_some());
+    let may = trial.is_ok_and(|trial| trial.join().unwrap_or(false));
+    if !may {
+        tracing::warn!("without CAP_SYS_NICE, reads will bypass the page cache");
+    }
+    may
+}
+
 /// For a thread that is known to be awaited. Takes as long as the loan, whether or not it is given.
 pub fn lend_once(thread: u32) {
     let lender = Precedence::give(0, LENDER);

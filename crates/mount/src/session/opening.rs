@@ -191,7 +191,9 @@ impl<F: Operations> Session<F> {
             let recalled = in_time(self.cache.recall_read_only_pages(inode)).await;
             recalled.inspect_err(|_| self.drop_handle(handle))?;
         }
-        let bypass = has_flag(flags, libc::O_DIRECT) || file.contended && can_map_direct;
+        // A file's growth waits for its cached readers, and only a loan makes a starved one run.
+        let bypass = has_flag(flags, libc::O_DIRECT)
+            || (file.contended || !self.cache.machine.may_lend()) && can_map_direct;
         let kind = match access {
             Access::Read if bypass => opened::DIRECT,
             Access::Read => 0,

@@ -102,6 +102,10 @@ impl Machine for Access {
         Some(self.kernel.activity_of(thread)?.turns())
     }
 
+    fn may_lend(&self) -> bool {
+        true
+    }
+
     fn uptime(&self) -> Duration {
         self.kernel.now() - Instant::ORIGIN
     }
@@ -168,7 +172,7 @@ impl Worker for Thread {
         }))
     }
 
-    /// The model's daemon may not, so that its threads stay starved.
+    /// The model's loans have no effect, so that its threads stay starved.
     fn lend_a_processor(&self, _thread: u32) -> Blocking<'_, ()> {
         Box::pin(async { world().sleep(Duration::from_millis(2)).await })
     }

@@ -21,6 +21,7 @@ use crate::machine::{Lane, Worker};
 const MOST_THREADS: usize = 64;
 /// Far more than a reader needs to get from its pages to the size, even if interrupts are billed to it.
 const ENOUGH_TIME: Duration = Duration::from_millis(1);
+/// It must not grow with the wait: a program that cuts its loans short needs hundreds of them.
 const PAUSE: Duration = Duration::from_millis(1);
 /// Any user who may read a file can starve a thread on purpose, and its writers on all nodes wait
 /// meanwhile. So a reader that takes longer than this is lent a processor.
@@ -187,7 +188,7 @@ impl KernelCache {
             };
             let Some(running) = self.machine.start_in(Lane::Look, look).await else { return };
             reader = running;
-            sleep(PAUSE.max(began.elapsed() / 64)).await;
+            sleep(PAUSE).await;
         }
     }
 }
