@@ -8,7 +8,7 @@ A `close` that fails keeps its `fcntl` locks if a fencing cut an earlier writeba
 
 ## The cause
 
-Such a writeback still fails, and the kernel can keep the error for a later `close`, which then sends no flush. This is by reading.
+Such a writeback still fails, and the kernel can keep the error for a later `close`, which then sends no flush. The request fails as its `Call` is dropped.
 
 The background is in [A `close` that failed and kept its locks](close-that-fails-keeps-lock.md).
 
@@ -18,4 +18,4 @@ Every other writeback is now answered with success, and its loss reported at the
 
 ## The test
 
-None has been written yet. A fencing must come in the middle of a writeback, and a lock be taken and closed afterwards. Two scripts that fenced a node while the store was stopped did not show it.
+[`close-after-fencing-keeps-locks`](../tests/bugs/stuck/close-after-fencing-keeps-locks.py) is expected to fail. It starts a writeback every 20 ms while the disk stalls, so that the fencing meets some. It showed in 8 of 8 runs.

@@ -20,3 +20,7 @@ The call opens and closes the root, and the release of that handle does go throu
 ## The cost
 
 By reading: a refusal waits for whatever is in the background's queue on the holder's node, and gives `ENOLCK` if its call runs out of time first.
+
+## Attempts to break it
+
+After `umount -l` on the holder's node, its lock was refused at once while the file was open, and granted at once after the close.

@@ -25,3 +25,8 @@ By reading: one master serves all `fcntl` locks, so more masters add neither spe
 ## What is left
 
 The search gives up after 8,192 steps, which follow a chain of some 480 processes. That of Linux gives up after about ten.
+
+## Attempts to break it
+
+Only by reading: every way in which a wait ends takes it off the list, and a file with a waiter is never dropped.
+An interrupted call returns before the master hears of it, so for that moment its wait can still give another process `EDEADLK`.

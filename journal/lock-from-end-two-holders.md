@@ -31,3 +31,10 @@ A lock and its unlock took 270 to 440 µs on a busy machine, against 70 to 160 b
 ## What is left
 
 By reading: `flock64_to_posix_lock` gives `EINVAL`, without a request, for a range that would start before zero by the kernel's size. That needs a size that is too small, as [after an overtaken reply](hidden-end-is-seen.md).
+
+If the daemon cannot read the caller's `struct flock`, as in memory from `memfd_secret`, even a lock from `SEEK_SET` gives `ENOLCK`.
+
+## Attempts to break it
+
+Locks worked for a program that was not dumpable, for one whose first thread had ended, with the structure in a mapping of the volume, under a signal every 200 µs, and while the caller was stopped and continued all the time.
+By reading: a thread that changes the structure during the call misplaces only its own program's lock. The look cannot be spared, since nothing in the request shows where a range was counted from.

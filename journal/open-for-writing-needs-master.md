@@ -22,3 +22,8 @@ A claim that is not waited for is now sent again each time that it runs out, for
 
 The inode has one more flag, and a host's description of an inode one more field.
 A file that is or ever was executable still needs a master to be opened for writing. By reading: a node that is unmounted while the masters are away can wait up to 25 s for an unanswered claim.
+
+## What is left
+
+Claims pile up while the masters are away: 55,000 opens in 12 s left the daemon at 180 MB, and the longest call after the masters' return took 0.75 s.
+By reading: the user's allowance ends that at some 50,000 to 90,000, and a file that is opened after that has no claim.
