@@ -8,7 +8,7 @@ Mappings and `sendfile` show old data for seconds if a node with gigabytes mappe
 
 ## The cause
 
-If a fenced node's machine cannot be heard, its locks move when its lease is over, however long its kernel takes to drop its pages. So they do if it has dropped none for 1.5 s. With 8 GB mapped by 84 programs that is about 4 s.
+If a fenced node's machine cannot be heard, its locks move when its lease is over, however long its kernel takes to drop its pages. So they do if it has dropped none for 1.5 s, or [has not finished after 40 s](user-holds-up-fencing.md). With 8 GB mapped by 84 programs that is about 4 s.
 
 The background is in [The supervisor](the-supervisor.md).
 

@@ -561,6 +561,7 @@ Read by someone who wrote none of the changes.
 | `flood-without-fusectl` no longer floods the mount, since there is none. | Stricter. Any mount without `fusectl` now counts as the bug. |
 | `frozen-daemon-keeps-page` also recognises the `readv` with which the daemon now reads, and has a second case. | Stricter. |
 | `big-cache-stale-mapping` cuts its node off from the other nodes as well as the masters, since only that still shows its bug. | Yes. It is still expected to fail, and `slow-purge-stale-mapping` must pass. |
+| `can_confirm_syncfs` in `real/durability.rs` looks for the new wording of the warning at mount. | Yes. It still demands the warning exactly where the kernel passes no sync on. |
 | The model of the kernel can put off saying that it has dropped an inode. | Yes. Only a script that asks for that gets it. |
 | The rig of `san-reverts-under-nodes` has moved to `tests/bugs/shared_device.py`. | Yes. Its lines are the same, and so is the `save` that it now takes from `tools.py`. |
 
@@ -670,3 +671,8 @@ With its daemon paused for 20 ms at a time it failed in 4 of 6 runs. It now stor
 
 A second reader checked `real/transfers.rs`. **It is less strict than it was**: it allows a ring `EAGAIN` at an old end and in a race. The old checks cannot pass together with `ring-append-races-growth`,
 [since the daemon sees the same in both](ring-write-gives-eagain.md#what-was-tried). The dropped checks are now `intact-ring-entry-gives-eagain`, which is expected to fail. The checks of the files' bytes are unchanged.
+
+## A second reading of the tests of syncs and purges
+
+Someone who wrote none of them read the changes to `old-kernel-recall-goes-on`, `syncfs-without-loop-device`, `flood-without-fusectl`, `frozen-daemon-keeps-page`, `big-cache-stale-mapping`, `can_confirm_syncfs` and the audit's `syncfs`,
+and agrees with the verdicts above. The first is as strict only because such kernels now [refuse writable mappings](old-kernels-refuse-mappings.md). The unit test of a stranger on the sentry's port now shares its rig with another, and its check is the same.

@@ -22,3 +22,8 @@ Having the kernel send the daemon's requests again would also have freed the pag
 ## The cost
 
 By reading: each request is read with `readv`, and 80 bytes are copied once more.
+
+## Attempts to break it
+
+The order of the kept writes was read again after they moved to shared memory, and no fault was found. A blank takes its place when the write is acknowledged, and the kernel can send no later write of that page before then.
+The daemon's pages reach the supervisor ahead of its order to hand the mount back. A write that the daemon starts itself is listed before the next read clears the header.

@@ -15,7 +15,8 @@ The background is in [The supervisor](the-supervisor.md).
 ## What was tried
 
 The undertaker keeps away from what kills processes together. Beyond that, no fix is possible on the machine. A load from a mapped page enters neither the kernel nor any program of ours.
-The last close of the device (`fuse_dev_release`) only aborts the connection, which ends requests and drops no page. FUSE drops pages only for a notification, a reply or a program's own call, and nobody is left to send the first two.
+The last close of the device (`fuse_dev_release`) only aborts the connection (`fuse_chan_abort`, in older kernels `fuse_abort_conn`). That ends requests and wakes pollers, and visits no inode. Both functions have been read in `fs/fuse/dev.c`.
+A mapped page goes only for a notification, a reply, a program's own call or a lack of memory, and nobody is left to send the first two.
 Nor can a later process do it, since the mount is then [aborted](aborted-connection-stale-mapping.md). The other nodes cannot tell this from a machine that has died, so only a power fence helps.
 
 ## The test

@@ -19,3 +19,7 @@ A `syncfs` waits only for punches that have been answered (`session/punches.rs`)
 ## The cost
 
 None.
+
+## Attempts to break it
+
+By reading, a punch counts as answered from the poll of its reply until it has taken effect, so no `syncfs` passes over one that has returned.

@@ -10,7 +10,7 @@ Its locks moved by the clock. The purge has 250 ms before the lease ends, and ne
 
 ## The fix
 
-After the lease, the node that does the fencing asks the fenced machine's *sentry* whether pages are still being dropped, and waits for as long as they are (`cluster/src/sentry.rs`).
+After the lease, the node that does the fencing asks the fenced machine's *sentry* whether pages are still being dropped, and waits while they are, for up to 40 s (`cluster/src/sentry.rs`).
 The sentry is a thread in the supervisor and in the undertaker, so it outlives the daemon. It answers datagrams on a port that is in the view, with two secrets that keep strangers from asking or answering.
 
 ## The test
@@ -24,4 +24,11 @@ Nodes must be able to send each other UDP. A member's entry in the view has a ne
 
 ## What is left
 
-[A machine that cannot be heard](big-cache-stale-mapping.md).
+[A machine that cannot be heard, or whose purge takes over 40 s](big-cache-stale-mapping.md).
+
+## Attempts to break it
+
+Two succeeded, and are fixed: [the wait could hold a dead node's locks for good](user-holds-up-fencing.md).
+
+The rest is by reading. To say "still dropping" or "done" takes the second secret, which only the sentry sends. A user who takes the port of a sentry that has gone learns only the first.
+The sentry is no amplifier: it gives nine bytes for eight, and only to one who has the first secret. Someone who floods its port, or forges the news that the port is closed, can make the machine one that cannot be heard.

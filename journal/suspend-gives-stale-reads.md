@@ -15,8 +15,11 @@ The background is in [Leases from the disk](leases-from-the-disk.md).
 ## What was tried
 
 [The daemon's lease and the supervisor's timer](suspended-daemon-trusts-lease.md) now count the sleep. No more is possible once the machine has slept.
-`thaw_processes` wakes all programs together, and tells none of them first. `fuse_dentry_revalidate` and `fuse_update_get_attr` compare their timeouts with `jiffies`, and send no request while those last.
-So it is [a frozen machine](frozen-machine-stale-mapping.md), and needs a fence agent. A machine can be kept from sleeping with `systemctl mask sleep.target`.
+`thaw_processes` wakes all programs in one loop, and lets none go first. `fuse_dentry_revalidate`, `fuse_update_get_attr` and `fuse_permission` compare their timeouts with `get_jiffies_64`, and an ordinary walk or `stat` sends no request while those last.
+Those three have been read in `fs/fuse/dir.c`, and the loop in excerpts of `kernel/power/process.c`. So it is [a frozen machine](frozen-machine-stale-mapping.md), and needs a fence agent.
+
+This does not show that no fix is possible. A node that heard of the sleep beforehand, as systemd can arrange, could empty the kernel's cache first. That has not been tried, and would not cover a sleep that root starts through `/sys/power/state`.
+A machine can be kept from sleeping with `systemctl mask sleep.target`.
 
 ## The test
 

@@ -21,3 +21,9 @@ A hot inode's host did that already. A store to a mapping is never answered, and
 
 Only on such machines, and the node says so when it mounts. Each change waits for a flush of the disk, and so for the end of an outage. Writing 1,000 files of 20 kB took 1.6 s in place of 0.4, with the store in memory.
 [Shared writable mappings are refused](old-kernels-refuse-mappings.md).
+
+## Attempts to break it
+
+Every transaction in `fs` that a call makes was traced to a commit before its answer. Thirteen kinds of change were then made without loop devices, with the store frozen, and with its flushes stalled.
+Each gave `EIO` after 25 s, nobody was fenced, and two nodes agreed afterwards on what had happened. Several had taken effect in spite of the error, as a call that runs out of time may.
+By reading, a `chmod` or truncate that fails in its commit is not announced to the other nodes, just as one that runs out of time while it is being announced.

@@ -29,7 +29,7 @@ pub enum Step {
         slot: u32,
         lease: Duration,
     },
-    /// It may answer from its caches until then, and for as long afterwards as its sentry says.
+    /// It may answer from its caches until then, and afterwards while its sentry says so.
     WaitOutLease {
         slot: u32,
         until: Instant,

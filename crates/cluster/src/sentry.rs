@@ -2,7 +2,7 @@
 //!
 //! A node begins to drop them before its lease ends, but gigabytes take seconds. So a *sentry* on
 //! its machine, which outlives the daemon, says whether that is still going on, and the node's locks
-//! wait for as long as it does. A machine that cannot be heard leaves only the lease to go by.
+//! wait for that, up to a limit. A machine that cannot be heard leaves only the lease to go by.
 //!
 //! The datagrams carry two secrets from the view, so a stranger can neither ask nor answer.
 
@@ -10,7 +10,7 @@ use std::io;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::time::Duration;
 
-use glockworks_runtime::sleep;
+use glockworks_runtime::{now, sleep};
 use serde::{Deserialize, Serialize};
 
 const ASKING_INTERVAL: Duration = Duration::from_millis(10);
@@ -39,19 +39,27 @@ impl Sentry {
         }
     }
 
-    /// Ends when `machine` is no longer dropping pages, or does not say. Fails if it cannot be asked.
-    pub(crate) async fn outwait(self, own: IpAddr, machine: IpAddr) -> io::Result<()> {
+    /// Ends when `machine` is no longer dropping pages, or does not say. Fails if it cannot be asked,
+    /// or is still at it after `limit`.
+    pub(crate) async fn outwait(
+        self,
+        own: IpAddr,
+        machine: IpAddr,
+        limit: Duration,
+    ) -> io::Result<()> {
         let socket = UdpSocket::bind((own, 0))?;
         socket.set_nonblocking(true)?;
-        if socket.connect(SocketAddr::new(machine, self.port)).is_err() {
-            return Ok(());
-        }
+        socket.connect(SocketAddr::new(machine, self.port))?;
+        let began = now();
         let (mut questions_left, mut heard) = (UNANSWERED_AT_FIRST, [0; 9]);
         while questions_left > 0 {
             let _as_if_lost = socket.send(&self.question.to_le_bytes());
             questions_left -= 1;
             sleep(ASKING_INTERVAL).await;
             match socket.recv(&mut heard) {
+                Ok(9) if heard == self.reply(true) && began.elapsed() > limit => {
+                    return Err(io::Error::other("it is still dropping them"));
+                }
                 Ok(9) if heard == self.reply(true) => questions_left = UNANSWERED_LATER,
                 Ok(9) if heard == self.reply(false) => break,
                 Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => break,
@@ -79,20 +87,32 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn a_stranger_on_the_sentrys_port_cannot_hold_the_locks() {
-        let here = IpAddr::from(Ipv4Addr::LOCALHOST);
-        let socket = UdpSocket::bind((here, 0)).unwrap();
+    const HERE: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
+
+    /// Waits for a sentry that knows the secret `answer`, and always says that pages are being
+    /// dropped. Also returns how often it was asked.
+    fn outwait_an_endless_purge(answer: u64) -> (io::Result<()>, u32) {
+        let socket = UdpSocket::bind((HERE, 0)).unwrap();
         let sentry = Sentry { port: socket.local_addr().unwrap().port(), question: 1, answer: 2 };
         let asked = Arc::new(AtomicU32::new(0));
         let count = Arc::clone(&asked);
-        let stranger = Sentry { answer: 3, ..sentry };
         std::thread::spawn(move || {
-            stranger.stand(&socket, || count.fetch_add(1, SeqCst) < u32::MAX)
+            Sentry { answer, ..sentry }.stand(&socket, || count.fetch_add(1, SeqCst) < u32::MAX)
         });
-        block_on(async { timeout(Duration::from_secs(60), sentry.outwait(here, here)).await })
-            .unwrap()
-            .unwrap();
-        assert!(asked.load(SeqCst) <= UNANSWERED_AT_FIRST);
+        let wait = sentry.outwait(HERE, HERE, Duration::from_millis(500));
+        let outcome = block_on(async { timeout(Duration::from_secs(60), wait).await }).unwrap();
+        (outcome, asked.load(SeqCst))
+    }
+
+    #[test]
+    fn a_stranger_on_the_sentrys_port_cannot_hold_the_locks() {
+        let (outcome, asked) = outwait_an_endless_purge(3);
+        assert!(outcome.is_ok() && asked <= UNANSWERED_AT_FIRST);
+    }
+
+    /// The wait may also end because the sentry's thread is too late to be heard.
+    #[test]
+    fn an_endless_purge_does_not_hold_the_locks_for_good() {
+        let _ends_either_way = outwait_an_endless_purge(2);
     }
 }

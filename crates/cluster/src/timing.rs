@@ -63,6 +63,10 @@ pub const COMPARISON: Duration = milliseconds(1_750);
 /// on silence are multiplied by this.
 pub const CROWD_PATIENCE: u32 = 3;
 
+/// How long a dead member's locks wait, after its lease, for a machine that says it is still dropping
+/// pages. With the time to notice the death, the farm works again within a minute.
+pub const LONGEST_PURGE: Duration = milliseconds(40_000);
+
 /// How often the oldest member advances the ledger, which dates the disk and shows a live farm.
 pub const LEDGER_REFRESH: Duration = milliseconds(5_000);
 /// How long a member of a large farm waits for the elder to check the ledger, before doing so itself.

@@ -16,7 +16,7 @@ use super::Core;
 use super::anchor::AnchorError;
 use crate::fencing::{Fencing, Finding, Step, lease_end};
 use crate::ledger::Use;
-use crate::timing::{LEASE, STORE_POLL};
+use crate::timing::{LEASE, LONGEST_PURGE, STORE_POLL};
 use crate::{Cause, MemberEntry, MemberState, View};
 
 /// After a crash of the whole farm, the first to come back may be given every journal.
@@ -158,8 +158,12 @@ impl Core {
             }
             Step::WaitOutLease { until, .. } => {
                 sleep_until(until).await;
-                if let Some(sentry) = entry.sentry {
-                    sentry.outwait(self.candidate.address.ip(), entry.address.ip()).await?;
+                let (own, machine) = (self.candidate.address.ip(), entry.address.ip());
+                // A retry might never succeed, since a user can take every port, or slow a purge down.
+                if let Some(sentry) = entry.sentry
+                    && let Err(error) = sentry.outwait(own, machine, LONGEST_PURGE).await
+                {
+                    tracing::warn!(node = entry.name, %error, "cannot wait for its pages to go");
                 }
             }
             Step::Replay { slot } => self.replay(slot).await?,
