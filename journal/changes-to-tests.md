@@ -676,3 +676,7 @@ A second reader checked `real/transfers.rs`. **It is less strict than it was**: 
 
 Someone who wrote none of them read the changes to `old-kernel-recall-goes-on`, `syncfs-without-loop-device`, `flood-without-fusectl`, `frozen-daemon-keeps-page`, `big-cache-stale-mapping`, `can_confirm_syncfs` and the audit's `syncfs`,
 and agrees with the verdicts above. The first is as strict only because such kernels now [refuse writable mappings](old-kernels-refuse-mappings.md). The unit test of a stranger on the sentry's port now shares its rig with another, and its check is the same.
+
+## A hung node stays out
+
+`hung-node-holds-up-chown` now also demands that the node stays out while it hangs. Its other checks are the same.

@@ -23,6 +23,11 @@ A late answer is not enough by itself, since a user's starved program can cause 
 
 The hung node loses its unsynced data, as it would have at its next recall.
 
+## A bug in this fix
+
+The node did not wait for that job, but joined again at once, still hung. The audit's `hang-daemon` (`pauses`, seed 166109296) saw it fenced a second time, while another node waited for 15.3 s.
+It now stays out as one that was fenced for keeping a lock does, and its programs' calls fail meanwhile. The script checks that too.
+
 ## What is left
 
 By reading: the answer's `stat` runs in the same pool of 1,024 threads as the calls that users can make the daemon wait for, so it can queue behind them.

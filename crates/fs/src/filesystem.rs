@@ -164,6 +164,11 @@ impl Filesystem {
         self.node().recalls.longest_stall()
     }
 
+    /// Whether this node has ended its own incarnation because the upper cache's threads had hung.
+    pub fn gave_up_as_hung(&self) -> bool {
+        self.node().recalls.missed_roll_call.get()
+    }
+
     fn node(&self) -> &Rc<Node> {
         &self.0.node
     }

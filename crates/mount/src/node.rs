@@ -64,7 +64,9 @@ pub async fn run(environment: &Environment, mut settings: NodeSettings) -> Resul
                 Ended::Fenced => {
                     let reason = node.member.end_reason();
                     tracing::warn!(reason, "fenced; dropped every cache, and joining again");
-                    if node.member.was_fenced_for_keeping_a_lock() {
+                    if node.member.was_fenced_for_keeping_a_lock()
+                        || node.filesystem.gave_up_as_hung()
+                    {
                         tokio::select! {
                             biased;
                             () = stop.clone() => return Ok(()),

@@ -5,7 +5,7 @@
 //! must not excuse it to the masters. Where no lock is at stake no master is watching, so a node
 //! that keeps another waiting must find out by itself that it has hung.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -28,6 +28,7 @@ pub(crate) struct Recalls {
     under_way: RefCell<BTreeMap<Key, Recall>>,
     /// When each began.
     hindrances: RefCell<BTreeMap<Key, Instant>>,
+    pub(crate) missed_roll_call: Cell<bool>,
 }
 
 struct Recall {
@@ -84,6 +85,7 @@ impl Node {
     pub(crate) async fn give_up_if_hung<T>(&self, work: impl Future<Output = T>) -> T {
         let watch = async {
             while self.answers_roll_call().await {}
+            self.recalls.missed_roll_call.set(true);
             self.member.give_up("its threads have hung, and another node is waiting for them");
             std::future::pending().await
         };
