@@ -26,4 +26,4 @@ By reading, proof that the old call is queued would not help, since a poser can 
 ## The test
 
 Both are expected to fail. In [`long-queue-outlasts-deadline`](../tests/bugs/stuck/long-queue-outlasts-deadline.py), 103 of 250 calls had ended after 31 s.
-In [`old-call-waits-behind-other-user`](../tests/bugs/stuck/old-call-waits-behind-other-user.py), a `mkdir` took 32.5 s. At d1a19aa it got `EIO` after 20.3 s, which was too early.
+In [`old-call-waits-behind-other-user`](../tests/bugs/stuck/old-call-waits-behind-other-user.py), a `mkdir` took over 30 s in four of five runs, and mostly 32.5 s. At d1a19aa it got `EIO` after 20.2 s, which was too early.

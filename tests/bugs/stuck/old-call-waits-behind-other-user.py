@@ -9,9 +9,8 @@ def old_call():
     began = time.monotonic(); answer = attempt(os.mkdir, nested(0, STEPS) + "/.." * STEPS + "/folder/old"); took[0] = time.monotonic() - began
     print(f"it gave {answer or 'no error'} after {took[0]:.1f} s")
 def main():
-    os.makedirs(nested(1, STEPS)); os.mkdir(M[0] + "/folder"); files = range(STEPS - 1, STEPS - 1 + AHEAD)
-    for turn in files: os.mknod(f"{M[1]}/folder/{turn}")
-    os.listdir(M[0] + "/folder")
+    os.makedirs(nested(0, STEPS)); os.mkdir(M[0] + "/folder"); files = range(STEPS - 1, STEPS - 1 + AHEAD)
+    for turn in files: os.mknod(f"{M[0]}/folder/{turn}")
     for turn in files: os.chmod(f"{M[holder(turn)]}/folder/{turn}", 0o666)
     for turn in reversed(range(STEPS)): os.chmod(nested(holder(turn), turn + 1), 0o755)
     daemon = lambda turn: [pid(f"node-{holder(turn)}")]
@@ -19,7 +18,7 @@ def main():
         signal_all(daemon(turn), signal.SIGSTOP); signal_all(daemon(turn - 1), signal.SIGCONT); end = time.monotonic() + PAUSE
         if turn == 0: fork(old_call, USER)
         for name in files if turn == files.start else []:
-            fork(lambda: print("a younger call gave", attempt(os.unlink, f"{M[0]}/folder/{name}") or "no error"), USER + ("one-user" not in sys.argv)); time.sleep(0.1)
+            fork(lambda: print("a younger call gave", attempt(os.mkdir, f"{M[0]}/folder/{name}")), USER + ("one-user" not in sys.argv)); time.sleep(0.1)
         time.sleep(max(0, end - time.monotonic()))
     signal_all(daemon(turn), signal.SIGCONT); within(5, lambda: took[0]); print(*logged("marked dead"), sep="\n")
     return not 0 < took[0] <= 30 and not logged("marked dead")
