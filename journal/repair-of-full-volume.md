@@ -20,9 +20,9 @@ This costs two more writes of those blocks, and only on a volume with no free bl
 
 A repair was also refused when a new tree came out larger than the old. Items now go in by the order of their keys, which fills every node.
 
-Spare blocks that only a repair may use have not been tried. No fixed number would be enough for every lost directory.
+Spare blocks that only a repair may use have not been tried. No fixed number would be enough for every lost directory. Nor has using the blocks that are marked but have no owner any more, such as the lost directory's own.
 
 ## The test
 
 `a_repair_with_no_free_block_can_be_cut_short`, in `crates/format/tests/format/repairing.rs`, tests what has been mended, and the test after it that a larger repair warns, and is not refused.
-None shows what is left yet. It needs a volume whose reserve is used up too, and more lost names than the freed blocks can hold.
+[`repair-of-full-volume`](../tests/bugs/wrong/repair-of-full-volume.py) is expected to fail, and shows the refusal.
