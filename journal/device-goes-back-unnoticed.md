@@ -27,3 +27,7 @@ To end it, each grant of a lock would have to carry a mark that the last holder 
 [`device-goes-back-unnoticed`](../tests/bugs/lost/device-goes-back-unnoticed.py) is expected to fail, though it may pass by chance. It puts the device back within one renewal, and another node reads old data.
 
 What was kept is tested by `a_read_from_a_device_that_has_lost_a_renewal_fails_without_waiting_for_the_next`, in `crates/cluster/tests/processes/the_past.rs`.
+
+## Attempts to break it
+
+The check after each read was read for false alarms. It takes the renewal to compare with before it reads, so a renewal that ends meanwhile cannot make the device look old. Its test passed 15 times, three at a time.

@@ -24,3 +24,7 @@ By reading: a mount makes one more request. A node with a short journal makes sm
 ## What is left
 
 Each such node still takes up to 1 MiB of the reserve. That is at least 64 MiB, and covers 96 of them if the volume has 8 GiB and its host 32.
+
+## Attempts to break it
+
+A short ring is as long as those of the smallest volumes, so it had their [too low limit on a transaction](rot-in-last-record.md#attempts-to-break-it), which has been mended.
