@@ -124,7 +124,7 @@ impl Node {
             pages.start = left.start;
             // While others delete, each search finds a scrap, and the call would run out of time.
             if began.elapsed() > USAGE_LAG
-                && self.usage().await?.free_bytes / PAGE_BYTES < left.end.saturating_sub(left.start)
+                && self.blocks_in_prospect().await? < left.end.saturating_sub(left.start)
             {
                 return Err(Error::NoSpace.into());
             }

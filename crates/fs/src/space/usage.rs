@@ -17,9 +17,13 @@ use crate::storage::{Transaction, View};
 
 const FRESH_FOR: Duration = Duration::from_millis(500);
 
-/// Blocks and inodes, and when they were read.
 #[derive(Default)]
-pub(super) struct OthersUsage(Cell<Option<(i64, i64, Instant)>>);
+pub(super) struct OthersUsage {
+    /// Blocks and inodes, and when they were read.
+    counted: Cell<Option<(i64, i64, Instant)>>,
+    /// Those of the blocks that no file has any more, and that a reaper is freeing.
+    unreaped_blocks: Cell<u64>,
+}
 
 /// What some slots have counted as used.
 #[derive(Default)]
@@ -77,9 +81,14 @@ impl Node {
     }
 
     async fn tally_others(&self) -> Result<Tally> {
-        let mut tally = Tally::default();
-        self.survey_slots(|_, sector| tally.add(Inode::view(sector))).await?;
-        self.space.others_usage.0.set(Some((tally.blocks, tally.inodes, now())));
+        let (mut tally, mut unreaped) = (Tally::default(), 0_u64);
+        self.survey_slots(|_, sector| {
+            tally.add(Inode::view(sector));
+            unreaped = unreaped.saturating_add(Inode::view(sector).blocks.get());
+        })
+        .await?;
+        self.space.others_usage.counted.set(Some((tally.blocks, tally.inodes, now())));
+        self.space.others_usage.unreaped_blocks.set(unreaped);
         Ok(tally)
     }
 
@@ -92,7 +101,7 @@ impl Node {
     }
 
     pub(crate) async fn usage(self: &Rc<Self>) -> Attempt<Usage> {
-        let mut tally = match self.space.others_usage.0.get() {
+        let mut tally = match self.space.others_usage.counted.get() {
             Some((blocks, inodes, at)) if at.elapsed() < FRESH_FOR => {
                 Tally { blocks, inodes, ..Tally::default() }
             }
@@ -106,6 +115,12 @@ impl Node {
         tally.blocks = tally.blocks.saturating_sub_unsigned(blocks);
         tally.inodes = tally.inodes.saturating_sub_unsigned(inodes);
         Ok(tally.usage(&self.storage.latest_geometry()))
+    }
+
+    /// The blocks that are free, or will be once every node's reaper has caught up.
+    pub(crate) async fn blocks_in_prospect(self: &Rc<Self>) -> Attempt<u64> {
+        let free = self.usage().await?.free_bytes / BLOCK_BYTES;
+        Ok(free.saturating_add(self.space.others_usage.unreaped_blocks.get()))
     }
 }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::join;
-use glockworks_fs::interface::{ExtendedAttributeMode, WriteAt};
+use glockworks_fs::interface::{ExtendedAttributeMode, SpaceChange, WriteAt};
 use glockworks_sim::devices::Host;
 use glockworks_sim::farm::Fault;
 use glockworks_sim::files::Shape;
@@ -166,4 +166,25 @@ fn calls_end_though_each_of_their_nodes_must_become_the_host() {
             join!(trouble, label, join_all(farm.nodes().map(work)));
         });
     }
+}
+
+#[test]
+fn a_long_allocation_counts_on_what_another_node_is_still_freeing() {
+    tell(ROOMY, async |simulation, [a, b, _]| {
+        let farm = &simulation.farm;
+        let allocate = |file, mebibytes: u64| {
+            Call::ChangeSpace(file, 0..mebibytes << 20, SpaceChange::Allocate { keep_size: false })
+        };
+        let (old, new) = (a.create(a.root, "old").await, b.create(b.root, "new").await);
+        a.does(allocate(old, 500)).await;
+        seconds(7).await;
+        let delays = [(a.host, 100), (b.host, 50)];
+        let slow = delays.map(|(host, delay)| Fault::SlowPath(host, delay).inflict(farm, LENGTH));
+        let replace = async {
+            seconds(1).await;
+            a.unlink("old").await;
+            b.does(allocate(new, 800)).await;
+        };
+        join!(farm.episode(Vec::new(), true, join_all(slow)), replace);
+    });
 }
