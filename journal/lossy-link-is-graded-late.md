@@ -27,3 +27,7 @@ Any link stays in doubt for 0.9 s after a mishap, where it was 0.6 s.
 ## What is left
 
 Loss is a matter of chance, so no bound holds for every run. Grading takes 2 s, comparing with the other nodes 1.75 s, and the lease 2 s, which leaves about 4 s to notice the first loss.
+
+## Attempts to break it
+
+The scripts of a bad or busy link at the store, of a slow master and of a lost data connection all still pass.

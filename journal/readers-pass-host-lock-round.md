@@ -31,3 +31,8 @@ where it would have been sent to the new host.
 ## What is left
 
 While the inode is called back its callers are still served one after another, each with a handoff.
+
+## Attempts to break it
+
+The script shows the fencings on the code before the fix. With the fix nobody was fenced, but its programs got `EIO` [for another reason](slow-loop-taken-for-overdue-call.md).
+By reading, taking the host lock back while holding pages cannot deadlock, since work that keeps that lock lets it go before it waits for any page. Handoffs excuse a demote for a minute at most, and only while they go on.

@@ -20,7 +20,7 @@ const MOST_REPEATS: usize = 4;
 /// Each of its two paths may go through the same name.
 const MOST_LOOKUPS_OF_A_NAME: usize = 2;
 const MOST_REQUESTS: usize = 32;
-/// A thread that queues for a lock sleeps a few times. One that sleeps more is making other calls.
+/// A thread that queues for locks sleeps a few times in all. One that sleeps more is making other calls.
 const MOST_SLEEPS: u64 = 32;
 /// How long the next in a kernel queue may take to reach us, once the call ahead has its answer.
 const HANDOVER: Duration = Duration::from_millis(500);
@@ -67,6 +67,7 @@ struct Blocked {
     user: u32,
     /// It was not blocked before this.
     since: Instant,
+    /// How often it had ever slept when it was first found.
     sleeps: u64,
     /// It has woken and gone back to sleep, as it does when it moves from one queue to another.
     has_stirred: bool,
@@ -245,8 +246,9 @@ impl Ages {
             if earlier.is_some() && has_stayed.is_none() {
                 self.forget_if_silent(id, taken);
             }
-            let since = has_stayed.map_or(last_census, |earlier| earlier.since);
-            let has_stirred = has_stayed.is_some_and(|it| it.has_stirred || it.sleeps != sleeps);
+            let has_stirred = has_stayed.is_some_and(|earlier| earlier.sleeps != sleeps);
+            let (since, sleeps) =
+                has_stayed.map_or((last_census, sleeps), |it| (it.since, it.sleeps));
             self.blocked
                 .insert(id, Blocked { user, since, sleeps, has_stirred, was_in_a_jam: false });
         }

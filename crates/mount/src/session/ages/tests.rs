@@ -134,6 +134,23 @@ fn a_thread_that_is_blocked_for_reasons_of_its_own_costs_nobody_anything() {
     }
 }
 
+/// Its calls wait for pages that others have asked for, or go to another file system.
+#[test]
+fn nor_does_one_that_makes_a_slow_call_every_second_out_of_our_sight() {
+    for has_asked in [false, true] {
+        let mut ages = Ages::new(at(100));
+        if has_asked {
+            request(&mut ages, 1, 100, &[opcode::READ]);
+        }
+        ages.asked(2, at(103));
+        for time in 103..200 {
+            ages.count([blocked(1, 2 * time)], at(time));
+            ages.review_queues(at(time));
+            assert!(!ages.may_hold_up_an_overdue_call(step(2, opcode::READ, DIRECTORY), at(time)));
+        }
+    }
+}
+
 #[test]
 fn a_thread_that_poses_as_an_old_call_does_not_make_a_new_one_old() {
     let mut ages = Ages::new(at(100));
