@@ -14,6 +14,8 @@ use crate::{Blocked, LockId, ShardId};
 
 /// The view may be unable to change just now, so blame is repeated this often.
 const REMINDER: Duration = Duration::from_secs(2);
+/// A little longer than from one excuse to the next.
+const STANDSTILL: Duration = Duration::from_millis(1500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Fault {
@@ -42,11 +44,13 @@ impl fmt::Display for Fault {
 pub(super) struct Patience {
     spent: Duration,
     ends: Duration,
+    /// So much of the coming time does not count.
+    stands_still: Duration,
 }
 
 impl Patience {
     pub fn new(patience: Duration) -> Self {
-        Self { spent: Duration::ZERO, ends: patience }
+        Self { spent: Duration::ZERO, ends: patience, stands_still: Duration::ZERO }
     }
 
     /// Leaves it at least `more` from now.
@@ -56,7 +60,8 @@ impl Patience {
 
     /// Returns whether to blame now.
     pub fn tick(&mut self) -> bool {
-        self.spent += TICK;
+        self.spent += TICK.saturating_sub(self.stands_still);
+        self.stands_still = self.stands_still.saturating_sub(TICK);
         let exhausted = self.spent > self.ends;
         if exhausted {
             self.ends = self.spent + REMINDER;
@@ -67,10 +72,12 @@ impl Patience {
     /// `None` stands for a lost connection, over which the member may never have heard us.
     pub fn excuse(&mut self, blocked: Option<Blocked>, settings: &MasterSettings) {
         let MasterSettings { patience, excuse_limit, disk_excuse_limit, .. } = *settings;
+        // Fencing it would free nothing, and it needs the rest of its time once the disk is back.
+        if blocked == Some(Blocked::Flush) {
+            self.stands_still = STANDSTILL;
+        }
         let (limit, more) = match blocked {
-            // Fencing it would free nothing, and it needs its whole time once the disk is back.
-            Some(Blocked::Flush) => return *self = Self::new(patience),
-            Some(Blocked::Disk) => (disk_excuse_limit, patience),
+            Some(Blocked::Disk | Blocked::Flush) => (disk_excuse_limit, patience),
             Some(Blocked::Recovery) | None => (excuse_limit, patience),
             // The news is up to a second old.
             Some(Blocked::Working) => (excuse_limit, patience.saturating_sub(2 * TICK)),

@@ -76,6 +76,23 @@ fn excuses_are_bounded() {
 }
 
 #[test]
+fn a_stalled_flush_stops_the_clock_and_does_not_set_it_back() {
+    let mut rig = Rig::new(2);
+    rig.hold(A, EX);
+    rig.ask(B, EX);
+    let mut plead = |blocked, length| {
+        rig.on_node(A, |node| node.client.set_blocked(Some(blocked)));
+        rig.pass(seconds(length));
+        rig.blamed.clone()
+    };
+    let peer = Blocked::Peer(incarnation(B));
+    for (blocked, length) in [(peer, 25), (Blocked::Flush, 900), (peer, 25), (Blocked::Flush, 2)] {
+        assert_eq!(plead(blocked, length), []);
+    }
+    assert_eq!(plead(peer, 25).first(), Some(&(A, Fault::IgnoredCallback(LOCK))));
+}
+
+#[test]
 fn a_master_that_was_paused_blames_nobody_on_waking() {
     let mut rig = Rig::new(2);
     rig.cache(A, LOCK, EX);
