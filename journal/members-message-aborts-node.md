@@ -27,3 +27,8 @@ One pass over each answer. No format or protocol has changed.
 ## What is left
 
 A possible but false answer is believed, as a member's writes to the disk are. The test runs beneath the mount, so what the mount makes of such answers has not been tried.
+
+## Attempts to break it
+
+Each kind of answer was compared with the code that makes it. One honest answer was refused: a listing with names that share a hash, which can be longer than was asked for, and of which only the last moves on.
+By reading, that cost 2 s, a handoff and a false error in the log. It is now admitted (`a_listing_may_hold_names_that_share_a_hash_but_must_move_on`).

@@ -102,12 +102,13 @@ impl Work {
             | (Self::Rename { .. } | Self::Move(_), Answer::Occupied(child)) => {
                 is_child(child, geometry)
             }
-            (Self::List { position, limit }, Answer::Listed(entries)) => {
-                entries.len() <= (*limit).max(1)
+            // Names that share a hash all come at once, past any limit, and only the last moves on.
+            (Self::List { position, .. }, Answer::Listed(entries)) => {
+                entries.last().is_none_or(|last| last.next_position > *position)
                     && entries.iter().all(|it| {
                         is_name(&it.name)
                             && is_inode(it.inode, geometry)
-                            && it.next_position > *position
+                            && it.next_position >= *position
                     })
             }
             (Self::Insert { .. } | Self::Remove { .. } | Self::Rename { .. }, Answer::Done)
@@ -125,5 +126,27 @@ impl Work {
             }
             _ => false,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use glockworks_format::Layout;
+
+    use super::*;
+    use crate::interface::Listed;
+
+    #[test]
+    fn a_listing_may_hold_names_that_share_a_hash_but_must_move_on() {
+        let geometry = Geometry::plan(1, 1 << 30, 512, Layout::default()).unwrap();
+        let (inode, file_type) = (InodeId(geometry.root_inode()), libc::S_IFDIR);
+        let admits = |positions: &[u64]| {
+            let entry =
+                |&next_position| Listed { name: "a".into(), inode, file_type, next_position };
+            let answer = Answer::Listed(positions.iter().map(entry).collect());
+            Work::List { position: 7, limit: 1 }.admits(&Ok(answer), inode, &geometry)
+        };
+        assert!(admits(&[7, 8]));
+        assert!(!admits(&[7, 7]));
     }
 }
