@@ -49,6 +49,26 @@ def stall_flushes():
     return lambda: libc.ptrace(17, writer, None, None)
 
 
+def hang_notifiers(daemon):
+    """Never returns. Threads that start later are traced from birth, and never run."""
+    assert libc.ptrace(0x4206, daemon, None, 8) == 0   # PTRACE_O_TRACECLONE
+    for thread in map(int, os.listdir(f"/proc/{daemon}/task")):
+        if attempt(lambda: open(f"/proc/{daemon}/task/{thread}/comm").read()) == "notifier\n":
+            libc.ptrace(0x4206, thread, None, None), libc.ptrace(0x4207, thread, None, None)
+    while True:
+        status = os.waitpid(daemon, 0x40000000)[1]
+        libc.ptrace(7, daemon, None, 0 if status >> 16 else os.WSTOPSIG(status))
+
+
+def port_of_lease(node, store):
+    """For the addresses of an idle node, which sends mostly probes, and of the store."""
+    def sent_by_port():
+        listing = subprocess.run(["ss", "-HOtni", "src", node, "dst", f"{store}:7400"], check=True, capture_output=True, text=True).stdout
+        return {port: int(sent) for port, sent in re.findall(rf"{node}:(\d+) .*?bytes_sent:(\d+)", listing)}
+    before = sent_by_port(); time.sleep(2); after = sent_by_port()
+    return max(after, key=lambda port: after[port] - before.get(port, 0))
+
+
 def intercept(system_call, judge):
     """Has a thread call `judge(thread, arguments, answer)` at each such call of the processes that this one starts from now on (x86-64).
     The call waits until `answer()` lets it go on, or `answer(error)` fails it."""

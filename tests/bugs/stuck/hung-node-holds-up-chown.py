@@ -2,15 +2,6 @@
 file on another node takes effect, waits for 25 s, and gives EIO. Right: the hung node is fenced, and the call returns 0.
 The node then stays out while it hangs."""
 from tools import *
-def hang_notifiers(daemon):
-    """Never returns. Threads that start later are traced from birth, and never run."""
-    assert libc.ptrace(0x4206, daemon, None, 8) == 0   # PTRACE_O_TRACECLONE
-    for thread in map(int, os.listdir(f"/proc/{daemon}/task")):
-        if attempt(lambda: open(f"/proc/{daemon}/task/{thread}/comm").read()) == "notifier\n":
-            libc.ptrace(0x4206, thread, None, None), libc.ptrace(0x4207, thread, None, None)
-    while True:
-        status = os.waitpid(daemon, 0x40000000)[1]
-        libc.ptrace(7, daemon, None, 0 if status >> 16 else os.WSTOPSIG(status))
 def main():
     save(M[1] + "/scene", b""); file = os.open(M[0] + "/scene", os.O_RDONLY); os.chmod(M[1] + "/scene", 0o664); time.sleep(0.5)
     tracer = fork(lambda: hang_notifiers(pid("node-0"))); time.sleep(0.5)

@@ -2,14 +2,10 @@
 The connection that carries its lease goes on working. It must not keep its locks on the strength of that, since it cannot write back.
 Right: it is fenced, and others wait about 10 s at most."""
 from tools import *
-def sent_by_port(node, store):
-    listing = subprocess.run(["ss", "-HOtni", "src", node, "dst", f"{store}:7400"], check=True, capture_output=True, text=True).stdout
-    return {port: int(sent) for port, sent in re.findall(rf"{node}:(\d+) .*?bytes_sent:(\d+)", listing)}
 def main():
     store, node = (open(f"{DIR}/run/{name}.ip").read().strip() for name in ("store", "node-0"))
     save(M[0] + "/scene", b"old"), time.sleep(1)
-    before = sent_by_port(node, store); time.sleep(2); after = sent_by_port(node, store)
-    lease = max(after, key=lambda port: after[port] - before.get(port, 0))   # an idle node sends mostly probes
+    lease = port_of_lease(node, store)
     subprocess.run(["nft", "add table ip t; add chain ip t c { type filter hook input priority 0; }; "
                     f"add rule ip t c ip saddr {node} tcp dport 7400 tcp sport != {lease} drop"], check=True)
     with open(M[0] + "/scene", "r+b", 0) as scene: scene.write(b"new")
