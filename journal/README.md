@@ -256,6 +256,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [One slow write at the store got half of the nodes fenced](one-slow-write-fences-nodes.md)
 - [An open for writing gave `EIO` while the masters were away](open-for-writing-needs-master.md)
 - [The daemon guessed for callers that it could not see](outsiders-are-refused.md)
+- [A `chown` waited behind another node's blocked reads of memory](blocked-looks-hold-up-chown.md)
 - [Any sleep in state D was taken for an old call](own-thread-taken-for-overdue-call.md)
 - [A loop of slow calls was taken for one overdue call, and young calls gave `EIO`](slow-loop-taken-for-overdue-call.md)
 - [A rename or a removal was refused by a new mode and an old name](permission-refused-wrongly.md)

@@ -28,6 +28,7 @@ The hung node loses its unsynced data, as it would have at its next recall.
 The node did not wait for that job, but joined again at once, still hung. The audit's `hang-daemon` (`pauses`, seed 166109296) saw it fenced a second time, while another node waited for 15.3 s.
 It now stays out as one that was fenced for keeping a lock does, and its programs' calls fail meanwhile. The script checks that too.
 
-## What is left
+## Attempts to break it
 
-By reading: the answer's `stat` runs in the same pool of 1,024 threads as the calls that users can make the daemon wait for, so it can queue behind them.
+The script shows the bug on the code before the fix. By reading, a program can delay the roll call only by blocking over a thousand notifications at once, and those would make the node's recalls late too.
+The answer's `stat` could also [queue behind users' calls](blocked-looks-hold-up-chown.md), which has been mended.

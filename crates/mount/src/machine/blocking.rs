@@ -30,6 +30,8 @@ pub enum Lane {
     Look,
     /// Moving directories' entries. These wait for the kernel's locks, and other nodes bring them.
     Move,
+    /// Reading programs' memory, which blocks for as long as they like.
+    Memory,
     /// All else. Whatever waits for one of these does so within a deadline, or holds up only this node.
     Call,
 }
@@ -44,8 +46,8 @@ struct Pool {
     token: Option<Arc<()>>,
 }
 
-static POOLS: [(Mutex<Pool>, Condvar); 5] =
-    [const { (Mutex::new(Pool::EMPTY), Condvar::new()) }; 5];
+static POOLS: [(Mutex<Pool>, Condvar); 6] =
+    [const { (Mutex::new(Pool::EMPTY), Condvar::new()) }; 6];
 
 impl Pool {
     const EMPTY: Self = Self {
@@ -74,7 +76,7 @@ impl Lane {
             Self::Look => EAGER_THREADS,
             Self::Move => 64,
             Self::Retain => 64,
-            Self::Call => 1024,
+            Self::Memory | Self::Call => 1024,
         }
     }
 

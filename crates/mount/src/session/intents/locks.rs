@@ -9,7 +9,7 @@ use nix::errno::Errno;
 use super::decode::Shape;
 use super::memory::Process;
 use super::{Direction, Intent, arguments_of};
-use crate::machine::Worker;
+use crate::machine::{Lane, Worker};
 use crate::session::Session;
 use crate::session::call::Call;
 use crate::session::deadlines::in_time;
@@ -75,7 +75,8 @@ impl<F: Operations> Session<F> {
             let _turn = turn;
             LockIntent::of(Process { worker, thread }).await
         };
-        in_time(self.cache.machine.start(look)).await.ok().flatten().ok_or_else(|| {
+        let intent = in_time(self.cache.machine.start_in(Lane::Memory, look)).await;
+        intent.ok().flatten().ok_or_else(|| {
             tracing::warn!(thread, "cannot place a lock, since /proc does not show its range");
             Errno::ENOLCK
         })

@@ -36,7 +36,7 @@ pub use self::pins::Pins;
 use super::Session;
 use super::call::Call;
 use super::deadlines::in_time;
-use crate::machine::{Unseen, Worker};
+use crate::machine::{Lane, Unseen, Worker};
 
 /// A program decides how much there is to look through. Beyond these, its intents count as unknown.
 const LONGEST_BATCH: u64 = 4096;
@@ -316,7 +316,7 @@ impl<F: Operations> Session<F> {
             let _turn = turn;
             work(&Look { process: Process { worker, thread }, arguments, inode, piece }).await
         };
-        in_time(self.cache.machine.start(look)).await
+        in_time(self.cache.machine.start_in(Lane::Memory, look)).await
     }
 }
 

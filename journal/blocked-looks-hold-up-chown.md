@@ -1,0 +1,26 @@
+# A `chown` waited behind another node's blocked reads of memory
+
+## How it showed
+
+Programs under 128 user numbers blocked some hundreds of one daemon's threads. A `chown` on another node then took 20 s.
+
+## The cause
+
+Each node [gives its kernel the new owner](late-replies-and-old-modes.md) with a `stat`, which ran in the same pool of threads that read callers' memory. Such a read blocks for as long as its program likes.
+Each user number may have eight under way, and a large pool grows slowly, so the `stat` queued behind them.
+
+## The fix
+
+Reads of memory have a pool of their own, `Lane::Memory`.
+
+## The test
+
+[`blocked-looks-hold-up-chown`](../tests/bugs/users/blocked-looks-hold-up-chown.py). It holds the reads with a filter, and not with memory that really stalls.
+
+## The cost
+
+By reading: up to 1,024 more threads while so many are blocked.
+
+## What is left
+
+By reading: somebody with that many user numbers still delays other users' calls on the same node, if those need a read of memory too.
