@@ -21,6 +21,7 @@ The 32 sleeps are counted from when the thread was first found blocked, or last 
 ## The cost
 
 By reading: a call that really is woken over 32 times in the kernel's queues, with no request between, is taken for a new one, and can outlast 30 s on a very slow farm.
+Of 1,200 fresh seeds of `queues`, the same two outlast 30 s with the fix and without it.
 
 ## What is left
 
