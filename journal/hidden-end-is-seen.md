@@ -16,7 +16,10 @@ The background is in [Telling readers of growth](telling-readers-of-growth.md).
 
 Not hiding the ends would give old ones in their place. [Hiding them in time](stopped-node-gives-old-end.md) made this bug easier to meet: a thread had to stand still for a second, and now for 125 ms.
 
-The board lists the files whose attributes a thread may not have taken in. Hiding just those later has not been tried, and would give their old ends for as long.
+The board lists the files whose attributes a thread may not have taken in. A supervisor was built that put off hiding for as long as an open file was so listed.
+In three runs of the test, no program got the false size, against 6 to 10 of 16 without the change. But only the daemon takes a file off that list. When it was paused just after a `stat`, the end was never hidden,
+and in three of three runs `sendfile` gave the old end after another node had appended and synced. That is worse, so the change was taken out.
+The list would have to name each thread, so that the supervisor could watch it itself, and a fencing would have to wait for that watch as it does for a purge.
 
 For `SEEK_END`, the supervisor could first [take the kernel's lock on the file](hidden-end-kills-appender.md#what-was-tried). That has not been tried either. A `stat` takes no lock, so it would remain.
 
