@@ -26,4 +26,4 @@ A file that is or ever was executable still needs a master to be opened for writ
 ## What is left
 
 Claims pile up while the masters are away: 55,000 opens in 12 s left the daemon at 180 MB, and the longest call after the masters' return took 0.75 s.
-By reading: the user's allowance ends that at some 50,000 to 90,000, and a file that is opened after that has no claim.
+By reading: the user's allowance ends that at about 130,000, and a file that is opened after that has no claim.
