@@ -20,3 +20,7 @@ After such a raise, a thread of the daemon opens and closes the mount's root. Th
 ## The cost
 
 By reading: two more requests for every 256 that the daemon comes to hold.
+
+## Attempts to break it
+
+The script passed 6 of 6 runs beside other scripts, and its `msync` took under 0.1 s. Nothing else was tried.

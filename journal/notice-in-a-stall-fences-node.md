@@ -20,3 +20,7 @@ The write is left to go on, and the node goes on renewing (`cluster::member::lea
 ## The cost
 
 By reading: if taking a notice down takes over half a second, the lease comes back up to half a second later than it did. Such a node still holds and fails its calls until the stall ends.
+
+## Attempts to break it
+
+With the renewal made to wait for the notice again, the simulator's script fails, because the healthy node is fenced.

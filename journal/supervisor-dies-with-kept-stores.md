@@ -24,3 +24,7 @@ By reading: emptying the cache takes three more system calls for each write that
 ## What is left
 
 By reading, one write is still lost if the daemon had only just read it when it froze, the supervisor answered it, and the supervisor then dies. No sync confirms it.
+
+## Attempts to break it
+
+Both scripts passed 6 of 6 runs beside other scripts. Nothing else was tried.
