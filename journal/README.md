@@ -146,7 +146,6 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [Programs cannot be killed if a node's daemon, supervisor and undertaker are killed together](killed-node-leaves-unkillable-programs.md)
 - [Calls give `EIO` if a master dies, or a holder is stuck, while etcd has no quorum](dead-master-stays-without-etcd.md)
 - [Others get `EIO` if a node is stuck on a lock while it also waits for another (for up to a minute) or for its disk (for ten minutes, or for as long as its own flushes stall)](stuck-holder-is-excused.md)
-- [A `close` that fails keeps its `fcntl` locks if a fencing cut an earlier writeback of that file short](close-after-fencing-keeps-locks.md)
 - [A call outlasts 30 s if it queues in the kernel behind dozens of calls that each take just under a second, or is already old and queues behind another user's slow call](long-queue-outlasts-deadline.md)
 - [A rename, write, sync or page fault outlasts 30 s if the disk is over 100 ms away](slow-disk-outlasts-deadline.md)
 - [A starved program holds up other nodes for up to 3.6 s, or 25 s for a `chown`](starved-caller-holds-up-other-nodes.md)
@@ -198,6 +197,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [A call gave `EIO` as the store came back from a pause of 12 s](chmod-in-outage-gives-eio.md)
 - [A change of owner had three deadlines](chown-outlasts-deadline.md)
 - [`chown` waited for a member that served no calls](chown-waits-for-lock-client.md)
+- [A `close` after a fencing failed and kept its locks](close-after-fencing-keeps-locks.md)
 - [A lock outlived a close that queued behind other requests](close-behind-reads-keeps-lock.md)
 - [A `close` that failed and kept its locks](close-that-fails-keeps-lock.md)
 - [Many closes of a mapped file got the node fenced](closes-of-mapped-file-fence-node.md)

@@ -1,21 +1,21 @@
-# A `close` that fails keeps its `fcntl` locks
+# A `close` after a fencing failed and kept its locks
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-A `close` that fails keeps its `fcntl` locks if a fencing cut an earlier writeback of that file short. Unlock before closing.
+A fencing cut a file's writeback short. A program then locked the file with `fcntl` and closed a descriptor of it. The `close` failed, and the lock stayed.
 
 ## The cause
 
-Such a writeback still fails, and the kernel can keep the error for a later `close`, which then sends no flush. The request fails as its `Call` is dropped.
+[Every other writeback is answered with success](close-that-fails-keeps-lock.md), but this one failed as its task was dropped. The kernel kept the error for the next `close`, which then sent no flush.
 
-The background is in [A `close` that failed and kept its locks](close-that-fails-keeps-lock.md).
+## The fix
 
-## What was tried
-
-Every other writeback is now answered with success, and its loss reported at the flush.
+It is answered with success too. The loss was recorded already, and a sync reports it from that record.
 
 ## The test
 
-[`close-after-fencing-keeps-locks`](../tests/bugs/stuck/close-after-fencing-keeps-locks.py) is expected to fail. It starts a writeback every 20 ms while the disk stalls, so that the fencing meets some. It showed in 8 of 8 runs.
+[`close-after-fencing-keeps-locks`](../tests/bugs/stuck/close-after-fencing-keeps-locks.py) starts a writeback every 20 ms while the disk stalls, so that the fencing meets some. It showed the bug in 8 of 8 runs.
+
+## The cost
+
+None.

@@ -21,10 +21,6 @@ The simulator, which ends a node that loses stores, now learns of that from the 
 
 By reading: `sync_file_range`, which sends us no request, no longer reports a page that was refused.
 
-## What is left
-
-A writeback that a fencing cuts short still fails. The locks of that time are lost with the incarnation, but the kernel can keep the error for a later `close`.
-
 ## Attempts to break it
 
 Stores to holes of a full volume were reported with `ENOSPC` by each of `fsync`, `fdatasync`, `msync`, `syncfs` and `close`, after an unmap too, and through a read-only handle and one that was opened later.

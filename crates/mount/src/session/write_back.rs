@@ -23,10 +23,14 @@ impl<F: Operations> Session<F> {
         let TransferIn { offset, length, .. } = request.take()?;
         let _listing =
             self.cache.link.list_write_back(call.inode.0, call.request.header.unique, length);
+        // Even if a fencing drops this. The kernel would keep an error for a later close, which would
+        // then send no flush, and so free no locks.
+        let call =
+            scopeguard::guard(call, |call| _ = call.reply(&LengthOut { length, padding: 0 }));
         let unretained = self.note_written(call.inode, offset, &request.body);
         let _shows_at_the_next_sync = self.store_pages(call.inode, offset, request.body).await;
         self.retain(unretained).await;
-        call.reply(&LengthOut { length, padding: 0 })
+        Ok(())
     }
 
     /// Applies the pages that the supervisor has kept. They come after those on their way in
