@@ -24,3 +24,7 @@ By reading: up to 1,024 more threads while so many are blocked.
 ## What is left
 
 By reading: somebody with that many user numbers still delays other users' calls on the same node, if those need a read of memory too.
+
+## Attempts to break it
+
+By reading only, and no loss or hang was found. All three kinds of look keep their time limits. Users who fill the new pool can still make other users' looks on that node run out of time.

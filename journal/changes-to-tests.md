@@ -684,3 +684,22 @@ and agrees with the verdicts above. The first is as strict only because such ker
 ## Helpers that moved to `tools.py`
 
 `hung-node-holds-up-chown` and `lease-outlives-data-connection` now take `hang_notifiers` and `port_of_lease` from there. No step or check of theirs changed.
+
+## A second reading of the tests that changed while the fixes were attacked
+
+Read by someone who wrote none of the changes. Nothing was run, except where a row says so.
+
+| Change | As strict? |
+|---|---|
+| `fencing-hides-end-at-once` ends its asker after every trial | Yes. The limit of 0.1 s and the workload are the same. |
+| `starved-reader-holds-up-appends` has another workload, and a limit of 0.3 s | Not in one respect. Its old case is now `starved-reader-fails-appends`, which must pass and allows no error, but sets no limit of 1 s on an append. The old script could not fail a run by showing its bug, and was run twice more: no append of over 800 took 0.1 s. |
+| `no_page_is_dirtied_while_a_truncate_waits_for_a_processor` stores after the notice | Yes. It drops only an order that is allowed, and now also fails if no notice comes. Nobody has seen the new form fail without its fix. |
+| The blocker of `split-lock-hangs-farm` lives for 400 s | Stricter. The fault lasts longer, and the verdict is the same. |
+| `hung-node-holds-up-chown` waits for the node to say that it stays out | Stricter. It looks at the log only, and does not count fencings. |
+| The sentry's test of a stranger shares its rig | Yes. It has both of its checks, and a stranger who was believed would make the wait fail after 0.5 s. |
+| The rig writes a verdict in one piece | Yes. The runner still demands the whole line, and the status that goes with it. |
+| The test of a poser has users of its own | Yes. Only the numbers changed, and the poser's still differs from the victim's. |
+| `hang_notifiers` and `port_of_lease` have moved to `tools.py` | Yes. Their steps are the same. |
+| `Host::new` in the store's `full.rs` takes a size, and `Stripes::sync` takes its frugality as an argument | Yes. The old tests get the same 128 MiB, and are still not frugal where they were not. |
+| `old-call-waits-behind-other-user` queues behind `mkdir`, not `unlink` | Yes. It is expected to fail, and its limit is still 30 s. |
+| The expected failure of `queues` 71232 moves from `early-eio-in-outage` to `slow-disk-outlasts-deadline` | Yes. It is still excused for one symptom only. A replay shows a write that outlasts 30 s with no fault but a disk lag of 77 ms, which is the second bug's symptom, though the write was not traced. The seed deals another lag than it did at d1a19aa, so this is no sign that the first bug is cured. |

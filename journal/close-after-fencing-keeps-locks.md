@@ -19,3 +19,7 @@ It is answered with success too. The loss was recorded already, and a sync repor
 ## The cost
 
 None.
+
+## Attempts to break it
+
+By reading only, and nothing was found. A dropped writeback records its loss before it is answered, and a call cannot be answered twice. A panic aborts the daemon, so it sends no such answer.

@@ -33,3 +33,5 @@ It stopped doing that only when less than its reserve was free, and decided once
 
 The store now asks before each of its files, and stops rounding when less than 4 GiB, or a quarter of a small host, is free. By reading, that costs one `statvfs` for each file that a checkpoint syncs, and scattered writes on ext4
 become slow a little sooner as the host fills. The test is `short_writes_are_not_rounded_up_into_the_room_that_nodes_leave_for_their_journals`, in `crates/disk/tests/store/full.rs`.
+
+A second look at that change, by reading only, found no loss or hang: it decides only whether space is allocated ahead, and every file is still synced.

@@ -32,3 +32,5 @@ It now stays out as one that was fenced for keeping a lock does, and its program
 
 The script shows the bug on the code before the fix. By reading, a program can delay the roll call only by blocking over a thousand notifications at once, and those would make the node's recalls late too.
 The answer's `stat` could also [queue behind users' calls](blocked-looks-hold-up-chown.md), which has been mended.
+
+Staying out was checked by reading only. The roll call is a job of the pool that the node then waits for, so it stays out while that pool hangs and joins when the pool runs again. Meanwhile its calls fail, and do not hang.

@@ -32,3 +32,5 @@ A possible but false answer is believed, as a member's writes to the disk are. T
 
 Each kind of answer was compared with the code that makes it. One honest answer was refused: a listing with names that share a hash, which can be longer than was asked for, and of which only the last moves on.
 By reading, that cost 2 s, a handoff and a false error in the log. It is now admitted (`a_listing_may_hold_names_that_share_a_hash_but_must_move_on`).
+
+A second look, by reading only, found no loop or loss: a listing must still end past the position that was asked for. Only the size of a message now bounds its length.

@@ -39,3 +39,5 @@ The top of the version was drawn when the inode was made. It is now drawn when a
 shrunk needs nothing, since its next write replaces the witness. This costs nothing more. The test is `a_file_that_went_back_to_being_empty_keeps_what_is_written_to_it_afterwards`, in `crates/format/tests/format/repairing.rs`.
 
 About 800 fresh seeds of `files`, `mounts` and `repair`, which crash nodes and cut the power, gave no false verdict of a witness. A volume of 40 TB has room for about 1,200 million inodes, or 300 million with large sectors.
+
+The drawing of the version at a file's first block was then checked by reading only. Nothing but the witness compares an inode's versions for order, so a version that falls is harmless. No way to lose data was found.

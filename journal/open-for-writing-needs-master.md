@@ -27,3 +27,7 @@ A file that is or ever was executable still needs a master to be opened for writ
 
 Claims pile up while the masters are away: 55,000 opens in 12 s left the daemon at 180 MB, and the longest call after the masters' return took 0.75 s.
 By reading: the user's allowance ends that at about 130,000, and a file that is opened after that has no claim.
+
+## Attempts to break it
+
+By reading only, and nothing was found. One place changes a mode, and it sets the flag. A claim goes to the same shard as its file's lock. The task's deadline passes no later than its request's, so a claim that runs out is always sent again, and never in a tight loop.

@@ -38,3 +38,5 @@ and `a_rewound_ring_takes_a_record_of_more_than_half_its_length`.
 The second headers also [let the store round up into the journals' room](full-store-journals-eat-reserve.md).
 
 Power cuts between the halves were only read, beyond what those seeds and `journals.rs` deal. The tail moves, and a replay ends, only once both headers are durable, so whichever of the two is read leads to records that are still whole.
+
+The rewind was then checked by reading only. It follows the placing of every durable commit, so the ring is empty, and both headers are durable before the record. The longest record is about three quarters of the ring, so it fits. No loss or hang was found.

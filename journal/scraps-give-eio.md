@@ -31,3 +31,5 @@ The usage shows blocks only once they have been freed, which for a large file ta
 The test is `a_long_allocation_counts_on_what_another_node_is_still_freeing`, in the simulator's `slow_disks.rs`.
 
 The 7 s stay. They refuse nothing by themselves, and only keep the counters from being believed while they may be too old. Doing without them would need a message to every node.
+
+A second look at that change, by reading only, found no loss or hang. It can only put a refusal off. If others take the freed blocks first, the call may still end in `EIO` at its deadline.

@@ -26,3 +26,7 @@ Of 1,200 fresh seeds of `queues`, the same two outlast 30 s with the fix and wit
 ## What is left
 
 By reading: a loop that sleeps fewer than 32 times in 27 s still looks like one call, and can cost [its own user](outages-and-jams.md) a slow call during a jam.
+
+## Attempts to break it
+
+By reading only, and no loss was found. The change can only make a call seem younger. So it fails no more calls than before, but a queued call that is woken over 32 times can outlast 30 s.

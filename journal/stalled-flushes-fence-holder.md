@@ -26,3 +26,5 @@ The lock protocol has one more excuse. By reading: if the disk kept back one nod
 
 At first the excuse started the holder's time afresh. So one flush of a second in each minute lifted the limit on every other excuse, and a stuck holder on a busy disk would never have been fenced.
 Now it only stops the clock (`a_stalled_flush_stops_the_clock_and_does_not_set_it_back` among the tests of the lock protocol).
+
+A second look, by reading only, found no loss. An excuse stops the clock for 1.5 s, and does not add up. A holder that pleads a stalled flush for ever is [still never fenced](stuck-holder-is-excused.md).

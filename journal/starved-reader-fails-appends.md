@@ -25,3 +25,7 @@ By reading: without `CAP_SYS_NICE` each `read` is a request, and each `mmap` dro
 ## What is left
 
 [A starved reader still slows appends](starved-reader-holds-up-appends.md), and can fail them where no loan reaches it.
+
+## Attempts to break it
+
+By reading only, and no loss or hang was found. The capability is tested once, as the daemon starts. A kernel that cannot map files opened past the cache keeps its cached readers, so the bug remains there.

@@ -23,3 +23,7 @@ The script then passed 36 of 36 runs, twelve at a time on four cores.
 ## The cost
 
 It is that of [the backlog](writebacks-wait-in-turn.md#the-cost).
+
+## Attempts to break it
+
+The retry was checked by reading only, and no loss was found. When its 25 s end it starts again with the same pages, and a fencing ends it. Writes that go to a host are already retried on that error. Its excuse has the usual limit, so a holder that waits for a group for longer while its own lock is wanted can still be fenced.

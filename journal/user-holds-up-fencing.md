@@ -23,3 +23,7 @@ A machine that cannot be asked counts as one that cannot be heard. The wait ends
 ## The cost
 
 In both cases the fenced machine's mappings can [show old data until its purge ends](big-cache-stale-mapping.md), as they could before there was a wait. A purge of 8 GB takes about 4 s.
+
+## Attempts to break it
+
+By reading only, and no hang was found. The locks still wait for the lease. But a user who takes every port on the fencing node now skips the wait for the purge at will, and so can bring about the old data that is listed under the cost.
