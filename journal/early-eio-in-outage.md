@@ -26,5 +26,5 @@ Nothing has been tried for the rest.
 
 ## The test
 
-The simulator has shown it with `queues` 163, 71232, which were not traced. Any change of timing can make a seed pass, and that is no cure. Seed 800322 has the same symptom at e137ff3, but there the write waited its full 25 s. Just before the masters went, the other node had taken a shared lock on the bystander's file,
+The simulator has shown it with `queues` 163 and 71232, which were not traced. The second now deals other faults, and shows [another bug](slow-disk-outlasts-deadline.md). Any change of timing can make a seed pass, and that is no cure. Seed 800322 has the same symptom at e137ff3, but there the write waited its full 25 s. Just before the masters went, the other node had taken a shared lock on the bystander's file,
 which no program there had named, so the write did need a master. The cases that are left need a script of the simulator that forces the order of events.

@@ -4,7 +4,7 @@
 
 ## How it shows
 
-A rename, write, sync or page fault outlasts 30 s if the disk is over 100 ms away. No way round is known.
+A rename, write, sync or page fault outlasts 30 s if the disk is over 75 ms away. No way round is known.
 
 ## The cause
 
@@ -18,4 +18,4 @@ Calls no longer [wait behind writeback in an outage](writebacks-wait-in-turn.md)
 
 ## The test
 
-The simulator has shown it with `queues` 583, 1310, 71635, 71794, 821966448, 821971294. Any change of timing can make a seed pass, and that is no cure.
+The simulator has shown it with `queues` 583, 1310, 71635, 71794, 821966448 and 821971294, and now does with 71232, in which the disk is 77 ms late. Any change of timing can make a seed pass, and that is no cure.
