@@ -125,7 +125,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A cached read shows zeros past the end if a write on this node overlaps another node's truncate](zeros-past-the-end.md)
 - [`stat` or `SEEK_END` gives 2^62, or an old size for 50 ms if its thread stands still as the node's lease ends, or a reply is overtaken](hidden-end-is-seen.md)
 - [`FIONREAD` counts from an old size while another node's truncate is under way, and `sendfile` can stop at one just as a crashed host's recovery ends](fionread-beside-truncate.md)
-- [`FIONREAD` gives zero or less, and no error, once its node's daemon has died](dead-mount-gives-false-fionread.md)
+- [`FIONREAD` gives zero or less, and no error, once its node's daemon has died, or while it has no lease](dead-mount-gives-false-fionread.md)
 - [A write to a hot file takes effect after it has given `EIO` when its host can be reached again](failed-write-lands-later.md)
 - [`getcwd` gives `ENOENT` or tildes, and mounts beneath a directory are detached in some races with another node's move of it](getcwd-fails-beside-moves.md)
 - [`getcwd` keeps a removed or old path if its node was slow or fenced, or the remover crashed](getcwd-keeps-removed-path.md)
@@ -167,6 +167,8 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A call gives `EIO` before its 25 s in an outage of over 5 s, beside its user's other slow calls, or as a suspended job resumes then](early-eio-in-outage.md)
 - [An `exec` gives `ETXTBSY` while an open for writing on its node is being refused](refused-writer-refuses-exec.md)
 - [A healthy node's rename or `stat` gives `ESTALE` if it has lost a race, is held up for over 3 s in the middle of its second try, and loses again](rename-behind-fencing-gives-estale.md)
+- [A read gives `EIO` beside a `chown` that has waited out a lapse](read-behind-chown-gives-eio.md)
+- [`symlink` of a name that exists gives `ESTALE`](symlink-gives-estale.md)
 - [`link` gives `ENOENT` in a rare race with the removal of a name that another node has just made](link-count-too-low.md)
 - [Both the old and the new owner are refused during a `chown`, and the new one just after a fencing](chown-refuses-both-owners.md)
 - [A punch gives `EBUSY` or `EOPNOTSUPP`, and a slow punch or shrink fails a fault or the next sync, while threads of its node fault on the range](punch-beside-faults-gives-ebusy.md)

@@ -10,7 +10,8 @@ Once a node's daemon has died, `FIONREAD` on a file that is still open there giv
 ## The cause
 
 The kernel answers `FIONREAD` from its own size, and sends no request. A dead node's ends are [hidden](telling-readers-of-growth.md) behind a size of 2^62, so that `sendfile` cannot stop at an old one.
-The answer is an `int`, which keeps none of that. By reading, the same holds while a node has no lease.
+The answer is an `int`, which keeps none of that. A later check got zero from live nodes too, which fits the same cause: from one that had no lease (seed 54642672),
+and from a fenced one within 2 ms of its first answer after rejoining (seed 54642656).
 
 ## What was tried
 

@@ -12,8 +12,29 @@ Known bugs are not excused. *Kept* means only that these runs did not show other
 | d1a19aa | 40 | 25 | 144 | 3.5 million | 12 | 50 | 86 |
 | deb9a2b | 21 | 6 | 79 | 1.5 million | 3 | 58 | 87 |
 | e137ff3 | 12 | 7 | 42 | 0.8 million | 7 | 50 | 91 |
+| 591b74a | 113 | 60 | 422 | 12.2 million | 18 | 48 | 82 |
 
 The rows do not compare directly, since they have different shares of runs that were aimed at one kind of call or fault.
+
+## At 591b74a
+
+Every run drew everything from a fresh seed, and no call was left out. Eleven ran at once on 32 cores, for seven minutes, with a release build.
+The longest call took 3.0 s with no fault, 6.1 s on a bystander of one fault, and 25.1 s in all. Every kind of violation was read.
+
+| Bug | Promises that it broke | Runs | A seed |
+|---|---|---|---|
+| **New:** [a read gives `EIO` beside a `chown`](read-behind-chown-gives-eio.md) | P14, P46 | 1 | 54642626 |
+| **New:** [`symlink` gives `ESTALE`](symlink-gives-estale.md) | P37 | 1 | 54642654 |
+| [A store to a pinned page is seen late](late-store-is-merged-late.md) | P2, P3, P25; and P6, P16, P38, P40 to P42, P45 and P48, as explained below | 2 | 54642702 |
+| [A late store that is overwritten gives `EIO`](overwritten-late-store-gives-eio.md) | P14; and P112, by the fault that happened to be under way | 1 | 54642698 |
+| [A write through an `io_uring` gives `EAGAIN`](ring-write-gives-eagain.md) | P37; and P19 in one run | 46 | 54642611 |
+| [A lock on a directory](directory-lock-two-holders.md) | P30 | 16 | 54642609 |
+| [A refused writer refuses an `exec`](refused-writer-refuses-exec.md) | P34, P37 | 3 | 54642632 |
+| [`FIONREAD` gives zero](dead-mount-gives-false-fionread.md), on a live node that had no lease or had just rejoined | P19, P37 | 2 | 54642672 |
+| [`FIONREAD` during a truncate](fionread-beside-truncate.md) | P19, P37 | 1 | 54642632 |
+
+The recorder counts a stale read after a fault against every promise about a loss too. Neither late store was lost: each was read back within 35 ms of its call's return.
+No run showed a wrong lock from `SEEK_END`, conflicting modes, a synced `write` lost, a call of over 30 s, a panic or an unclean `fsck`.
 
 ## At e137ff3
 
