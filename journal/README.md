@@ -147,7 +147,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [Calls give `EIO` if a master dies, or a holder is stuck, while etcd has no quorum](dead-master-stays-without-etcd.md)
 - [Others get `EIO` if a node is stuck on a lock while it also waits for another (for up to a minute) or for its disk (for ten minutes, or for as long as its own flushes stall)](stuck-holder-is-excused.md)
 - [A call outlasts 30 s if it queues in the kernel behind dozens of calls that each take just under a second, or is already old and queues behind another user's slow call](long-queue-outlasts-deadline.md)
-- [A rename, write, sync or page fault outlasts 30 s if the disk is over 100 ms away](slow-disk-outlasts-deadline.md)
+- [A rename, write, sync or page fault outlasts 30 s if the disk is over 75 ms away](slow-disk-outlasts-deadline.md)
 - [A starved program holds up other nodes for up to 3.6 s, or 25 s for a `chown`](starved-caller-holds-up-other-nodes.md)
 - [A node stops, and gives `ENOTCONN`, if its supervisor dies](supervisor-is-not-replaced.md)
 - [A poor link slows the farm, and nobody is fenced, if it is a SAN's, is under 70 ms late, drops only packets over 16 KiB, slows only the data connection, or makes the disk take 1 to 1.5 s](poor-links-are-not-graded.md)

@@ -681,7 +681,7 @@ and agrees with the verdicts above. The first is as strict only because such ker
 
 `hung-node-holds-up-chown` now also demands that the node stays out while it hangs. Its other checks are the same.
 
-## Helpers that moved to `tools.py`
+## Functions that moved to `tools.py`
 
 `hung-node-holds-up-chown` and `lease-outlives-data-connection` now take `hang_notifiers` and `port_of_lease` from there. No step or check of theirs changed.
 
