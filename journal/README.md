@@ -297,6 +297,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [A stranger could take every descriptor](stranger-takes-descriptors.md)
 - [A master without etcd could not have a stuck holder fenced](stuck-holder-without-etcd.md)
 - [One bad bit in the superblock lost the volume](superblock-has-no-copy.md)
+- [A disk that had been put to another use was still taken for the volume](reused-disk-is-written-over.md)
 - [A node that lost its supervisor in a short outage was killed](supervisor-dies-in-short-outage.md)
 - [Unsynced stores to a mapping were lost with a supervisor](supervisor-dies-with-kept-stores.md)
 - [A flood of stores held up a recall, and got the node fenced](suspect-flood-fences-node.md)

@@ -31,4 +31,4 @@ Wiping all of the disk's first 64 KiB takes both.
 
 A volume was made with the program of format 3. `up`, `fsck`, `fsck --repair` and `grow` each refused it, naming both formats and what to do, and `format` asked for `--force`. The old program then still mounted it and read its file.
 
-By reading, the copy is also believed if another program has written over the first block on purpose, and has spared the one at 60 KiB. That cannot be told from damage. Zero the first 64 KiB before a disk is put to another use.
+The copy was also believed after another program had written over the first block. That has [been fixed](reused-disk-is-written-over.md).

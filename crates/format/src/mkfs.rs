@@ -43,7 +43,9 @@ pub async fn mkfs(disk: &dyn Disk, options: MkfsOptions) -> Result<Geometry, Mkf
     match read_superblock(disk).await? {
         Err(SuperblockError::Blank) => {}
         _ if options.force => superblock::write(disk, vec![0; SUPERBLOCK_BYTES]).await?,
-        Err(SuperblockError::Foreign) => return Err(MkfsError::HoldsOtherData),
+        Err(SuperblockError::Foreign | SuperblockError::Overwritten) => {
+            return Err(MkfsError::HoldsOtherData);
+        }
         _ => return Err(MkfsError::HoldsVolume),
     }
 

@@ -1,7 +1,8 @@
 //! The first block of the disk, which says that it holds a volume and gives its [`Geometry`].
 //!
 //! Nothing else gives the geometry, so there is a copy. It is always written first, so that it is
-//! never the older of the two, and it is used only if the superblock cannot be.
+//! never the older of the two. It is used only if the superblock cannot be, and nothing suggests
+//! that the disk has been put to another use.
 
 use glockworks_disk::{Disk, DiskError};
 use zerocopy::little_endian::{U32, U64, U128};
@@ -59,6 +60,13 @@ pub enum SuperblockError {
          check that it is the right disk. To destroy it on purpose, zero the disk's first 64 KiB"
     )]
     OtherCluster { ours: u128, theirs: u128 },
+    #[error(
+        "the disk held a Glockworks volume, but something else has been written over its start, \
+         such as a partition table or another file system; check that it is the right disk. If \
+         that is only damage, zero the disk's first 60 KiB and run `glockworks fsck --repair`. \
+         To format it anew, zero the first 64 KiB"
+    )]
+    Overwritten,
     #[error("the volume has format {0}, and this program knows only {FORMAT_VERSION}; upgrade it")]
     Newer(u32),
     #[error(
@@ -88,13 +96,25 @@ pub(crate) async fn read(
         Ok(found) => return Ok(Ok(found)),
         Err(error) => error,
     };
-    let copy = read_at(disk, COPY_ADDRESS).await?;
-    if copy.is_ok() {
-        tracing::error!(
-            "the superblock is damaged; using its copy until `glockworks fsck --repair`"
-        );
+    let Ok(copy) = read_at(disk, COPY_ADDRESS).await? else { return Ok(Err(error)) };
+    if holds_other_data(&disk.read(0, COPY_ADDRESS as usize).await?, &copy.0) {
+        return Ok(Err(SuperblockError::Overwritten));
     }
-    Ok(copy.map_err(|_| error))
+    tracing::error!("the superblock is damaged; using its copy until `glockworks fsck --repair`");
+    Ok(Ok(copy))
+}
+
+/// Whether the bytes before the copy say anything that is not ours. Only the superblock's fields
+/// are ever written there. A sector of one repeated byte says nothing, and nor does one stray byte.
+fn holds_other_data(start: &[u8], copy: &Geometry) -> bool {
+    let stored: &Superblock = view(start);
+    let is_ours = stored.magic == MAGIC || stored.volume_id == copy.volume_id;
+    // A partition table leaves the start of the first sector as it was.
+    let (first, others) = start.split_at(CHECKED_BYTES);
+    let first = &first[if is_ours { size_of::<Superblock>() } else { 0 }..];
+    let sectors = std::iter::once(first).chain(others.chunks(CHECKED_BYTES));
+    let varied = sectors.filter(|sector| sector.iter().any(|&byte| byte != sector[0]));
+    varied.flatten().filter(|&&byte| byte != 0).count() > 1
 }
 
 pub(crate) async fn read_at(

@@ -391,6 +391,39 @@ fn a_damaged_superblock_or_copy_loses_nothing_and_is_mended() {
 }
 
 #[test]
+fn the_copy_of_the_superblock_is_not_believed_once_the_disk_has_another_use() {
+    let (sample, before) = sample();
+    let disk = &sample.volume.disk;
+    let sound = block_on(disk.read(0, 60 << 10)).unwrap();
+    let changed = |changes: &[(usize, &[u8])]| {
+        let mut start = sound.to_vec();
+        for &(at, bytes) in changes {
+            start[at..at + bytes.len()].copy_from_slice(bytes);
+        }
+        block_on(disk.write_forced(0, start.into())).unwrap();
+    };
+    let empty_partition_table: &[(usize, &[u8])] = &[(510, &[0x55, 0xaa])];
+    let label_in_first_sector: &[(usize, &[u8])] = &[(0, &[0; 512]), (0, b"LABEL")];
+    let label_further_on: &[(usize, &[u8])] = &[(0, &[0; 4096]), (4096, b"LABEL")];
+    for other_use in [empty_partition_table, label_in_first_sector, label_further_on] {
+        changed(other_use);
+        let refusal = SuperblockError::Overwritten.to_string();
+        let cluster = sample.volume.geometry.cluster_id;
+        assert_eq!(block_on(read_geometry(&**disk)).unwrap_err().to_string(), refusal);
+        assert_eq!(block_on(check_cluster(&**disk, cluster)).unwrap_err().to_string(), refusal);
+        assert_eq!(block_on(Repair::plan(&**disk, |_| {})).err().unwrap().to_string(), refusal);
+    }
+    for flipped in [0, 8, 16, 30, 300, 511] {
+        changed(&[(flipped, &[sound[flipped] ^ 0x10])]);
+        assert_eq!(list(disk), before);
+    }
+    // The way back that the refusal names.
+    changed(&[(0, &[0; 60 << 10])]);
+    assert!(!repair(&**disk));
+    assert_eq!(list(disk), before);
+}
+
+#[test]
 fn an_inode_from_before_its_file_gave_up_blocks_is_damaged() {
     let (mut sample, _) = sample();
     let (geometry, volume) = (sample.volume.geometry, &mut sample.volume);
