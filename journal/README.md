@@ -103,7 +103,6 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A punch that starts or ends within a page can wipe a store that another thread makes during the call after that thread has seen its zeros, or show it old bytes after zeros](punch-edge-is-not-atomic.md)
 - [An old copy of the disk is believed if all processes stop at once and the copy is under 5 s older, or over 32 nodes left together](recent-copy-of-disk-believed.md)
 - [A SAN device that has gone back by less than half a second is believed until a node misses its last renewal, and for good if none does](device-goes-back-unnoticed.md)
-- [A repair can be refused, or a very large one be unsafe to interrupt, when no block is free](repair-of-full-volume.md)
 - [SQLite in WAL mode loses sight of a committed transaction when its node crashes while another has the database open](sqlite-wal-hides-commit.md)
 
 **Two holders of one lock**
@@ -298,6 +297,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [A master without etcd could not have a stuck holder fenced](stuck-holder-without-etcd.md)
 - [One bad bit in the superblock lost the volume](superblock-has-no-copy.md)
 - [A disk that had been put to another use was still taken for the volume](reused-disk-is-written-over.md)
+- [A repair of a full volume could be refused, or be unsafe to interrupt](repair-of-full-volume.md)
 - [A node that lost its supervisor in a short outage was killed](supervisor-dies-in-short-outage.md)
 - [Unsynced stores to a mapping were lost with a supervisor](supervisor-dies-with-kept-stores.md)
 - [A flood of stores held up a recall, and got the node fenced](suspect-flood-fences-node.md)

@@ -703,3 +703,8 @@ Read by someone who wrote none of the changes. Nothing was run, except where a r
 | `Host::new` in the store's `full.rs` takes a size, and `Stripes::sync` takes its frugality as an argument | Yes. The old tests get the same 128 MiB, and are still not frugal where they were not. |
 | `old-call-waits-behind-other-user` queues behind `mkdir`, not `unlink` | Yes. It is expected to fail, and its limit is still 30 s. |
 | The expected failure of `queues` 71232 moves from `early-eio-in-outage` to `slow-disk-outlasts-deadline` | Yes. It is still excused for one symptom only. A replay shows a write that outlasts 30 s with no fault but a disk lag of 77 ms, which is the second bug's symptom, though the write was not traced. The seed deals another lag than it did at d1a19aa, so this is no sign that the first bug is cured. |
+
+## A full volume's blocks have an owner
+
+A repair now uses blocks that are marked but have no owner. `full`, in the format crate's `repairing.rs`, only set the bits, so its tests would no longer have met a volume without room. It now gives every block to a file.
+The test of the warning has 60 attributes in place of 30, since 30 now fit in the journals. Its checks are the same, and a new test cuts short a repair that needs more than one journal.

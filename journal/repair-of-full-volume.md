@@ -1,28 +1,32 @@
-# A repair of a full volume can be refused, or be unsafe to interrupt
+# A repair of a full volume could be refused, or be unsafe to interrupt
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-When no block is free, a repair is refused if it needs a node for the names that it adds to `/lost+found`. It damages the volume if it is interrupted, and its new trees are too large for one journal (16 MiB on a large volume).
-Do not interrupt a repair that warns of this.
+When no block was free, a repair was refused if it needed a node for the names that it adds to `/lost+found`. It damaged the volume if it was interrupted, and its new trees were too large for one journal.
 
 ## The cause
 
-A repair is safe to interrupt because new trees go to free blocks. With none, they go over the old trees.
+A repair is safe to interrupt because new trees go to free blocks. It counted no block as free that a bitmap had marked, not even those of the directory that was lost. With none, the trees go over the old ones.
 
 The background is in [Repairing a volume](repairing-a-volume.md).
 
-## What was tried
+## The fix
 
-The journals are empty by then, so the repair now first writes all its new trees and inodes as one record in that of slot 0. If it is cut short, the next repair replays that.
-This costs two more writes of those blocks, and only on a volume with no free block. It has ended the damage for every repair that fits.
+Once the unmarked blocks are used up, a repair takes those that no inode leads to: a lost directory's, a slot's tree, and all that was waiting to be freed. It never takes a damaged node's block,
+since the old tree still points there. Items go in by the order of their keys, so a new tree is no larger than the old.
 
-A repair was also refused when a new tree came out larger than the old. Items now go in by the order of their keys, which fills every node.
-
-Spare blocks that only a repair may use have not been tried. No fixed number would be enough for every lost directory. Nor has using the blocks that are marked but have no owner any more, such as the lost directory's own.
+Trees that must go over old ones are first written to the journals, which are empty by then, and now to as many as it takes. The superblock says whether all of those records are there.
+If the repair is cut short before that, the next one ignores them, and otherwise it replays them.
 
 ## The test
 
-`a_repair_with_no_free_block_can_be_cut_short`, in `crates/format/tests/format/repairing.rs`, tests what has been mended, and the test after it that a larger repair warns, and is not refused.
-[`repair-of-full-volume`](../tests/bugs/wrong/repair-of-full-volume.py) is expected to fail, and shows the refusal.
+[`repair-of-full-volume`](../tests/bugs/wrong/repair-of-full-volume.py), and the tests that begin with `a_repair_with_no_free_block` in `crates/format/tests/format/repairing.rs`, which cut the power at every request.
+
+## The cost
+
+By reading, and only on a volume with no free block: two more writes of the new trees, and of the superblock. The superblock's mark of a repair has one more value.
+
+## What is left
+
+Both limits need the volume's reserve, a five-hundredth of its blocks, to be too small or to be owned by files. Only calls that free space draw on it.
+A repair is then still refused, with nothing written, if the names in `/lost+found` need more blocks than the lost directories had. And it still warns against an interruption if its new trees exceed half of all journals, which by default is at least 64 MiB.

@@ -35,7 +35,7 @@ struct Superblock {
     groups: U32,
     group_blocks: U32,
     group_inodes: U32,
-    /// Not zero from the first write of a repair to its last.
+    /// A [`Condition`]: not zero from the first write of a repair to its last.
     under_repair: U32,
     cluster_id: U128,
     repair_stamp: U32,
@@ -43,8 +43,10 @@ struct Superblock {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Condition {
-    Usable,
-    UnderRepair,
+    Usable = 0,
+    UnderRepair = 1,
+    /// The same, but the journals hold only a part of the repair's records, and count as empty.
+    Staging = 2,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -133,7 +135,7 @@ impl Condition {
     pub(crate) fn admit(self, geometry: Geometry) -> Result<Geometry, SuperblockError> {
         match self {
             Self::Usable => Ok(geometry),
-            Self::UnderRepair => Err(SuperblockError::UnderRepair),
+            Self::UnderRepair | Self::Staging => Err(SuperblockError::UnderRepair),
         }
     }
 }
@@ -176,8 +178,12 @@ impl Geometry {
             has_short_ring: false,
         };
         geometry.check()?;
-        let usable = stored.under_repair == 0;
-        Ok((geometry, if usable { Condition::Usable } else { Condition::UnderRepair }))
+        let condition = match stored.under_repair.get() {
+            0 => Condition::Usable,
+            2 => Condition::Staging,
+            _ => Condition::UnderRepair,
+        };
+        Ok((geometry, condition))
     }
 
     /// Checks that a disk can carry this volume.
@@ -209,7 +215,7 @@ impl Geometry {
             groups: self.groups.into(),
             group_blocks: self.group_blocks.into(),
             group_inodes: self.group_inodes.into(),
-            under_repair: u32::from(condition == Condition::UnderRepair).into(),
+            under_repair: (condition as u32).into(),
             cluster_id: self.cluster_id.into(),
             repair_stamp: self.repair_stamp.into(),
         };

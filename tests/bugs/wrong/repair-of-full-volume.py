@@ -1,5 +1,5 @@
 """A directory's inode rots on a volume whose bitmaps have no free block, not even in the reserve. A repair needs blocks for the names that it adds to
-`/lost+found`, so it is refused. Right: it mends the volume, and keeps the files. The reserve is hard to use up, so the script sets the bits itself."""
+`/lost+found`, and was refused. Right: it mends the volume, and keeps the files. The reserve is hard to use up, so the script sets the bits itself."""
 from tools import *
 FILES = 300
 def checksum_entry(value):

@@ -182,6 +182,7 @@ impl Mender<'_> {
 
     /// Keeps `contents` if they are to be written again.
     pub(super) fn claim_blocks(&mut self, mut contents: Contents) {
+        contents.bad_nodes.iter().for_each(|&node| self.space.note_dropped(node));
         let nodes = contents.nodes.len();
         contents.nodes.retain(|&run| self.space.claim(run));
         if contents.nodes.len() < nodes {

@@ -16,6 +16,8 @@ pub(super) struct Contents {
     pub(super) sector: Vec<u8>,
     /// The blocks of its tree as it is on the disk.
     pub(super) nodes: Vec<Run>,
+    /// Those that it points to, but that are damaged.
+    pub(super) bad_nodes: Vec<Run>,
     pub(super) entries: BTreeMap<Vec<u8>, Target>,
     pub(super) extents: Vec<Extent>,
     /// Extents whose blocks another inode has claimed, and that need a copy.
@@ -95,6 +97,7 @@ impl Sifter<'_> {
                 .lose("keep a tree that has partly gone back to an older copy; check its contents"),
             Met::Miscounted(_) => self.contents.mend("count its blocks and entries again"),
             Met::BadNode(run, ..) => {
+                self.contents.bad_nodes.push(run);
                 let what = match self.contents.file_type() {
                     FileType::Directory => "the names in it are gone",
                     _ => "what it held of the file will read as zeros",

@@ -8,8 +8,8 @@
 //! No tree is changed in place. A new one goes to blocks that nothing refers to, and then the
 //! inode's one sector switches to it. So a repair that is cut short has lost nothing that the next
 //! one needs, and until that has finished the superblock keeps nodes out. Only on a volume with no
-//! free block is a tree written over another. It then goes through a journal, which the next repair
-//! would replay, and if it is too large for that, the plan says so.
+//! free block is a tree written over another. It then goes through the journals, which the next
+//! repair would replay, and if it is too large for all of them together, the plan says so.
 
 mod census;
 mod contents;
@@ -102,7 +102,7 @@ struct Writes {
     copies: Vec<(u64, u64)>,
     /// What can be derived again: bitmaps, the group map, the slots.
     blocks: Vec<(u64, Bytes)>,
-    /// A header and a record of the `nodes` and `inodes`, if they overwrite old trees.
+    /// Headers and records of the `nodes` and `inodes`, if they overwrite old trees.
     journal: Vec<Write>,
     nodes: Vec<(u64, Bytes)>,
     inodes: Vec<(u64, Bytes)>,
@@ -161,7 +161,10 @@ impl Repair {
         geometry.fits(disk.size_bytes(), disk.sector_bytes() as u32)?;
         let (meter, mut found) = (Meter::new(&on_progress), Report::default());
         check_superblocks(disk, &mut found).await?;
-        let journaled = Overlay::of_journals(disk, &geometry, &meter, &mut found).await?;
+        let journaled = match condition {
+            Condition::Staging => Overlay::default(),
+            _ => Overlay::of_journals(disk, &geometry, &meter, &mut found).await?,
+        };
         let volume = Reader { disk, geometry: &geometry, overlay: &journaled };
         let found = check(volume, &meter, found).await?;
 
@@ -189,7 +192,8 @@ impl Repair {
         }
         let geometry = Geometry { repair_stamp: random() as u32, ..self.geometry };
         let set = |condition| superblock::write(disk, geometry.superblock_in(condition));
-        set(Condition::UnderRepair).await?;
+        let was_usable = self.condition == Condition::Usable;
+        set(if was_usable { Condition::UnderRepair } else { self.condition }).await?;
         // A node registers and then reads the superblock, so it sees the mark or is seen here.
         if !disk.keys().await?.is_empty() || read_cluster_area(disk).await? != self.cluster_area {
             return Err(RepairError::InUse);
@@ -204,8 +208,11 @@ impl Repair {
         }
         // The bitmaps go first: an inode that only a name led to must be marked before it loses it.
         write_durably(disk, self.writes.blocks.iter().cloned()).await?;
-        for Write { address, bytes } in self.writes.journal.iter().cloned() {
-            disk.write_forced(address, bytes).await?;
+        if !self.writes.journal.is_empty() {
+            set(Condition::Staging).await?;
+            let records = self.writes.journal.iter().cloned();
+            write_durably(disk, records.map(|Write { address, bytes }| (address, bytes))).await?;
+            set(Condition::UnderRepair).await?;
         }
         write_durably(disk, self.writes.nodes.iter().cloned()).await?;
         // And the root before a new lost+found, which the next repair would otherwise find lost.

@@ -66,20 +66,26 @@ impl Mender<'_> {
         Ok(())
     }
 
-    /// Trees that go over old ones must all take effect at once. One record does that.
+    /// Trees that go over old ones must all take effect at once. So they are first written to the
+    /// journals, which are empty by then, and the superblock says when all of them are there.
     fn journal_new_trees(&mut self) {
-        let mut record = RecordBuilder::new();
-        for (address, block) in self.writes.nodes.iter().chain(&self.writes.inodes) {
-            record.change(*address, None, block);
+        let mut blocks = self.writes.nodes.iter().chain(&self.writes.inodes).peekable();
+        for slot in 0..self.geometry.slots() {
+            let (mut ring, mut record) =
+                (Ring::empty(self.geometry, slot, random()), RecordBuilder::new());
+            let room =
+                ring.free_bytes() as usize - RecordBuilder::change_bytes_max(BLOCK_BYTES as usize);
+            while let Some((address, block)) = blocks.next_if(|_| record.len() <= room) {
+                record.change(*address, None, block);
+            }
+            self.writes.journal.extend(ring.header(ring.tail()));
+            self.writes.journal.extend(ring.place(&record).expect("it was made to fit"));
+            if blocks.peek().is_none() {
+                return;
+            }
         }
-        let mut ring = Ring::empty(self.geometry, 0, random());
-        let header = ring.header(ring.tail());
-        match ring.place(&record) {
-            Some(record) => self.writes.journal.extend(header.into_iter().chain(record)),
-            None => self.mend(
-                "write new trees over old ones, for lack of room: DO NOT INTERRUPT this repair",
-            ),
-        }
+        self.writes.journal.clear();
+        self.mend("write new trees over old ones, for lack of room: DO NOT INTERRUPT this repair");
     }
 
     fn copy_shared(&mut self, contents: &mut Contents) {

@@ -20,8 +20,12 @@ pub(super) struct Space {
     map_before: Vec<Option<Bytes>>,
     /// Claimed until the end, because the inodes on the disk refer to them until then.
     released: Vec<Run>,
+    /// Damaged nodes. Their old trees still point at them, and would take in what was put there.
+    dropped: BTreeMap<u32, Vec<Run>>,
     /// No group before this one has a block to give.
     next_group: u32,
+    /// Blocks that are marked but have no owner go last, since they may hold what has been lost.
+    has_used_all_unmarked: bool,
     pub(super) has_reused: bool,
 }
 
@@ -33,7 +37,9 @@ impl Space {
             after: BTreeMap::new(),
             map_before: Vec::new(),
             released: Vec::new(),
+            dropped: BTreeMap::new(),
             next_group: 0,
+            has_used_all_unmarked: false,
             has_reused: false,
         }
     }
@@ -72,19 +78,39 @@ impl Space {
         self.released.push(run);
     }
 
-    /// Up to `wanted` blocks that were free and that nothing claims. All claims must have been made.
+    pub(super) fn note_dropped(&mut self, node: Run) {
+        let group = self.geometry.group_of_block(node.start).expect("the run has been verified");
+        self.dropped.entry(group).or_default().push(node);
+    }
+
+    /// Up to `wanted` blocks that no inode leads to. All claims must have been made.
     pub(super) fn allocate(&mut self, wanted: u32) -> Option<Run> {
+        let run = self.allocate_further(wanted);
+        if run.is_some() || self.has_used_all_unmarked {
+            return run;
+        }
+        (self.has_used_all_unmarked, self.next_group) = (true, 0);
+        self.allocate_further(wanted)
+    }
+
+    fn allocate_further(&mut self, wanted: u32) -> Option<Run> {
         while self.next_group < self.geometry.groups() {
             let group = self.next_group;
             let mut taken = self.header(group).block_bitmap().to_vec();
-            if let Some(Some(before)) = self.before.get(&group) {
+            let first = self.geometry.data_blocks(group).start;
+            for node in self.dropped.get(&group).into_iter().flatten() {
+                let bit = node.start - first;
+                taken[bit as usize / 64] |= 1 << (bit % 64);
+            }
+            if let Some(Some(before)) = self.before.get(&group)
+                && !self.has_used_all_unmarked
+            {
                 let marked = GroupHeader::view(before).block_bitmap();
                 taken.iter_mut().zip(marked).for_each(|(word, marked)| *word |= *marked);
             }
             let all = 0..self.geometry.data_blocks_per_group();
             if let Some(bits) = bitmap::runs(&taken, all, false, wanted.into()).next() {
-                let start = self.geometry.data_blocks(group).start + bits.start;
-                let run = Run { start, length: (bits.end - bits.start) as u32 };
+                let run = Run { start: first + bits.start, length: (bits.end - bits.start) as u32 };
                 self.header(group).mark(run).expect("it was just found free");
                 return Some(run);
             }

@@ -278,34 +278,67 @@ fn full(notes: u8) -> (Sample, Listing) {
                 .unwrap();
         }
         it.make_unsure(it.frame, it.shots, "frame");
-        let geometry = it.volume.geometry;
-        while it.volume.group().allocate(0, u32::MAX).is_some() {}
-        for group in 1..geometry.groups() {
-            let mut block = vec![0; BLOCK_BYTES as usize];
-            GroupHeader::initialize(&mut block, &geometry, group).allocate(0, u32::MAX);
-            seal(&mut block);
-            it.volume.cache.insert(geometry.group_place(group).address, block);
-            GroupMap::insert(it.volume.write(geometry.map_place(group)).unwrap(), group);
-        }
+        fill(it);
         vec![]
     });
     let before = list(&sample.volume.disk);
     (sample, before)
 }
 
+/// Gives every block that is free, the reserve included, to one file.
+fn fill(it: &mut Sample) {
+    let (geometry, filler) =
+        (it.volume.geometry, it.volume.create(it.root, "filler", FileType::Regular));
+    let give = |volume: &mut Volume, Run { start, length }| {
+        let extent = Extent { logical: start, physical: start, length, unwritten: true };
+        extents::insert(volume, filler, extent).unwrap();
+    };
+    for group in 1..geometry.groups() {
+        let mut block = vec![0; BLOCK_BYTES as usize];
+        let run = GroupHeader::initialize(&mut block, &geometry, group).allocate(0, u32::MAX);
+        seal(&mut block);
+        it.volume.cache.insert(geometry.group_place(group).address, block);
+        GroupMap::insert(it.volume.write(geometry.map_place(group)).unwrap(), group);
+        give(&mut it.volume, run.unwrap());
+    }
+    while let Some(run) = it.volume.group().allocate(0, u32::MAX) {
+        give(&mut it.volume, run);
+    }
+}
+
+/// Cuts the repair short at every point. The next one must leave the volume as `expected`.
+fn can_be_cut_short(sample: &Sample, expected: impl Fn(bool, Listing)) {
+    let job = |rationed: &Rationed| block_on(plan(&*rationed.disk).apply(rationed)).is_ok();
+    at_every_point(sample.volume.disk.medium(), job, |disk| expected(repair(&*disk), list(&disk)));
+}
+
 #[test]
 fn a_repair_with_no_free_block_can_be_cut_short() {
     let (sample, before) = full(0);
-    let job = |rationed: &Rationed| block_on(plan(&*rationed.disk).apply(rationed)).is_ok();
-    at_every_point(sample.volume.disk.medium(), job, |disk| {
-        assert!(!repair(&*disk));
-        assert_eq!(list(&disk), before);
+    can_be_cut_short(&sample, |loses, after| assert_eq!((loses, &after), (false, &before)));
+}
+
+#[test]
+fn a_repair_with_no_free_block_can_be_cut_short_if_its_trees_need_several_journals() {
+    let (sample, before) = full(20);
+    can_be_cut_short(&sample, |loses, after| assert_eq!((loses, &after), (false, &before)));
+}
+
+#[test]
+fn a_repair_with_no_free_block_names_a_lost_directorys_files_in_the_blocks_that_it_had() {
+    let (sample, before) = damaged(|it| {
+        fill(it);
+        vec![it.scene.root()]
+    });
+    can_be_cut_short(&sample, |_, after| {
+        // `/lost+found` has come, as well as `/filler`, and `/shots/scene` has gone.
+        assert_eq!(after.len(), before.len() + 1);
     });
 }
 
 #[test]
-fn a_repair_with_no_free_block_warns_if_its_trees_are_too_large_for_a_journal() {
-    let (sample, before) = full(30);
+fn a_repair_with_no_free_block_warns_if_its_trees_are_too_large_for_all_journals() {
+    let (sample, before) = full(60);
     let actions = plan(&*sample.volume.disk).actions;
     assert!(actions.iter().any(|action| action.description.contains("DO NOT INTERRUPT")));
     repair(&*sample.volume.disk);
@@ -408,7 +441,7 @@ fn the_copy_of_the_superblock_is_not_believed_once_the_disk_has_another_use() {
     for other_use in [empty_partition_table, label_in_first_sector, label_further_on] {
         changed(other_use);
         let refusal = SuperblockError::Overwritten.to_string();
-        let cluster = sample.volume.geometry.cluster_id;
+        let cluster = MkfsOptions::default().cluster_id;
         assert_eq!(block_on(read_geometry(&**disk)).unwrap_err().to_string(), refusal);
         assert_eq!(block_on(check_cluster(&**disk, cluster)).unwrap_err().to_string(), refusal);
         assert_eq!(block_on(Repair::plan(&**disk, |_| {})).err().unwrap().to_string(), refusal);
