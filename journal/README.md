@@ -310,6 +310,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [A `syncfs` waited for a punch that could be waiting for it](own-calls-wait-for-syncfs.md)
 - [A fenced node's locks moved while its kernel was still dropping pages](slow-purge-stale-mapping.md)
 - [The wait for a dead node's purge could keep its locks for good](user-holds-up-fencing.md)
+- [A user could make a fencing skip the wait for a purge](user-skips-wait-for-purge.md)
 - [`sendfile` showed an old page if the daemon froze just as it had read its writeback](frozen-daemon-keeps-page.md)
 - [Without `fusectl`, a flood of reads ahead got a node fenced](flood-without-fusectl.md)
 - [With the store away, `umount` took longer than 80 s](umount-outlasts-its-limit.md)

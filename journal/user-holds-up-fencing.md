@@ -14,7 +14,7 @@ A failure to open the socket was tried again without end, as a failed replay is.
 
 ## The fix
 
-A machine that cannot be asked counts as one that cannot be heard. The wait ends after 40 s (`LONGEST_PURGE`), so that the farm works again within a minute. Both are logged as `cannot wait for its pages to go`.
+A node that finds no free port [asks from one that it already has](user-skips-wait-for-purge.md). The wait ends after 40 s (`LONGEST_PURGE`), so that the farm works again within a minute. That is logged as `cannot wait for its pages to go`.
 
 ## The test
 
@@ -22,8 +22,8 @@ A machine that cannot be asked counts as one that cannot be heard. The wait ends
 
 ## The cost
 
-In both cases the fenced machine's mappings can [show old data until its purge ends](big-cache-stale-mapping.md), as they could before there was a wait. A purge of 8 GB takes about 4 s.
+After those 40 s the fenced machine's mappings can [show old data until its purge ends](big-cache-stale-mapping.md), as they could before there was a wait. A purge of 8 GB takes about 4 s.
 
 ## Attempts to break it
 
-By reading only, and no hang was found. The locks still wait for the lease. But a user who takes every port on the fencing node now skips the wait for the purge at will, and so can bring about the old data that is listed under the cost.
+By reading only, and no hang was found. The locks still wait for the lease. But the first fix let a user who took every port [skip the wait at will](user-skips-wait-for-purge.md).

@@ -97,6 +97,11 @@ def intercept_recalls(hold):
     intercept(20, lambda thread, arguments, answer: hold(answer) if attempt(is_recall, thread, arguments[1]) is True else answer())
 
 
+def is_cached(page):
+    found = ctypes.create_string_buffer(1); assert libc.mincore(ctypes.c_void_p(page), 4096, found) == 0
+    return found.raw[0] & 1
+
+
 class Ring:
     """An io_uring with one entry."""
     def __init__(self):

@@ -10,8 +10,9 @@ use std::io;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::time::Duration;
 
-use glockworks_runtime::{now, sleep};
+use glockworks_runtime::{now, random, sleep};
 use serde::{Deserialize, Serialize};
+use socket2::{Domain, SockRef, Socket, Type};
 
 const ASKING_INTERVAL: Duration = Duration::from_millis(10);
 /// Questions are counted, and not timed, so that a pause of the asker is not taken for silence.
@@ -27,6 +28,25 @@ pub struct Sentry {
 }
 
 impl Sentry {
+    /// A new sentry, and the socket on which it is to stand.
+    pub fn bind(ip: IpAddr) -> io::Result<(Self, UdpSocket)> {
+        let socket = UdpSocket::bind((ip, 0))?;
+        // Only now, or it could have been given the port of another sentry.
+        SockRef::from(&socket).set_reuse_port(true)?;
+        let port = socket.local_addr()?.port();
+        Ok((Self { port, question: random(), answer: random() }, socket))
+    }
+
+    /// A user can take every free port, but cannot share this one. Once the new socket is connected,
+    /// it gets only what its peer sends.
+    fn share_port(self, ip: IpAddr) -> io::Result<UdpSocket> {
+        let address = SocketAddr::new(ip, self.port);
+        let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+        socket.set_reuse_port(true)?;
+        socket.bind(&address.into())?;
+        Ok(socket.into())
+    }
+
     /// Blocks for good, and answers on the socket that has this sentry's port.
     pub fn stand(self, socket: &UdpSocket, is_dropping_pages: impl Fn() -> bool) -> ! {
         loop {
@@ -39,18 +59,24 @@ impl Sentry {
         }
     }
 
-    /// Ends when `machine` is no longer dropping pages, or does not say. Fails if it cannot be asked,
-    /// or is still at it after `limit`.
+    /// Ends when `machine` is no longer dropping pages, or does not say. Fails if no route leads there,
+    /// or if after `limit` it is still at it, or there is still no socket to ask with.
     pub(crate) async fn outwait(
         self,
-        own: IpAddr,
+        (own_ip, own_sentry): (IpAddr, Option<Self>),
         machine: IpAddr,
         limit: Duration,
     ) -> io::Result<()> {
-        let socket = UdpSocket::bind((own, 0))?;
+        let began = now();
+        let socket = loop {
+            let spare = |error| own_sentry.ok_or(error)?.share_port(own_ip);
+            match UdpSocket::bind((own_ip, 0)).or_else(spare) {
+                Err(_) if began.elapsed() < limit => sleep(ASKING_INTERVAL).await,
+                outcome => break outcome?,
+            }
+        };
         socket.set_nonblocking(true)?;
         socket.connect(SocketAddr::new(machine, self.port))?;
-        let began = now();
         let (mut questions_left, mut heard) = (UNANSWERED_AT_FIRST, [0; 9]);
         while questions_left > 0 {
             let _as_if_lost = socket.send(&self.question.to_le_bytes());
@@ -92,14 +118,14 @@ mod tests {
     /// Waits for a sentry that knows the secret `answer`, and always says that pages are being
     /// dropped. Also returns how often it was asked.
     fn outwait_an_endless_purge(answer: u64) -> (io::Result<()>, u32) {
-        let socket = UdpSocket::bind((HERE, 0)).unwrap();
-        let sentry = Sentry { port: socket.local_addr().unwrap().port(), question: 1, answer: 2 };
+        let (sentry, socket) = Sentry::bind(HERE).unwrap();
+        let sentry = Sentry { answer: 2, ..sentry };
         let asked = Arc::new(AtomicU32::new(0));
         let count = Arc::clone(&asked);
         std::thread::spawn(move || {
             Sentry { answer, ..sentry }.stand(&socket, || count.fetch_add(1, SeqCst) < u32::MAX)
         });
-        let wait = sentry.outwait(HERE, HERE, Duration::from_millis(500));
+        let wait = sentry.outwait((HERE, None), HERE, Duration::from_millis(500));
         let outcome = block_on(async { timeout(Duration::from_secs(60), wait).await }).unwrap();
         (outcome, asked.load(SeqCst))
     }

@@ -8,6 +8,7 @@ use std::process::Child;
 use std::rc::Rc;
 use std::time::Duration;
 
+use glockworks_cluster::Sentry;
 use glockworks_cluster::observer::Observer;
 use glockworks_fs::interface::{Operations, UpperCache};
 use glockworks_runtime::{now, sleep, timeout};
@@ -78,7 +79,7 @@ impl Mount {
         let linux = Linux::of_a_daemon(device.clone(), doorstep);
         let own_mount = linux.own_mount();
         let machine: Rc<dyn Machine> = Rc::new(linux);
-        let sentry = supervisor::sentry::bind(ip).map_err(MountError::Supervisor)?;
+        let sentry = Sentry::bind(ip).map_err(MountError::Supervisor)?;
         let link = Link::new(Rc::clone(&machine), &device, &board, sentry, socket)
             .map_err(MountError::Supervisor)?;
         Ok(Self {

@@ -6,9 +6,6 @@ FILES, waiting, is_slow = 120, queue.Queue(), threading.Event()
 libc.mmap.restype = ctypes.c_void_p
 def pace():
     while True: waiting.get()(), time.sleep(0.05)
-def is_cached(page):
-    found = ctypes.create_string_buffer(1); assert libc.mincore(ctypes.c_void_p(page), 4096, found) == 0
-    return found.raw[0] & 1
 def trial(node, fault):
     pages = [libc.mmap(None, 4096, mmap.PROT_READ, mmap.MAP_SHARED | mmap.MAP_POPULATE, os.open(f"{M[node]}/{n}", os.O_RDONLY), ctypes.c_long(0)) for n in range(FILES)]
     began = time.time(); is_slow.set(), os.kill(pid(f"node-{node}"), fault), save(M[3] + "/0", b"new")

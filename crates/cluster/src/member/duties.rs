@@ -158,8 +158,9 @@ impl Core {
             }
             Step::WaitOutLease { until, .. } => {
                 sleep_until(until).await;
-                let (own, machine) = (self.candidate.address.ip(), entry.address.ip());
-                // A retry might never succeed, since a user can take every port, or slow a purge down.
+                let own = (self.candidate.address.ip(), self.candidate.sentry);
+                let machine = entry.address.ip();
+                // A retry might never succeed, since a user can slow a purge down.
                 if let Some(sentry) = entry.sentry
                     && let Err(error) = sentry.outwait(own, machine, LONGEST_PURGE).await
                 {

@@ -15,7 +15,7 @@ mod kept;
 mod last_purge;
 mod link;
 mod purge;
-pub mod sentry;
+mod sentry;
 mod undertaker;
 
 use std::ffi::{CString, OsStr, OsString};

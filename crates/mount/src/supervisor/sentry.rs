@@ -2,21 +2,14 @@
 
 use std::fs::File;
 use std::io;
-use std::net::{IpAddr, UdpSocket};
 use std::os::fd::OwnedFd;
 use std::rc::Rc;
 
 use glockworks_cluster::Sentry;
-use glockworks_runtime::random;
 
 use super::board::Board;
 use crate::kernel::Device;
 use crate::machine::Linux;
-
-pub fn bind(ip: IpAddr) -> io::Result<(Sentry, UdpSocket)> {
-    let socket = UdpSocket::bind((ip, 0))?;
-    Ok((Sentry { port: socket.local_addr()?.port(), question: random(), answer: random() }, socket))
-}
 
 /// The supervisor and the undertaker both do this, since either may be the last. It takes a thread
 /// of its own, which no purge keeps busy.
