@@ -117,8 +117,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [Cached names, attributes and mappings are briefly stale after suspend to RAM](suspend-gives-stale-reads.md)
 - [A mapping loses a store, and shows the bytes from before it again, while another thread on that node punches the range](lent-page-brings-old-bytes-back.md)
 - [A store to a pinned page is seen a second late, can win over a later write of the old bytes, or fails a sync though it was kept, after a direct read into a mapping](late-store-is-merged-late.md)
-- [An append of over 256 segments through an `io_uring` is torn by other nodes' appends](ring-append-of-segments-is-torn.md)
-- [A long append is torn if its thread's last one had the same length and ended early, as for a bad buffer](append-after-a-fault-is-torn.md)
+- [An asynchronous append whose pieces cannot be counted is torn](uncounted-append-is-torn.md)
 - [The file position is wrong after an append that overlaps another node's change of the size](racing-append-position-is-wrong.md)
 - [A cached read shows zeros in place of an append if its thread has sent no request for the file, and loses its processor at one point in the kernel](unknown-reader-sees-zeros.md)
 - [A cached read shows zeros past the end if a write on this node overlaps another node's truncate](zeros-past-the-end.md)
@@ -175,7 +174,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A full volume gives `EIO` or `SIGBUS` in place of `ENOSPC`, and writes take seconds, while other programs keep freeing a little, or on an overloaded farm](full-volume-gives-eio.md)
 - [A rename gives `EIO` after 25 s with no fault if many nodes move names between nested directories that all of them change, and the disk is 40 ms away](hot-moves-give-eio.md)
 - [A write gives `ENOSPC` though it has room in allocated space on a full store, with 0.2% free, or just after another node made room](full-store-refuses-allocated-space.md)
-- [A write through an `io_uring` gives `EAGAIN` at an old end of a file, as `RWF_APPEND` often does beside another node's appends, and so can a direct read whose entry is used again at once](ring-write-gives-eagain.md)
+- [A write through an `io_uring` that races another node's growth gives `EAGAIN`, or is taken for an append](racing-ring-write-is-in-doubt.md)
 - [`O_CREAT` with `O_TRUNC` empties a file and gives `EIO` if it loses a race for the name twice](create-empties-and-fails.md)
 - [`msync` gives `EIO` though nothing is lost if a program that uses AIO and has a direct file open stores to more of a mapping than the daemon can retain, or one direct read fills that much](suspect-flood-fails-sync.md)
 - [A program's store to a mapping breaks its own write lease when the page is written back](store-breaks-own-lease.md)
@@ -222,6 +221,9 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [An append of over 1 MiB or 256 segments was torn](long-append-is-torn.md)
 - [`mkdir` of a name that existed gave `ESTALE`](mkdir-gives-estale.md)
 - [Nodes took over a mebibyte more than a full store had room for](old-share-overfills-store.md)
+- [A write through an `io_uring` gave `EAGAIN` at an old end, and so did racing appends](ring-write-gives-eagain.md)
+- [An append of over 256 segments through an `io_uring` was torn](ring-append-of-segments-is-torn.md)
+- [A long append was torn after one that had ended early](append-after-a-fault-is-torn.md)
 - [An `RWF_APPEND` write landed in a hole at an old end](ring-append-lands-in-hole.md)
 - [An `RWF_APPEND` write overwrote another node's append if its `io_uring` entry was used again](reused-ring-entry-overwrites-append.md)
 - [The file position was wrong after an append that followed another node's](append-position-is-wrong.md)

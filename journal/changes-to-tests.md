@@ -670,7 +670,9 @@ With its daemon paused for 20 ms at a time it failed in 4 of 6 runs. It now stor
 ## `EAGAIN` through a ring
 
 A second reader checked `real/transfers.rs`. **It is less strict than it was**: it allows a ring `EAGAIN` at an old end and in a race. The old checks cannot pass together with `ring-append-races-growth`,
-[since the daemon sees the same in both](ring-write-gives-eagain.md#what-was-tried). The dropped checks are now `intact-ring-entry-gives-eagain`, which is expected to fail. The checks of the files' bytes are unchanged.
+[since the daemon sees the same in both](racing-ring-write-is-in-doubt.md#what-was-tried). The checks of the files' bytes are unchanged.
+
+[A later fix](ring-write-gives-eagain.md) restored all the old checks but one: a ring's `RWF_NOAPPEND` write at an old end of a log may still give `EAGAIN` once.
 
 ## A second reading of the tests of syncs and purges
 

@@ -25,12 +25,12 @@ A long append that races another node's is short, and its program must write the
 Each append of 256 bytes or more through a handle with `O_APPEND` costs a look at `/proc`, as those to a hot file did already, and a `writev` costs two.
 One node's appends of 1,000 bytes fell from 43,000 and 32,000 a second to 7,600 and 11,000. That compares a release build with a debug one, on a busy machine.
 
-Where the count is unknown, a call's first piece can be taken for a later one, and then gives `EAGAIN` if it races. That needs an `io_uring`, or a long `RWF_APPEND` write that follows one which raced nothing.
+Where the count is unknown, a call's first piece can be taken for a later one, and then gives `EAGAIN` if it races. That needs an `io_uring` whose entry has gone, or a long `RWF_APPEND` write that follows one which raced nothing.
 
 ## What is left
 
-[Small segments through an `io_uring`](ring-append-of-segments-is-torn.md) are still torn.
+[An append whose pieces cannot be counted](uncounted-append-is-torn.md) is still torn.
 
 ## Attempts to break it
 
-A refused piece resets the count, as it should. A call that ends early for another reason does not, [which is open](append-after-a-fault-is-torn.md).
+A refused piece resets the count, as it should. A call that ends early for another reason does not, [which needed another fix](append-after-a-fault-is-torn.md).

@@ -11,7 +11,7 @@ A program may change an entry as soon as it has been submitted, so nothing there
 
 ## The fix
 
-An entry of a queue can raise a doubt, but never settles one. A write that stays in doubt is done only if the file ends at its offset, where both meanings agree
+An entry of a queue is never believed when it says that a write at an old end is no append. A write that stays in doubt is done only if the file ends at its offset, where both meanings agree
 (`WriteAt::ExactEnd`). Otherwise it gives `EAGAIN`. Without stacks, every call counts as perhaps over.
 
 [Telling every handle of growth](append-position-is-wrong.md) keeps an append out of doubt unless it races another node's growth.
@@ -23,7 +23,7 @@ No kernel without stacks was at hand.
 
 ## The cost
 
-[More writes give `EAGAIN`](ring-write-gives-eagain.md): any through an `io_uring` at an old end, and not just those whose entry has gone. Appends through a handle with `O_APPEND` are spared.
+[More writes gave `EAGAIN`](ring-write-gives-eagain.md), until that was mostly cured: any through an `io_uring` at an old end, and not just those whose entry has gone. Appends through a handle with `O_APPEND` are spared.
 With no fault, `RWF_APPEND` writes through a ring to a shared log got it in 8 of 13 runs of the promise check, against none of 40 before.
 By reading, it also reaches programs on several nodes that grow one file together through an `io_uring`, and on a kernel without stacks all such programs.
 A host's `Append` has one more field.

@@ -18,4 +18,4 @@ That rule is deleted, with its search for data. A write in doubt is done [only i
 
 ## The cost
 
-A write that was meant for the hole [gives `EAGAIN`](ring-write-gives-eagain.md) once.
+A write that was meant for the hole [gives `EAGAIN`](racing-ring-write-is-in-doubt.md) once, if it races the truncate.

@@ -1,20 +1,25 @@
-# An append of over 256 segments through an `io_uring` is torn
+# An append of over 256 segments through an `io_uring` was torn
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-An append through an `io_uring` and a handle with `O_APPEND` is torn by other nodes' appends, if it has over 256 segments and those of one piece come to under 1,016 KiB.
+An append of 1,024 small segments through an `io_uring` reported its full length, with other nodes' appends between its pieces.
 
 ## The cause
 
-[Long appends](long-append-is-torn.md) are kept together by counting their pieces, which needs the call's length. A ring's list of segments may be used again once it has been submitted,
-so only a piece's own size shows that more may follow, and 256 segments can be as little as 256 bytes.
+[Long appends](long-append-is-torn.md) are kept together by counting their pieces, which needs the call's length. A ring's list of segments may be used again once it has been submitted, so the daemon did not read it.
 
-## What was tried
+## The fix
 
-Nothing beyond that fix. Taking every such piece for unfinished would end it, but would give `EAGAIN` to ordinary appends through a ring whenever they race.
+The daemon reads the list, and takes the length from it if the segments [hold the piece's own bytes](ring-write-gives-eagain.md). A count that has begun goes on even if the entry has gone by the next piece.
 
 ## The test
 
-[`ring-append-of-segments-is-torn`](../tests/bugs/wrong/ring-append-of-segments-is-torn.py) is expected to fail.
+`tests/bugs/wrong/ring-append-of-segments-is-torn.py`.
+
+## The cost
+
+Such an append is now short if it races, as one by `writev` is. By reading, each piece costs a read of the program's memory for every segment of its first 4,096 bytes.
+
+## What is left
+
+[An append whose list has gone before its first piece](uncounted-append-is-torn.md).

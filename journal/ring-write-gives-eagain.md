@@ -1,29 +1,28 @@
-# A write through an `io_uring` gives `EAGAIN` at an old end
+# A write through an `io_uring` gave `EAGAIN` at an old end
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-A write through an `io_uring` gives `EAGAIN` if its offset is a size that this node's kernel has had since the last write here, and the file no longer ends there.
-After more than 32 such sizes, every offset between them counts. The next try succeeds, unless it races another change of the size.
-An append through a handle with `O_APPEND` is spared, unless it [may be part of a long one](long-append-is-torn.md).
-
-If the entry has been used again, a direct read into a mapping can give `EAGAIN` too, and `RWF_NOAPPEND` gives `EOPNOTSUPP`.
+A write through an `io_uring` gave `EAGAIN` if its offset was a size that this node's kernel had had since the last write here, however long ago another node had changed it.
+So did 40 to 87 of 100 `RWF_APPEND` writes beside another node's appends, though their entries were intact. That was the commonest violation in the check of the promises.
 
 ## The cause
 
-A request [carries neither the call's flags nor its buffer](what-a-request-leaves-out.md). `generic_write_checks` turns an append into an offset, and `fuse_write_flags`
-passes on only the handle's flags, with `O_DSYNC` and `O_SYNC`. The daemon refuses what could destroy data.
+A request [does not carry its call's flags](what-a-request-leaves-out.md). Since believing the submission queue had [lost data](reused-ring-entry-overwrites-append.md), the daemon refused every write that could be an append from an old size.
 
-## What was tried
+## The fix
 
-Reading the flags from the submission queue spared most of these errors, but [lost data](reused-ring-entry-overwrites-append.md).
-Proving after each growth that no append is on its way would leave only true races. It would cost each growth a request on every watcher, and has not been tried.
+**An old end is retired before the change of size returns.** An append reads the size under the kernel's lock on the file. So once the kernel has the new size, a call of the daemon's own takes that lock (`cache::sizes::ends`).
+No append from the old size can be on its way after that, and a write there is no longer in doubt. If `/proc` shows that our call is queued behind another, the growth does not wait, since that one may be waiting for the growth.
 
-For true races, no reading of the queue can give both no false error and no misplaced write. Take an append whose entry has been filled in again with a write of the same bytes at the old end, and that write
-by itself with its entry intact. The request, the queue and the buffer are the same in both, and the right results differ. The same holds the other way round. So one of the two must be refused or misplaced.
-A misplaced write is the worse bug: it is silent, and can destroy another node's synced bytes, while `EAGAIN` changes nothing and can be tried again.
+**An entry that appends the request's own bytes is believed.** It must name the file, its buffer must match the request's first 4,096 bytes, and no entry that fits may say otherwise. A mistake in this direction overwrites nothing.
 
 ## The test
 
-[`ring-write-gives-eagain`](../tests/bugs/wrong/ring-write-gives-eagain.py) is expected to fail, and so is [`intact-ring-entry-gives-eagain`](../tests/bugs/wrong/intact-ring-entry-gives-eagain.py), whose program never uses an entry again. In five runs, 40 to 87 of its 100 racing appends gave `EAGAIN`; before the fix, none did.
+`ring-write-gives-eagain` and `intact-ring-entry-gives-eagain` in `tests/bugs/wrong`. `real/transfers.rs` again allows a ring no error at an old end, nor in a race of appends.
+
+## The cost
+
+By reading, each growth or shrink costs one more request on every other node that has the file open for writing without `O_APPEND`, or a millisecond if a call there has the kernel's lock.
+It waits for at most a second for that. A look into a queue also reads the buffer of each entry that fits.
+
+Believing an entry brings back one rare misplaced write, which destroys nothing. It is described with [what is left](racing-ring-write-is-in-doubt.md).

@@ -26,7 +26,7 @@ We do not ask for `FUSE_ASYNC_DIO`, so the thread that sends a request always wa
 - **32-bit programs** need no detection. No call that reads or writes has the number of one from the other table that does.
 - **A batch** can hold several intents that fit a request. They are used only if they agree.
 - **A submission queue** is weaker evidence, since a program may use an entry again once it is submitted. If no entry fits, the intent is unknown.
-  An entry that fits may be another's, so it [never settles where a write goes](reused-ring-entry-overwrites-append.md).
+  An entry that fits may be another's, so it [never puts a write over other bytes](reused-ring-entry-overwrites-append.md). It is believed only if it [appends the very same bytes](ring-write-gives-eagain.md).
 - **The call that `/proc` shows may be over.** An `io_uring` does linked work in its submitter's thread, at the end of whatever call that is in. The first version took that
   for too rare to matter. A reviewer then made an append overwrite another node's, and made us write a ring's data into the buffer of a `read` from a pipe.
   The kernel's stack for the thread now tells the two apart. On a kernel that shows no stacks, no call is believed.

@@ -1,5 +1,5 @@
 """A program writes through an io_uring at an old end of a file, and appends through one while another node appends. It never uses an entry again,
-but the daemon cannot know that, and gives EAGAIN. Right: as on Linux, every write succeeds."""
+but the daemon gave EAGAIN. Right: as on Linux, every write succeeds."""
 from tools import *
 def main():
     here, there = os.open(M[0] + "/log", os.O_CREAT | os.O_WRONLY), os.open(M[1] + "/log", os.O_WRONLY | os.O_APPEND)

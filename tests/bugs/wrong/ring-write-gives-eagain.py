@@ -1,5 +1,5 @@
 """A program submits a write through an io_uring, and clears the entry, as it may. The write is at an old end of the file, where another node has since
-added bytes. The daemon cannot tell it from an append, and gives EAGAIN. Right: as on Linux, it succeeds."""
+added bytes. The daemon could not tell it from an append, and gave EAGAIN. Right: as on Linux, it succeeds."""
 from tools import *
 def main():
     here, there, ring = os.open(M[0] + "/log", os.O_CREAT | os.O_WRONLY), os.open(M[1] + "/log", os.O_WRONLY | os.O_APPEND), Ring()

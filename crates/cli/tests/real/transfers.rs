@@ -32,14 +32,6 @@ fn text(path: &Path) -> String {
     fs::read_to_string(path).unwrap()
 }
 
-/// A queue cannot prove what was asked. So its write may be refused, but only once.
-fn write_at_an_old_end(way: Way, file: &File, data: &[u8], offset: u64, flags: i32) {
-    match way.write(file, data, offset, flags) {
-        Err(Errno::EAGAIN) if way.is_a_ring() => way.write(file, data, offset, flags).unwrap(),
-        outcome => outcome.unwrap(),
-    }
-}
-
 fn appends_and_overwrites_at_an_old_end_are_told_apart(paths: Paths, way: Way) {
     // Without this flag, a ring leaves all its writes to other threads.
     let flags = if way == Way::LinkedRing { libc::O_DIRECT } else { 0 };
@@ -52,7 +44,7 @@ fn appends_and_overwrites_at_an_old_end_are_told_apart(paths: Paths, way: Way) {
         way.write(&here, b"ours", 0, RWF_APPEND).unwrap();
         let old_end = here.metadata().unwrap().len();
         there.write_all(b"later").unwrap();
-        write_at_an_old_end(way, &here, b"L", old_end, 0);
+        way.write(&here, b"L", old_end, 0).unwrap();
         expected += "theirsoursLater";
     }
     assert_eq!(text(&paths[1]), expected, "{way:?}");
@@ -68,18 +60,23 @@ fn a_write_can_ask_not_to_append(paths: Paths, way: Way) {
     if way.write(&File::create("/dev/null").unwrap(), b"x", 0, RWF_NOAPPEND).is_ok() {
         way.write(&here, b"H", 0, RWF_NOAPPEND).unwrap();
         open_log(&paths[1]).write_all(b"body").unwrap();
-        write_at_an_old_end(way, &here, b"B", 6, RWF_NOAPPEND);
+        // A log's old ends are not retired, so a ring's write may be refused there, but only once.
+        match way.write(&here, b"B", 6, RWF_NOAPPEND) {
+            Err(Errno::EAGAIN) if way.is_a_ring() => way.write(&here, b"B", 6, RWF_NOAPPEND),
+            outcome => outcome,
+        }
+        .unwrap();
         way.write(&here, b".", 0, 0).unwrap();
         assert_eq!(text(&paths[1]), "HeaderBody.", "{way:?}");
     }
 }
 
-fn appends_that_race_are_all_kept_or_refused(paths: Paths, way: Way) {
+fn appends_that_race_are_all_kept_or_refused(paths: Paths, way: Way, may_refuse: bool) {
     let append = |path: &Path, way: Way, record: &[u8]| {
         let log = open(path);
         for _ in 0..200 {
             while let Err(error) = way.write(&log, record, 0, RWF_APPEND) {
-                assert!(way.is_a_ring() && error == Errno::EAGAIN, "{way:?}: {error}");
+                assert!(may_refuse && error == Errno::EAGAIN, "{way:?}: {error}");
             }
         }
     };
@@ -147,9 +144,9 @@ fn a_write_appends_if_it_asked_to_and_never_overwrites_by_mistake(farm: &Farm) {
         let seen = |name| seen(&format!("{name}-{way:?}"));
         appends_and_overwrites_at_an_old_end_are_told_apart(seen("end"), way);
         a_write_can_ask_not_to_append(seen("header"), way);
-        appends_that_race_are_all_kept_or_refused(seen("race"), way);
+        appends_that_race_are_all_kept_or_refused(seen("race"), way, false);
         if way == Way::Ring {
-            appends_that_race_are_all_kept_or_refused(seen("forget"), Way::ForgetfulRing);
+            appends_that_race_are_all_kept_or_refused(seen("forget"), Way::ForgetfulRing, true);
         }
     }
     an_append_that_races_a_shrink_overwrites_nothing(seen("shrink"));

@@ -277,6 +277,12 @@ pub async fn is_runnable(worker: &dyn Worker, thread: u32) -> bool {
     state_of(worker, thread).await == Ok('R')
 }
 
+/// For a thread that sets a file's times. Some kernels name the lock's function, and some its caller.
+pub async fn waits_for_a_lock(worker: &dyn Worker, thread: u32) -> bool {
+    let place = worker.read_about_thread(thread, "wchan").await.unwrap_or_default();
+    ["down_write", "utime"].iter().any(|name| String::from_utf8_lossy(&place).contains(name))
+}
+
 pub async fn waits_for_a_page(worker: &dyn Worker, thread: u32) -> bool {
     worker.read_about_thread(thread, "wchan").await.is_ok_and(|place| is_a_wait_for_a_page(&place))
 }

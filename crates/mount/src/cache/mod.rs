@@ -303,7 +303,11 @@ impl UpperCache for KernelCache {
     }
 
     fn follow_growth(&self, inode: InodeId, size: u64) -> LocalBoxFuture<'static, ()> {
-        self.follow_size(inode, size)
+        let (cache, followed) = (self.shared(), self.follow_size(inode, size));
+        Box::pin(async move {
+            followed.await;
+            cache.retire_old_ends(inode).await;
+        })
     }
 
     fn review_size(&self, inode: InodeId) -> LocalBoxFuture<'static, ()> {

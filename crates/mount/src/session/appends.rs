@@ -10,8 +10,9 @@
 //! | No size that the kernel had | By the intent | It is no append |
 //! | A size that is out of date | By the intent | By the intent |
 //!
-//! An entry of a submission queue can raise a doubt, but never settles one. A write that stays in
-//! doubt is done only if the file ends at its offset.
+//! An entry of a submission queue may be another write's, so it is never believed where that could
+//! destroy bytes. One that has the write's own bytes is believed if it says to append. A write that
+//! stays in doubt is done only if the file ends at its offset.
 
 use bytes::Bytes;
 use futures::future::OptionFuture;
@@ -20,7 +21,7 @@ use nix::errno::Errno;
 
 use super::Session;
 use super::call::{Call, Outcome};
-use super::intents::{Direction, Intent, Piece};
+use super::intents::{Direction, Intent, Piece, Proof};
 use super::long_appends::{SEGMENTS_IN_A_PIECE, Share, Unfinished};
 use crate::supervisor::HIDDEN_END;
 
@@ -37,10 +38,11 @@ pub struct Placed {
     pub may_be_an_append: bool,
 }
 
-/// That of the whole call, if it is certain.
+/// That of the whole call, if all the intents that have some proof agree on it.
 fn length_of(intents: &[Intent]) -> Option<u64> {
-    let length = intents.first()?.length;
-    length.filter(|_| intents.iter().all(|it| it.length == length && !it.may_be_another))
+    let mut lengths = intents.iter().filter(|it| it.proof != Proof::Fits).map(|it| it.length);
+    let length = lengths.next()?;
+    length.filter(|_| lengths.all(|other| other == length))
 }
 
 impl<F: Operations> Session<F> {
@@ -49,9 +51,12 @@ impl<F: Operations> Session<F> {
         let previous = self.handles.borrow_mut().replace_append(inode, None);
         let mut previous = previous.filter(|it| it.leads_to(thread, offset));
         let may_be_the_end = offset >= HIDDEN_END || self.cache.ends().contains(inode, offset);
-        let mut share = Share { thread, offset, length: write.data.len() as u64, total: None };
+        let length = write.data.len() as u64;
+        let mut share = Share { thread, offset, length, total: None, call: None };
         let direction = Direction::Write { handle_appends: write.handle_appends };
-        let piece = || Piece { direction, bytes: offset..offset + write.data.len() as u64 };
+        let written = Some((write.data.clone(), previous.and_then(|it| it.done).unwrap_or(0)));
+        let piece =
+            || Piece { direction, bytes: offset..offset + length, written: written.clone() };
         let look = || Box::pin(self.intents_behind(call, piece()));
         // Whether this is a call's first piece can be learnt only now, though it matters only later.
         let is_counted = write.handle_appends && share.length >= SEGMENTS_IN_A_PIECE;
@@ -66,6 +71,9 @@ impl<F: Operations> Session<F> {
             None | Some(Err(Error::Misplaced)) => {
                 let intents = if let Some(seen) = seen { seen } else { look().await? };
                 share.total = length_of(&intents);
+                if share.total > Some(length) {
+                    share.call = Box::pin(self.writes_before(call)).await?;
+                }
                 previous = previous.filter(|it| it.may_go_on_with(share));
                 let end = previous.map_or(WriteAt::End, |it| WriteAt::ExactEnd(it.end));
                 Box::pin(self.place_by_intent(inode, write, &intents, may_be_the_end, end)).await?
@@ -91,8 +99,10 @@ impl<F: Operations> Session<F> {
         let &Write { offset, handle_appends, .. } = write;
         let direction = Direction::Write { handle_appends };
         let all_say = |appends| intents.iter().all(|it| it.appends(direction) == appends);
-        let is_known = intents.first().is_some_and(|it| !it.may_be_another);
-        let at = if all_say(true) && (is_known || handle_appends && may_be_the_end) {
+        let has = |proof| intents.iter().any(|it| it.proof == proof);
+        let is_known = has(Proof::Certain);
+        let is_likely = may_be_the_end && (handle_appends || has(Proof::HasTheBytes));
+        let at = if all_say(true) && (is_known || is_likely) {
             end
         } else if all_say(false) && (is_known || !intents.is_empty() && !may_be_the_end) {
             WriteAt::Offset(offset)

@@ -17,6 +17,8 @@ pub struct Share {
     pub length: u64,
     /// That of the whole call, if it is known.
     pub total: Option<u64>,
+    /// The thread's count of finished calls, which shows that one has ended early.
+    pub call: Option<u64>,
 }
 
 /// A file's latest write, if it may be an append that goes on. The kernel lets no other come between.
@@ -26,7 +28,7 @@ pub struct Unfinished {
     /// Where its bytes really end.
     pub end: u64,
     /// How much of the call has been written, if that is known.
-    done: Option<u64>,
+    pub done: Option<u64>,
 }
 
 impl Unfinished {
@@ -50,7 +52,9 @@ impl Unfinished {
     /// For a share that it [leads to](Self::leads_to).
     pub fn may_go_on_with(&self, next: Share) -> bool {
         match (self.done, next.total) {
-            (Some(_), total) => total == self.last.total,
+            (Some(_), Some(_)) => (next.total, next.call) == (self.last.total, self.last.call),
+            // A queue's entry can go while its call is under way.
+            (Some(_), None) => true,
             (None, Some(total)) => next.length < total,
             // Otherwise most appends through an `io_uring` would be suspects.
             (None, None) => self.last.length > (SEGMENTS_IN_A_PIECE - 2) * PAGE_BYTES,
@@ -68,7 +72,7 @@ mod tests {
     fn later_pieces<const N: usize>(pieces: [(u64, Option<u64>); N]) -> [bool; N] {
         let (mut unfinished, mut offset) = (None::<Unfinished>, 0);
         pieces.map(|(length, total)| {
-            let share = Share { thread: 1, offset, length, total };
+            let share = Share { thread: 1, offset, length, total, call: None };
             let previous =
                 unfinished.filter(|it| it.leads_to(1, offset) && it.may_go_on_with(share));
             offset += length;

@@ -184,7 +184,8 @@ impl<F: Operations> Session<F> {
         let access = Access::of(flags);
         let handle = self.handles.borrow_mut().add(inode, flags, call.request.header.user, watch);
         if access != Access::Read {
-            self.cache.ends().watch(inode, self.cache.size_bounds(inode));
+            let appends = has_flag(flags, libc::O_APPEND);
+            self.cache.ends().watch(inode, self.cache.size_bounds(inode), appends);
         }
         let can_map_direct = self.cache.kernel.get().passes_syncs_on;
         if access == Access::Both && can_map_direct {

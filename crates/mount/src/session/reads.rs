@@ -106,7 +106,8 @@ impl<F: Operations> Session<F> {
         (offset, data): (u64, &Bytes),
         began: u64,
     ) -> Outcome {
-        let piece = Piece { direction: Direction::Read, bytes: offset..offset + data.len() as u64 };
+        let bytes = offset..offset + data.len() as u64;
+        let piece = Piece { direction: Direction::Read, bytes, written: None };
         let arguments = self.callers_arguments(call, piece.direction).await?;
         let device = self.cache.device.get();
         let find = async move |look: &Look| find_destination(look, device).await;

@@ -325,6 +325,7 @@ impl<F: Operations> Session<F> {
             if let Some(session) = session.upgrade().filter(|it| !it.closing.get()) {
                 Rc::clone(&session).start(None, async move {
                     let _the_next_stat_tries_again = session.review_size(inode).await;
+                    session.cache.retire_old_ends(inode).await;
                     drop(done);
                 });
             }

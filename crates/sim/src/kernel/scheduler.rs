@@ -152,7 +152,7 @@ impl Activity {
             "syscall" => {
                 format!("{} 0x0 0x0 0x0 0x0 0x0 0x0 0x7000 0x4000\n", self.system_call.get())
             }
-            "maps" => String::new(),
+            "maps" | "io" => String::new(),
             "stack" if letter == 'R' => String::new(),
             "stack" => {
                 let frames = self.frames.borrow();

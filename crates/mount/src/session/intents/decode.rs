@@ -2,7 +2,7 @@
 
 use zerocopy::FromBytes;
 
-use super::{Buffers, Direction, Intent};
+use super::{Buffers, Direction, Intent, Proof};
 
 /// The size of both an `iocb` and an entry of a submission queue.
 pub const ENTRY_BYTES: usize = 64;
@@ -118,7 +118,7 @@ impl Arguments {
             } else {
                 Buffers::One(address)
             },
-            may_be_another: false,
+            proof: Proof::Certain,
         }
     }
 }
@@ -160,7 +160,7 @@ pub fn control_block(bytes: &[u8], direction: Direction, word: usize) -> Option<
         flags,
         length,
         buffers,
-        may_be_another: false,
+        proof: Proof::Certain,
     })
 }
 
@@ -200,19 +200,23 @@ pub fn queue(entries: &[u8], direction: Direction) -> impl Iterator<Item = Inten
         let (entry, _) = Submission::read_from_prefix(entry).ok()?;
         let (position, length) = (position(entry.offset), Some(entry.count.into()));
         // Other intents may have moved the descriptor's own position since this one began.
-        let is_placed = position.is_some() && entry.options & KERNEL_PICKS_BUFFER == 0;
+        let is_read = direction == Direction::Read;
+        let is_placed = !is_read || position.is_some() && entry.options & KERNEL_PICKS_BUFFER == 0;
         let buffer = if is_placed { Buffers::One(entry.address) } else { Buffers::Unknown };
-        let (flags, length, buffers) = match (entry.operation, direction == Direction::Read) {
+        let (flags, length, buffers) = match (entry.operation, is_read) {
             (READ | READ_REGISTERED, true) | (WRITE | WRITE_REGISTERED, false) => {
                 (entry.flags, length, buffer)
             }
             // A program may use a list again as soon as it has been submitted.
-            (READ_LIST | READ_REGISTERED_LIST, true)
-            | (WRITE_LIST | WRITE_REGISTERED_LIST, false) => (entry.flags, None, Buffers::Unknown),
+            (READ_LIST | READ_REGISTERED_LIST, true) => (entry.flags, None, Buffers::Unknown),
+            (WRITE_LIST | WRITE_REGISTERED_LIST, false) => {
+                let (address, count) = (entry.address, entry.count.into());
+                (entry.flags, None, Buffers::List { address, count, word: size_of::<usize>() })
+            }
             (SPLICE, false) => (0, length, Buffers::InKernel),
             _ => return None,
         };
         let descriptor = (entry.options & FILE_IS_REGISTERED == 0).then_some(entry.descriptor);
-        Some(Intent { descriptor, position, flags, length, buffers, may_be_another: true })
+        Some(Intent { descriptor, position, flags, length, buffers, proof: Proof::Fits })
     })
 }

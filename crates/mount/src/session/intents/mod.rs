@@ -19,10 +19,12 @@ mod locks;
 mod memory;
 mod pins;
 
+use std::collections::BTreeSet;
 use std::collections::hash_map::Entry;
 use std::ops::Range;
 use std::time::Duration;
 
+use bytes::Bytes;
 use glockworks_fs::interface::{Deadline, InodeId, Operations};
 use glockworks_runtime::now;
 use nix::errno::Errno;
@@ -41,6 +43,8 @@ use crate::machine::{Lane, Unseen, Worker};
 /// A program decides how much there is to look through. Beyond these, its intents count as unknown.
 const LONGEST_BATCH: u64 = 4096;
 const MOST_QUEUES: usize = 256;
+/// Of a write's data, with each entry's buffers.
+const BYTES_COMPARED: usize = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Direction {
@@ -52,6 +56,8 @@ pub enum Direction {
 pub struct Piece {
     pub direction: Direction,
     pub bytes: Range<u64>,
+    /// For a write, its data, and how far into its call that is unless it is at the start.
+    pub written: Option<(Bytes, u64)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -63,8 +69,17 @@ pub struct Intent {
     flags: i32,
     pub length: Option<u64>,
     buffers: Buffers,
-    /// It is from a queue, whose entry may have been filled in again since the request's was taken.
-    pub may_be_another: bool,
+    pub proof: Proof,
+}
+
+/// An entry of a queue may have been filled in again since the request's was taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Proof {
+    /// It is such an entry.
+    Fits,
+    /// It is such an entry, names the request's file, and has the request's bytes in its buffers.
+    HasTheBytes,
+    Certain,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -89,7 +104,7 @@ impl Intent {
         flags: 0,
         length: None,
         buffers: Buffers::InKernel,
-        may_be_another: false,
+        proof: Proof::Certain,
     };
 
     const UNKNOWN: Self = Self { buffers: Buffers::Unknown, ..Self::OF_THE_KERNEL };
@@ -112,7 +127,7 @@ impl Intent {
     }
 
     /// Whether it could have led to the piece, as far as its own fields tell.
-    fn fits(&self, Piece { direction, bytes }: &Piece) -> bool {
+    fn fits(&self, Piece { direction, bytes, .. }: &Piece) -> bool {
         match (self.position.filter(|_| !self.appends(*direction)), self.length) {
             (None, length) => length.is_none_or(|length| length >= bytes.end - bytes.start),
             (Some(start), Some(length)) => {
@@ -148,7 +163,14 @@ impl Look<'_> {
                 if regions.is_empty() {
                     return vec![Intent::OF_THE_KERNEL];
                 }
-                self.those_that_fit(self.queued(&regions).await.unwrap_or_default()).await
+                let queued = self.queued(&regions).await.unwrap_or_default();
+                let mut intents = self.those_that_fit(queued).await;
+                for intent in &mut intents {
+                    if let Some(length) = self.length_if_it_has_the_bytes(intent).await {
+                        (intent.length, intent.proof) = (Some(length), Proof::HasTheBytes);
+                    }
+                }
+                intents
             }
         }
     }
@@ -184,6 +206,25 @@ impl Look<'_> {
         Some(queued)
     }
 
+    async fn length_if_it_has_the_bytes(&self, intent: &Intent) -> Option<u64> {
+        let (data, done) = self.piece.written.as_ref()?;
+        let buffers = intent.buffers_in(&self.process).await?;
+        let (whole, length) = (data.len() as u64, length_of(&buffers));
+        let data = &data[..data.len().min(BYTES_COMPARED)];
+        'starts: for start in
+            BTreeSet::from([0, *done]).into_iter().filter(|it| it + whole <= length)
+        {
+            let mut rest = data;
+            for part in part_of(&buffers, start..start + data.len() as u64)? {
+                let found = self.process.read(part).await?;
+                let Some(after) = rest.strip_prefix(&found[..]) else { continue 'starts };
+                rest = after;
+            }
+            return Some(length);
+        }
+        None
+    }
+
     async fn batch(&self, address: u64, count: u64, word: usize) -> Option<Vec<Intent>> {
         let mut intents = Vec::new();
         for at in self.process.words(address, count, word).await? {
@@ -198,8 +239,7 @@ impl Look<'_> {
     /// Fills in the length of a list.
     async fn measure(&self, intent: &Intent) -> Option<Intent> {
         let buffers = intent.buffers_in(&self.process).await?;
-        let lengths = buffers.iter().map(|buffer| buffer.end - buffer.start);
-        Some(Intent { length: Some(lengths.fold(0, u64::saturating_add)), ..*intent })
+        Some(Intent { length: Some(length_of(&buffers)), ..*intent })
     }
 
     async fn those_that_fit(&self, mut intents: Vec<Intent>) -> Vec<Intent> {
@@ -226,6 +266,10 @@ impl Look<'_> {
         }
         fitting
     }
+}
+
+fn length_of(buffers: &[Range<u64>]) -> u64 {
+    buffers.iter().map(|buffer| buffer.end - buffer.start).fold(0, u64::saturating_add)
 }
 
 /// The addresses of the `wanted` bytes of the buffers, taken end to end. `None` if they are too short.
@@ -284,6 +328,15 @@ impl<F: Operations> Session<F> {
         }
         self.look_into_caller(call, arguments, piece, async |look: &Look| look.intents().await)
             .await
+    }
+
+    /// How many `write`s and the like the caller has finished. `None` if the kernel does not count them.
+    pub(super) async fn writes_before(&self, call: &Call) -> Result<Option<u64>, Errno> {
+        let thread = call.thread();
+        let look = async move |worker: &dyn Worker| {
+            Process { worker, thread }.field("io", "syscw:").await?.parse().ok()
+        };
+        in_time(self.cache.machine.start(look)).await
     }
 
     /// Fails if `/proc` cannot be read, since any guess could lose data.
