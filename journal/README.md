@@ -124,7 +124,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [`stat` or `SEEK_END` gives 2^62, or an old size for 50 ms if its thread stands still as the node's lease ends, or a reply is overtaken](hidden-end-is-seen.md)
 - [`FIONREAD` counts from an old size while another node's truncate is under way, and `sendfile` can stop at one just as a crashed host's recovery ends](fionread-beside-truncate.md)
 - [`FIONREAD` gives zero or less, and no error, once its node's daemon has died, or while it has no lease](dead-mount-gives-false-fionread.md)
-- [A write to a hot file takes effect after it has given `EIO` when its host can be reached again](failed-write-lands-later.md)
+- [A hot file can grow after an append to it has given `EIO`, if the host had done it and was still waiting](failed-write-is-seen-late.md)
 - [`getcwd` gives `ENOENT` or tildes, and mounts beneath a directory are detached in some races with another node's move of it](getcwd-fails-beside-moves.md)
 - [`getcwd` keeps a removed or old path if its node was slow or fenced, or the remover crashed](getcwd-keeps-removed-path.md)
 - [`getcwd` gives an old path for up to a second after another node's rename, and during its `rmdir`](getcwd-lags-behind-rename.md)
@@ -224,6 +224,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [A write through an `io_uring` gave `EAGAIN` at an old end, and so did racing appends](ring-write-gives-eagain.md)
 - [An append of over 256 segments through an `io_uring` was torn](ring-append-of-segments-is-torn.md)
 - [A long append was torn after one that had ended early](append-after-a-fault-is-torn.md)
+- [A write to a hot file reached its host, and took effect, after it had given `EIO`](failed-write-lands-later.md)
 - [An `RWF_APPEND` write landed in a hole at an old end](ring-append-lands-in-hole.md)
 - [An `RWF_APPEND` write overwrote another node's append if its `io_uring` entry was used again](reused-ring-entry-overwrites-append.md)
 - [The file position was wrong after an append that followed another node's](append-position-is-wrong.md)

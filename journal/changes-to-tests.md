@@ -710,3 +710,9 @@ Read by someone who wrote none of the changes. Nothing was run, except where a r
 
 A repair now uses blocks that are marked but have no owner. `full`, in the format crate's `repairing.rs`, only set the bits, so its tests would no longer have met a volume without room. It now gives every block to a file.
 The test of the warning has 60 attributes in place of 30, since 30 now fit in the journals. Its checks are the same, and a new test cuts short a repair that needs more than one journal.
+
+## Deadlines at a host
+
+| Change | As strict? |
+|---|---|
+| `hostile_peers.rs` writes and skips a call's deadline | No check changes. The deadline is the latest possible, so every made-up call is still carried out. |

@@ -1,22 +1,29 @@
-# A write to a hot file takes effect after it has given `EIO`
+# A write to a hot file took effect after it had given `EIO`
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-A write to a hot file takes effect after it has given `EIO` when its host can be reached again. Read the file before writing it again.
+In the simulator, a write to a hot file gave `EIO` while its node could not reach the host. When the link came back, it changed the file.
 
 ## The cause
 
-The write stays in the node's outbox, since the host may have it already. By reading it overwrites nothing newer: the outbox keeps its order, and no page's lock moves until that has drained.
+A request could lie in a connection for longer than its call lasted, and the host did whatever arrived. A write at an offset also stayed in its node's outbox, which never gave up.
 
-The background is in [Changes that land twice, late, or in the wrong place](changes-that-land-twice-or-late.md).
+## The fix
 
-## What was tried
+Each request names the moment by which it must be done, in the host's own clock (`fs::hosting::clocks`). The host checks that within the transaction, for changes of names and attributes too.
+The sender works the moment out from the time in the host's latest answer, so no clocks need agree. It is the call's deadline, or the end of the 4 s for which the sender waits for an answer.
 
-Nothing has been built. Taking the write out of the outbox would not be enough, since the script's append is already on its way, and the sender cannot reach the host to withdraw it.
-The host would have to refuse work that comes after its caller's deadline. That needs the deadline in the host's own clock, which the sender could work out from the host's earlier answers.
+The outbox drops a write as soon as its call has failed. If it had been sent, the node first ends the host's tenure, as for any lost answer, and then sends the rest of the batch again.
 
 ## The test
 
-[`failed-write-lands-later`](../tests/bugs/wrong/failed-write-lands-later.py) is expected to fail.
+The simulator's `late_writes::a_write_that_reaches_its_host_after_it_has_failed_changes_nothing`.
+
+## The cost
+
+Calls to a host and their answers each have one more field. By reading, a change is refused and sent again if its node has had no answer from that host for a quarter of an hour, which costs a round trip.
+A host that takes over 4 s to reach a change now leaves it to the caller, which was taking over by then anyway.
+
+## What is left
+
+[A write that the host has done in time can show late](failed-write-is-seen-late.md).

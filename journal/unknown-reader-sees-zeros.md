@@ -4,7 +4,7 @@
 
 ## How it shows
 
-By reading, a cached read shows zeros in place of an append if its thread loses its processor between taking the last page and looking at the size, and the daemon does not wait for it.
+In the simulator, a cached read shows zeros in place of an append if its thread loses its processor between taking the last page and looking at the size, and the daemon does not wait for it.
 That needs a thread that shares a descriptor and has sent no request through it, or that is not among the latest 64 to have done so.
 
 ## The cause
@@ -18,4 +18,4 @@ hold up every followed log, and has not been tried.
 
 ## The test
 
-None has been written yet. The simulator's programs share no descriptors.
+The simulator's `zeros::a_reader_that_64_others_have_followed_sees_no_zeros_in_place_of_an_append` is expected to fail.

@@ -21,4 +21,4 @@ Without the refusal all 400 answers were right. With it, 362 were `EIO`, which a
 
 ## The test
 
-None shows it yet. The reader must stand still from its waking until the writer has raised the size, which the trial above never brought about.
+The simulator's `zeros::a_reader_sees_no_zeros_past_the_end_when_a_truncate_overlaps_a_write` is expected to fail. The reader must read the size just after the writer has raised it, since the truncate's review soon lowers it again.

@@ -11,6 +11,7 @@ use glockworks_runtime::{Tasks, sleep, yield_now};
 
 use crate::Settings;
 use crate::durability::Refusals;
+use crate::hosting::HostClocks;
 use crate::interface::{Deadline, Error, Result, UpperCache};
 use crate::locking::{InodeTable, Lingering, LostDirectories, Recalls};
 use crate::names::{LatestTurn, SlowListeners};
@@ -30,6 +31,7 @@ pub(crate) struct Node {
     pub(crate) storage: Storage,
     pub(crate) space: Space,
     pub(crate) inodes: InodeTable,
+    pub(crate) host_clocks: HostClocks,
     pub(crate) latest_turn: LatestTurn,
     pub(crate) lost_directories: LostDirectories,
     pub(crate) lingering: Lingering,

@@ -13,7 +13,7 @@ use glockworks_runtime::sleep;
 use super::contents::write_segment;
 use super::{pages_of, regular_file};
 use crate::hosting::{Segment, Serial, Site, Work, answer};
-use crate::interface::{Error, InodeId, PAGE_BYTES, WriteAt};
+use crate::interface::{Deadline, Error, InodeId, PAGE_BYTES, WriteAt};
 use crate::locking::{InodeState, lock_of};
 use crate::node::Node;
 use crate::setback::{Attempt, Setback};
@@ -78,7 +78,10 @@ impl Node {
             }
             let written = match state.deferred() {
                 Some(deferred) => {
-                    self.post(state, &deferred, segment.clone()).await.or(Err(Error::Fenced))?
+                    let deadline = Some(Deadline::current());
+                    self.post(state, &deferred, segment.clone(), deadline)
+                        .await
+                        .or(Err(Error::Fenced))?
                 }
                 None => {
                     let write =
@@ -110,7 +113,7 @@ impl Node {
         match state.as_ref().map(|state| (state, state.mode(), state.deferred())) {
             Some((state, _, Some(deferred))) => {
                 deferred.outbox.has_room().await;
-                drop(self.post(state, &deferred, segment));
+                drop(self.post(state, &deferred, segment, None));
                 Ok(())
             }
             Some((state, Mode::Exclusive, _)) => {

@@ -4,11 +4,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use glockworks_cluster::{CallError, Incarnation, Kind, LockError, Mode, Request, Tenure, Wait};
-use glockworks_runtime::{Instant, now, random, sleep, timeout};
+use glockworks_runtime::{Instant, now, random, sleep, timeout_at};
 
 use super::work::{Call, Message, Reply};
 use super::{Answer, Deferred, Serial, Site, Work};
-use crate::interface::{Error, InodeId, Result};
+use crate::interface::{Deadline, Error, InodeId, Result};
 use crate::locking::{InodeState, lock_of, patient};
 use crate::node::Node;
 use crate::setback::{Attempt, Setback};
@@ -76,7 +76,10 @@ impl Node {
                 Host::There(peer, tenure) => (peer, tenure),
                 Host::Here(tenure, pass) => {
                     let stay = Some(pass).filter(|_| !work.locks_other_inodes());
-                    match self.host(state, tenure, self.member.incarnation(), stay, work).await {
+                    match self
+                        .host(state, tenure, (self.member.incarnation(), None), stay, work)
+                        .await
+                    {
                         Err(Setback::NotHost) => continue,
                         outcome => return outcome,
                     }
@@ -99,10 +102,7 @@ impl Node {
             } else if !is_alive || earlier.is_some_and(|earlier| earlier.in_doubt) {
                 sleep(LONG_PAUSE).await;
             } else {
-                let (in_doubt, patience) = match self
-                    .send(peer, Call { inode: state.id, tenure, work })
-                    .await
-                {
+                let (in_doubt, patience) = match self.send((peer, tenure), state.id, work).await {
                     Ok(Err(Setback::NotHost)) => (false, REFUSAL_PATIENCE),
                     Ok(outcome) => return outcome,
                     // Spread out, so that most of its callers find that another has taken over.
@@ -122,17 +122,30 @@ impl Node {
     /// Fails if there was no answer that could be true, with the reason if one is known.
     async fn send(
         &self,
-        peer: Incarnation,
-        call: Call<&Work>,
+        (peer, tenure): (Incarnation, Tenure),
+        inode: InodeId,
+        work: &Work,
     ) -> std::result::Result<Attempt<Answer>, Option<CallError>> {
-        let (inode, work, request) = (call.inode, call.work, Message::Call(call).encode());
-        let reply = timeout(ANSWER_PATIENCE, self.member.call_about(inode.0, peer, request)).await;
-        let reply = postcard::from_bytes::<Reply>(&reply.or(Err(None))??).or(Err(None))?;
-        if !work.admits(&reply, inode, &self.geometry) {
-            tracing::error!(%peer, inode = inode.0, "a host gave an impossible answer; check its version");
-            return Err(None);
+        let end = Deadline::current().end().min(now() + ANSWER_PATIENCE);
+        let mut may_repeat = true;
+        loop {
+            let until = self.host_clocks.reached_by(peer, end).as_nanoseconds();
+            let request = Message::Call(Call { inode, tenure, until, work }).encode();
+            let reply = timeout_at(end, self.member.call_about(inode.0, peer, request)).await;
+            let (reply, time): (Reply, u64) =
+                postcard::from_bytes(&reply.or(Err(None))??).or(Err(None))?;
+            if !work.admits(&reply, inode, &self.geometry) {
+                tracing::error!(%peer, inode = inode.0, "a host gave an impossible answer; check its version");
+                return Err(None);
+            }
+            let is_member = |host| self.member.is_member(host);
+            self.host_clocks.note(peer, Instant::from_nanoseconds(time), is_member);
+            // It may have been refused only because we knew too little of the host's clock.
+            let was_late = matches!(reply, Err(Setback::NotHost)) && time >= until;
+            if !was_late || !std::mem::take(&mut may_repeat) {
+                return Ok(reply);
+            }
         }
-        Ok(reply)
     }
 
     /// Becomes the host if there is none.

@@ -8,6 +8,7 @@ use futures::FutureExt;
 use glockworks_cluster::{Incarnation, Tenure};
 use glockworks_format::FileType;
 use glockworks_format::receipts::{self, Receipt};
+use glockworks_runtime::{Instant, now};
 
 use super::{Answer, Deferred, Serial, Work};
 use crate::data::Watchers;
@@ -26,6 +27,8 @@ pub(crate) struct Site<'a> {
     pub(crate) state: &'a InodeState,
     hosting: Option<(&'a Deferred, Tenure)>,
     caller: Incarnation,
+    /// When another node gives up waiting. This node's own work is dropped with its call.
+    until: Option<Instant>,
     /// Keeps the host lock here between the steps of this node's own work. Nodes that each took
     /// the lock for their work would otherwise take it from each other before any had finished.
     stay: RefCell<Option<Pass>>,
@@ -37,7 +40,7 @@ impl<'a> Site<'a> {
     pub(super) fn local(node: &'a Rc<Node>, state: &'a InodeState) -> Self {
         let caller = node.member.incarnation();
         let (stay, size_shown) = Default::default();
-        Self { node, state, hosting: None, caller, stay, size_shown }
+        Self { node, state, hosting: None, caller, until: None, stay, size_shown }
     }
 
     pub(super) fn hosted(
@@ -45,11 +48,11 @@ impl<'a> Site<'a> {
         state: &'a InodeState,
         deferred: &'a Deferred,
         tenure: Tenure,
-        caller: Incarnation,
+        (caller, until): (Incarnation, Option<Instant>),
         stay: Option<Pass>,
     ) -> Self {
         let (stay, size_shown) = (RefCell::new(stay), Cell::default());
-        Self { node, state, hosting: Some((deferred, tenure)), caller, stay, size_shown }
+        Self { node, state, hosting: Some((deferred, tenure)), caller, until, stay, size_shown }
     }
 
     /// Waits for something that may itself need a host. Work that was keeping the host lock lets
@@ -183,6 +186,9 @@ impl<'a> Site<'a> {
             // The locks that a dead caller relied on may be another node's by now.
             if !self.node.member.is_member(self.caller) {
                 return Err(Error::Fenced.into());
+            }
+            if self.until.is_some_and(|until| now() >= until) {
+                return Err(Setback::NotHost.into());
             }
             Ok((body(change)?, self.hosted_size(change)?))
         };

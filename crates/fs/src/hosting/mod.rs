@@ -9,9 +9,11 @@
 //!
 //! A request names the host's *tenure*, and is refused under any other. So once the tenure has
 //! changed, a request whose answer was lost has either taken effect or never will, and can be sent
-//! again: work on names can see that it is done, and appends leave a receipt.
+//! again: work on names can see that it is done, and appends leave a receipt. It also has a deadline,
+//! so that it changes nothing once its call has failed.
 
 mod client;
+mod clocks;
 mod cooling;
 mod execute;
 mod last_seen;
@@ -29,6 +31,7 @@ use glockworks_runtime::{Instant, now};
 use rustc_hash::FxHashMap;
 use tokio::sync::Mutex;
 
+pub(crate) use self::clocks::HostClocks;
 use self::cooling::Activity;
 pub(crate) use self::execute::Site;
 use self::last_seen::LastSeen;

@@ -5,15 +5,19 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::pin::pin;
 use std::rc::Rc;
+use std::task::Poll;
 use std::time::Duration;
 
+use futures::FutureExt;
 use glockworks_runtime::sleep;
 use tokio::sync::oneshot;
 
 use super::{Answer, Deferred, Segment, Work};
 use crate::data::pages_of;
-use crate::interface::Error;
+use crate::interface::{Deadline, Error};
 use crate::locking::InodeState;
 use crate::node::Node;
 use crate::setback::{Attempt, Setback};
@@ -23,9 +27,16 @@ const BATCH_BYTES: usize = 1 << 20;
 const QUEUE_BYTES: usize = 4 << 20;
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
+struct Posted {
+    segment: Segment,
+    waiter: oneshot::Sender<Attempt<()>>,
+    /// That of the call which waits for it. A page that is written back has none.
+    deadline: Option<Deadline>,
+}
+
 #[derive(Default)]
 pub(crate) struct Outbox {
-    queue: RefCell<VecDeque<(Segment, oneshot::Sender<Attempt<()>>)>>,
+    queue: RefCell<VecDeque<Posted>>,
     bytes: Cell<usize>,
     posted: Cell<u64>,
     delivered: Cell<u64>,
@@ -47,14 +58,14 @@ impl Outbox {
         self.progress.until(|| self.bytes.get() < QUEUE_BYTES).await;
     }
 
-    fn next_batch(&self) -> (Vec<Segment>, Vec<oneshot::Sender<Attempt<()>>>) {
+    fn next_batch(&self) -> Vec<Posted> {
         let (mut queue, mut bytes) = (self.queue.borrow_mut(), 0);
-        let fitting = queue.iter().take_while(|(segment, _)| {
+        let fitting = queue.iter().take_while(|Posted { segment, .. }| {
             bytes += segment.data.len();
             bytes <= BATCH_BYTES
         });
         let count = fitting.count().max(1);
-        queue.drain(..count).unzip()
+        queue.drain(..count).collect()
     }
 }
 
@@ -65,11 +76,12 @@ impl Node {
         state: &Rc<InodeState>,
         deferred: &Rc<Deferred>,
         segment: Segment,
+        deadline: Option<Deadline>,
     ) -> oneshot::Receiver<Attempt<()>> {
-        let (outbox, (sender, outcome)) = (&deferred.outbox, oneshot::channel());
+        let (outbox, (waiter, outcome)) = (&deferred.outbox, oneshot::channel());
         deferred.guesses.spoil(pages_of(segment.offset, segment.data.len()));
         outbox.bytes.update(|bytes| bytes + segment.data.len());
-        outbox.queue.borrow_mut().push_back((segment, sender));
+        outbox.queue.borrow_mut().push_back(Posted { segment, waiter, deadline });
         if outbox.posted.replace(outbox.posted.get() + 1) == outbox.delivered.get() {
             self.tasks.spawn(Rc::clone(self).deliver(Rc::clone(state), Rc::clone(deferred)));
         }
@@ -79,18 +91,16 @@ impl Node {
     async fn deliver(self: Rc<Self>, state: Rc<InodeState>, deferred: Rc<Deferred>) {
         let outbox = &deferred.outbox;
         while outbox.delivered.get() < outbox.posted.get() {
-            let (segments, waiters) = outbox.next_batch();
-            let bytes: usize = segments.iter().map(|segment| segment.data.len()).sum();
-            let mapped_pages =
-                |it: &Segment| (!it.may_grow).then(|| pages_of(it.offset, it.data.len()));
-            let mapped = Vec::from_iter(segments.iter().map(mapped_pages));
-            let work = Work::Write(segments);
+            let mut batch = outbox.next_batch();
+            let bytes: usize = batch.iter().map(|it| it.segment.data.len()).sum();
+            let count = batch.len() as u64;
             // Never gives up: the pages' locks must not move while a write to them is in doubt.
             let outcomes = loop {
-                match self.perform_at_host(&state, &deferred, &work).await {
-                    Ok(Answer::Written(outcomes)) => break outcomes,
-                    Err(Setback::Failed(Error::Fenced)) => return,
-                    Ok(_) | Err(_) => {
+                batch.retain(|it| it.deadline.is_none() || !it.waiter.is_closed());
+                match self.send_batch(&state, &deferred, &mut batch).await {
+                    Some(Ok(Answer::Written(outcomes))) => break outcomes,
+                    Some(Err(Setback::Failed(Error::Fenced))) => return,
+                    _ => {
                         // Otherwise the first copy could arrive late, and undo newer writes.
                         self.end_doubt(state.id, &deferred).await;
                         sleep(RETRY_PAUSE).await;
@@ -98,16 +108,42 @@ impl Node {
                 }
             };
             outbox.bytes.update(|queued| queued - bytes);
-            outbox.delivered.update(|delivered| delivered + waiters.len() as u64);
-            for ((waiter, outcome), mapped) in waiters.into_iter().zip(outcomes).zip(mapped) {
+            outbox.delivered.update(|delivered| delivered + count);
+            for (Posted { segment, waiter, .. }, outcome) in batch.into_iter().zip(outcomes) {
                 if let Err(Err(Setback::Failed(error))) = waiter.send(outcome)
-                    && let Some(pages) = mapped
+                    && !segment.may_grow
                 {
-                    self.note_refused_pages(&state, pages);
+                    self.note_refused_pages(&state, pages_of(segment.offset, segment.data.len()));
                     self.refusals.note(state.id, error);
                 }
             }
             outbox.progress.raise();
+        }
+    }
+
+    /// `None` as soon as one of its calls has failed, whose write must go no further.
+    async fn send_batch(
+        self: &Rc<Self>,
+        state: &InodeState,
+        deferred: &Deferred,
+        batch: &mut [Posted],
+    ) -> Option<Attempt<Answer>> {
+        let work = Work::Write(batch.iter().map(|it| it.segment.clone()).collect());
+        let first = batch.iter().filter_map(|it| it.deadline.clone()).min_by_key(Deadline::end);
+        let sent = pin!(self.perform_at_host(state, deferred, &work));
+        let sent = match first {
+            Some(deadline) => deadline.governs(sent).left_future(),
+            None => sent.right_future(),
+        };
+        let has_failed = poll_fn(|context| {
+            let mut calls = batch.iter_mut().filter(|it| it.deadline.is_some());
+            let has_failed = calls.any(|it| it.waiter.poll_closed(context).is_ready());
+            if has_failed { Poll::Ready(()) } else { Poll::Pending }
+        });
+        tokio::select! {
+            biased;
+            () = has_failed => None,
+            outcome = sent => Some(outcome),
         }
     }
 }

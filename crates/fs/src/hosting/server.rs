@@ -5,6 +5,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use futures::FutureExt;
 use glockworks_cluster::{Deferral, Incarnation, Mode, Request, Tenure, Wait};
+use glockworks_runtime::{Instant, now};
 use serde::Serialize;
 
 use super::work::{Call, Message, Reply};
@@ -67,14 +68,14 @@ impl Node {
                 if let Err(Setback::Failed(Error::Fenced | Error::Unavailable(_))) = reply {
                     return Bytes::new();
                 }
-                encode(&reply)
+                encode(&(reply, now().as_nanoseconds()))
             }
             .boxed_local()
         }));
     }
 
     async fn serve(self: &Rc<Self>, caller: Incarnation, call: &Call<Work>) -> Attempt<Answer> {
-        let Call { inode, tenure, ref work } = *call;
+        let Call { inode, tenure, until, ref work } = *call;
         work.vet()?;
         let state = self.inodes.get(inode).ok_or(Setback::NotHost)?;
         if state.deferred().is_none_or(|deferred| deferred.tenure.get() != Some(tenure)) {
@@ -86,14 +87,15 @@ impl Node {
             true => Some(self.acquire_inode(inode, request).await.map_err(|_| Setback::NotHost)?),
             false => None,
         };
-        self.host(&state, tenure, caller, None, work).await
+        let until = Some(Instant::from_nanoseconds(until));
+        self.host(&state, tenure, (caller, until), None, work).await
     }
 
     pub(super) async fn host(
         self: &Rc<Self>,
         state: &InodeState,
         tenure: Tenure,
-        caller: Incarnation,
+        (caller, until): (Incarnation, Option<Instant>),
         stay: Option<Pass>,
         work: &Work,
     ) -> Attempt<Answer> {
@@ -101,7 +103,7 @@ impl Node {
         if deferred.activity.has_cooled(caller, work.changes_inode()) {
             self.end_deferral(state.id);
         }
-        let site = Site::hosted(self, state, &deferred, tenure, caller, stay);
+        let site = Site::hosted(self, state, &deferred, tenure, (caller, until), stay);
         let outcome = site.execute(work).await;
         let shown = site.size_shown.take();
         drop(site);

@@ -46,9 +46,12 @@ impl<W: Serialize> Message<W> {
 pub(crate) struct Call<W> {
     pub(super) inode: InodeId,
     pub(super) tenure: Tenure,
+    /// In nanoseconds of the host's clock. Nothing is changed after that.
+    pub(super) until: u64,
     pub(super) work: W,
 }
 
+/// It is followed by the host's time, in nanoseconds.
 pub(super) type Reply = Attempt<Answer>;
 
 /// Numbers work that must not be done twice. The host's receipt commits with the work itself.
@@ -214,6 +217,6 @@ mod fuzz {
 
     #[test]
     fn replies() {
-        glockworks_fuzz::decoder::<Reply>(50_000);
+        glockworks_fuzz::decoder::<(Reply, u64)>(50_000);
     }
 }

@@ -135,6 +135,10 @@ impl Program {
         self.0.thread.activity.starved_after.set(Some((opcode, length)));
     }
 
+    pub fn starve_with_a_page(&self, length: Duration) {
+        self.0.thread.activity.starved_with_a_page.set(Some(length));
+    }
+
     /// As a shortage of memory would. The daemon hears of it only after `delay`.
     pub async fn drop_inodes_unannounced(&self, delay: Duration) {
         self.0.thread.kernel.drop_inodes_unannounced(delay).await;

@@ -71,6 +71,8 @@ pub struct Activity {
     frames: RefCell<Vec<&'static str>>,
     /// A script has it starved for so long after the next reply to this kind of request.
     pub starved_after: Cell<Option<(u32, Duration)>>,
+    /// The same for the next time that it has taken a page, and has yet to read the file's size.
+    pub starved_with_a_page: Cell<Option<Duration>>,
     state: Cell<State>,
     waker: Cell<Option<Waker>>,
     computed: Cell<Duration>,
@@ -89,6 +91,7 @@ impl Activity {
             system_call,
             frames,
             starved_after,
+            starved_with_a_page: Cell::default(),
             state,
             waker,
             computed,

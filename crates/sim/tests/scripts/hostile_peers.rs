@@ -75,7 +75,8 @@ fn pester_hosts(seed: u64) {
                 Some((node.mount.who(), tenure?))
             });
             let Some((host, tenure)) = host else { continue };
-            let mut call = postcard::to_stdvec(&(0_u8, inode, tenure, dice.below(KINDS))).unwrap();
+            let mut call =
+                postcard::to_stdvec(&(0_u8, inode, tenure, u64::MAX, dice.below(KINDS))).unwrap();
             call.extend(invent_arguments(&inodes));
             let reply =
                 world().within(hostile.mount.life.process, || sender.call(host, call.into()));
@@ -93,7 +94,8 @@ const USUAL_ANSWERS: [u8; 16] = [1, 1, 1, 2, 3, 4, 5, 0, 0, 6, 6, 0, 8, 2, 9, 10
 
 fn invent_reply(request: &[u8], inodes: &[u64]) -> Bytes {
     let dice = &world().dice;
-    let Ok(((0, _, _, work), _)) = postcard::take_from_bytes::<(u8, u64, Tenure, u8)>(request)
+    let Ok(((0, _, _, _, work), _)) =
+        postcard::take_from_bytes::<(u8, u64, Tenure, u64, u8)>(request)
     else {
         return vec![0].into();
     };

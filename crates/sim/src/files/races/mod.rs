@@ -69,6 +69,11 @@ impl Actor {
         self.program.starve_after(opcode, length);
     }
 
+    /// The same, between taking a cached page and reading the file's size.
+    pub fn starve_with_a_page(&self, length: Duration) {
+        self.program.starve_with_a_page(length);
+    }
+
     pub fn name_of_working_directory(&self) -> Vec<u8> {
         self.program.name_of_working_directory()
     }

@@ -1,0 +1,71 @@
+//! Writes to a hot file whose calls have failed.
+
+use std::time::Duration;
+
+use glockworks_fs::Filesystem;
+use glockworks_fs::interface::{Deadline, InodeId, Operations, WriteAt};
+use glockworks_runtime::now;
+use glockworks_sim::files::call::Call;
+
+use crate::stage::{Node, ROOMY, bytes, heat, seconds, tell};
+
+/// Less than a node takes to find another route.
+const PATIENCE: Duration = Duration::from_millis(50);
+
+async fn hot_file(name: impl ToString, nodes: &[Node; 3]) -> InodeId {
+    let file = nodes[0].make_file(name, bytes(0, 1)).await;
+    heat(file, [&nodes[0], &nodes[1]]).await;
+    for node in nodes {
+        node.append(file, bytes(0, 1)).await.unwrap();
+    }
+    file
+}
+
+/// Writes a one, and returns whether that succeeded.
+async fn write_impatiently(node: &Node, file: InodeId, at: WriteAt) -> bool {
+    let write = async move |files: &Filesystem| {
+        let deadline = Deadline::new(Duration::ZERO, now() + PATIENCE);
+        deadline.governs(Box::pin(files.write(file, at, bytes(1, 1), false))).await.is_ok()
+    };
+    node.mount.beneath_kernel(write).await
+}
+
+/// Each node writes in turn, so that one of them is not the host.
+#[test]
+fn a_write_that_reaches_its_host_after_it_has_failed_changes_nothing() {
+    tell(ROOMY, async |simulation, nodes| {
+        let links = &simulation.farm.links;
+        for (way, at) in [WriteAt::End, WriteAt::Offset(0)].into_iter().enumerate() {
+            for writer in &nodes {
+                let file = hot_file(format!("{way}-{}", writer.host), &nodes).await;
+                writer.write(file, 0, bytes(0, 1)).await;
+                let routes = nodes.each_ref().map(|it| (writer.host.address(), it.host.address()));
+                routes.iter().for_each(|&route| links.cut(route));
+                let has_succeeded = write_impatiently(writer, file, at).await;
+                routes.iter().for_each(|&route| links.mend(route));
+                seconds(3).await;
+                assert_eq!(writer.read(file).await.contains(&1), has_succeeded, "{at:?}");
+            }
+        }
+    });
+}
+
+/// This shows an open bug, which `journal/failed-write-is-seen-late.md` describes.
+#[test]
+#[should_panic(expected = "the file grew after the append had failed")]
+fn an_append_that_fails_during_its_commit_is_seen_at_once_or_never() {
+    tell(ROOMY, async |simulation, nodes| {
+        let (file, [writer, ..]) = (hot_file("log", &nodes).await, &nodes);
+        let size = async || writer.does(Call::Stat(file)).await.status().size;
+        size().await;
+        simulation.farm.disk.stall();
+        write_impatiently(writer, file, WriteAt::End).await;
+        let resume = async {
+            seconds(1).await;
+            simulation.farm.disk.resume();
+            seconds(1).await;
+        };
+        let (first, ()) = futures::join!(size(), resume);
+        assert_eq!(first, size().await, "the file grew after the append had failed");
+    });
+}

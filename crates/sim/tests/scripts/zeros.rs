@@ -1,0 +1,75 @@
+//! Readers that stand still between a page and the file's size, and are not waited for.
+//!
+//! These show open bugs, which `journal/unknown-reader-sees-zeros.md` and `journal/zeros-past-the-end.md` describe.
+
+use std::time::Duration;
+
+use futures::join;
+use glockworks_mount::abi::opcode;
+use glockworks_sim::files::races::{Actor, Stage};
+use glockworks_sim::kernel::{Answer, Call, Temper};
+use glockworks_sim::world::world;
+use libc::{O_CREAT, O_RDONLY, O_WRONLY};
+
+use crate::followers::{open, play};
+use crate::late_replies::must;
+
+const MOMENT: Duration = Duration::from_millis(100);
+const ONES: u64 = u64::MAX;
+
+/// Reads across the end of the first word. No file here ever holds a zero.
+async fn read_slowly(stage: &Stage, reader: &Actor, delay: Duration) {
+    reader.starve_with_a_page(delay);
+    let answer = stage.call(reader, Call::Send(4)).await;
+    assert_ne!(answer, Ok(Answer::Number(ONES >> 32)), "the reader saw zeros");
+}
+
+#[test]
+#[should_panic(expected = "the reader saw zeros")]
+fn a_reader_that_64_others_have_followed_sees_no_zeros_in_place_of_an_append() {
+    play(4, async |stage, _| {
+        let writer = open(stage, 1, O_CREAT | O_WRONLY, Temper::PROMPT).await;
+        must(stage, &writer, [Call::Write(0, ONES)]).await;
+        let mut readers = Vec::new();
+        for _ in 0..=64 {
+            readers.push(open(stage, 0, O_RDONLY, Temper::PROMPT).await);
+        }
+        must(stage, &readers[64], [Call::Read(0)]).await;
+        let append = async {
+            world().sleep(MOMENT).await;
+            must(stage, &writer, [Call::Write(8, ONES)]).await;
+        };
+        join!(read_slowly(stage, &readers[0], 10 * MOMENT), append);
+        for actor in readers.iter().chain([&writer]) {
+            must(stage, actor, [Call::Close]).await;
+        }
+    });
+}
+
+/// The reader must take the page before the writer drops it, and read the size before it is put right.
+#[test]
+#[should_panic(expected = "the reader saw zeros")]
+fn a_reader_sees_no_zeros_past_the_end_when_a_truncate_overlaps_a_write() {
+    play(4, async |stage, _| {
+        let cutter = open(stage, 1, O_CREAT | O_WRONLY, Temper::PROMPT).await;
+        let reader = open(stage, 0, O_RDONLY, Temper::PROMPT).await;
+        let writer = open(stage, 0, O_WRONLY, Temper::PROMPT).await;
+        for _ in 0..500 {
+            must(stage, &writer, [Call::Write(0, ONES), Call::Write(8, ONES)]).await;
+            writer.starve_after(opcode::WRITE, 5 * MOMENT);
+            let cut = async {
+                world().sleep(MOMENT).await;
+                must(stage, &cutter, [Call::Truncate(8)]).await;
+            };
+            let read = async {
+                world().sleep(2 * MOMENT).await;
+                read_slowly(stage, &reader, world().dice.duration(Duration::ZERO..MOMENT / 100))
+                    .await;
+            };
+            join!(must(stage, &writer, [Call::Write(16, ONES)]), cut, read);
+        }
+        for actor in [cutter, reader, writer] {
+            must(stage, &actor, [Call::Close]).await;
+        }
+    });
+}
