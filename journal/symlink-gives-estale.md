@@ -1,21 +1,24 @@
-# `symlink` of a name that exists gives `ESTALE`
+# `symlink` of a name that existed gave `ESTALE`
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-[A check of the promises](promise-checks.md) met it once in 113 runs, with the seed 54642654. A master was paused for 2.9 s. A `symlink` on a healthy node waited for 2.1 s, and gave `ESTALE` in place of `EEXIST` as the master woke.
-It had queued behind an exclusive create of the same name on its own node. Meanwhile another node had exchanged that name, a file's, with a directory's. Try again.
+[A check of the promises](promise-checks.md) met it once in 113 runs, with the seed 54642654. A `symlink` on a healthy node gave `ESTALE` in place of `EEXIST`. It had queued behind an exclusive create
+of the same name, while another node moved a directory there from another parent. `mkdir`, `mknod` and `link` could do the same.
 
 ## The cause
 
-It has not been traced, and nothing was logged about it. The kernel does not start a `symlink` over if the lookup of its new name fails, so any `ESTALE` from that lookup reaches the program.
-[`mkdir` showed the same symptom](mkdir-gives-estale.md), so this may be a case that its fix missed. By reading, `check_pair` still takes a call for a rename if it cannot learn what the call is.
+The kernel does not start these calls over if it fails to move a directory's entry to the name that they look up, so they are shown [a stand-in](directories-that-move.md#wrong-guesses).
+That was skipped if our record had the entry under the new name already. But the record lists that name as soon as any lookup has found it, and the create's lookup had failed to move the entry.
+The order of the recorded calls fits this, and the same order gives the same error in the simulator. Nothing was logged in the check itself.
 
-## What was tried
+## The fix
 
-No cure has been tried, and the seed has not been run again.
+In that case the thread's stack is read. The stand-in is skipped only if the kernel is checking an entry that it has.
 
 ## The test
 
-There is none yet. It must exchange a file with a directory while a `symlink` of that name waits on another node.
+`a_directory_that_an_earlier_lookup_failed_to_move_is_still_found_to_exist` in the simulator's scripts.
+
+## The cost
+
+By reading, one more look at `/proc` for a lookup of a directory that is still on its way. Where stacks cannot be read, the stand-in may make the kernel discard the directory's entry for a moment.

@@ -80,7 +80,7 @@ impl<F: Operations> Session<F> {
             return Err(Errno::ESTALE.into());
         }
         let (mut may_spare, mut may_recount, mut checked) = (true, true, None);
-        let (mut system_call, mut arrived) = (None, None);
+        let (mut system_call, mut is_checking, mut arrived) = (None, None, None);
         let mut freezes_left = MOST_FREEZES;
         // An answer must be given in the poll in which it was read, so each wait is followed by
         // another look.
@@ -128,10 +128,19 @@ impl<F: Operations> Session<F> {
                 system_call = Some(Box::pin(call.system_call_past_walks()).await?);
                 continue;
             }
-            if let Some(child) = child.filter(|child| self.may_need_stand_in(call, &name, child)) {
+            if let Some(child) = child.filter(|child| self.may_need_stand_in(call, child)) {
+                // An earlier lookup has found it here, but may have failed to move its entry.
+                let may_be_there = self.cache.tree.borrow().occupant(place) == inode;
                 match system_call {
-                    Some(SystemCall::Make) => return self.give_stand_in(call, place, child.inode),
-                    Some(SystemCall::Rename) if !call.has_names_frozen() => {
+                    Some(SystemCall::Make) if !may_be_there || is_checking == Some(false) => {
+                        return self.give_stand_in(call, place, child.inode);
+                    }
+                    Some(SystemCall::Make) if is_checking.is_none() => {
+                        let stack = Box::pin(call.stack()).await;
+                        is_checking = Some(stack.is_some_and(|it| it.is_checking_an_entry));
+                        continue;
+                    }
+                    Some(SystemCall::Rename) if !may_be_there && !call.has_names_frozen() => {
                         return Err(self.refuse_moved(call, place, child.inode).into());
                     }
                     Some(_) => {}

@@ -7,7 +7,6 @@
 
 use std::cell::RefCell;
 
-use bytes::Bytes;
 use glockworks_fs::interface::{Attributes, InodeId, MovedDirectory, Operations};
 use rustc_hash::FxHashMap;
 
@@ -31,10 +30,8 @@ impl StandIns {
 }
 
 impl<F: Operations> Session<F> {
-    pub(super) fn may_need_stand_in(&self, call: &Call, name: &Bytes, found: &Attributes) -> bool {
-        let is_there =
-            |name| self.cache.tree.borrow().occupant((call.inode, name)) == Some(found.inode);
-        self.is_misplaced(found) && !self.is_own(call) && !is_there(name)
+    pub(super) fn may_need_stand_in(&self, call: &Call, found: &Attributes) -> bool {
+        self.is_misplaced(found) && !self.is_own(call)
     }
 
     pub(super) fn give_stand_in(

@@ -18,6 +18,7 @@ mod late_replies;
 mod late_writes;
 mod long_scans;
 mod lost_masters;
+mod lost_races;
 mod moves;
 mod outages;
 mod overlaps;
