@@ -164,7 +164,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A sync or a `close` gives `EIO`, mostly though nothing is lost, if another node overwrites bytes during or within a second of a direct read into their mapping, or a write through `/proc/PID/mem`](overwritten-late-store-gives-eio.md)
 - [A call gives `EIO` before its 25 s in an outage of over 5 s, beside its user's other slow calls, or as a suspended job resumes then](early-eio-in-outage.md)
 - [An `exec` gives `ETXTBSY` while an open for writing on its node is being refused](refused-writer-refuses-exec.md)
-- [A healthy node's rename or `stat` gives `ESTALE` if it has lost a race, is held up for over 3 s in the middle of its second try, and loses again](rename-behind-fencing-gives-estale.md)
+- [A healthy node's rename, create or `stat` gives `ESTALE` if it is held up in its second try, and loses again](rename-behind-fencing-gives-estale.md)
 - [A read gives `EIO` beside a `chown` that has waited out a lapse](read-behind-chown-gives-eio.md)
 - [`link` gives `ENOENT` in a rare race with the removal of a name that another node has just made](link-count-too-low.md)
 - [Both the old and the new owner are refused during a `chown`, and the new one just after a fencing](chown-refuses-both-owners.md)
@@ -174,7 +174,6 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A rename gives `EIO` after 25 s with no fault if many nodes move names between nested directories that all of them change, and the disk is 40 ms away](hot-moves-give-eio.md)
 - [A write gives `ENOSPC` though it has room in allocated space on a full store, with 0.2% free, or just after another node made room](full-store-refuses-allocated-space.md)
 - [A write through an `io_uring` that races another node's growth gives `EAGAIN`, or is taken for an append](racing-ring-write-is-in-doubt.md)
-- [`O_CREAT` with `O_TRUNC` empties a file and gives `EIO` if it loses a race for the name twice](create-empties-and-fails.md)
 - [`msync` gives `EIO` though nothing is lost if a program that uses AIO and has a direct file open stores to more of a mapping than the daemon can retain, or one direct read fills that much](suspect-flood-fails-sync.md)
 - [A program's store to a mapping breaks its own write lease when the page is written back](store-breaks-own-lease.md)
 - [A removed inode behind `O_PATH` or a working directory gives `ESTALE` before Linux 6.18, or past 65,536 of them](removed-inode-gives-estale.md)
@@ -219,6 +218,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [Writeback waited behind reads that the daemon held](held-writeback-may-wait.md)
 - [An append of over 1 MiB or 256 segments was torn](long-append-is-torn.md)
 - [`symlink` of a name that existed gave `ESTALE`](symlink-gives-estale.md)
+- [`O_CREAT` with `O_TRUNC` emptied a file and gave `EIO`](create-empties-and-fails.md)
 - [`mkdir` of a name that existed gave `ESTALE`](mkdir-gives-estale.md)
 - [Nodes took over a mebibyte more than a full store had room for](old-share-overfills-store.md)
 - [A write through an `io_uring` gave `EAGAIN` at an old end, and so did racing appends](ring-write-gives-eagain.md)

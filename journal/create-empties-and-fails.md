@@ -1,21 +1,23 @@
-# `O_CREAT` with `O_TRUNC` empties a file and gives `EIO`
+# `O_CREAT` with `O_TRUNC` emptied a file and gave `EIO`
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-`O_CREAT` with `O_TRUNC` empties a file and gives `EIO` if it loses a race for the name twice. Try again.
+By reading, and then in the simulator. A create lost the race for its name in both of its passes. It emptied the rival's file, and failed.
 
 ## The cause
 
-The kernel allows no third pass, and cannot always be given the rival file's size safely.
+A second pass emptied the file inside the `CREATE` request, since the kernel allows no third. Only afterwards could it learn that another program on its node had opened the file meanwhile,
+so that the kernel could not safely be given the new size.
 
-The background is in [Changes that land twice, late, or in the wrong place](changes-that-land-twice-or-late.md).
+## The fix
 
-## What was tried
-
-Nothing has been tried. The name could be frozen during the second pass.
+A `CREATE` never empties a file. With `O_TRUNC` it always starts over, and the kernel then opens and truncates in its usual way. A second pass freezes the directory in which it finds its name missing, so it meets no rival.
+That now holds too if the first pass was stopped at a freed inode, or at a directory on its way.
 
 ## The test
 
-None has been written yet. A create must meet a rival in both of its passes, which needs a volume with fixed delays. Three scripts that raced it with links and removals on three other nodes did not show it.
+`a_create_that_loses_twice_does_not_both_empty_the_file_and_fail` in the simulator's scripts.
+
+## The cost
+
+A second pass that gets no processor until its freeze has run out, and meets a rival again, now always [gives `ESTALE`](rename-behind-fencing-gives-estale.md), and changes nothing. Most such calls used to succeed.

@@ -1,10 +1,10 @@
-# A healthy node's rename or `stat` gives `ESTALE`
+# A healthy node's rename, create or `stat` gives `ESTALE`
 
 **This bug is open.**
 
 ## How it shows
 
-A healthy node's rename or `stat` gives `ESTALE` if it has lost a race, is held up for over 3 s in the middle of its second try, and loses again. Try again.
+A healthy node's rename, create or `stat` gives `ESTALE` if it has lost a race, is held up for over 3 s in the middle of its second try, and loses again. Try again.
 
 ## The cause
 

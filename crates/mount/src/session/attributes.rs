@@ -273,7 +273,7 @@ impl<F: Operations> Session<F> {
         }
     }
 
-    pub(super) async fn change_attributes(
+    async fn change_attributes(
         &self,
         caller: &Credentials,
         inode: InodeId,

@@ -7,10 +7,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use glockworks_cluster::records::Family;
 use glockworks_fs::access::{Credentials, Rights};
-use glockworks_fs::interface::{
-    AttributeChanges, Error, InodeId, NewTime, Opened, Operations, UpperCache,
-};
-use nix::errno::Errno;
+use glockworks_fs::interface::{Error, InodeId, Opened, Operations, UpperCache};
 use zerocopy::IntoBytes;
 
 use super::Session;
@@ -108,9 +105,8 @@ impl<F: Operations> Session<F> {
         // The kernel takes a file that it believes to be new for a regular one, and its size on
         // trust, dropping dirty pages beyond it. So it must take any harder case from the top.
         let is_hard = !has_type(&file, libc::S_IFREG) || self.handles.borrow().is_open(file.inode);
-        // It may also become such a case while we empty it, and a second pass would empty it again.
-        let may_empty_twice = has_flag(flags, libc::O_TRUNC) && call.second_pass.is_none();
-        if is_hard || may_empty_twice || file.may_be_running {
+        // It may also become such a case while we empty it, when it is too late to fail.
+        if is_hard || has_flag(flags, libc::O_TRUNC) || file.may_be_running {
             return Err(self
                 .start_over(call.thread(), Race::Creation((call.inode, name.clone())))
                 .into());
@@ -124,16 +120,7 @@ impl<F: Operations> Session<F> {
             }
             self.filesystem.open(caller, file.inode, rights_to_open(flags)).await
         };
-        let open = async {
-            let opened = self.on_behalf_of(call, &[], open).await?;
-            if has_flag(flags, libc::O_TRUNC) {
-                self.empty(call, file.inode)
-                    .await
-                    .inspect_err(|_| self.filesystem.close(file.inode))?;
-            }
-            Ok(opened)
-        };
-        let opened = match open.await {
+        let opened = match self.on_behalf_of(call, &[], open).await {
             Err(Error::Stale) => return Ok(None),
             opened => opened?,
         };
@@ -143,28 +130,11 @@ impl<F: Operations> Session<F> {
                 drop(watch);
                 self.filesystem.close(file.inode);
                 refused?;
-                // What looked like a second pass may have been a first, which would start over.
-                if has_flag(flags, libc::O_TRUNC) {
-                    return Err(Errno::EIO.into());
-                }
                 Err(self
                     .start_over(call.thread(), Race::Creation((call.inode, name.clone())))
                     .into())
             }
         }
-    }
-
-    async fn empty(&self, call: &Call, inode: InodeId) -> Result<(), Error> {
-        let changes = AttributeChanges {
-            size: Some(0),
-            modified: Some(NewTime::Now),
-            drop_privileges: true,
-            ..AttributeChanges::default()
-        };
-        let change = async |caller: &_| self.change_attributes(caller, inode, changes).await;
-        self.on_behalf_of(call, &[call.inode], change).await?;
-        self.cache.attributes_changed(inode);
-        Ok(())
     }
 
     fn watch_size(&self, inode: InodeId, flags: u32) -> SizeWatch {

@@ -241,6 +241,8 @@ impl<F: Operations> Session<F> {
         let errno = self.start_over(call.thread(), Race::Inode(call.inode));
         let reliance = match code {
             opcode::RENAME | opcode::RENAME2 | opcode::RMDIR => Reliance::OnNames,
+            // It may have `O_CREAT`, which the request does not show.
+            opcode::OPEN => Reliance::OnAbsence,
             _ => Reliance::None,
         };
         self.retries.borrow().pass_of(call.thread()).inspect(|pass| pass.reliance.set(reliance));
@@ -310,7 +312,10 @@ impl<F: Operations> Session<F> {
         let matters = match pass.reliance.get() {
             Reliance::None => false,
             Reliance::OnNames => child.is_some_and(|child| !is_on_the_way(child)),
-            Reliance::OnAbsence => child.is_none() && pass.was_stopped_at(place),
+            // The call may have been stopped at an inode, or at a directory on its way.
+            Reliance::OnAbsence => {
+                child.is_none() && (pass.was_stopped_at(place) || pass.frozen.borrow().is_empty())
+            }
         };
         // Nobody is held up in a directory that the path only leads through.
         if !matters

@@ -42,3 +42,44 @@ fn a_directory_that_an_earlier_lookup_failed_to_move_is_still_found_to_exist() {
         join!(must(stage, &starved, [make_directory("/old/other")]), move_and_make);
     });
 }
+
+/// The second pass is starved until its freeze has run out. A neighbour then opens the rival's file
+/// by another name, while a late reply on the rival's node would hold up a truncate's end.
+#[test]
+fn a_create_that_loses_twice_does_not_both_empty_the_file_and_fail() {
+    play(async |_, stage, [root, _]| {
+        let [creator, neighbour, toucher] =
+            [0, 0, 1].map(|node| stage.cast(node, 0, Temper::PROMPT));
+        let fill = [Call::Open("/kept".into(), O_CREAT | O_RDWR, 0o666), Call::Write(0, 7)];
+        must(stage, &root, fill).await;
+        seconds(3).await;
+        let link = || Call::Link("/kept".into(), "/d/it".into());
+        let rival = async {
+            world().sleep(MOMENT).await;
+            creator.starve_after(opcode::CREATE, Duration::from_secs(1));
+            must(stage, &root, [link()]).await;
+            seconds(1).await;
+            creator.starve_after(opcode::LOOKUP, Duration::from_secs(5));
+            must(stage, &root, [Call::Unlink("/d/it".into())]).await;
+            seconds(2).await;
+            must(stage, &root, [link()]).await;
+        };
+        let touch = async {
+            seconds(6).await;
+            toucher.starve_after(opcode::SETATTR, Duration::from_secs(3));
+            must(stage, &toucher, [Call::SetTimes("/kept".into(), 1)]).await;
+        };
+        let open = async {
+            seconds(8).await;
+            must(stage, &neighbour, [Call::Open("/kept".into(), O_RDONLY, 0)]).await;
+        };
+        must(stage, &creator, [Call::ChangeDirectory("/d".into())]).await;
+        creator.starve_after(opcode::LOOKUP, Duration::from_secs(1));
+        let create = Call::OpenAndClose("it".into(), O_CREAT | O_TRUNC | O_RDWR, 0o666);
+        let answer = join!(stage.call(&creator, create), rival, touch, open).0;
+        let expected = if answer.is_ok() { Answer::End } else { Answer::Number(7) };
+        assert_eq!(stage.call(&root, Call::Read(0)).await, Ok(expected), "it gave {answer:?}");
+        must(stage, &root, [Call::Close]).await;
+        must(stage, &neighbour, [Call::Close]).await;
+    });
+}
