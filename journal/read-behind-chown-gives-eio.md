@@ -1,22 +1,23 @@
-# A read gives `EIO` beside a `chown` that has waited out a lapse
+# A read gave `EIO` beside a `chown` that had waited out a lapse
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-[A check of the promises](promise-checks.md) met it once in 113 runs, with the seed 54642626. A node was cut off from all masters for 3 s, and its lease lapsed, but it was not fenced.
-A `chown` of a file there had been waiting for 3.9 s. Just after the lease came back, a `sendfile` from the file's last page on the same node gave `EIO` after 71 ms, at the moment that the `chown` returned.
-The same read succeeded 6 ms later. Try again.
+[A check of the promises](promise-checks.md) met it once in 113 runs, with the seed 54642626. A node's lease lapsed, but it was not fenced. Just after the lease came back, a `sendfile` from a file's last page
+gave `EIO`, as a `chown` of that file returned. The node logged "refused a page that a late truncate would spoil".
 
 ## The cause
 
-The node logged "refused a page that a late truncate would spoil" at that moment. `await_raise` in `session/sizes.rs` fails a fill rather than wait for a reply that may lower the kernel's size, if that reply's caller seems to be waiting for a page.
-Nobody was truncating the file. So the reply was probably the `chown`'s, which carries a size too. That has not been traced.
+The supervisor had hidden the file's end, so the reply to the `chown`, which carries a size, now cut the file down. Its caller then waits for each page that is being read. On taking the mount back, the daemon recorded the hidden end
+by raising the size to it once more, and a raise waits for such a reply. The fill of the last page waited for that raise. The three waited for each other, and the fill was failed.
 
-## What was tried
+## The fix
 
-No cure has been tried, and the seed has not been run again.
+If a cut is on its way, the daemon raises nothing. It notes that the kernel may have the hidden size whether or not the cut has landed. A fill then looks at the kernel's size, and lowers that itself if it must.
 
 ## The test
 
-There is none yet. It must hold a `chown` through a lapse, beside reads of the file's last page.
+`a_reply_from_before_a_lapse_fails_no_read_of_the_last_page` in the simulator's scripts. Without the fix it gives the same error and the same line in the log.
+
+## The cost
+
+None that is known.

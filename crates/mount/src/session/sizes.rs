@@ -387,7 +387,8 @@ impl<F: Operations> Session<F> {
             // An earlier write can raise the size again, while our cut waits for our caller's page.
             looks += 1;
             let is_enough = |it: &Pending| {
-                it.effect == Effect::Cut || it.effect.cuts() && looks < LOOKS_FOR_A_CUT
+                it.effect == Effect::Cut && !it.may_be_undone
+                    || it.effect.cuts() && looks < LOOKS_FOR_A_CUT
             };
             if let Some(cut) = self.cache.find_pending(inode, is_enough) {
                 (size, awaited) = (size.max(cut.size), Some(cut.number));

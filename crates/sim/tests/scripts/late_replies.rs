@@ -208,3 +208,27 @@ fn a_late_lookup_may_bring_a_file_back_with_an_old_size() {
         must(stage, &root, [Call::Close]).await;
     });
 }
+
+/// The reply cuts the file down from its hidden end, and so waits for the page that is being read.
+#[test]
+fn a_reply_from_before_a_lapse_fails_no_read_of_the_last_page() {
+    play(async |simulation, stage, [root, user]| {
+        let owner = stage.cast(0, 0, Temper::PROMPT);
+        let make = Call::Open("/d/file".into(), O_CREAT | O_RDWR, 0o644);
+        must(stage, &root, [make, Call::Write(0, 7), Call::Close]).await;
+        must(stage, &user, [Call::Open("file".into(), O_RDONLY, 0)]).await;
+        owner.starve_after(opcode::SETATTR, Duration::from_secs(8));
+        let lapse_and_read = async {
+            world().sleep(MOMENT).await;
+            let daemon = simulation.farm.process(Host::Node(0)).unwrap();
+            world().pause(daemon);
+            seconds(3).await;
+            world().resume(daemon);
+            seconds(1).await;
+            assert_eq!(stage.call(&user, Call::Send(0)).await, Ok(Answer::Number(7)));
+            assert_eq!(stage.call(&user, Call::SeekEnd).await, Ok(Answer::Number(8)));
+        };
+        join!(must(stage, &owner, [Call::SetTimes("/d/file".into(), 1)]), lapse_and_read);
+        must(stage, &user, [Call::Close]).await;
+    });
+}

@@ -81,6 +81,8 @@ pub struct Pending {
     least_left: u64,
     /// Somebody is already finding out when it lands.
     pub is_chased: bool,
+    /// The kernel has been given a greater size, before or after it took this one.
+    pub may_be_undone: bool,
 }
 
 #[derive(Default)]
@@ -150,7 +152,16 @@ impl Ledger {
         }
         let may_be_cut = effect == Effect::Extend && pending.iter().any(|it| it.effect.cuts());
         let effect = if may_be_cut { Effect::MayHaveExtended } else { effect };
-        pending.push(Pending { number, thread, size, effect, least_left: size, is_chased: false });
+        let (least_left, is_chased, may_be_undone) = (size, false, false);
+        pending.push(Pending {
+            number,
+            thread,
+            size,
+            effect,
+            least_left,
+            is_chased,
+            may_be_undone,
+        });
         number
     }
 
@@ -180,6 +191,13 @@ impl Ledger {
                 *kept = Pending { number: self.last_number, effect, is_chased: false, ..*kept };
             }
         }
+    }
+
+    /// The kernel has been given `size`, and nothing tells whether the pending cuts came first.
+    pub fn note_raise_beside_cuts(&mut self, inode: InodeId, size: u64) {
+        self.pending.get_mut(&inode).into_iter().flatten().for_each(|it| it.may_be_undone = true);
+        let number = self.send(inode, 0, size, Effect::MayHaveExtended);
+        self.land_all(inode, |it| it.number == number);
     }
 
     /// Returns the chosen entries that nobody was chasing yet.
@@ -223,7 +241,8 @@ impl Ledger {
         Some(entry)
     }
 
-    fn land(&mut self, inode: InodeId, Pending { number, size, effect, least_left, .. }: Pending) {
+    fn land(&mut self, inode: InodeId, entry: Pending) {
+        let Pending { number, size, effect, least_left, may_be_undone, .. } = entry;
         tracing::trace!(inode = inode.0, number, size, ?effect, "a size has landed");
         let mut least_to_be_set = u64::MAX;
         for other in self.pending.get_mut(&inode).into_iter().flatten() {
@@ -234,7 +253,8 @@ impl Ledger {
             }
         }
         let Some(landed) = self.landed.get_mut(&inode) else { return };
-        landed.ceiling = if effect == Effect::Cut { size } else { landed.ceiling.max(size) };
+        let is_last_word = effect == Effect::Cut && !may_be_undone;
+        landed.ceiling = if is_last_word { size } else { landed.ceiling.max(size) };
         if matches!(effect, Effect::Extend | Effect::OwnRaise | Effect::Cut) {
             landed.floor = landed.floor.max(least_left.min(least_to_be_set));
         }

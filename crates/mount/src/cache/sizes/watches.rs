@@ -144,8 +144,15 @@ impl KernelCache {
 
     /// The supervisor has raised the file's size to [`HIDDEN_END`], while it covered for us.
     pub fn note_hidden_end(&self, inode: InodeId) {
-        if self.knows_size(inode) {
-            self.sizes.ledger.borrow_mut().overtake(inode, HIDDEN_END);
+        if !self.knows_size(inode) {
+            return;
+        }
+        self.sizes.ledger.borrow_mut().overtake(inode, HIDDEN_END);
+        // A raise would wait for the cut, the cut for a page, and that page's fill for the raise.
+        if self.is_pending(inode, |it| it.effect.cuts()) {
+            self.sizes.ledger.borrow_mut().note_raise_beside_cuts(inode, HIDDEN_END);
+            self.sizes.changed.notify_waiters();
+        } else {
             drop(self.raise_size(inode, HIDDEN_END));
         }
     }
