@@ -165,7 +165,6 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A call gives `EIO` before its 25 s in an outage of over 5 s, beside its user's other slow calls, or as a suspended job resumes then](early-eio-in-outage.md)
 - [An `exec` gives `ETXTBSY` while an open for writing on its node is being refused](refused-writer-refuses-exec.md)
 - [A healthy node's rename, create or `stat` gives `ESTALE` if it is held up in its second try, and loses again](rename-behind-fencing-gives-estale.md)
-- [`link` gives `ENOENT` in a rare race with the removal of a name that another node has just made](link-count-too-low.md)
 - [Both the old and the new owner are refused during a `chown`, and the new one just after a fencing](chown-refuses-both-owners.md)
 - [A punch gives `EBUSY` or `EOPNOTSUPP`, and a slow punch or shrink fails a fault or the next sync, while threads of its node fault on the range](punch-beside-faults-gives-ebusy.md)
 - [An append under `RLIMIT_FSIZE` gets `SIGXFSZ` while its node has no lease](hidden-end-kills-appender.md)
@@ -219,6 +218,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [`symlink` of a name that existed gave `ESTALE`](symlink-gives-estale.md)
 - [`O_CREAT` with `O_TRUNC` emptied a file and gave `EIO`](create-empties-and-fails.md)
 - [A read gave `EIO` beside a `chown` that had waited out a lapse](read-behind-chown-gives-eio.md)
+- [`link` gave `ENOENT` beside the removal of a name that the kernel had not counted](link-count-too-low.md)
 - [`mkdir` of a name that existed gave `ESTALE`](mkdir-gives-estale.md)
 - [Nodes took over a mebibyte more than a full store had room for](old-share-overfills-store.md)
 - [A write through an `io_uring` gave `EAGAIN` at an old end, and so did racing appends](ring-write-gives-eagain.md)

@@ -23,8 +23,7 @@ By reading: the kernel caches no attributes of a file while one of its names is 
 
 ## What is left
 
-By reading: if the reply that told of a name which another node made was dropped, the kernel's count is too low, and the removal of that name can still take it to zero
-just ahead of a `link`.
+[A count that was too low to begin with](link-count-too-low.md) needed a fix of its own.
 
 ## Attempts to break it
 

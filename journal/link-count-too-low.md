@@ -1,21 +1,26 @@
-# `link` gives `ENOENT`
+# `link` gave `ENOENT` beside the removal of a name that the kernel had not counted
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-`link` gives `ENOENT` in a rare race with the removal of a name that another node has just made. Try again.
+By reading, and then in the simulator. A `link` gave `ENOENT` for a file that had a name throughout, while another program removed a second name that another node had just made.
 
 ## The cause
 
-If the kernel dropped the reply that told of that name, its link count is too low, and the removal takes it to zero. This is by reading.
+The kernel drops a reply's attributes if a write overtakes it. So it could count one link where there were two, and take that to zero at the removal. It refuses to link such a file.
+We put the count right afterwards, but a `link` that was queued for the file's lock came first. [The same race without a dropped reply](link-beside-unlink-gives-enoent.md) had been cured.
 
-The background is in [A `link` that found its file without a name](link-beside-unlink-gives-enoent.md).
+## The fix
 
-## What was tried
-
-The same race without a dropped reply is cured.
+If a file keeps a name, the removal is answered only once the kernel counts at least two links. If it counts fewer, a thread of ours has it ask, and it is told of one more than there are.
 
 ## The test
 
-None has been written yet. The reply that carries another node's link must be overtaken, just before a removal and a `link`.
+`a_link_behind_the_removal_of_a_name_that_the_kernel_never_counted_finds_its_file` in the simulator's scripts.
+
+## The cost
+
+By reading, removing one of several names takes one more turn of a worker thread, and walks through that directory on the same node wait for it.
+
+## What is left
+
+The removal waits for at most a second, and the kernel asks at most 32 times. By reading, a node that stalls just then, or other programs that have every one of those replies dropped, can still leave the count too low.

@@ -28,6 +28,8 @@ pub enum Purpose {
     Lower(Attributes),
     /// To have the kernel take the file's present attributes.
     Refresh,
+    /// The same, with one link more, which the kernel is about to take away.
+    Overcount,
     /// To have pages filled, and so their late stores merged. The kernel is not given them.
     Merge,
     /// To rename the directory in the kernel's tree, and not on the volume, by the plan with this number.

@@ -7,7 +7,8 @@
 //! finds nothing waits until we have had the kernel ask.
 //!
 //! A `link` that is past its lookups cannot be made to wait. So from when a removal comes until its
-//! caller has run, the kernel is made to drop every count that it is sent for that inode.
+//! caller has run, the kernel is made to drop every count that it is sent for that inode. And if
+//! the file keeps a name, the count that the kernel subtracts from is first made at least two.
 
 use std::cell::RefCell;
 use std::sync::{Arc, Weak};
@@ -76,12 +77,35 @@ impl Recounts {
     }
 }
 
+/// Has the kernel ask for the inode's attributes until it counts at least `least` links.
+async fn raise_count(worker: &dyn Worker, node: u64, least: u32) {
+    for _ in 0..MOST_TRIES {
+        if !worker.cached_attributes(node).await.is_ok_and(|kept| kept.links < least) {
+            return;
+        }
+        let Ok(file) = worker.open(node, libc::O_PATH).await else { return };
+        if file.fresh_size().await.is_err() {
+            return;
+        }
+    }
+}
+
 impl<F: Operations> Session<F> {
     /// Call in the same poll as a reply with the attributes of `inode`, unless its caller has locked that.
     pub(super) fn drop_reply_if_count_is_falling(&self, inode: InodeId) {
         if self.recounts.is_falling(inode) {
             let _not_cached = self.cache.machine.invalidate_attributes(self.cache.node_of(inode));
         }
+    }
+
+    /// For a file that still has a name. The kernel may never have counted the one that has gone.
+    pub(super) async fn keep_count_above_zero(&self, inode: InodeId) {
+        let (own, node) = (self.cache.own_calls.clone(), self.cache.node_of(inode));
+        let raised = self.cache.machine.start(async move |worker| {
+            let _own = own.enter(worker, inode, Purpose::Overcount);
+            raise_count(worker, node, 2).await;
+        });
+        let _the_recount_follows = timeout(PATIENCE, raised).await;
     }
 
     /// Call before the reply that makes the kernel lower its count for `inode`.
@@ -93,12 +117,8 @@ impl<F: Operations> Session<F> {
         let refresh = async move |worker: &dyn Worker| {
             let _own = own.enter(worker, inode, Purpose::Refresh);
             let Ok(file) = worker.open(node, libc::O_PATH).await else { return };
-            for _ in 0..MOST_TRIES {
-                if file.fresh_size().await.is_err()
-                    || !worker.cached_attributes(node).await.is_ok_and(|kept| kept.links == 0)
-                {
-                    break;
-                }
+            if file.fresh_size().await.is_ok() {
+                raise_count(worker, node, 1).await;
             }
         };
         // This starts only after the reply. Until then the caller is asleep, as if it had run.

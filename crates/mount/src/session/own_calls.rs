@@ -75,7 +75,10 @@ impl<F: Operations> Session<F> {
                 self.admit_shown(&attributes).await?;
             }
             self.admit_unseen(&mut attributes);
-            self.drop_reply_if_count_is_falling(call.inode);
+            match self.cache.own_calls.purpose(call.thread(), call.inode) {
+                Some(Purpose::Overcount) => attributes.links += 1,
+                _ => self.drop_reply_if_count_is_falling(call.inode),
+            }
         }
         call.reply(&attributes_out(self.show(&attributes), Duration::ZERO))
     }

@@ -30,6 +30,11 @@ impl<F: Operations> Session<F> {
         self.empty_before_freeing(&believed).await?;
         let remove = async |caller: &_| self.filesystem.unlink(caller, place.0, place.1).await;
         let removed = self.on_behalf_of(call, &[call.inode], remove).await;
+        let survivor = removed.as_ref().ok().filter(|it| it.has_other_names).map(|it| it.inode);
+        let _under_way = survivor.map(|_| self.cache.names_may_change(&[place]));
+        if let Some(survivor) = survivor {
+            Box::pin(self.keep_count_above_zero(survivor)).await;
+        }
         let unlinked = self.note_change(call, &[place], removed)?;
         self.note_unlinked(call, place, &believed, Some(unlinked));
         call.reply(&())

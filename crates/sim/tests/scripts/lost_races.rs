@@ -83,3 +83,33 @@ fn a_create_that_loses_twice_does_not_both_empty_the_file_and_fail() {
         must(stage, &neighbour, [Call::Close]).await;
     });
 }
+
+/// The kernel counts one link where there are two, since a write overtakes the reply that tells of
+/// the second. The `link` is past its lookups by then, and queues for the file's lock.
+#[test]
+fn a_link_behind_the_removal_of_a_name_that_the_kernel_never_counted_finds_its_file() {
+    play(async |_, stage, [root, _]| {
+        let [remover, linker, writer] = [(); 3].map(|()| stage.cast(0, 0, Temper::PROMPT));
+        must(stage, &root, [make("/first")]).await;
+        must(stage, &writer, [Call::Open("/first".into(), O_RDWR, 0)]).await;
+        must(stage, &remover, [Call::ChangeDirectory("/d".into())]).await;
+        seconds(3).await;
+        linker.starve_after(opcode::LOOKUP, Duration::from_secs(1));
+        let remove = async {
+            world().sleep(MOMENT).await;
+            linker.starve_after(opcode::LOOKUP, Duration::from_secs(5));
+            seconds(2).await;
+            must(stage, &root, [Call::Link("/first".into(), "/d/second".into())]).await;
+            remover.starve_after(opcode::LOOKUP, Duration::from_secs(2));
+            let overtake = async {
+                world().sleep(MOMENT).await;
+                remover.starve_after(opcode::UNLINK, Duration::from_secs(4));
+                must(stage, &writer, [Call::Write(0, 7)]).await;
+            };
+            join!(must(stage, &remover, [Call::Unlink("second".into())]), overtake);
+        };
+        let link = stage.call(&linker, Call::Link("/first".into(), "/third".into()));
+        assert_eq!(join!(link, remove).0, Ok(Answer::Done));
+        must(stage, &writer, [Call::Close]).await;
+    });
+}
