@@ -126,7 +126,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [`FIONREAD` gives zero or less, and no error, once its node's daemon has died, or while it has no lease](dead-mount-gives-false-fionread.md)
 - [A hot file can grow after an append to it has given `EIO`, if the host had done it and was still waiting](failed-write-is-seen-late.md)
 - [`getcwd` gives `ENOENT` or tildes, and mounts beneath a directory are detached in some races with another node's move of it](getcwd-fails-beside-moves.md)
-- [`getcwd` keeps a removed or old path if its node was slow or fenced, or the remover crashed](getcwd-keeps-removed-path.md)
+- [`getcwd` keeps a removed or old path on a node that is fenced](getcwd-on-fenced-node.md)
 - [`getcwd` gives an old path for up to a second after another node's rename, and during its `rmdir`](getcwd-lags-behind-rename.md)
 - [`statfs` is up to 3 s late, and briefly counts a deleted, open file as free when other nodes make the changes](statfs-is-late.md)
 
@@ -219,6 +219,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [`O_CREAT` with `O_TRUNC` emptied a file and gave `EIO`](create-empties-and-fails.md)
 - [A read gave `EIO` beside a `chown` that had waited out a lapse](read-behind-chown-gives-eio.md)
 - [`link` gave `ENOENT` beside the removal of a name that the kernel had not counted](link-count-too-low.md)
+- [`getcwd` kept the path of a removed directory](getcwd-keeps-removed-path.md)
 - [`mkdir` of a name that existed gave `ESTALE`](mkdir-gives-estale.md)
 - [Nodes took over a mebibyte more than a full store had room for](old-share-overfills-store.md)
 - [A write through an `io_uring` gave `EAGAIN` at an old end, and so did racing appends](ring-write-gives-eagain.md)

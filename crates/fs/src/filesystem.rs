@@ -105,7 +105,7 @@ impl Filesystem {
             latest_turn: Default::default(),
             lost_directories: Default::default(),
             lingering: Default::default(),
-            slow_listeners: Default::default(),
+            listeners: Default::default(),
             recalls: Default::default(),
             refusals: Default::default(),
             tasks: Tasks::default(),
@@ -242,6 +242,10 @@ impl Operations for Filesystem {
 
     async fn keep_tree(&self) -> Result<Kept> {
         call!(self.keep_tree())
+    }
+
+    async fn outwait_listeners(&self, directory: InodeId) -> Result<()> {
+        call!(self.outwait_listeners(directory))
     }
 
     async fn await_closes(&self, holder: Incarnation, target: Target) {

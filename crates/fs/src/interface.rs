@@ -319,7 +319,10 @@ pub trait UpperCache {
     /// The directory still had its old name when that receipt was given.
     fn move_was_heard_in_time(&self, _directory: InodeId, _receipt: u64) {}
 
-    /// Some node has removed a directory, and still holds its lock. Ends when no path is shown for it.
+    /// Another node holds a directory's lock, and means to remove it. It may fail before it says more.
+    fn directory_may_be_removed(&self, _directory: InodeId) {}
+
+    /// Some node has removed a directory. Ends when no path is shown for it.
     fn directory_removed(&self, _directory: InodeId) -> LocalBoxFuture<'static, ()> {
         Box::pin(async {})
     }
@@ -400,6 +403,11 @@ pub trait Operations: 'static {
 
     /// Keeps other nodes from moving any directory to another parent.
     async fn keep_tree(&self) -> Result<Kept>;
+
+    /// Call after a directory's removal. Ends when no other member shows a path for it.
+    async fn outwait_listeners(&self, _directory: InodeId) -> Result<()> {
+        Ok(())
+    }
 
     /// A file's size is less than an earlier call through this node has shown only if it has shrunk.
     async fn attributes(&self, inode: InodeId) -> Result<Cacheable<Attributes>>;

@@ -14,7 +14,7 @@ use crate::durability::Refusals;
 use crate::hosting::HostClocks;
 use crate::interface::{Deadline, Error, Result, UpperCache};
 use crate::locking::{InodeTable, Lingering, LostDirectories, Recalls};
-use crate::names::{LatestTurn, SlowListeners};
+use crate::names::{LatestTurn, Listeners};
 use crate::setback::{Attempt, Setback};
 use crate::signal::Signal;
 use crate::space::Space;
@@ -35,7 +35,7 @@ pub(crate) struct Node {
     pub(crate) latest_turn: LatestTurn,
     pub(crate) lost_directories: LostDirectories,
     pub(crate) lingering: Lingering,
-    pub(crate) slow_listeners: SlowListeners,
+    pub(crate) listeners: Listeners,
     pub(crate) recalls: Recalls,
     pub(crate) refusals: Refusals,
     pub(crate) tasks: Tasks,

@@ -40,9 +40,12 @@ impl Node {
                         node.upper.move_was_heard_in_time(directory, receipt);
                         return Bytes::new();
                     }
+                    (Some(node), Ok(Message::Removing(directory))) => {
+                        node.upper.directory_may_be_removed(directory);
+                        return Bytes::new();
+                    }
                     (Some(node), Ok(Message::Removed(directory))) => {
-                        node.upper.directory_removed(directory).await;
-                        node.keep_if_in_use(directory).await;
+                        node.hear_of_removal(directory).await;
                         return Bytes::new();
                     }
                     (Some(node), Ok(Message::ProtectionChanged(inode))) => {

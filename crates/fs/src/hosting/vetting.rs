@@ -60,6 +60,7 @@ impl Message<Work> {
             Self::ProtectionChanged(inode)
             | Self::HeardInTime { directory: inode, .. }
             | Self::Shrunk(inode)
+            | Self::Removing(inode)
             | Self::Removed(inode) => is_inode(*inode, geometry),
             Self::ReportCloses(target) => is_inode(InodeId(target.file), geometry),
         }

@@ -22,7 +22,7 @@ pub(crate) enum Message<W> {
     Grown(Growth),
     /// The same, once the file has been made shorter and its lock is free.
     Shrunk(InodeId),
-    /// The next three are from `names::announce`. This one's answer may hold a receipt.
+    /// The next four are from `names::announce`. This one's answer may hold a receipt.
     Moving {
         from: (InodeId, Bytes),
         to: MovedDirectory,
@@ -31,6 +31,7 @@ pub(crate) enum Message<W> {
         directory: InodeId,
         receipt: u64,
     },
+    Removing(InodeId),
     Removed(InodeId),
     /// For the holder of a record lock that is in the way. Its answer is empty.
     ReportCloses(Target),

@@ -4,8 +4,11 @@
 //! would do. Both messages are sent while the directory's lock is held.
 //!
 //! A move is announced beforehand, and waits only until the others have heard. It cannot wait for
-//! their kernels to follow, since that takes kernel locks whose holders may be waiting for it. A
-//! removal takes no such lock, so it is announced afterwards, and does wait for the kernels.
+//! their kernels to follow, since that takes kernel locks whose holders may be waiting for it.
+//!
+//! A removal takes no such lock, so it is announced afterwards, and does wait for the kernels: for
+//! a moment under its locks, and then without them until each node has answered or is out. The others
+//! are warned beforehand too, so that they look for themselves if the remover fails in between.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -15,23 +18,31 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::channel::oneshot;
 use futures::future::{join, join_all};
-use glockworks_cluster::Incarnation;
-use glockworks_runtime::timeout;
+use glockworks_cluster::{CallError, Incarnation};
+use glockworks_runtime::{sleep, timeout};
 
 use super::Child;
 use crate::hosting::Message;
 use crate::interface::{InodeId, MovedDirectory, Result};
 use crate::locking::LockSet;
 use crate::node::Node;
+use crate::setback::Attempt;
+use crate::signal::Signal;
 use crate::storage::Owner;
 
-/// A node that is slower than this hears when it can.
+/// No lock is kept for a node that is slower than this.
 const PATIENCE: Duration = Duration::from_secs(1);
+const FIRST_RETRY_PAUSE: Duration = Duration::from_millis(10);
 
-/// The nodes that have let an announcement wait in vain. None is waited for again until it has
-/// answered, so that one failed node delays one call, and not each of a thousand.
 #[derive(Default)]
-pub(crate) struct SlowListeners(RefCell<BTreeSet<Incarnation>>);
+pub(crate) struct Listeners {
+    /// The nodes that have let an announcement wait in vain. No lock is kept for one again until it
+    /// has answered, so that one failed node delays one rename, and not each of a thousand.
+    slow: RefCell<BTreeSet<Incarnation>>,
+    /// A directory and a number, for each answer that a call must wait for before it returns.
+    owed: RefCell<BTreeSet<(InodeId, u64)>>,
+    answered: Signal,
+}
 
 fn is_known_elsewhere(locks: &LockSet, child: Child) -> bool {
     child.is_directory() && !locks.get(child.inode).only_here.get()
@@ -54,12 +65,19 @@ impl Node {
             from: (from.0, Bytes::copy_from_slice(from.1)),
             to: MovedDirectory { directory, parent: to.0, name },
         };
-        for (peer, answer) in Box::pin(self.tell_everyone(moving)).await {
+        for (peer, answer) in Box::pin(self.tell_everyone(moving, None)).await {
             if let Ok(Some(receipt)) = postcard::from_bytes(&answer) {
                 let message = Message::<()>::HeardInTime { directory, receipt };
                 let sent = self.member.call(peer, message.encode());
                 self.tasks.spawn(async move { drop(sent.await) });
             }
+        }
+    }
+
+    /// Call before `child` may lose its name. Does nothing for a file.
+    pub(super) async fn warn_of_removal(self: &Rc<Self>, locks: &LockSet, child: Child) {
+        if is_known_elsewhere(locks, child) {
+            Box::pin(self.tell_everyone(Message::Removing(child.inode), None)).await;
         }
     }
 
@@ -79,10 +97,38 @@ impl Node {
         if is_known_elsewhere(locks, child) && !self.listeners().is_empty() {
             // This node's kernel would otherwise go on showing a path after the others had stopped.
             let here = timeout(PATIENCE, self.upper.directory_removed(child.inode));
-            let _all =
-                Box::pin(join(self.tell_everyone(Message::Removed(child.inode)), here)).await;
+            let there = self.tell_everyone(Message::Removed(child.inode), Some(child.inode));
+            let _all = Box::pin(join(there, here)).await;
         }
         Ok(())
+    }
+
+    /// Call with no lock held.
+    pub(crate) async fn outwait_listeners(&self, directory: InodeId) -> Attempt<()> {
+        let Listeners { owed, answered, .. } = &self.listeners;
+        let its = (directory, 0)..=(directory, u64::MAX);
+        answered.until(|| owed.borrow().range(its.clone()).next().is_none()).await;
+        Ok(())
+    }
+
+    /// For another node's announcement. The wait is bounded, since a kernel that has dropped the
+    /// entry already makes us queue for a lock, whose holder may be waiting for that node's answer.
+    pub(crate) async fn hear_of_removal(self: Rc<Self>, directory: InodeId) {
+        let (discarded, node) = (self.upper.directory_removed(directory), Rc::clone(&self));
+        let (done, mut is_done) = oneshot::channel::<()>();
+        self.tasks.spawn(async move {
+            discarded.await;
+            node.keep_if_in_use(directory).await;
+            drop(done);
+        });
+        // Without a lease, the kernel's requests are held.
+        loop {
+            self.confirm_lease().await;
+            if timeout(PATIENCE, &mut is_done).await.is_ok() || !self.member.lease_left().is_zero()
+            {
+                return;
+            }
+        }
     }
 
     fn listeners(&self) -> Vec<Incarnation> {
@@ -91,25 +137,54 @@ impl Node {
         others.map(|(id, _)| id).collect()
     }
 
-    /// Returns the answers that came in time.
-    async fn tell_everyone(self: &Rc<Self>, message: Message<()>) -> Vec<(Incarnation, Bytes)> {
-        let (message, slow) = (message.encode(), &self.slow_listeners.0);
+    /// Returns the answers that came in time. The others are still owed, if the message has a `subject`.
+    async fn tell_everyone(
+        self: &Rc<Self>,
+        message: Message<()>,
+        subject: Option<InodeId>,
+    ) -> Vec<(Incarnation, Bytes)> {
+        let (message, slow) = (message.encode(), &self.listeners.slow);
         let tell = |peer| {
-            let (node, call) = (Rc::clone(self), self.member.call(peer, message.clone()));
-            let (answered, answer) = oneshot::channel();
-            self.tasks.spawn(async move {
-                let _too_late = answered.send(call.await);
-                node.slow_listeners.0.borrow_mut().remove(&peer);
-            });
+            let answer = self.tell_until_heard(peer, message.clone(), subject);
             async move {
                 if slow.borrow().contains(&peer) {
                     return None;
                 }
                 let answer = timeout(PATIENCE, answer).await;
                 let answer = answer.inspect_err(|_| _ = slow.borrow_mut().insert(peer));
-                Some((peer, answer.ok()?.ok()?.ok()?))
+                Some((peer, answer.ok()?.ok()?))
             }
         };
         join_all(self.listeners().into_iter().map(tell)).await.into_iter().flatten().collect()
+    }
+
+    /// Goes on by itself, until `peer` has answered or is out.
+    fn tell_until_heard(
+        self: &Rc<Self>,
+        peer: Incarnation,
+        message: Bytes,
+        subject: Option<InodeId>,
+    ) -> oneshot::Receiver<Bytes> {
+        let (node, (answered, answer)) = (Rc::clone(self), oneshot::channel());
+        let debt = subject.map(|directory| (directory, self.next_number()));
+        self.listeners.owed.borrow_mut().extend(debt);
+        let mut call = self.member.call(peer, message.clone());
+        self.tasks.spawn(async move {
+            let mut pause = FIRST_RETRY_PAUSE;
+            loop {
+                match call.await {
+                    Err(CallError::Broken | CallError::Rerouted) => sleep(pause).await,
+                    // The peer has not heard, and this node's end fails whoever waits.
+                    Err(CallError::Fenced) => return,
+                    outcome => break drop(outcome.map(|bytes| answered.send(bytes))),
+                }
+                pause = (pause * 2).min(PATIENCE / 4);
+                call = node.member.call(peer, message.clone());
+            }
+            node.listeners.slow.borrow_mut().remove(&peer);
+            debt.inspect(|debt| _ = node.listeners.owed.borrow_mut().remove(debt));
+            node.listeners.answered.raise();
+        });
+        answer
     }
 }

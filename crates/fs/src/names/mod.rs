@@ -21,7 +21,7 @@ use std::rc::Rc;
 use glockworks_format::{FileType, NAME_BYTES_MAX};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::announce::SlowListeners;
+pub(crate) use self::announce::Listeners;
 pub(crate) use self::keeping::{LatestTurn, Turn};
 pub(crate) use self::known::KnownName;
 pub(crate) use self::links::require_sure;

@@ -87,6 +87,7 @@ impl Node {
         check_type(child, directory_expected)?;
         check_expected(Some(child), expected)?;
         let unlinked = self.once_unlinked(child).await?;
+        self.warn_of_removal(&locks, child).await;
         let _changing = self.changing_names(&locks, [child.inode]);
 
         if directory.is_deferred() {

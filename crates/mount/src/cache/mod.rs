@@ -284,6 +284,10 @@ impl UpperCache for KernelCache {
         self.moves.borrow_mut().note_heard_in_time(directory, receipt);
     }
 
+    fn directory_may_be_removed(&self, directory: InodeId) {
+        self.expect_removal(directory);
+    }
+
     fn directory_removed(&self, directory: InodeId) -> LocalBoxFuture<'static, ()> {
         self.tree.borrow_mut().note_end(directory);
         let is_known = self.tree.borrow().has(directory);

@@ -3,9 +3,10 @@
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::FutureExt;
-use glockworks_fs::interface::InodeId;
-use glockworks_runtime::{Instant, now, spawn, timeout};
+use glockworks_fs::interface::{InodeId, MovedDirectory};
+use glockworks_runtime::{Instant, now, sleep, spawn, timeout};
 use rustc_hash::FxHashMap;
 
 use super::{KernelCache, Purpose, Watch};
@@ -13,6 +14,8 @@ use super::{KernelCache, Purpose, Watch};
 const LOOK_AGAIN: Duration = Duration::from_millis(1);
 /// Nearly every hold is that of a call in progress, and has ended long before this.
 const LONG_HOLD: Duration = Duration::from_secs(1);
+/// An earlier look would be right too, but would cost most removals a lock request from each node.
+const USUAL_REMOVAL: Duration = Duration::from_secs(1);
 
 /// The inodes that the kernel has refused to drop.
 #[derive(Default)]
@@ -86,6 +89,21 @@ impl KernelCache {
         self.tree.borrow_mut().note_end(inode);
         if is_news && !self.tree.borrow().places_of(inode).is_empty() {
             spawn(self.discard(inode));
+        }
+    }
+
+    /// If no word of the removal follows, an errand finds out whether it took effect.
+    pub(super) fn expect_removal(&self, directory: InodeId) {
+        let cache = self.shared();
+        let look = async move {
+            sleep(USUAL_REMOVAL).await;
+            let parent = cache.tree.borrow().upwards_from(directory).nth(1);
+            if let Some(parent) = parent.filter(|_| cache.tree.borrow().is_alive(directory)) {
+                drop(cache.follow(MovedDirectory { directory, parent, name: Bytes::new() }));
+            }
+        };
+        if self.tree.borrow().is_alive(directory) {
+            spawn(look);
         }
     }
 

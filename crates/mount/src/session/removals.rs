@@ -47,7 +47,10 @@ impl<F: Operations> Session<F> {
             self.filesystem.remove_directory(caller, place.0, place.1, expected.clone()?).await
         };
         let removed = self.on_behalf_of(call, &[call.inode], remove).await;
-        let removed = self.unless_unexpected(call, &[place], removed)?;
+        let mut removed = self.unless_unexpected(call, &[place], removed)?;
+        if let Ok(Unlinked { inode, .. }) = removed {
+            removed = self.outwait_other_kernels(call, inode).await.and(removed);
+        }
         let unlinked = self.note_change(call, &[place], removed)?;
         self.note_unlinked(call, place, &[], Some(unlinked));
         call.reply(&())
@@ -139,6 +142,12 @@ impl<F: Operations> Session<F> {
             }
         }
         call.reply(&())
+    }
+
+    /// For a call that has made its change, and needs nothing kept any more.
+    async fn outwait_other_kernels(&self, call: &mut Call, directory: InodeId) -> Result<()> {
+        self.end_step(call);
+        self.filesystem.outwait_listeners(directory).await
     }
 
     /// The kernel has locked what it takes a name for, so it is done with any earlier truncate of that.

@@ -32,5 +32,6 @@ mod slow_disks;
 mod stage;
 mod stalls;
 mod stores;
+mod working_directories;
 mod young_files;
 mod zeros;

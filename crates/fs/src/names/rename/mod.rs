@@ -234,6 +234,8 @@ impl Node {
         self.announce_move(locks, child, from, to).await;
         if let Some(other) = other.filter(|_| mode == RenameMode::Exchange) {
             self.announce_move(locks, other, to, from).await;
+        } else if let Some(replaced) = other.filter(|&other| other != child) {
+            self.warn_of_removal(locks, replaced).await;
         }
     }
 
