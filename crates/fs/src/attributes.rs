@@ -37,6 +37,25 @@ pub(crate) enum Audience {
     Everybody,
 }
 
+/// A change stands even if its call then runs out of time, so its audience is told when this is dropped.
+pub(crate) struct Untold {
+    node: Rc<Node>,
+    inode: InodeId,
+    pub(crate) audience: Audience,
+}
+
+impl Drop for Untold {
+    fn drop(&mut self) {
+        let (node, inode) = (Rc::clone(&self.node), self.inode);
+        match std::mem::replace(&mut self.audience, Audience::Nobody) {
+            Audience::Nobody => {}
+            audience => {
+                self.node.tasks.spawn(async move { _ = node.announce(inode, &audience).await })
+            }
+        }
+    }
+}
+
 pub(crate) fn now() -> Time {
     let now = wall_clock();
     Time::new(now.as_secs() as i64, now.subsec_nanos())
@@ -200,7 +219,8 @@ impl Node {
         caller: &Credentials,
         inode: InodeId,
         asked: AttributeChanges,
-    ) -> Attempt<(Cacheable<Attributes>, Audience)> {
+    ) -> Attempt<(Cacheable<Attributes>, Untold)> {
+        let untold = |audience| Untold { node: Rc::clone(self), inode, audience };
         let resizes = asked.size.is_some();
         let mut held = self.lock(inode, Mode::Exclusive).await?;
         let mut before = self.protection(&held.state).await?;
@@ -214,7 +234,7 @@ impl Node {
                     if let Some(deferred) = held.state.deferred() {
                         attributes = deferred.last_seen.note(attributes);
                     }
-                    return Ok((self.cacheable(&held.state, attributes), Audience::Nobody));
+                    return Ok((self.cacheable(&held.state, attributes), untold(Audience::Nobody)));
                 }
             }
             drop(held);
@@ -231,7 +251,6 @@ impl Node {
             Ok((old_size, attributes_of(&change.inode(inode)?)))
         });
         let (old_size, attributes) = changed.await?;
-        self.commit_if_no_sync_will().await?;
         let mut watchers = self.watchers(&held.state).members();
         watchers.retain(|&watcher| watcher != self.member.incarnation());
         // A truncate can only clear set-id bits, and must not wait for every node.
@@ -244,7 +263,18 @@ impl Node {
         } else {
             Audience::Nobody
         };
-        Ok((self.cacheable(&held.state, attributes), audience))
+        let untold = untold(audience);
+        self.commit_if_no_sync_will().await?;
+        Ok((self.cacheable(&held.state, attributes), untold))
+    }
+
+    /// Call with no lock held.
+    pub(crate) async fn announce(&self, inode: InodeId, audience: &Audience) -> Attempt<()> {
+        match audience {
+            Audience::Nobody => Ok(()),
+            Audience::Watchers(watchers) => self.announce_shrink(inode, watchers).await,
+            Audience::Everybody => self.announce_protection(inode).await,
+        }
     }
 
     async fn change_at_host(

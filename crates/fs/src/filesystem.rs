@@ -273,17 +273,13 @@ impl Operations for Filesystem {
     ) -> Result<Cacheable<Attributes>> {
         // All three steps share it, even if the caller has set none.
         let deadline = Deadline::current();
-        let (attributes, audience) = call!(self.set_attributes(caller, inode, changes))?;
-        let announce = async {
-            match &audience {
-                Audience::Watchers(watchers) => call!(self.announce_shrink(inode, watchers)),
-                _ => call!(self.announce_protection(inode)),
-            }
-        };
-        if matches!(audience, Audience::Nobody) {
+        let (attributes, mut untold) = call!(self.set_attributes(caller, inode, changes))?;
+        if matches!(untold.audience, Audience::Nobody) {
             return Ok(attributes);
         }
+        let announce = async { call!(self.announce(inode, &untold.audience)) };
         deadline.governs(Box::pin(announce)).await?;
+        untold.audience = Audience::Nobody;
         // The lock has been away meanwhile, so the size may be out of date.
         match deadline.governs(Box::pin(self.attributes(inode))).await {
             Err(Error::Stale) => Ok(Cacheable { keep_for: Duration::ZERO, ..attributes }),

@@ -20,12 +20,13 @@ const BUFFER_SHARE: u64 = 16;
 pub struct Daemon {
     pub kernel: Rc<Kernel>,
     service: Service,
+    passes_syncs_on: bool,
     pub has_been_fenced: bool,
 }
 
 impl Daemon {
     /// Call in the node's process.
-    pub fn start(life: &Life, memory_bytes: u64) -> Self {
+    pub fn start(life: &Life, memory_bytes: u64, passes_syncs_on: bool) -> Self {
         let world = world();
         let dice = &world.dice;
         let kernel =
@@ -49,7 +50,7 @@ impl Daemon {
             supervised.abort();
         });
         kernel.start_housekeeping(Duration::from_millis(dice.pick(&[50, 2000, 30_000])), temper);
-        Self { kernel, service, has_been_fenced: false }
+        Self { kernel, service, passes_syncs_on, has_been_fenced: false }
     }
 
     pub fn upper_cache(&self) -> Rc<dyn UpperCache> {
@@ -76,7 +77,8 @@ impl Daemon {
         stop: impl Future<Output = ()>,
     ) -> Option<Self> {
         let incarnation = Incarnation { member, filesystem: filesystem.clone() };
-        let connected = self.service.connect(&incarnation, "/".as_ref(), 0, true).await;
+        let connected =
+            self.service.connect(&incarnation, "/".as_ref(), 0, self.passes_syncs_on).await;
         connected.expect("the model's handshake is valid");
         match self.service.serve(filesystem, &incarnation, stop, async {}).await {
             Ok(Ended::Fenced) => return Some(Self { has_been_fenced: true, ..self }),

@@ -149,6 +149,11 @@ impl Program {
         self.0.thread.kernel.dentries.shown_name(&self.0.working_directory.borrow())
     }
 
+    /// As the kernel has it, however old that is.
+    pub fn owner_of_working_directory(&self) -> u32 {
+        self.0.working_directory.borrow().inode().expect("it is in use").stat.get().user
+    }
+
     /// `EFAULT` stands for `SIGBUS`.
     pub async fn call(&self, call: Call) -> Result<Answer> {
         let state = Rc::clone(&self.0);

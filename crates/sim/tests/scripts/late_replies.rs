@@ -21,10 +21,17 @@ pub const MOMENT: Duration = Duration::from_millis(100);
 
 /// The script is given root on the second node, and a user on the first who is inside `/d`.
 pub fn play(script: impl AsyncFn(&Rc<Simulation>, &Stage, [Actor; 2]) + Copy + 'static) {
+    play_under(Upper::RealMount, script);
+}
+
+fn play_under(
+    upper: Upper,
+    script: impl AsyncFn(&Rc<Simulation>, &Stage, [Actor; 2]) + Copy + 'static,
+) {
     for seed in 0..3 {
         let replay = format!("run this test again; it failed with seed {seed}");
         world::run(seed, replay, Detail::OnFailure, async move {
-            let simulation = Simulation::start_under(Upper::RealMount, ROOMY).await;
+            let simulation = Simulation::start_under(upper, ROOMY).await;
             let stage = Stage::new(&simulation, String::new());
             let [root, user] = [(1, 0), (0, USER)].map(|it| stage.cast(it.0, it.1, Temper::PROMPT));
             stage.call(&root, Call::MakeDirectory("/d".into(), 0o755)).await.unwrap();
@@ -109,6 +116,26 @@ fn a_chown_waits_for_a_node_however_long_that_takes_to_get_the_new_owner_in() {
             assert_eq!(changed, Ok(Answer::Done));
         };
         join!(touch_late(stage, stage.cast(0, 0, Temper::PROMPT), 8), give_and_use);
+    });
+}
+
+/// The other kernel judges `fchmod` by the owner that it has, without asking.
+#[test]
+fn a_chown_that_fails_in_its_commit_is_announced_all_the_same() {
+    play_under(Upper::RealMountWithoutSyncs, async |simulation, stage, [root, user]| {
+        must(stage, &root, [Call::SetMode("/d".into(), 0o777)]).await;
+        seconds(10).await;
+        let give = async {
+            seconds(1).await;
+            let given = stage.call(&root, Call::SetOwner("/d".into(), USER)).await;
+            assert_eq!(given, Err(Errno::EIO));
+        };
+        join!(simulation.farm.suffer(Fault::StallFlushes, Duration::from_secs(28)), give);
+        let Ok(Answer::Status(status)) = stage.call(&root, Call::Stat("/d".into())).await else {
+            panic!()
+        };
+        assert_eq!(status.user, USER);
+        assert_eq!(user.owner_of_working_directory(), USER);
     });
 }
 

@@ -78,6 +78,10 @@ impl Actor {
         self.program.name_of_working_directory()
     }
 
+    pub fn owner_of_working_directory(&self) -> u32 {
+        self.program.owner_of_working_directory()
+    }
+
     /// Has its node's kernel drop all unused inodes, and tell the daemon only after `delay`.
     pub async fn drop_inodes_unannounced(&self, delay: Duration) {
         self.program.drop_inodes_unannounced(delay).await;
