@@ -127,6 +127,27 @@ impl<F: Operations> Session<F> {
         let Some(pass) = call.second_pass.as_ref().filter(|it| it.is_at_first_stop()) else {
             return Ok(());
         };
+        // The kernel judges a rename by its own tree, so that must be right above both names. Nothing
+        // is frozen yet, and a walk holds no lock that a move could be waiting for.
+        let is_above = |moving| {
+            let tree = self.cache.tree.borrow();
+            tree.may_be_elsewhere(moving) && pass.directories().any(|it| tree.encloses(moving, it))
+        };
+        let moving = self
+            .cache
+            .moves
+            .borrow()
+            .courses()
+            .map(|it| it.0)
+            .filter(|&it| is_above(it))
+            .collect::<Vec<_>>();
+        if pass.relies_on_names()
+            && !moving.is_empty()
+            && call.stack().await.is_some_and(|it| it.is_walking)
+        {
+            let ends = moving.iter().filter_map(|&it| self.cache.moves.borrow_mut().wait_for(it));
+            in_time(join_all(ends)).await?;
+        }
         self.freeze_names_of_directories(pass).await?;
         if pass.relies_on_names() || self.cache.tree.borrow().is_changing() {
             pass.keep_tree(self.filesystem.keep_tree().await?);

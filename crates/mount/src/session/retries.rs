@@ -110,6 +110,10 @@ impl SecondPass {
         self.reliance.get() == Reliance::OnNames
     }
 
+    pub fn directories(&self) -> impl Iterator<Item = InodeId> {
+        self.names.iter().map(|(parent, _)| *parent)
+    }
+
     pub fn has_frozen(&self, directory: InodeId) -> bool {
         self.frozen.borrow().contains(&directory) && !self.kept.borrow().has_ended()
     }
@@ -289,7 +293,7 @@ impl<F: Operations> Session<F> {
     /// the names in question, and then none of them can cast doubt on the pass's lookups.
     pub(super) async fn outwait_cached_names(&self, pass: &SecondPass) {
         if pass.relies_on_names() && !pass.has_outwaited_old_names.replace(true) {
-            let directories: Vec<_> = pass.names.iter().map(|(parent, _)| *parent).collect();
+            let directories: Vec<_> = pass.directories().collect();
             directories.iter().for_each(|&it| drop(self.cache.recall_metadata(it)));
             let out_of_use = self.cache.outwait_overtaken(&directories);
             let _out_of_use_or_too_long = timeout(RETRY_WINDOW, out_of_use).await;
@@ -306,7 +310,7 @@ impl<F: Operations> Session<F> {
     ) -> Outcome<bool> {
         let is_on_the_way = |child| {
             let tree = self.cache.tree.borrow();
-            pass.names.iter().any(|(parent, _)| tree.encloses(child, *parent))
+            pass.directories().any(|parent| tree.encloses(child, parent))
                 && !has(&pass.names, place)
         };
         let matters = match pass.reliance.get() {
