@@ -311,13 +311,19 @@ pub trait UpperCache {
     }
 
     /// Another node holds a directory's lock, and means to rename it. This comes late or not at all
-    /// only when nodes or links fail. Returns a receipt if it wants to know that it was not late.
+    /// only when nodes or links fail. Returns a receipt if it knows the directory.
     fn directory_will_move(&self, _from: (InodeId, Bytes), _to: MovedDirectory) -> Option<u64> {
         None
     }
 
-    /// The directory still had its old name when that receipt was given.
-    fn move_was_heard_in_time(&self, _directory: InodeId, _receipt: u64) {}
+    /// The directory still had its old name when that receipt was given. Ends when it shows the new one.
+    fn move_was_heard_in_time(
+        &self,
+        _directory: InodeId,
+        _receipt: u64,
+    ) -> LocalBoxFuture<'static, ()> {
+        Box::pin(async {})
+    }
 
     /// Another node holds a directory's lock, and means to remove it. It may fail before it says more.
     fn directory_may_be_removed(&self, _directory: InodeId) {}
@@ -404,7 +410,7 @@ pub trait Operations: 'static {
     /// Keeps other nodes from moving any directory to another parent.
     async fn keep_tree(&self) -> Result<Kept>;
 
-    /// Call after a directory's removal. Ends when no other member shows a path for it.
+    /// Call after a directory's removal or rename. Ends when the other members have taken that in.
     async fn outwait_listeners(&self, _directory: InodeId) -> Result<()> {
         Ok(())
     }

@@ -37,7 +37,7 @@ impl Node {
                         return postcard::to_stdvec(&receipt).unwrap_or_default().into();
                     }
                     (Some(node), Ok(Message::HeardInTime { directory, receipt })) => {
-                        node.upper.move_was_heard_in_time(directory, receipt);
+                        node.follow_move(directory, receipt).await;
                         return Bytes::new();
                     }
                     (Some(node), Ok(Message::Removing(directory))) => {

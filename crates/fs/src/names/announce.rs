@@ -3,11 +3,12 @@
 //! A program can ask its kernel where its working directory is without taking any lock, so no recall
 //! would do. Both messages are sent while the directory's lock is held.
 //!
-//! A move is announced beforehand, and waits only until the others have heard. It cannot wait for
-//! their kernels to follow, since that takes kernel locks whose holders may be waiting for it.
+//! A move is announced beforehand. Once its locks are free, it waits for the kernels that know the
+//! directory to follow. That takes their locks, which a call there may hold while it waits for other
+//! nodes in turn. So a node that is owed any answer gives its own at once, which breaks every cycle.
 //!
-//! A removal takes no such lock, so it is announced afterwards, and does wait for the kernels: for
-//! a moment under its locks, and then without them until each node has answered or is out. The others
+//! A removal takes no such lock, so it is announced afterwards, and waits for every kernel: for a
+//! moment under its locks, and then without them until each node has answered or is out. The others
 //! are warned beforehand too, so that they look for themselves if the remover fails in between.
 
 use std::cell::RefCell;
@@ -68,9 +69,17 @@ impl Node {
         for (peer, answer) in Box::pin(self.tell_everyone(moving, None)).await {
             if let Ok(Some(receipt)) = postcard::from_bytes(&answer) {
                 let message = Message::<()>::HeardInTime { directory, receipt };
-                let sent = self.member.call(peer, message.encode());
-                self.tasks.spawn(async move { drop(sent.await) });
+                drop(self.tell_until_heard(peer, message.encode(), Some(directory)));
             }
+        }
+    }
+
+    /// For another node's word that its announcement was heard in time.
+    pub(crate) async fn follow_move(&self, directory: InodeId, receipt: u64) {
+        let followed = self.upper.move_was_heard_in_time(directory, receipt);
+        if self.listeners.owed.borrow().is_empty() {
+            // Any program here can keep the kernel's locks for as long as it likes.
+            let _followed_or_too_long = timeout(PATIENCE, followed).await;
         }
     }
 

@@ -187,12 +187,12 @@ impl KernelCache {
         let directory = Some(to.directory).filter(|&it| self.tree.borrow().has(it))?;
         drop(self.follow(to));
         let mut moves = self.moves.borrow_mut();
-        let errand = moves.all.get_mut(&directory).filter(|it| it.trust != Trust::Yes)?;
-        let receipt = self.number();
-        (self.tree.borrow().occupant((from.0, &from.1)) == Some(directory)).then(|| {
+        let (errand, receipt) = (moves.all.get_mut(&directory)?, self.number());
+        let is_there = self.tree.borrow().occupant((from.0, &from.1)) == Some(directory);
+        if is_there && errand.trust != Trust::Yes {
             errand.trust = Trust::IfHeardInTime(receipt);
-            receipt
-        })
+        }
+        Some(receipt)
     }
 
     fn close(&self, parent: InodeId, directory: InodeId) -> bool {

@@ -225,13 +225,15 @@ impl KernelCache {
     /// rename has left here. So that inode's recall waits for the entry to go.
     ///
     /// The entry may also stand for an inode that had lost the name already. It then lapses.
-    /// `mistakes` has any such inode for each of the two names.
+    /// `mistakes` has any such inode for each of the two names. So does any entry if the reply
+    /// `is_late`, since those recalls may have come already.
     pub fn renamed(
         &self,
         from: Place,
         to: Place,
         renamed: Renamed,
         mistakes: [Option<InodeId>; 2],
+        is_late: bool,
         caller: Caller,
     ) {
         let moves = [(from, to), (to, from)];
@@ -259,7 +261,7 @@ impl KernelCache {
             let names = FxHashMap::from_iter([(name.clone(), given)]);
             let arrived =
                 if (directory, name) == to { Some(renamed.moved) } else { renamed.exchanged };
-            let Some(child) = arrived.filter(|_| given.child == arrived) else {
+            let Some(child) = arrived.filter(|_| given.child == arrived && !is_late) else {
                 self.lapse(directory, names.clone(), awaited.clone());
                 let expiry = self.lapsed_in(directory).map(|lapsed| lapsed.expiry);
                 self.overtake(directory, &names, join_all(expiry).map(drop));

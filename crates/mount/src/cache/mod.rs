@@ -280,8 +280,14 @@ impl UpperCache for KernelCache {
         self.expect_move(&from, to)
     }
 
-    fn move_was_heard_in_time(&self, directory: InodeId, receipt: u64) {
-        self.moves.borrow_mut().note_heard_in_time(directory, receipt);
+    fn move_was_heard_in_time(
+        &self,
+        directory: InodeId,
+        receipt: u64,
+    ) -> LocalBoxFuture<'static, ()> {
+        let mut moves = self.moves.borrow_mut();
+        moves.note_heard_in_time(directory, receipt);
+        join_all(moves.wait_for(directory)).map(drop).boxed_local()
     }
 
     fn directory_may_be_removed(&self, directory: InodeId) {

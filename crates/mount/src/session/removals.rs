@@ -7,9 +7,10 @@
 //! a name that it may take for a directory must stand for that one, or the call starts over.
 
 use glockworks_fs::interface::{
-    Error, Expected, InodeId, MovedDirectory, Operations, RenameMode, Result, Unlinked, UpperCache,
+    Error, Expected, InodeId, MovedDirectory, Operations, RenameMode, Renamed, Result, Unlinked,
+    UpperCache,
 };
-use glockworks_runtime::sleep;
+use glockworks_runtime::{sleep, spawn};
 use nix::errno::Errno;
 
 use super::Session;
@@ -108,14 +109,28 @@ impl<F: Operations> Session<F> {
             self.filesystem.rename(caller, from, to, mode, expected.clone()?).await
         };
         let outcome = self.on_behalf_of(call, &[from.0, to.0], rename).await;
-        let outcome = self.unless_unexpected(call, &[from, to], outcome)?;
+        let mut outcome = self.unless_unexpected(call, &[from, to], outcome)?;
+        let recalls = self.cache.recalls.get();
+        let survivor =
+            outcome.as_ref().ok().and_then(|it| it.replaced).filter(|it| it.has_other_names);
+        let _recounting = survivor.map(|_| self.cache.names_may_change(&[from, to]));
+        if let Ok(Renamed { moved, exchanged, replaced }) = outcome {
+            if let Some(survivor) = survivor {
+                Box::pin(self.keep_count_above_zero(survivor.inode)).await;
+            }
+            for inode in [Some(moved), exchanged, replaced.map(|it| it.inode)].into_iter().flatten()
+            {
+                outcome = self.outwait_other_kernels(call, inode).await.and(outcome);
+            }
+        }
+        let is_late = self.cache.recalls.get() != recalls;
         let renamed = outcome.or_else(|error| self.note_change(call, &[from, to], Err(error)))?;
 
         let mistake =
             |beliefs: &[InodeId], real| beliefs.iter().copied().find(|&it| Some(it) != real);
         let mistakes =
             [mistake(&sources, Some(renamed.moved)), mistake(&targets, renamed.exchanged)];
-        self.cache.renamed(from, to, renamed, mistakes, call.caller());
+        self.cache.renamed(from, to, renamed, mistakes, is_late, call.caller());
         self.note_unlinked(call, to, believed, renamed.replaced);
         for inode in [Some(renamed.moved), renamed.exchanged].into_iter().flatten() {
             self.cache.attributes_changed(inode);
@@ -132,6 +147,12 @@ impl<F: Operations> Session<F> {
             }
         }
         drop(tree);
+        // Another node has removed it meanwhile, and the kernel is about to give it an entry again.
+        for directory in moves.iter().filter_map(|it| it.2) {
+            if !self.cache.tree.borrow().is_alive(directory) {
+                spawn(self.cache.discard(directory));
+            }
+        }
         // The kernel may have taken a directory's name for a file's, and so be moving the wrong entry.
         for ((parent, name), directory) in [(to, Some(renamed.moved)), (from, renamed.exchanged)] {
             let tree = || self.cache.tree.borrow();

@@ -7,6 +7,7 @@ use futures::join;
 use glockworks_sim::devices::Host;
 use glockworks_sim::farm::Fault;
 use glockworks_sim::kernel::{Answer, Call, Temper};
+use glockworks_sim::world::world;
 
 use crate::late_replies::{must, play};
 use crate::stage::seconds;
@@ -49,4 +50,36 @@ fn a_removal_shows_though_its_node_dies_before_it_can_say_so() {
             simulation.farm.start(remover);
         });
     }
+}
+
+#[test]
+fn a_rename_shows_on_another_node_as_soon_as_it_has_returned() {
+    play(async |_, stage, [root, user]| {
+        must(stage, &root, [Call::MakeDirectory("/e".into(), 0o755)]).await;
+        for (from, to, name) in [("/d", "/f", "f"), ("/f", "/e/g", "g"), ("/e/g", "/h", "h")] {
+            must(stage, &root, [Call::Rename(from.into(), to.into(), 0)]).await;
+            assert_eq!(user.name_of_working_directory(), name.as_bytes());
+        }
+    });
+}
+
+/// Each holds its kernel's lock on the parent, which that kernel needs to follow the other.
+#[test]
+fn renames_on_two_nodes_do_not_wait_for_each_other() {
+    play(async |_, stage, [root, _]| {
+        let other = stage.cast(0, 0, Temper::PROMPT);
+        must(stage, &root, ["/a0", "/b0"].map(|it| Call::MakeDirectory(it.into(), 0o755))).await;
+        for (actor, path) in [(&root, "/b0"), (&other, "/a0")] {
+            must(stage, actor, [Call::ChangeDirectory(path.into())]).await;
+        }
+        let rename = async |actor, name| {
+            for step in 0..20 {
+                let [from, to] = [step, step + 1].map(|it| format!("/{name}{it}"));
+                let began = world().now();
+                must(stage, actor, [Call::Rename(from, to, 0)]).await;
+                assert!(world().now() - began < Duration::from_secs(1));
+            }
+        };
+        join!(rename(&root, 'a'), rename(&other, 'b'));
+    });
 }
