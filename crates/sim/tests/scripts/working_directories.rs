@@ -4,6 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::join;
+use glockworks_runtime::timeout;
 use glockworks_sim::devices::Host;
 use glockworks_sim::farm::Fault;
 use glockworks_sim::kernel::{Answer, Call, Temper};
@@ -19,14 +20,14 @@ fn a_removal_waits_for_a_node_that_is_slow_to_hear_of_it() {
     play(async |simulation, stage, [root, user]| {
         // So that the slow node has no lock that the removal needs.
         must(stage, &root, ["/.", "/d"].map(|path| Call::SetTimes(path.into(), 1))).await;
-        let cut = Fault::Pause(Host::Node(0));
+        let pause = Fault::Pause(Host::Node(0));
         let remove = async {
             seconds(1).await;
             let removed = stage.call(&root, Call::RemoveDirectory("/d".into())).await;
             assert_eq!(removed, Ok(Answer::Done));
             assert_eq!(user.name_of_working_directory(), REMOVED);
         };
-        join!(simulation.farm.suffer(cut, Duration::from_secs(3)), remove);
+        join!(simulation.farm.suffer(pause, Duration::from_secs(3)), remove);
     });
 }
 
@@ -38,16 +39,17 @@ fn a_removal_shows_though_its_node_dies_before_it_can_say_so() {
             seconds(10).await;
             let (farm, remover) = (Rc::clone(&simulation.farm), Host::Node(1));
             let witness = stage.cast(2, 0, Temper::PROMPT);
-            simulation.farm.alibis.suspect(remover);
-            simulation.farm.disk.after_writes(writes, move |_| farm.kill(remover));
-            let remove = stage.call(&root, Call::RemoveDirectory("/d".into()));
-            let _never_ends = glockworks_runtime::timeout(Duration::from_secs(20), remove).await;
-            simulation.farm.disk.disarm();
+            let remove = async {
+                simulation.farm.disk.after_writes(writes, move |_| farm.kill(remover));
+                let remove = stage.call(&root, Call::RemoveDirectory("/d".into()));
+                let _cut_short = timeout(Duration::from_secs(20), remove).await;
+                simulation.farm.disk.disarm();
+                simulation.farm.kill(remover);
+                simulation.farm.start(remover);
+            };
+            simulation.farm.episode(vec![remover], false, remove).await;
             let is_gone = stage.call(&witness, Call::Stat("/d".into())).await.is_err();
-            seconds(2).await;
             assert_eq!(user.name_of_working_directory() == REMOVED, is_gone);
-            simulation.farm.kill(remover);
-            simulation.farm.start(remover);
         });
     }
 }
