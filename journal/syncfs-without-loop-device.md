@@ -26,4 +26,4 @@ Only on such machines, and the node says so when it mounts. Each change waits fo
 
 Every transaction in `fs` that a call makes was traced to a commit before its answer. Thirteen kinds of change were then made without loop devices, with the store frozen, and with its flushes stalled.
 Each gave `EIO` after 25 s, nobody was fenced, and two nodes agreed afterwards on what had happened. Several had taken effect in spite of the error, as a call that runs out of time may.
-By reading, a `chmod` or truncate that fails in its commit is not announced to the other nodes, just as one that runs out of time while it is being announced.
+A `chmod` or truncate that failed in its commit [was not announced to the other nodes](failed-change-is-not-announced.md).

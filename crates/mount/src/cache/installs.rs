@@ -17,7 +17,7 @@ use futures::FutureExt;
 use futures::future::{LocalBoxFuture, Shared};
 use glockworks_fs::access::Protection;
 use glockworks_fs::interface::InodeId;
-use glockworks_runtime::{now, spawn};
+use glockworks_runtime::{now, sleep, spawn};
 
 use super::{KernelCache, Purpose};
 use crate::machine::OwnFile;
@@ -39,6 +39,18 @@ impl KernelCache {
         }
         let is_in_doubt = self.protections.borrow().is_in_doubt(inode);
         !is_in_doubt || self.start_install(inode).await
+    }
+
+    /// As [`Self::install_protection`], and tries again later if that fails, as it does in an outage.
+    /// No request may ever come to put the kernel right.
+    pub(super) async fn install_announced(&self, inode: InodeId) {
+        if !self.install_protection(inode).await {
+            let cache = self.shared();
+            spawn(async move {
+                sleep(LONGEST_TRY).await;
+                Box::pin(cache.install_announced(inode)).await;
+            });
+        }
     }
 
     fn start_install(&self, inode: InodeId) -> Install {

@@ -269,7 +269,7 @@ impl UpperCache for KernelCache {
     fn renew_protection(&self, inode: InodeId) -> LocalBoxFuture<'static, ()> {
         self.protections.borrow_mut().doubt(inode);
         let cache = self.shared();
-        async move { _ = cache.install_protection(inode).await }.boxed_local()
+        async move { cache.install_announced(inode).await }.boxed_local()
     }
 
     fn roll_call(&self) -> LocalBoxFuture<'static, ()> {
