@@ -127,7 +127,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A hot file can grow after an append to it has given `EIO`, if the host had done it and was still waiting](failed-write-is-seen-late.md)
 - [`getcwd` gives `ENOENT` or tildes, and mounts beneath a directory are detached in some races with another node's move of it](getcwd-fails-beside-moves.md)
 - [`getcwd` keeps a removed or old path on a node that is fenced](getcwd-on-fenced-node.md)
-- [`getcwd` gives an old path for up to a second after another node's rename, and during its `rmdir`](getcwd-lags-behind-rename.md)
+- [`getcwd` can give an old path just after another node's rename, and during its `rmdir`](getcwd-lags-behind-rename.md)
 - [`statfs` is up to 3 s late, and briefly counts a deleted, open file as free when other nodes make the changes](statfs-is-late.md)
 
 **What one user can do to others**

@@ -716,3 +716,7 @@ The test of the warning has 60 attributes in place of 30, since 30 now fit in th
 | Change | As strict? |
 |---|---|
 | `hostile_peers.rs` writes and skips a call's deadline | No check changes. The deadline is the latest possible, so every made-up call is still carried out. |
+
+## `getcwd-lags-behind-rename` has a second mover
+
+The script's case was cured, and the simulator's `a_rename_shows_on_another_node_as_soon_as_it_has_returned` now insists on it. So that the script goes on showing what is left of the bug, its own node renames another directory meanwhile.

@@ -21,7 +21,7 @@ parent always did, since it holds that lock itself.
 | Rename it through our own mount | A rename waits its turn. **Chosen** |
 
 `session/placing.rs` renames the entry from its real old name, and exchanges two entries that have swapped names. An entry that is in the way is moved
-first. The mover does not wait for the other kernels, since their locks may be held by calls that wait for it. That is why `getcwd` can show the old path for a moment.
+first. The mover waits only briefly for the other kernels, since their locks may be held by calls that wait for it. That is why `getcwd` can [show the old path for a moment](getcwd-lags-behind-rename.md).
 
 ## Keeping the entry
 

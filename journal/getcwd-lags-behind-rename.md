@@ -1,22 +1,29 @@
-# `getcwd` gives an old path for up to a second
+# `getcwd` can give an old path just after another node's rename
 
 **This bug is open.**
 
 ## How it shows
 
-`getcwd` gives an old path for up to a second after another node's rename, and during its `rmdir`. Use relative paths.
+`getcwd` gives an old path after another node's rename has returned, if its own node was renaming or removing a directory too, or could not follow within 0.1 s. Two nodes can also differ while a rename or an `rmdir` is running. Use relative paths.
 
 ## The cause
 
-`getcwd` sends no request, and two kernels cannot change at once. A mover that waited for other kernels would hold the rename lock that they need.
-
-The background is in [Directories that move](directories-that-move.md).
+`getcwd` sends no request, and a kernel moves an entry only under its locks on the parents. The background is in [Directories that move](directories-that-move.md).
 
 ## What was tried
 
-Nothing has been built. In the kernel's source, the `getcwd` system call reads the tree through `d_unlinked` and `prepend_path` under RCU. It calls no operation of the file system, and takes no lock that a daemon could hold.
-So it cannot be made to wait, and two kernels must differ for a moment. By reading, a rename that waited for the other kernels before it returned would deadlock with a rename on one of them, since each holds its own kernel's lock on renames.
+The everyday case is cured. A rename used to return as soon as the other nodes had heard of it. It now gives up its cluster locks, and then waits until each node that knows the directory has moved its entry.
+Since its reply then comes after its locks may have left, a cached name that it carries along is made to lapse. `a_rename_shows_on_another_node_as_soon_as_it_has_returned` in the simulator's scripts pins that.
+
+The rest cannot be cured. `getcwd`, in `fs/d_path.c`, reads the tree under RCU and calls no operation of the file system, so it cannot be made to wait, and two kernels must differ for a moment.
+And `vfs_rename` sends its request under the locks that `lock_rename` took, with no request after it has released them. Every way to move an entry, `d_move` in a rename or `__d_unalias` in a lookup, needs those locks.
+So if two nodes rename directories in one parent at once, neither kernel can follow until its own rename has returned, and one rename must return first. A node that is waiting for others therefore answers at once.
+
+A node first tried to follow for a second. With three nodes moving directories beside other work, 3 of 151 renames then waited for all of it, probably behind second passes. So the limit is 0.1 s. No fix is left to try.
+
+The cost was measured once, on a busy machine, with the longer limit and four nodes that all held the directories. One mover made 500 to 760 renames in 3 s, where it had made 650 to 1,240.
+By reading, walks through the two parents on the mover's node wait meanwhile. If a node fails between its two answers, the rename waits until it is marked dead.
 
 ## The test
 
-[`getcwd-lags-behind-rename`](../tests/bugs/wrong/getcwd-lags-behind-rename.py) is expected to fail.
+[`getcwd-lags-behind-rename`](../tests/bugs/wrong/getcwd-lags-behind-rename.py) is expected to fail, though it may pass by chance. With the argument `alone`, only one node renames.

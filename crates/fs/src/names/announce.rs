@@ -5,7 +5,7 @@
 //!
 //! A move is announced beforehand. Once its locks are free, it waits for the kernels that know the
 //! directory to follow. That takes their locks, which a call there may hold while it waits for other
-//! nodes in turn. So a node that is owed any answer gives its own at once, which breaks every cycle.
+//! nodes in turn. So a node that is owed any answer gives its own at once, which breaks such cycles.
 //!
 //! A removal takes no such lock, so it is announced afterwards, and waits for every kernel: for a
 //! moment under its locks, and then without them until each node has answered or is out. The others
@@ -33,6 +33,8 @@ use crate::storage::Owner;
 
 /// No lock is kept for a node that is slower than this.
 const PATIENCE: Duration = Duration::from_secs(1);
+/// Any program can keep its kernel's locks for as long as it likes, and the mover holds its own meanwhile.
+const LONGEST_FOLLOWING: Duration = Duration::from_millis(100);
 const FIRST_RETRY_PAUSE: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
@@ -78,8 +80,7 @@ impl Node {
     pub(crate) async fn follow_move(&self, directory: InodeId, receipt: u64) {
         let followed = self.upper.move_was_heard_in_time(directory, receipt);
         if self.listeners.owed.borrow().is_empty() {
-            // Any program here can keep the kernel's locks for as long as it likes.
-            let _followed_or_too_long = timeout(PATIENCE, followed).await;
+            let _followed_or_too_long = timeout(LONGEST_FOLLOWING, followed).await;
         }
     }
 
