@@ -58,9 +58,13 @@ impl Pace {
         }
     }
 
+    pub fn open_for(&self, now: Moment) -> Duration {
+        self.open_since.map_or(Duration::ZERO, |began| now.at - began.at)
+    }
+
     /// Whether the open renewal is holding up the next.
     fn is_slow(&self, now: Moment) -> bool {
-        self.open_since.is_some_and(|began| now.at - began.at >= self.lease / RENEWALS_PER_LEASE)
+        self.open_for(now) >= self.lease / RENEWALS_PER_LEASE
     }
 
     /// Whether the open renewal can give next to no lease.

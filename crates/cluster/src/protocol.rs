@@ -87,6 +87,8 @@ pub struct Echo {
     pub grade: Grade,
     /// Another member's link to the disk is bad. Find out whether this one's is too.
     pub wants_comparison: bool,
+    /// Some member's flush has stalled. Find out whether this one's do too.
+    pub wants_flush: bool,
     /// The master must have a member fenced, and cannot change the view. Ask another to take over.
     pub wants_relief: bool,
 }
@@ -107,6 +109,10 @@ pub struct Pulse {
     /// The masters whose last echoes asked for relief.
     pub masters_to_relieve: Vec<MasterId>,
     pub disk_link: Grade,
+    /// The disk answers its reads, and keeps back a flush.
+    pub has_stalled_flush: bool,
+    /// Counts the flushes that it has completed because a master asked.
+    pub flushes: u64,
     /// Dead members that it has fenced and replayed.
     pub recovered: Vec<Incarnation>,
     pub swept: bool,

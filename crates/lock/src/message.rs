@@ -224,7 +224,8 @@ pub enum Blocked {
     /// The replay of a dead node's journal.
     Recovery,
     Disk,
-    /// The disk renews its lease, and completes no flush. No survivor could replay its journal either.
+    /// The disk renews its lease, and completes no flush. If that holds for all, no survivor could
+    /// replay its journal. If not, the masters find out by comparing the members.
     Flush,
     /// Nothing: the work is long, and is moving.
     Working,

@@ -10,8 +10,8 @@ use glockworks_runtime::Instant;
 use crate::gauge::{Gauge, Grade};
 use crate::protocol::Pulse;
 use crate::timing::{
-    ABANDONED, COMPARISON, CONVALESCENCE, CROWD_PATIENCE, DISK_SILENCE, JUDGEMENT, LATE,
-    NODE_SILENCE, NOTICE, PROBATION,
+    ABANDONED, COMPARISON, CONVALESCENCE, CROWD_PATIENCE, DISK_SILENCE, JUDGEMENT, LASTING_TROUBLE,
+    LATE, NODE_SILENCE, NOTICE, PROBATION,
 };
 use crate::view::Candidate;
 use crate::{Cause, View};
@@ -30,6 +30,20 @@ pub enum Trouble {
 
 impl Trouble {
     const ALL: [Self; 3] = [Self::ThisMaster, Self::MostMasters, Self::Disk];
+}
+
+/// The first and the latest report of something that has gone on without a break.
+#[derive(Clone, Copy)]
+struct Spell {
+    since: Instant,
+    last: Instant,
+}
+
+impl Spell {
+    fn prolong(spell: Option<Self>, now: Instant) -> Self {
+        let since = spell.filter(|it| now - it.last < LATE).map_or(now, |it| it.since);
+        Self { since, last: now }
+    }
 }
 
 /// A member, or a process that would like to be one.
@@ -53,6 +67,9 @@ pub struct Witness {
     disk_silence: Duration,
     /// Since when its pulses have said that its link to the disk is bad.
     disk_link_bad_since: Option<Instant>,
+    flush_stall: Option<Spell>,
+    /// Of flushes that have succeeded.
+    flushing: Option<Spell>,
     /// When it last had each kind of [`Trouble`].
     troubled_at: [Option<Instant>; Trouble::ALL.len()],
     probing: bool,
@@ -91,6 +108,15 @@ impl Witness {
         self.disk_link_bad_since.is_some_and(|since| now - since >= COMPARISON)
     }
 
+    /// Whether this one has completed one flush after another while `other`'s stood still. Members
+    /// report the start and the end of a stall of the whole disk at slightly different times.
+    pub fn has_flushed_past(&self, other: &Self) -> bool {
+        let overlap =
+            |(own, its): (Spell, Spell)| own.last.min(its.last) - own.since.max(its.since);
+        self.flush_stall.is_none()
+            && self.flushing.zip(other.flush_stall).map(overlap) >= Some(LASTING_TROUBLE)
+    }
+
     pub fn deserves_notice(&self) -> bool {
         self.silence.max(self.disk_silence) >= NOTICE
     }
@@ -122,6 +148,8 @@ pub struct Evidence {
     last_served_at: Option<Instant>,
     /// A live member's link to the disk has just gone bad.
     pub wants_comparison: bool,
+    /// A live member's flush has stalled.
+    pub wants_flush: bool,
     /// A blame has lapsed with its member still live, so this master cannot be writing the view.
     pub wants_relief: bool,
 }
@@ -135,6 +163,7 @@ impl Evidence {
             sign_of_life: (view.disk_serial, now),
             last_served_at: None,
             wants_comparison: false,
+            wants_flush: false,
             wants_relief: false,
         };
         evidence.follow(view, now);
@@ -185,6 +214,11 @@ impl Evidence {
         }
         let since = witness.disk_link_bad_since.unwrap_or(now);
         witness.disk_link_bad_since = (pulse.disk_link == Grade::Bad).then_some(since);
+        witness.flush_stall =
+            pulse.has_stalled_flush.then(|| Spell::prolong(witness.flush_stall, now));
+        if pulse.flushes != witness.pulse.flushes {
+            witness.flushing = Some(Spell::prolong(witness.flushing, now));
+        }
         let before = std::mem::replace(&mut witness.pulse, pulse);
         witness.pulse.is_news_after(&before) || witness.is_heard(now) != was_heard
     }
@@ -256,6 +290,7 @@ impl Evidence {
         let with_disk = self.heard(now).filter(|(_, witness)| witness.has_disk(now)).count();
         self.wants_comparison =
             live().any(|it| it.disk_link_bad_since.is_some_and(|since| now - since < COMPARISON));
+        self.wants_flush = live().any(|it| it.is_heard(now) && it.pulse.has_stalled_flush);
         let has_lapsed = |(_, at): (Cause, Instant)| (LATE..2 * LATE).contains(&(now - at));
         self.wants_relief = live().any(|it| it.is_heard(now) && it.blamed.is_some_and(has_lapsed));
         let patient = passed / CROWD_PATIENCE;

@@ -118,6 +118,16 @@ impl Hearing<'_> {
         witness.has_a_bad_disk_link(self.now) && self.stands_out(member, Trouble::Disk, self.live())
     }
 
+    /// A member that has not flushed lately may be stalled too, so only proof counts here.
+    fn stalls_alone(&self, member: Incarnation, witness: &Witness) -> bool {
+        let others = || self.live().filter(|&(id, _)| id != member);
+        let unproven = || others().filter(|(_, other)| !other.has_flushed_past(witness));
+        witness.pulse.has_stalled_flush
+            && witness.is_heard(self.now)
+            && unproven().count() * 3 <= others().count()
+            && others().next().is_some()
+    }
+
     /// Whether it might only hold the others up until it was fenced. This goes by what members say
     /// of most masters, so that a master whose own link is bad decides as the others do.
     fn should_stay_out(&self, candidate: Incarnation, witness: &Witness) -> bool {
@@ -250,7 +260,8 @@ impl Hearing<'_> {
             let others = entry.accusers.len() - usize::from(accused);
             let slow_if = |is_bad: bool| is_bad.then_some(Cause::SlowLink);
             let conviction = (witness.conviction(self.now))
-                .or_else(|| slow_if(self.has_a_bad_disk_link(member, witness)));
+                .or_else(|| slow_if(self.has_a_bad_disk_link(member, witness)))
+                .or_else(|| self.stalls_alone(member, witness).then_some(Cause::StalledFlushes));
             let suspicion =
                 witness.suspicion().or_else(|| slow_if(self.has_a_bad_link(member, witness)));
             let change = match (conviction, suspicion) {

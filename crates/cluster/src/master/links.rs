@@ -8,7 +8,7 @@ use glockworks_lock::Incarnation;
 use glockworks_net::{Connection, Sender, full_size_padding};
 use glockworks_runtime::{random, sleep, timeout, yield_now};
 
-use super::{Server, State};
+use super::{Evidence, Server, State};
 use crate::View;
 use crate::gauge::{Gauge, SlightDelay};
 use crate::protocol::{Echo, Opening, ToMaster, ToMember, Wish};
@@ -169,9 +169,9 @@ fn handle(server: &Server, state: &mut State, member: Incarnation, message: ToMa
 
 fn echo(state: &mut State, member: Incarnation) {
     let State { view, links, evidence, .. } = state;
-    let (grade, wants_comparison) = (evidence.gauge(member).grade(), evidence.wants_comparison);
-    let echo =
-        Echo { epoch: view.epoch, grade, wants_comparison, wants_relief: evidence.wants_relief };
+    let grade = evidence.gauge(member).grade();
+    let Evidence { wants_comparison, wants_flush, wants_relief, .. } = *evidence;
+    let echo = Echo { epoch: view.epoch, grade, wants_comparison, wants_flush, wants_relief };
     links[&member].send(&ToMember::Echo(echo));
 }
 

@@ -15,8 +15,8 @@ use glockworks_runtime::{Tasks, now, random, sleep, timeout};
 use tokio::sync::Notify;
 
 use super::{
-    Anchor, Calls, Core, Duties, Health, Hindsight, Lease, Locks, Masters, Member, Notices,
-    Recovery, Register,
+    Anchor, Calls, Core, Duties, Flushes, Health, Hindsight, Lease, Locks, Masters, Member,
+    Notices, Recovery, Register,
 };
 use crate::gauge::Grade;
 use crate::ledger::{self, Ledger, Use};
@@ -200,6 +200,10 @@ impl Member {
         let incarnation = view.era.incarnation(random());
         registered.set(Some((Rc::clone(&disk), Key(incarnation.0))));
         disk.register(Key(incarnation.0)).await?;
+        // A node that was fenced because its flushes stalled stays out until they end.
+        if environment.had_troubled_links.get() {
+            disk.flush().await?;
+        }
 
         let lease_disk = open_for_lease(environment, &disk, Key(incarnation.0)).await?;
 
@@ -228,6 +232,7 @@ impl Member {
             masters: Masters::new(),
             health: Health::new(environment.had_troubled_links.get()),
             lease: Lease::new(lease_disk, settings.lease),
+            flushes: Flushes::default(),
             anchor: Anchor::default(),
             duties: Duties::new(),
             notices: Notices::default(),

@@ -100,6 +100,10 @@ impl Core {
         self.lease.pace.borrow().grade(self.moment())
     }
 
+    pub(super) fn renewal_open_for(&self) -> Duration {
+        self.lease.pace.borrow().open_for(self.moment())
+    }
+
     /// On the attentive clock, since a pause of this process is not the path's fault.
     fn moment(&self) -> Moment {
         Moment { at: self.masters.clock.now(), bytes_moved: self.lease.disk.bytes_moved() }

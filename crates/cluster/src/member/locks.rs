@@ -41,8 +41,6 @@ pub struct Locks {
     demotes_waiting: Notify,
     alarm: Alarm,
     leaving: Cell<bool>,
-    /// When the flush began that tests whether the disk is the reason for a late demote.
-    probe_began: Cell<Option<Instant>>,
     slow_request_seen: Cell<Option<Instant>>,
     /// When each began.
     long_jobs: RefCell<Vec<Instant>>,
@@ -65,7 +63,6 @@ impl Locks {
             demotes_waiting: Notify::new(),
             alarm: Alarm::default(),
             leaving: Cell::new(false),
-            probe_began: Cell::default(),
             slow_request_seen: Cell::default(),
             long_jobs: RefCell::default(),
         }
@@ -364,8 +361,8 @@ impl Core {
     pub(super) fn explain_delays(self: &Rc<Self>) {
         let is_long = |since: Instant| since.elapsed() >= LONG_WAIT;
         let called_back = self.locks.client.borrow().oldest_callback();
-        if called_back.is_some_and(is_long) {
-            self.probe_disk();
+        if called_back.is_some_and(is_long) || self.disk.silent_for() >= LONG_WAIT {
+            self.test_flush();
         }
         let slow = self.calls.slow(LONG_WAIT);
         let stall =
@@ -375,7 +372,7 @@ impl Core {
         }
         let is_disk_slow = self.locks.slow_request_seen.get().is_some_and(|seen| !is_long(seen));
         let has_lease = !self.lease.left().is_zero();
-        let blocked = if has_lease && self.locks.probe_began.get().is_some_and(is_long) {
+        let blocked = if has_lease && self.flushes.test_open_for() >= LONG_WAIT {
             Some(Blocked::Flush)
         } else if !has_lease || self.disk_silent_for() >= LONG_WAIT {
             Some(Blocked::Disk)
@@ -392,18 +389,5 @@ impl Core {
         client.set_blocked(blocked);
         client.set_hung(stall >= HUNG);
         client.set_slow_hosts(slow.iter().filter_map(|(&on, &peer)| Some((on?, peer))).collect());
-    }
-
-    /// A disk can answer writes from its cache while every flush hangs.
-    fn probe_disk(self: &Rc<Self>) {
-        if self.locks.probe_began.get().is_none() {
-            self.locks.probe_began.set(Some(now()));
-            let (core, flush) = (Rc::clone(self), self.disk.flush());
-            self.tasks.spawn(async move {
-                // Only the time matters here. The lease's renewal meets any error too.
-                let _ = flush.await;
-                core.locks.probe_began.set(None);
-            });
-        }
     }
 }

@@ -358,6 +358,7 @@ impl Core {
         if echo.wants_comparison {
             self.probe_all_links();
         }
+        self.flushes.is_one_wanted.update(|is_wanted| is_wanted || echo.wants_flush);
         self.gossip();
     }
 
@@ -365,6 +366,7 @@ impl Core {
         loop {
             self.send_pulse();
             self.explain_delays();
+            self.flush_for_comparison();
             self.watch_peers();
             for loss in self.masters.losses().iter().filter(|loss| loss.silence >= DEFAULT_WAIT) {
                 self.drive(|client, _| client.give_up_records_at(loss.master));
@@ -388,6 +390,8 @@ impl Core {
             troubled_links: self.masters.grades(),
             masters_to_relieve: self.masters.wanting_relief(),
             disk_link: self.health.disk_link().max(self.pace_of_renewals()),
+            has_stalled_flush: self.flushes.has_stalled(),
+            flushes: self.flushes.compared(),
             recovered: self.duties.recovered(),
             anchoring: self.owes_anchor(view.shard_epoch()),
             swept: self.duties.swept.get(),

@@ -9,6 +9,7 @@ mod anchor;
 mod calls;
 mod doubted;
 mod duties;
+mod flushes;
 mod health;
 mod hindsight;
 mod inspect;
@@ -40,6 +41,7 @@ use self::calls::Calls;
 pub use self::calls::{CallError, CallHandler};
 use self::doubted::DoubtedDisk;
 use self::duties::Duties;
+use self::flushes::Flushes;
 use self::health::Health;
 pub use self::hindsight::Hindsight;
 use self::inspect::Register;
@@ -326,6 +328,7 @@ struct Core {
     masters: Masters,
     health: Health,
     lease: Lease,
+    flushes: Flushes,
     anchor: Anchor,
     duties: Duties,
     notices: Notices,
@@ -384,10 +387,8 @@ impl Core {
             Some(MemberState::Dead { cause, .. }) => {
                 self.end(&format!("it was marked dead, because {cause}"));
                 // The masters may know more about its links than they have been able to tell it.
-                return self
-                    .environment
-                    .had_troubled_links
-                    .update(|had| had || *cause == Cause::SlowLink);
+                let is_for_its_path = matches!(cause, Cause::SlowLink | Cause::StalledFlushes);
+                return self.environment.had_troubled_links.update(|had| had || is_for_its_path);
             }
             None if was_member => {
                 return self.end("it was fenced while it was out of touch");
@@ -405,7 +406,12 @@ impl Core {
 
     /// How long the disk has left the oldest request unanswered, on either handle.
     fn disk_silent_for(&self) -> Duration {
-        self.disk.silent_for().max(self.lease.disk.silent_for())
+        // No call waits for a flush that is made only for comparison.
+        let lease = match self.flushes.is_comparing() {
+            true => self.renewal_open_for(),
+            false => self.lease.disk.silent_for(),
+        };
+        self.disk.silent_for().max(lease)
     }
 
     /// Ends the incarnation if `error` means that its key or its handle is of no more use.

@@ -127,6 +127,7 @@ pub enum Cause {
     ConflictingReport(LockId),
     Ordered,
     SlowLink,
+    StalledFlushes,
 }
 
 impl fmt::Display for Cause {
@@ -138,6 +139,7 @@ impl fmt::Display for Cause {
             Self::SlowLink => {
                 formatter.write_str("its network link is slow or loses packets, and others' do not")
             }
+            Self::StalledFlushes => formatter.write_str("its flushes stall, and others' do not"),
             Self::GaveUp => formatter.write_str("it gave up; its own log says why"),
             Self::LeftDuringRebuild => formatter.write_str("it left while shards were moving"),
             Self::Ordered => formatter.write_str("an operator asked for it"),

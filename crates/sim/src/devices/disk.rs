@@ -39,6 +39,8 @@ pub struct SharedDisk {
     stalls: Cell<u32>,
     /// For each stall of flushes, the longest forced write that still gets through.
     flush_stalls: RefCell<Vec<usize>>,
+    /// These machines alone get nothing made durable.
+    own_flush_stalls: RefCell<Vec<IpAddr>>,
     /// What each request of these machines takes longer, in a way that no link's reading shows.
     slow_paths: RefCell<Vec<(IpAddr, Duration)>>,
     /// While the disk's link is full, the bytes in a second that each connection gets of it.
@@ -59,6 +61,7 @@ impl SharedDisk {
             longest_service,
             stalls,
             flush_stalls,
+            own_flush_stalls: RefCell::default(),
             slow_paths: RefCell::default(),
             share_of_link: Cell::new(None),
             reads,
@@ -106,6 +109,13 @@ impl SharedDisk {
         let mut stalls = self.flush_stalls.borrow_mut();
         let index = stalls.iter().position(|&it| it == spared_bytes).expect("it was pushed");
         stalls.remove(index);
+    }
+
+    /// As [`Self::stall_flushes`], for one host.
+    pub async fn stall_flushes_of(&self, host: Host, end: impl Future) {
+        self.own_flush_stalls.borrow_mut().push(host.address());
+        end.await;
+        self.own_flush_stalls.borrow_mut().retain(|&it| it != host.address());
     }
 
     /// Until `end`, each of the host's requests takes `delay` longer.
@@ -262,6 +272,7 @@ impl Client {
                 }
             } else if self.disk.stalls.get() > 0
                 || self.disk.flush_stalls.borrow().iter().any(|&spared| synced_bytes > spared)
+                || synced_bytes > 0 && self.disk.own_flush_stalls.borrow().contains(&self.address)
                 || world.is_paused(self.process)
             {
                 self.serve_after(

@@ -63,6 +63,8 @@ pub enum Fault {
     StallFlushes,
     /// The same, except that leases and short journal records get through.
     StallLongFlushes,
+    /// The disk makes nothing durable for this host, and serves the others as usual.
+    StallFlushesOf(Host),
     /// The storage behind the disk has only so many KiB left. Its reserve may be too small, too.
     FillStore(u64),
     LoseQuorum,
@@ -201,6 +203,7 @@ impl Fault {
             }
             Self::StallFlushes => farm.disk.stall_flushes(0, wait).await,
             Self::StallLongFlushes => farm.disk.stall_flushes(16 << 10, wait).await,
+            Self::StallFlushesOf(host) => farm.disk.stall_flushes_of(host, wait).await,
             Self::FillStore(kibibytes) => {
                 // A commit waits once the reserve is gone, which is a stall for whoever needs it.
                 let reserve_bytes =

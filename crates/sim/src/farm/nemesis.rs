@@ -94,6 +94,7 @@ impl Farm {
             Fault::Isolate(host) | Fault::Hang(host) | Fault::Lag(host, _) => (vec![host], false),
             Fault::Spoil(host, ..) | Fault::SpoilLink(host, Host::Disk, _) => (vec![host], false),
             Fault::SpoilAnswers(host, _) | Fault::SlowPath(host, _) => (vec![host], false),
+            Fault::StallFlushesOf(host) => (vec![host], false),
             Fault::SpoilLink(..) | Fault::Garbage(_) | Fault::FillDiskLink(_) => (vec![], false),
             Fault::Mute(host) | Fault::Deafen(host) => (vec![host], true),
             Fault::CutLink(one, other) | Fault::CutOneWay(one, other) => (vec![one, other], true),

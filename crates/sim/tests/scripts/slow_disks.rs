@@ -104,6 +104,52 @@ fn nor_does_a_disk_that_renews_leases_and_completes_no_flush() {
     });
 }
 
+#[test]
+fn a_node_whose_flushes_alone_stall_is_fenced_and_stays_out() {
+    tell(ROOMY, async |simulation, [a, b, _]| {
+        let file = a.make_file("file", bytes(1, 100)).await;
+        a.does(Call::Sync(file)).await;
+        let wait = async {
+            world().sleep(Duration::from_millis(300)).await;
+            a.write(file, 0, bytes(2, 100)).await;
+            let start = world().now();
+            b.write(file, 0, bytes(3, 100)).await;
+            let waited = world().now() - start;
+            assert!(waited < Duration::from_secs(10), "it took {waited:?}");
+            let member = b.mount.life.member().expect("it is running");
+            for _ in 0..25 {
+                seconds(1).await;
+                assert_eq!(member.view().live().count(), 2, "it was let in again");
+            }
+        };
+        join!(simulation.farm.suffer(Fault::StallFlushesOf(a.host), LENGTH), wait);
+    });
+}
+
+/// The others flush between the stalls, and only the writer ever has anything to lose.
+#[test]
+fn nobody_is_when_all_flushes_stall_again_and_again() {
+    tell(ROOMY, async |simulation, [a, ..]| {
+        let (farm, start) = (&simulation.farm, world().now());
+        let file = a.make_file("file", bytes(1, 100)).await;
+        let stalls = async {
+            while world().now() - start < 2 * LENGTH {
+                let length = world().dice.duration(Duration::ZERO..Duration::from_secs(9));
+                farm.disk.stall_flushes(0, world().sleep(length)).await;
+                world().sleep(world().dice.delay(Duration::from_secs(2))).await;
+            }
+        };
+        let write = async {
+            while world().now() - start < 2 * LENGTH {
+                a.write(file, 0, bytes(2, 100)).await;
+                _ = a.mount.call(Call::Sync(file)).await;
+                world().sleep(Duration::from_millis(100)).await;
+            }
+        };
+        join!(farm.episode(Vec::new(), true, stalls), write);
+    });
+}
+
 /// The cuts begin at every stage of a renewal and of a pulse.
 #[test]
 fn a_node_that_has_the_disk_again_just_in_time_is_not_fenced() {
