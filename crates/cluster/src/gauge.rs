@@ -75,6 +75,20 @@ impl Gauge {
         Self { grade: Grade::Bad, ..Self::default() }
     }
 
+    /// For a link whose past, up to this reading, says nothing about it.
+    pub fn starting_at(last: Option<Reading>) -> Self {
+        Self { last, ..Self::default() }
+    }
+
+    /// Whether the average round trip may only be remembering a queue that has gone. Each packet
+    /// then takes an eighth off it.
+    pub fn may_be_draining(&self, reading: Reading) -> bool {
+        self.last.is_some_and(|last| {
+            reading.delivered_packets == last.delivered_packets
+                || reading.round_trip < last.round_trip * 15 / 16
+        })
+    }
+
     pub fn grade(&self) -> Grade {
         self.grade
     }

@@ -67,10 +67,10 @@ impl Pace {
         self.open_for(now) >= self.lease / RENEWALS_PER_LEASE
     }
 
-    /// Whether the open renewal can give next to no lease.
+    /// Whether the open renewal is so slow that the lease would lapse between two like it.
     fn is_late(&self, now: Moment) -> bool {
         self.open_since.is_some_and(|began| {
-            now.at - began.at >= self.lease * 3 / 4
+            now.at - began.at >= self.lease / 2
                 && now.bytes_moved - began.bytes_moved < BACKLOG_BYTES
         })
     }
@@ -98,8 +98,8 @@ mod tests {
     fn a_path_is_bad_only_while_one_renewal_after_another_is_late() {
         use Grade::{Bad, Doubtful, Good};
         assert_eq!(grades([10, 9_000, 10], 512), [Good, Doubtful, Good]);
-        assert_eq!(grades([1_400; 3], 512), [Doubtful; 3]);
-        assert_eq!(grades([1_600, 1_600, 1_400, 10], 512), [Doubtful, Bad, Doubtful, Good]);
+        assert_eq!(grades([950; 3], 512), [Doubtful; 3]);
+        assert_eq!(grades([1_050, 1_050, 950, 10], 512), [Doubtful, Bad, Doubtful, Good]);
     }
 
     #[test]

@@ -99,6 +99,11 @@ pub trait Disk {
         0
     }
 
+    /// The size of the reads and writes that are on their way. Zero if it does not count.
+    fn bytes_open(&self) -> u64 {
+        0
+    }
+
     /// How long the disk has left the oldest open request unanswered. Zero when idle.
     fn silent_for(&self) -> Duration;
 

@@ -10,8 +10,8 @@ use glockworks_runtime::Instant;
 use crate::gauge::{Gauge, Grade};
 use crate::protocol::Pulse;
 use crate::timing::{
-    ABANDONED, COMPARISON, CONVALESCENCE, CROWD_PATIENCE, DISK_SILENCE, JUDGEMENT, LASTING_TROUBLE,
-    LATE, NODE_SILENCE, NOTICE, PROBATION,
+    ABANDONED, COMPARISON, CONVALESCENCE, CROWD_PATIENCE, DISK_SILENCE, JUDGEMENT,
+    LASTING_SLIGHT_LAG, LASTING_TROUBLE, LATE, NODE_SILENCE, NOTICE, PROBATION,
 };
 use crate::view::Candidate;
 use crate::{Cause, View};
@@ -67,6 +67,8 @@ pub struct Witness {
     disk_silence: Duration,
     /// Since when its pulses have said that its link to the disk is bad.
     disk_link_bad_since: Option<Instant>,
+    /// Since when its pulses have said so of each link to a master that is not good.
+    doubted_since: BTreeMap<MasterId, Instant>,
     flush_stall: Option<Spell>,
     /// Of flushes that have succeeded.
     flushing: Option<Spell>,
@@ -106,6 +108,12 @@ impl Witness {
     /// Whether its link to the disk has been bad for so long that the others have tested theirs.
     pub fn has_a_bad_disk_link(&self, now: Instant) -> bool {
         self.disk_link_bad_since.is_some_and(|since| now - since >= COMPARISON)
+    }
+
+    /// Whether it says that its link to `master` is bad, or has long been in doubt.
+    pub fn finds_poor(&self, master: MasterId, now: Instant) -> bool {
+        self.pulse.grade_of(master) == Grade::Bad
+            || self.doubted_since.get(&master).is_some_and(|&it| now - it >= LASTING_SLIGHT_LAG)
     }
 
     /// Whether this one has completed one flush after another while `other`'s stood still. Members
@@ -214,6 +222,8 @@ impl Evidence {
         }
         let since = witness.disk_link_bad_since.unwrap_or(now);
         witness.disk_link_bad_since = (pulse.disk_link == Grade::Bad).then_some(since);
+        let doubted_since = |id| (id, witness.doubted_since.get(&id).copied().unwrap_or(now));
+        witness.doubted_since = pulse.troubled_links.iter().map(|it| doubted_since(it.0)).collect();
         witness.flush_stall =
             pulse.has_stalled_flush.then(|| Spell::prolong(witness.flush_stall, now));
         if pulse.flushes != witness.pulse.flushes {

@@ -161,9 +161,10 @@ impl Hearing<'_> {
                         && !self.has_or_had(voter, Trouble::MostMasters)
                 });
             // Most masters can share a bad switch. That it is theirs shows in the links to this one.
+            // With that to compare, a lesser flaw is enough.
             let prefers_me = |voter: &&&Witness| {
                 voter.is_heard(self.now)
-                    && voter.pulse.grade_of(master) == Grade::Bad
+                    && voter.finds_poor(master, self.now)
                     && !self.has_or_had(voter, Trouble::ThisMaster)
             };
             let preferring = voters.iter().filter(prefers_me).count();

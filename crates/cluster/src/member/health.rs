@@ -14,6 +14,7 @@ use glockworks_net::full_size_padding;
 use glockworks_runtime::{Instant, sleep};
 
 use super::Core;
+use super::disk_links::{DataLink, DiskLink, Setting};
 use crate::gauge::{Gauge, Grade, SlightDelay};
 use crate::protocol::ToMaster;
 use crate::timing::{LASTING_TROUBLE, PROBING, PULSE};
@@ -30,8 +31,8 @@ type Grades = (Vec<(MasterId, Grade)>, Grade);
 pub struct Health {
     /// Its links start out bad, because the incarnation before it ended with them in trouble.
     pub is_on_trial: bool,
-    to_disk: RefCell<Gauge>,
-    from_disk: RefCell<Gauge>,
+    lease_link: RefCell<DiskLink>,
+    data_link: RefCell<DataLink>,
     /// These two are on the attentive clock.
     probing_all_until: Cell<Instant>,
     next_size_test: Cell<Instant>,
@@ -39,8 +40,8 @@ pub struct Health {
 
 impl Health {
     pub fn new(is_on_trial: bool) -> Self {
-        let (to_disk, from_disk, probing_all_until, next_size_test) = Default::default();
-        Self { is_on_trial, to_disk, from_disk, probing_all_until, next_size_test }
+        let (lease_link, data_link, probing_all_until, next_size_test) = Default::default();
+        Self { is_on_trial, lease_link, data_link, probing_all_until, next_size_test }
     }
 
     pub fn new_gauge(&self) -> Gauge {
@@ -48,7 +49,7 @@ impl Health {
     }
 
     pub fn disk_link(&self) -> Grade {
-        self.to_disk.borrow().grade().max(self.from_disk.borrow().grade())
+        self.lease_link.borrow().grade().max(self.data_link.borrow().grade())
     }
 }
 
@@ -74,9 +75,9 @@ impl Traffic {
 impl Core {
     pub(super) async fn watch_links(self: Rc<Self>) {
         // A SAN's link cannot be read, and so could never pass a trial.
-        if self.lease.disk.link_reading().is_some() {
-            self.health.to_disk.replace(self.health.new_gauge());
-            self.health.from_disk.replace(self.health.new_gauge());
+        if self.health.is_on_trial && self.lease.disk.link_reading().is_some() {
+            self.health.lease_link.replace(DiskLink::on_trial());
+            self.health.data_link.replace(DataLink::on_trial());
         }
         let grades = || (self.masters.grades(), self.health.disk_link());
         let troubles = |(masters, disk): &Grades| masters.len() + usize::from(*disk != Grade::Good);
@@ -145,14 +146,21 @@ impl Core {
 
     /// Returns whether the link wants probing again soon.
     fn probe_disk_link(&self, even_if_good: bool, slight_delay: SlightDelay, now: Instant) -> bool {
-        let Some(reading) = self.lease.disk.link_reading() else { return false };
-        self.health.to_disk.borrow_mut().take(reading, slight_delay, now);
-        if let Some(reading) = self.lease.disk.link_reading_back() {
-            self.health.from_disk.borrow_mut().take(reading, slight_delay, now);
+        if self.lease.disk.link_reading().is_none() {
+            return false;
         }
+        let mut lease_link = self.health.lease_link.borrow_mut();
+        lease_link.take(&*self.lease.disk, slight_delay, now);
         // Even a good link is probed, since only the answer tells of losses on the way back.
         self.lease.disk.probe_link();
-        even_if_good || self.health.disk_link() != Grade::Good
+        let setting = match lease_link.grade() {
+            _ if !self.view.borrow().is_live(self.incarnation) => Setting::Candidacy,
+            Grade::Good => Setting::LeaseLinkIsGood,
+            Grade::Doubtful | Grade::Bad => Setting::LeaseLinkIsTroubled,
+        };
+        self.health.data_link.borrow_mut().probe(&*self.disk, setting, now)
+            || even_if_good
+            || lease_link.grade() != Grade::Good
     }
 
     /// What is stuck on its way *to* this member shows in no reading here, only as a wait.
@@ -172,6 +180,8 @@ impl Core {
 
     /// Whether a link was in trouble that a later incarnation should not simply trust.
     pub(super) fn has_troubled_links(&self) -> bool {
-        self.health.disk_link() != Grade::Good || !self.masters.grades().is_empty()
+        self.health.disk_link() != Grade::Good
+            || !self.masters.grades().is_empty()
+            || self.flushes.has_stalled()
     }
 }

@@ -7,6 +7,7 @@
 
 mod anchor;
 mod calls;
+mod disk_links;
 mod doubted;
 mod duties;
 mod flushes;

@@ -181,6 +181,10 @@ impl Disk for StoreDisk {
         self.session.bytes_moved()
     }
 
+    fn bytes_open(&self) -> u64 {
+        self.session.bytes_open()
+    }
+
     fn silent_for(&self) -> Duration {
         self.session.silent_for()
     }

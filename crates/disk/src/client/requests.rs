@@ -154,6 +154,10 @@ impl<Caller> Requests<Caller> {
         self.answered_bytes
     }
 
+    pub fn in_flight_bytes(&self) -> u64 {
+        self.in_flight_bytes
+    }
+
     /// When the oldest request that is still open was submitted.
     pub fn oldest(&self) -> Option<Instant> {
         self.in_flight.values().chain(&self.waiting).map(|request| request.submitted).min()

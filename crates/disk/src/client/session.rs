@@ -102,6 +102,10 @@ impl Session {
         self.requests.borrow().answered_bytes()
     }
 
+    pub fn bytes_open(&self) -> u64 {
+        self.requests.borrow().in_flight_bytes()
+    }
+
     pub fn is_reconnecting(&self) -> bool {
         self.requests.borrow().is_down()
     }
@@ -267,7 +271,8 @@ impl Session {
         while silent_ticks < SILENT_TICKS_BEFORE_RECONNECTING {
             sleep(WATCHDOG_TICK).await;
             self.signs.streaming.fetch_and(self.bulk_bytes.take() >= STREAM_BYTES / 4, Relaxed);
-            let idle = self.requests.borrow().oldest().is_none();
+            // A probe that is stuck holds up all that follows, long after its cause has gone.
+            let idle = self.requests.borrow().oldest().is_none() && self.open_pings.get() == 0;
             silent_ticks =
                 if self.signs.heard.swap(false, Relaxed) || idle { 0 } else { silent_ticks + 1 };
             if silent_ticks == SILENT_TICKS_BEFORE_PING {

@@ -88,6 +88,7 @@ impl SharedDisk {
             reading_back: Cell::new(None),
             open_probes: Cell::new(0),
             bytes_moved: Cell::new(0),
+            bytes_asked: Cell::new(0),
             needs_handshake: Cell::new(true),
         })))
     }
@@ -173,6 +174,7 @@ struct Client {
     reading_back: Cell<Option<Reading>>,
     open_probes: Cell<u32>,
     bytes_moved: Cell<u64>,
+    bytes_asked: Cell<u64>,
     /// It is new, or has had a large packet stuck, so nothing passes unless large packets do.
     needs_handshake: Cell<bool>,
 }
@@ -212,6 +214,7 @@ impl Client {
         }
         let made = world.now();
         self.in_flight.borrow_mut().push_back(made);
+        self.bytes_asked.update(|bytes| bytes + (request_bytes + answer_bytes) as u64);
         let (answer, answered) = oneshot::channel();
         let serve = Box::new(move |client: Rc<Self>| {
             let result = perform(&client).now_or_never().expect("memory answers at once");
@@ -406,6 +409,10 @@ impl Disk for Handle {
 
     fn bytes_moved(&self) -> u64 {
         self.0.bytes_moved.get()
+    }
+
+    fn bytes_open(&self) -> u64 {
+        self.0.bytes_asked.get() - self.0.bytes_moved.get()
     }
 
     fn silent_for(&self) -> Duration {

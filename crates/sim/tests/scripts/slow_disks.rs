@@ -17,7 +17,7 @@ const LENGTH: Duration = Duration::from_secs(40);
 
 #[test]
 fn a_node_whose_renewals_all_come_too_late_is_fenced_and_stays_out() {
-    for milliseconds in [1_600, 2_000, 3_000] {
+    for milliseconds in [1_100, 1_600, 2_000, 3_000] {
         tell(ROOMY, async move |simulation, [a, b, _]| {
             let farm = &simulation.farm;
             let file = a.make_file("file", bytes(1, 100)).await;
