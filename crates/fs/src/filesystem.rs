@@ -125,6 +125,7 @@ impl Filesystem {
         node.tasks.spawn(write_commits(Rc::clone(&node), ring));
         node.tasks.spawn(commit_now_and_then(Rc::clone(&node)));
         node.tasks.spawn(end_when_fenced(Rc::clone(&node)));
+        node.tasks.spawn(Rc::clone(&node).call_roll_during_callbacks());
         let housekeeping = Tasks::default();
         housekeeping.spawn(Rc::clone(&node).keep_backing());
         housekeeping.spawn(Rc::clone(&node).keep_spare_group());

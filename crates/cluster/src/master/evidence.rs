@@ -347,6 +347,17 @@ impl Evidence {
         self.heard(now).next().is_some() && self.heard(now).all(|(_, it)| is_waiting(it))
     }
 
+    /// Whether some locks cannot move: a member is dead or silent, a master that has shards is lost,
+    /// or a flush has stalled.
+    pub fn is_held_up(&self, view: &View, now: Instant) -> bool {
+        self.all().filter(|(_, it)| it.is_member).any(|(id, it)| {
+            !view.is_live(id)
+                || !it.is_heard(now)
+                || it.pulse.has_stalled_flush
+                || it.pulse.lost_masters.iter().any(|loss| view.is_serving(loss.master))
+        })
+    }
+
     pub fn is_on_probation(&self, now: Instant) -> bool {
         self.last_served_at.is_some_and(|at| now - at < PROBATION)
     }

@@ -246,6 +246,7 @@ impl Server {
                 let state = &mut *self.state.borrow_mut();
                 state.evidence.tick(&state.view, self.clock.now());
                 state.locks.set_disk_away(state.evidence.is_disk_away(self.clock.now()));
+                state.locks.set_held_up(state.evidence.is_held_up(&state.view, self.clock.now()));
                 self.start_probes(state);
                 self.ask_for_notices(state);
             }

@@ -34,7 +34,7 @@ use glockworks_disk::{Disk, DiskError};
 use glockworks_lock::{
     ClientCounters, Incarnation, LockError, LockId, Mode, Request, Tenure, Told,
 };
-use glockworks_runtime::Tasks;
+use glockworks_runtime::{Instant, Tasks};
 use tokio::sync::Notify;
 
 use self::anchor::Anchor;
@@ -218,6 +218,11 @@ impl Member {
     /// Whether another node is waiting for the lock.
     pub fn is_called_back(&self, lock: LockId) -> bool {
         self.core.locks.client.borrow().is_called_back(lock)
+    }
+
+    /// Since when another node has been waiting for some lock.
+    pub fn oldest_callback(&self) -> Option<Instant> {
+        self.core.locks.client.borrow().oldest_callback()
     }
 
     /// Says that the work which keeps a called-back lock here has taken a step, so that a slow

@@ -2,11 +2,12 @@
 //!
 //! Only one thing here can hold up a recall, which is taking the file's dirty pages. One that stands
 //! still otherwise has hung. The node's other waits may then be waits for its own victims, so they
-//! must not excuse it to the masters. Where no lock is at stake no master is watching, so a node
-//! that keeps another waiting must find out by itself that it has hung.
+//! must not excuse it to the masters. Other excuses cannot be dropped like that, and where no lock is
+//! at stake no master is watching. So a node that keeps another waiting also calls the roll of its threads.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 use std::time::Duration;
 
 use glockworks_runtime::{Instant, now, sleep, timeout};
@@ -80,6 +81,23 @@ impl Recalls {
 }
 
 impl Node {
+    /// Whatever else the node is waiting for, it cannot give up a lock without its threads. But
+    /// while it has no lease they may all be waiting for the disk.
+    pub(crate) async fn call_roll_during_callbacks(self: Rc<Self>) {
+        let awaited =
+            || self.member.oldest_callback().filter(|_| !self.member.lease_left().is_zero());
+        loop {
+            sleep(NOTICEABLE).await;
+            let Some(since) = awaited() else { continue };
+            self.give_up_if_hung(async {
+                while awaited() == Some(since) {
+                    sleep(NOTICEABLE).await;
+                }
+            })
+            .await;
+        }
+    }
+
     /// For work in the upper cache that another node is waiting for. Its slowness proves nothing,
     /// since a user's program can be the cause.
     pub(crate) async fn give_up_if_hung<T>(&self, work: impl Future<Output = T>) -> T {

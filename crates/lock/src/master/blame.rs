@@ -46,16 +46,24 @@ pub(super) struct Patience {
     ends: Duration,
     /// So much of the coming time does not count.
     stands_still: Duration,
+    /// So much of the time spent does not count towards the limits on excuses.
+    forgiven: Duration,
 }
 
 impl Patience {
     pub fn new(patience: Duration) -> Self {
-        Self { spent: Duration::ZERO, ends: patience, stands_still: Duration::ZERO }
+        let (spent, stands_still, forgiven) = Default::default();
+        Self { spent, ends: patience, stands_still, forgiven }
     }
 
     /// Leaves it at least `more` from now.
     pub fn extend(&mut self, more: Duration) {
         self.ends = self.ends.max(self.spent + more);
+    }
+
+    /// For a tick in which the member may have been waiting for a fault elsewhere to be mended.
+    pub fn forgive_tick(&mut self) {
+        self.forgiven += TICK.saturating_sub(self.stands_still);
     }
 
     /// Returns whether to blame now.
@@ -84,7 +92,7 @@ impl Patience {
             // A hung member often waits a while for its own victims, and must gain little by it.
             Some(Blocked::Lock(_) | Blocked::Peer(_)) => (excuse_limit, patience * 3 / 5),
         };
-        if self.spent < limit {
+        if self.spent < limit + self.forgiven {
             self.extend(more);
         }
     }

@@ -127,6 +127,7 @@ struct Context {
     /// The time of the event being handled.
     now: Instant,
     is_disk_away: bool,
+    is_held_up: bool,
     /// When to serve the waiters for record locks that an unlock has left unserved.
     crowds_due: Option<Instant>,
     accounts: Accounts,
@@ -148,6 +149,7 @@ impl Master {
                 now: Instant::ORIGIN,
                 crowds_due: None,
                 is_disk_away: false,
+                is_held_up: false,
                 accounts: Accounts::default(),
                 live: BTreeSet::new(),
                 actions: VecDeque::new(),
@@ -253,6 +255,12 @@ impl Master {
     /// still. Otherwise a long outage would use up the excuses that a holder needs after it.
     pub fn set_disk_away(&mut self, is_away: bool) {
         self.context.is_disk_away = is_away;
+    }
+
+    /// While some fault keeps other locks from moving, a holder may be waiting for one of those, for
+    /// any length of time. It still needs its excuses, but does not use them up.
+    pub fn set_held_up(&mut self, is_held_up: bool) {
+        self.context.is_held_up = is_held_up;
     }
 
     fn begin_event(&mut self, now: Instant) {

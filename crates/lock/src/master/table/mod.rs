@@ -155,6 +155,9 @@ impl Table {
     pub fn tick(&mut self, faults: &mut BTreeMap<Incarnation, Fault>, context: &Context) {
         for (&lock, queue) in self.queues.iter_mut().filter(|_| !context.is_disk_away) {
             for (&holder, callback) in &mut queue.callbacks {
+                if context.is_held_up {
+                    callback.patience.forgive_tick();
+                }
                 if callback.patience.tick() && context.live.contains(&holder) {
                     faults.insert(holder, Fault::IgnoredCallback(lock));
                 }
