@@ -34,6 +34,12 @@ fn dawn(disk_serial: u64) -> View {
     View::dawn(Era(random() >> 1), disk_serial)
 }
 
+/// Whether a starting master has made this view for an empty store, and no member has entered it.
+/// Replacing it loses nothing. An era that is begun on purpose keeps the disk's serial.
+fn is_blank(view: &View) -> bool {
+    view.disk_serial == 0 && view.roster_epoch == 0
+}
+
 pub async fn keep_view(server: Rc<Server>) {
     let mut outage = Outage::default();
     let mut read_due = now();
@@ -105,8 +111,10 @@ async fn reconcile(server: &Server) -> Result<bool, StoreError> {
     let view = server.view();
 
     // Reads are linearizable, so only a store that has lost data can be behind `before`.
-    let Some(stored) = stored.clone().filter(|stored| before.kinship(stored) != Kinship::Earlier)
-    else {
+    let is_behind = |stored: &View| {
+        before.kinship(stored) == Kinship::Earlier || (is_blank(stored) && before.disk_serial > 0)
+    };
+    let Some(stored) = stored.clone().filter(|stored| !is_behind(stored)) else {
         tracing::warn!(epoch = view.epoch, "the view store is empty or old; restoring the view");
         swap_view(&*server.store, stored.as_ref(), &view).await?;
         return Ok(false);

@@ -109,3 +109,23 @@ fn so_are_two_in_turn() {
         });
     }
 }
+
+/// The others are kept from the store until the new master has written to it.
+#[test]
+fn a_starting_master_that_finds_etcd_empty_gets_nobody_fenced() {
+    tell(ROOMY, async |simulation, [a, b, _]| {
+        let farm = &simulation.farm;
+        seconds(10).await;
+        let file = a.make_file("file", bytes(1, 100)).await;
+        let cut = |it| Fault::CutLink(it, Host::ViewStore).inflict(farm, Duration::from_secs(3));
+        let restart = async {
+            seconds(1).await;
+            farm.kill(Host::Master(0));
+            farm.view_store.erase();
+            farm.start(Host::Master(0));
+        };
+        let trouble = async { join!(cut(Host::Master(1)), cut(Host::Master(2)), restart) };
+        farm.episode(Vec::new(), false, trouble).await;
+        assert_eq!(b.read(file).await, bytes(1, 100));
+    });
+}
