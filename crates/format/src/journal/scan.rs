@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use bytes::{Buf, Bytes};
-use futures::{Stream, StreamExt, stream};
+use futures::future::ready;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use glockworks_disk::{Disk, DiskError};
 
 use super::record::{self, Entry};
@@ -12,6 +13,9 @@ use crate::block::{Check, require};
 use crate::{Damage, Geometry, VolumeError};
 
 const READ_AHEAD_BYTES_MAX: u64 = 2 << 20;
+/// Others wait for a replay, and on a slow path it costs what its round trips in a row do.
+const SEARCHES_IN_FLIGHT: usize = 8;
+const READ_AHEAD_GROWTH: u64 = 8;
 const SPAN_BYTES_MAX: usize = 256 * 1024;
 const SPANS_IN_FLIGHT: usize = 256;
 
@@ -197,8 +201,8 @@ impl<'a> Reader<'a> {
             if let Some(length) = length {
                 self.has_met_record = true;
                 let padded = self.ring.padded(length);
-                self.read_ahead_bytes =
-                    (2 * self.read_ahead_bytes + padded).min(READ_AHEAD_BYTES_MAX);
+                let grown = READ_AHEAD_GROWTH * (self.read_ahead_bytes + padded);
+                self.read_ahead_bytes = grown.min(READ_AHEAD_BYTES_MAX);
                 let bytes = self.read(position, padded).await?.slice(..length as usize);
                 let next = Mark { sequence: mark.sequence + 1, position: position + padded };
                 return Ok(record::intact_entries(&bytes).map(|it| (bytes.slice_ref(it), next)));
@@ -214,16 +218,15 @@ impl<'a> Reader<'a> {
         let ring = self.ring;
         let (identity, sector_bytes) = (ring.identity(mark.sequence), ring.padded(1) as usize);
         let (mut position, end) = (mark.position, ring.tail().position + ring.capacity_bytes());
-        while position < end {
+        let reads = std::iter::from_fn(|| {
             let length =
                 READ_AHEAD_BYTES_MAX.min(ring.bytes_before_end(position)).min(end - position);
-            let bytes = self.read_disk(position, length).await?;
-            if bytes.chunks(sector_bytes).any(|it| record::starts_later_record(it, identity)) {
-                return Ok(true);
-            }
             position += length;
-        }
-        Ok(false)
+            (length > 0).then(|| self.read_disk(position - length, length))
+        });
+        let is_later = |sector: &[u8]| record::starts_later_record(sector, identity);
+        let pieces = stream::iter(reads).buffer_unordered(SEARCHES_IN_FLIGHT);
+        pieces.try_any(|bytes| ready(bytes.chunks(sector_bytes).any(is_later))).await
     }
 
     async fn read_disk(&self, position: u64, length: u64) -> Result<Bytes, DiskError> {
