@@ -143,18 +143,17 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [Every node empties its cache, which stalled a busy farm for 16 s, if the store is away for over a second](store-restart-empties-caches.md)
 - [Programs cannot be killed if a node's daemon, supervisor and undertaker are killed together](killed-node-leaves-unkillable-programs.md)
 - [Calls give `EIO` if a master dies, or a holder is stuck, while etcd has no quorum](dead-master-stays-without-etcd.md)
-- [Others get `EIO` if a node is stuck on a lock while it also waits for another (for up to a minute) or for its disk (for ten minutes, or for as long as its own flushes stall)](stuck-holder-is-excused.md)
+- [Others get `EIO` if one recall hangs on a node that also has a long job (for up to a minute), or while the disk is slow for all (for up to ten minutes)](stuck-holder-is-excused.md)
 - [A call outlasts 30 s if it queues in the kernel behind dozens of calls that each take just under a second, or is already old and queues behind another user's slow call](long-queue-outlasts-deadline.md)
 - [A rename, write, sync or page fault outlasts 30 s if the disk is over 75 ms away](slow-disk-outlasts-deadline.md)
 - [A starved program holds up other nodes for up to 3.6 s, or 25 s for a `chown`](starved-caller-holds-up-other-nodes.md)
 - [A node stops, and gives `ENOTCONN`, if its supervisor dies](supervisor-is-not-replaced.md)
-- [A poor link slows the farm, and nobody is fenced, if it is a SAN's, is under 70 ms late, drops only packets over 16 KiB, slows only the data connection, or makes the disk take 1 to 1.5 s](poor-links-are-not-graded.md)
+- [A poor link slows the farm, and nobody is fenced, if it is under 70 ms late, drops only packets over 16 KiB, is a SAN's and takes under a second, or spoils only a data connection that is never quiet](poor-links-are-not-graded.md)
 - [One failure has cost other nodes 12.6 s, and 22.5 s on a SAN, at the farm's peak or on busy machines](failure-costs-over-ten-seconds.md)
 - [A node is fenced if a thread keeps a page locked for 5 s, and no loan of a processor reaches it](locked-page-fences-node.md)
 - [A node can stand still, and be fenced, while a program frees an inode that has tens of gigabytes cached, or a smaller one if no loan of a processor reaches it](event-loop-waits-for-starved-program.md)
-- [Other nodes can wait a little over 10 s for a node whose recalls hang while it still answers the masters](hung-node-is-excused-too-long.md)
 - [A healthy node may be fenced when faults overlap, all masters are away, or a thousand members leave together](overlapping-faults-fence-nodes.md)
-- [A healthy node is fenced if it gets no processor for 5 s, writes on a new SAN path, or a starting master finds etcd empty](paused-node-is-fenced.md)
+- [A healthy node is fenced if it gets no processor for 5 s, or writes on a new SAN path, or if etcd is emptied just as a master starts and a node joins](paused-node-is-fenced.md)
 - [An overloaded machine can collapse if it runs many nodes, and all of their jobs have a niceness of 10 or more](nice-farm-collapses.md)
 - [A node passes its memory budget by 5%, and a rebuilt master can too, when it scans millions of files](scan-exceeds-memory-budget.md)
 - [A call waits until a frozen daemon wakes before Linux 6.9](old-kernels-frozen-call.md)
@@ -209,6 +208,11 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [A rename gave `ESTALE` as its node was fenced](fenced-rename-gives-estale.md)
 - [A fencing hid the ends of files under a running `stat`](fencing-hides-end-at-once.md)
 - [`FIONREAD` gave nothing for a log that was left open](fionread-of-idle-reader.md)
+- [A holder that waited long for a fault elsewhere was fenced](holder-outwaits-its-excuses.md)
+- [A hung node was excused by waits that had nothing to do with it](hung-node-is-excused-too-long.md)
+- [A node whose flushes alone stalled was never fenced](own-flushes-stall.md)
+- [A slow data connection, a slow path and a slightly slow master were all kept](slow-data-connection-is-kept.md)
+- [A master that started on an empty etcd got every node fenced](starting-master-begins-an-era.md)
 - [A starved reader made other nodes' appends fail](starved-reader-fails-appends.md)
 - [A reader that was starved for 3 s saw zeros in place of an append](starved-reader-sees-zeros.md)
 - [`sendfile` and mappings missed a log's last appends after its host had crashed](crashed-host-leaves-old-end.md)

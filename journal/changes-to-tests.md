@@ -720,3 +720,7 @@ The test of the warning has 60 attributes in place of 30, since 30 now fit in th
 ## `getcwd-lags-behind-rename` has a second mover
 
 The script's case was cured, and the simulator's `a_rename_shows_on_another_node_as_soon_as_it_has_returned` now insists on it. So that the script goes on showing what is left of the bug, its own node renames another directory meanwhile.
+
+## A renewal is late at half of the lease
+
+`a_path_is_bad_only_while_one_renewal_after_another_is_late` had renewals of 1.4 and 1.6 s, on either side of the old limit. It now has 0.95 and 1.05 s, on either side of [the new one](slow-data-connection-is-kept.md), and the same checks.

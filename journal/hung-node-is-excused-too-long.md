@@ -1,21 +1,28 @@
-# Other nodes can wait a little over 10 s for a hung node
+# A hung node was excused by waits that had nothing to do with it
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-Under the audit's `hang-daemon`, another node waits for 7.2 to 9.8 s, and once waited for 10.07 s. One failure may cost 10 s. `make test` has no such fault with that limit.
+A daemon's pool of blocking threads hung while its disk was slow. Another node's writer got `EIO` after 25 s, and nobody was fenced.
+Under the audit's `hang-daemon`, with no other fault, another node once waited for 10.07 s.
 
 ## The cause
 
-A node counts as hung once a recall has stood still for 3 s. Until then it sends excuses once a second, and each `Working` gives it 4 s more. The master's tick adds up to 0.5 s, and the lease and the replay 2.1 s.
+A wait for the disk, or a long job, excuses all of a node's late demotes. One long job, `tell_own_kernel`, itself waits for the hung threads.
+Neither excuse can be dropped when a recall stands still, since a recall can honestly wait for a read.
 
-A trace of one such fault showed `Working` for every lock that was called back, at about 2 s and again at 3 s. By reading, a long job excuses all of a node's locks, and `tell_own_kernel` is a long job that waits for the hung threads.
+## The fix
 
-## What was tried
-
-Only the trace. A node that drops the excuse of a long job sooner would still have that of waiting for a lock, which gives 3 s, so that would gain a second. It could get a healthy node fenced whose recall a user has slowed down.
+While one callback stays unanswered, the node [calls the roll](hung-node-holds-up-chown.md) of its recall threads once a second. If none answers for 5 s, it gives up, whatever its excuses.
+It does not while it has no lease, since all of them may then be waiting for the disk.
 
 ## The test
 
-None yet. `audit run pauses --faults hang-daemon` shows it now and then.
+`tests/bugs/stuck/hung-node-hides-behind-slow-disk.py` and `stuck-holder-is-excused.py`. Both show the bug without the fix.
+
+## The cost
+
+By reading: each node has one more timer, four times a second. A node whose recall threads all get no processor for 5 s while a lock is wanted gives up, where an excuse might have saved it.
+
+## What is left
+
+[One thread that hangs](stuck-holder-is-excused.md) is not found by a roll call.

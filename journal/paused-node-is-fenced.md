@@ -4,7 +4,7 @@
 
 ## How it shows
 
-A healthy node is fenced if it gets no processor for 5 s, writes on a new SAN path, or a starting master finds etcd empty. Leave the daemon a processor, and back etcd up.
+A healthy node is fenced if it gets no processor for 5 s, or writes on a new SAN path, or if etcd is emptied just as a master starts and a node joins. Leave the daemon a processor, and back etcd up.
 
 ## The cause
 
@@ -14,7 +14,7 @@ The background is in [Detecting failures without fencing the healthy](detecting-
 
 ## What was tried
 
-No cure is planned.
+[A starting master that finds etcd empty](starting-master-begins-an-era.md) no longer gets anybody fenced by itself.
 
 ## The test
 

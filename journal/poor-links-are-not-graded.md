@@ -4,7 +4,7 @@
 
 ## How it shows
 
-A poor link slows the farm, and nobody is fenced, if it is a SAN's, is under 70 ms late, drops only packets over 16 KiB, slows only the data connection, or makes the disk take 1 to 1.5 s. Watch `glockworks top`, and fence or drain by hand.
+A poor link slows the farm, and nobody is fenced, if it is under 70 ms late, drops only packets over 16 KiB, is a SAN's and takes under a second, or spoils only a data connection that is never quiet. Watch `glockworks top`, and fence or drain by hand.
 
 ## The cause
 
@@ -14,8 +14,12 @@ The background is in [A link's health is its progress](health-is-progress.md).
 
 ## What was tried
 
-Nothing has been tried.
+[A quiet data connection, a path that takes over a second, and a master that is over 50 ms late](slow-data-connection-is-kept.md) are now graded.
+For a node, a lower limit trades a slow farm for lost work: TCP holds an acknowledgement back for up to 40 ms on a sound link.
+A busy connection's delay cannot be told from the node's own queue, and grading that [got all writers fenced](busy-store-link-fences-writers.md).
+
+One fix is left to try: a busy node could stop its transfers for a moment when its round trips are long, and measure then.
 
 ## The test
 
-[`poor-link-is-not-graded`](../tests/bugs/stuck/poor-link-is-not-graded.py) is expected to fail.
+[`slightly-slow-node-is-kept`](../tests/bugs/stuck/slightly-slow-node-is-kept.py) is expected to fail. [`poor-link-is-not-graded`](../tests/bugs/stuck/poor-link-is-not-graded.py) has a master right at the limit, where an idle node is slow to see it, and still shows now and then.

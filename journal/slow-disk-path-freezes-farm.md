@@ -11,7 +11,7 @@ Each renewal came too late to give a lease, but soon enough to show the masters 
 ## The fix
 
 `cluster::pace` grades the path by the time that renewals take. It is in doubt at a quarter of the lease, and bad while one renewal after another takes
-three quarters. The grade goes into the pulse with that of the link, so the rules for bad links apply: the node is fenced only if it stands out, and
+[half](slow-data-connection-is-kept.md). The grade goes into the pulse with that of the link, so the rules for bad links apply: the node is fenced only if it stands out, and
 then it stays out. A new incarnation is in doubt until its first prompt answer.
 
 Simply not counting a late renewal would have been shorter. But on a disk that is near that limit for everyone, it would fence whoever was unlucky.
@@ -31,7 +31,6 @@ By reading: a node whose requests take over 0.5 s cannot join while most others'
 
 ## What is left
 
-A node whose requests take between 1 and 1.5 s has a lease for only part of the time. It is slow to give up its locks, and is not fenced.
 The excuse for a SAN has only a unit test.
 
 ## Attempts to break it

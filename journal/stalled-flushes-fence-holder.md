@@ -11,7 +11,7 @@ A wait for the disk excused a late demote for ten minutes at most. [That clock s
 ## The fix
 
 A holder that has its lease, and whose test flush has been open for a second, pleads `Blocked::Flush`. While it does, its time stands still.
-Its renewals show that its path to the disk works, so the fault is the disk's. Fencing it would free nothing, since a replay needs a flush too.
+If the fault is the disk's, fencing it would free nothing, since a replay needs a flush too.
 
 ## The test
 
@@ -19,12 +19,11 @@ Its renewals show that its path to the disk works, so the fault is the disk's. F
 
 ## The cost
 
-The lock protocol has one more excuse. By reading: if the disk kept back one node's flushes for good, and served its renewals and everybody else, that node would keep its locks until an operator fenced it.
-[That is an open bug](stuck-holder-is-excused.md).
+The lock protocol has one more excuse. It also covered for [a node whose flushes alone stalled](own-flushes-stall.md), which is fixed.
 
 ## Attempts to break it
 
 At first the excuse started the holder's time afresh. So one flush of a second in each minute lifted the limit on every other excuse, and a stuck holder on a busy disk would never have been fenced.
 Now it only stops the clock (`a_stalled_flush_stops_the_clock_and_does_not_set_it_back` among the tests of the lock protocol).
 
-A second look, by reading only, found no loss. An excuse stops the clock for 1.5 s, and does not add up. A holder that pleads a stalled flush for ever is [still never fenced](stuck-holder-is-excused.md).
+A second look, by reading only, found no loss. An excuse stops the clock for 1.5 s, and does not add up.
