@@ -123,7 +123,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A cached read shows zeros past the end if a write on this node overlaps another node's truncate](zeros-past-the-end.md)
 - [`stat` or `SEEK_END` gives 2^62, or an old size for 50 ms if its thread stands still as the node's lease ends, or a reply is overtaken](hidden-end-is-seen.md)
 - [`FIONREAD` counts from an old size while another node's truncate is under way, and `sendfile` can stop at one just as a crashed host's recovery ends](fionread-beside-truncate.md)
-- [`FIONREAD` gives zero or less, and no error, once its node's daemon has died, or while it has no lease](dead-mount-gives-false-fionread.md)
+- [`FIONREAD` misses what other nodes have written since its own node died or was fenced](dead-mount-gives-old-fionread.md)
 - [A hot file can grow after an append to it has given `EIO`, if the host had done it and was still waiting](failed-write-is-seen-late.md)
 - [`getcwd` gives `ENOENT` or tildes, and mounts beneath a directory are detached in some races with another node's move of it](getcwd-fails-beside-moves.md)
 - [`getcwd` keeps a removed or old path on a node that is fenced](getcwd-on-fenced-node.md)
@@ -320,6 +320,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [A fenced node's locks moved while its kernel was still dropping pages](slow-purge-stale-mapping.md)
 - [The wait for a dead node's purge could keep its locks for good](user-holds-up-fencing.md)
 - [A user could make a fencing skip the wait for a purge](user-skips-wait-for-purge.md)
+- [`FIONREAD` gave zero or less on a node without a lease](dead-mount-gives-false-fionread.md)
 - [`sendfile` showed an old page if the daemon froze just as it had read its writeback](frozen-daemon-keeps-page.md)
 - [Without `fusectl`, a flood of reads ahead got a node fenced](flood-without-fusectl.md)
 - [With the store away, `umount` took longer than 80 s](umount-outlasts-its-limit.md)

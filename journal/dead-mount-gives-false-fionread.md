@@ -1,22 +1,27 @@
-# `FIONREAD` gives zero or less on a dead mount
+# `FIONREAD` gave zero or less on a node without a lease
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-Once a node's daemon has died, `FIONREAD` on a file that is still open there gives minus the handle's position. [A check of the promises](promise-checks.md) met it twice, with the seeds
-18721912 and 18721919: after a daemon was killed with its supervisor, and after a supervisor was killed alone. Other calls on such a file give `ENOTCONN`.
+Once a node's daemon had died, `FIONREAD` on a file that was still open there gave minus the handle's position. [A check of the promises](promise-checks.md) met it with the seeds
+18721912 and 18721919. A later one got zero from a live node that had no lease (seed 54642672), and from a fenced one just after it had rejoined (seed 54642656).
 
 ## The cause
 
-The kernel answers `FIONREAD` from its own size, and sends no request. A dead node's ends are [hidden](telling-readers-of-growth.md) behind a size of 2^62, so that `sendfile` cannot stop at an old one.
-The answer is an `int`, which keeps none of that. A later check got zero from live nodes too, which fits the same cause: from one that had no lease (seed 54642672),
-and from a fenced one within 2 ms of its first answer after rejoining (seed 54642656).
+The kernel answers `FIONREAD` from its own size, and sends no request. Such a node's ends are [hidden](telling-readers-of-growth.md) behind a size of 2^62, so that `sendfile` cannot stop at an old one.
+The answer is an `int`, which keeps none of that.
 
-## What was tried
+## The fix
 
-No cure has been tried. The kernel cannot be made to fail this call, so any size that it is left with gives some number.
+The hidden size is now 2^62 plus the low 32 bits of the true one, so the `int` is what it was before (`supervisor/ends.rs`). The daemon keeps each open file's size on the supervisor's board.
 
 ## The test
 
-[`dead-mount-gives-false-fionread`](../tests/bugs/wrong/dead-mount-gives-false-fionread.py) is expected to fail.
+`dead-mount-gives-false-fionread` and `hidden-end-spoils-fionread` in `tests/bugs/wrong`. The second also pauses a daemon, and has either node grow or shrink the files first.
+
+## The cost
+
+By reading: a few stores to shared memory for each change of an open file's size.
+
+## What is left
+
+[The count leaves out later changes by other nodes](dead-mount-gives-old-fionread.md).

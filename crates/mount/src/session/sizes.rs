@@ -308,9 +308,9 @@ impl<F: Operations> Session<F> {
 
     /// Call when the supervisor has handed the mount back, before any call goes on.
     pub fn note_hidden_ends(self: &Rc<Self>) {
-        for node in self.cache.link.take_hidden() {
+        for (node, size) in self.cache.link.take_hidden() {
             let inode = self.cache.inode_of(node);
-            self.cache.note_hidden_end(inode);
+            self.cache.note_hidden_end(inode, size);
             if self.handles.borrow().is_writable(inode) {
                 let session = Rc::clone(self);
                 self.start(None, async move { _ = session.show_end(inode).await });

@@ -53,7 +53,7 @@ pub enum Row {
     /// A thread may not have taken in the inode's attributes, so their timeout may not have begun.
     Attributes,
     /// The file is open for reading, so the kernel's size of it must not fall behind.
-    Watched,
+    Watched { size: u64 },
     /// The daemon has yet to answer a read of these pages.
     Read(Range<u64>),
     /// The daemon has these dirty pages, but has yet to say so.
@@ -135,7 +135,7 @@ impl Board {
         let (start, end) = match row {
             Row::File { end } => (WHOLE_FILE, *end),
             Row::Attributes => (ATTRIBUTES, 0),
-            Row::Watched => (WATCHED, 0),
+            Row::Watched { size } => (WATCHED, *size),
             Row::Read(pages) => (pages.start, pages.end),
             Row::WriteBack { unique, length } => (WRITE_BACK | u64::from(*length), *unique),
         };
@@ -162,7 +162,7 @@ impl Board {
                 [0, ..] => None,
                 [node, WHOLE_FILE, end] => Some((node, Row::File { end })),
                 [node, ATTRIBUTES, _] => Some((node, Row::Attributes)),
-                [node, WATCHED, _] => Some((node, Row::Watched)),
+                [node, WATCHED, size] => Some((node, Row::Watched { size })),
                 [node, length, unique] if length >= WRITE_BACK => {
                     Some((node, Row::WriteBack { unique, length: length as u32 }))
                 }

@@ -44,7 +44,7 @@ struct State {
     /// The place of the next write that has been kept, and the end of those that have been handed back.
     next_kept: Cell<u64>,
     end_of_kept: Cell<u64>,
-    hidden: RefCell<Vec<u64>>,
+    hidden: RefCell<Vec<(u64, u64)>>,
     refused: Cell<bool>,
     gone: Cell<bool>,
     changed: Notify,
@@ -96,7 +96,7 @@ impl Link {
                 match report {
                     Report::Covering => {}
                     Report::Refused => state.refused.set(true),
-                    Report::Hidden(node) => state.hidden.borrow_mut().push(node),
+                    Report::Hidden(file) => state.hidden.borrow_mut().push(file),
                     Report::Held(passed) => state.held.borrow_mut().extend(passed.into_request()),
                     Report::Kept(end) => state.end_of_kept.set(end),
                     Report::Watching | Report::Purged | Report::HandedBack => {
@@ -144,8 +144,8 @@ impl Link {
         self.list(node, &Row::Attributes)
     }
 
-    pub fn list_watched(&self, node: u64) -> Listing {
-        self.list(node, &Row::Watched)
+    pub fn list_watched(&self, node: u64, size: u64) -> Listing {
+        self.list(node, &Row::Watched { size })
     }
 
     pub fn list_read(&self, node: u64, pages: &Range<u64>) -> Listing {
@@ -200,8 +200,8 @@ impl Link {
         self.0.refused.take()
     }
 
-    /// The files whose ends the supervisor has hidden since this was last asked.
-    pub fn take_hidden(&self) -> Vec<u64> {
+    /// The files whose ends the supervisor has hidden since this was last asked, with their sizes now.
+    pub fn take_hidden(&self) -> Vec<(u64, u64)> {
         self.0.hidden.take()
     }
 
@@ -307,6 +307,11 @@ pub struct Listing {
 }
 
 impl Listing {
+    /// For one that came from [`Link::list_watched`].
+    pub fn set_size(&self, size: u64) {
+        self.link.0.board.set_row(self.index, self.node, &Row::Watched { size });
+    }
+
     pub fn extend_to(&mut self, end: u64) {
         if end > self.end {
             self.end = end;

@@ -282,7 +282,7 @@ impl Supervisor {
                 }
                 () = sleep_until(hide_at.unwrap_or(refuse_at)), if may_hide => {
                     let files = ends::watched_files(&self.board);
-                    files.iter().for_each(|&node| self.report(Report::Hidden(node)));
+                    files.iter().for_each(|&file| self.report(Report::Hidden(file)));
                     (hide_at, hiding) = (None, ends::hide(&self.machine, files).boxed_local().fuse());
                 }
                 () = &mut hiding, if !hiding.is_terminated() => {}

@@ -118,6 +118,16 @@ impl Ledger {
         Bounds { floor, ceiling: self.ceiling_without(inode, &[]) }
     }
 
+    /// The size that the kernel is left with, if all that is on its way lands in order.
+    pub fn latest(&self, inode: InodeId) -> u64 {
+        let floor = self.landed.get(&inode).unwrap_or(&Bounds::UNKNOWN).floor;
+        self.pending(inode).iter().fold(floor, |size, next| match next.effect {
+            Effect::Announced | Effect::Wipe | Effect::OwnLook => size,
+            Effect::Extend | Effect::MayHaveExtended | Effect::OwnRaise => size.max(next.size),
+            Effect::Keep | Effect::Cut | Effect::Create | Effect::OwnCut => next.size,
+        })
+    }
+
     /// What the ceiling would be without the pending entries that have these numbers.
     pub fn ceiling_without(&self, inode: InodeId, numbers: &[u64]) -> u64 {
         let landed = self.landed.get(&inode).unwrap_or(&Bounds::UNKNOWN).ceiling;

@@ -65,6 +65,7 @@ impl KernelCache {
 
     pub fn introduce_size(&self, inode: InodeId, size: u64) {
         self.sizes.ledger.borrow_mut().introduce(inode, size);
+        self.publish_size(inode);
     }
 
     pub(super) fn forget_size(&self, inode: InodeId) {
@@ -106,6 +107,7 @@ impl KernelCache {
     pub fn send_size(&self, inode: InodeId, thread: u32, size: u64, effect: Effect) -> u64 {
         let number = self.sizes.ledger.borrow_mut().send(inode, thread, size, effect);
         self.ends().note(&self.sizes.ledger.borrow(), inode, size, effect);
+        self.publish_size(inode);
         self.sizes.changed.notify_waiters();
         if effect.cuts() {
             self.readers.borrow_mut().note_last_page(inode, size);

@@ -60,10 +60,19 @@ impl KernelCache {
         let mut watched = self.sizes.watched.borrow_mut();
         let file = watched.entry(inode).or_default();
         file.watches += 1;
-        let list = || Rc::new(self.link.list_watched(inode.0));
+        let list = || Rc::new(self.link.list_watched(inode.0, self.sizes.ledger.borrow().latest(inode)));
         let listing = can_read.then(|| file.listing.upgrade().unwrap_or_else(list));
         listing.iter().for_each(|listing| file.listing = Rc::downgrade(listing));
         SizeWatch { cache: self.shared(), inode, _listing: listing }
+    }
+
+    /// Tells the supervisor, which keeps part of the size when it hides the end.
+    pub(super) fn publish_size(&self, inode: InodeId) {
+        if let Some(file) = self.sizes.watched.borrow().get(&inode)
+            && let Some(listing) = file.listing.upgrade()
+        {
+            listing.set_size(self.sizes.ledger.borrow().latest(inode));
+        }
     }
 
     pub fn is_size_watched(&self, inode: InodeId) -> bool {
@@ -142,18 +151,18 @@ impl KernelCache {
         OptionFuture::from(greatest.map(|size| self.notify_size(inode, size))).await;
     }
 
-    /// The supervisor has raised the file's size to [`HIDDEN_END`], while it covered for us.
-    pub fn note_hidden_end(&self, inode: InodeId) {
+    /// The supervisor has raised the file's size past [`HIDDEN_END`], while it covered for us.
+    pub fn note_hidden_end(&self, inode: InodeId, size: u64) {
         if !self.knows_size(inode) {
             return;
         }
-        self.sizes.ledger.borrow_mut().overtake(inode, HIDDEN_END);
+        self.sizes.ledger.borrow_mut().overtake(inode, size);
         // A raise would wait for the cut, the cut for a page, and that page's fill for the raise.
         if self.is_pending(inode, |it| it.effect.cuts()) {
-            self.sizes.ledger.borrow_mut().note_raise_beside_cuts(inode, HIDDEN_END);
+            self.sizes.ledger.borrow_mut().note_raise_beside_cuts(inode, size);
             self.sizes.changed.notify_waiters();
         } else {
-            drop(self.raise_size(inode, HIDDEN_END));
+            drop(self.raise_size(inode, size));
         }
     }
 
