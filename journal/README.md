@@ -112,7 +112,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 **Stale or wrong data**
 - [Mappings and `sendfile` show old data for seconds if a node with gigabytes mapped is cut off from the node that fences it, on a farm with no fence agent](big-cache-stale-mapping.md)
 - [Mappings and `sendfile` show old data for good, and `fstat` can give an old size, if a node's daemon, supervisor and undertaker are killed together, on a farm with no fence agent](killed-node-stale-mapping.md)
-- [Mappings show old data for good if root aborts a mount's connection by hand, or a purge outlasts the 60 s of `umount -f` or the 10 s of `down`](aborted-connection-stale-mapping.md)
+- [Mappings show old data for good if root aborts a mount's connection by hand](aborted-connection-stale-mapping.md)
 - [A machine shows old pages for a second, and believes an old reply when it wakes from a freeze past its lease, on a farm with no fence agent](frozen-machine-stale-mapping.md)
 - [Cached names, attributes and mappings are briefly stale after suspend to RAM](suspend-gives-stale-reads.md)
 - [A mapping loses a store, and shows the bytes from before it again, while another thread on that node punches the range](lent-page-brings-old-bytes-back.md)
@@ -320,6 +320,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [A fenced node's locks moved while its kernel was still dropping pages](slow-purge-stale-mapping.md)
 - [The wait for a dead node's purge could keep its locks for good](user-holds-up-fencing.md)
 - [A user could make a fencing skip the wait for a purge](user-skips-wait-for-purge.md)
+- [`down` and `umount -f` cut a long purge short](down-cuts-purge-short.md)
 - [`FIONREAD` gave zero or less on a node without a lease](dead-mount-gives-false-fionread.md)
 - [`sendfile` showed an old page if the daemon froze just as it had read its writeback](frozen-daemon-keeps-page.md)
 - [Without `fusectl`, a flood of reads ahead got a node fenced](flood-without-fusectl.md)

@@ -35,8 +35,6 @@ const FAILED: u8 = 32;
 const POLL: Duration = Duration::from_millis(20);
 /// A node gives itself 60 seconds to write everything back. For `umount`, this includes its `syncfs`.
 const LEAVING_TIME: Duration = Duration::from_secs(75);
-/// For the supervisor to empty the kernel's cache. Calls fail meanwhile, and a forced unmount must end.
-const FORCING_TIME: Duration = Duration::from_secs(60);
 /// The kernel counts a file as open until the node has answered its last `close`.
 const BUSY_PATIENCE: Duration = Duration::from_secs(1);
 
@@ -208,10 +206,8 @@ fn unmount(arguments: &UnmountArguments) -> Result<()> {
     let found = connection_at(&mount_point)?.zip(restrictions_at(&mount_point)?);
     let (connection, restrictions) = found.with_context(|| format!("no volume is on {name}"))?;
     if arguments.force {
-        if !glockworks_mount::empty_and_abort(connection, FORCING_TIME) {
-            eprintln!("glockworks: programs that have mapped files on {name} may see old data");
-        }
-        let outcome = glockworks_mount::abort(&mount_point, connection);
+        let outcome = glockworks_mount::empty_and_abort(&mount_point)
+            .and_then(|()| glockworks_mount::abort(&mount_point, connection));
         return outcome.with_context(|| format!("cannot unmount {name}"));
     }
     let deadline = Instant::now() + LEAVING_TIME;

@@ -139,13 +139,15 @@ impl Folder {
         // A supervisor empties the kernel's caches before it ends, which we cannot.
         left.iter().for_each(|(_, process)| process.signal(Signal::SIGCONT));
         wait_until_gone(&mut left, PURGE_TIME);
-        left.iter().for_each(|(_, process)| process.signal(Signal::SIGKILL));
         let mount = |service: &Service| match service {
             Service::Node(node) => Some(self.mount(*node)),
             _ => None,
         };
+        let paths: Vec<_> = left.iter().filter_map(|(service, _)| mount(service)).collect();
+        paths.iter().try_for_each(|path| mounts::outwait_purge(path))?;
+        left.iter().for_each(|(_, process)| process.signal(Signal::SIGKILL));
         // All the mounts stay, and give errors until new ones take their places.
-        for path in left.iter().filter_map(|(service, _)| mount(service)) {
+        for path in paths {
             if let Some(connection) = glockworks_mount::connection_at(&path)? {
                 let _shown_by_the_wait = glockworks_mount::sever(&path, connection);
             }
@@ -161,7 +163,7 @@ impl Folder {
     }
 }
 
-/// Enough for about 20 GB that many programs have mapped.
+/// Whatever is left after this is killed, once it is seen not to be dropping pages.
 const PURGE_TIME: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(20);
 

@@ -4,7 +4,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use nix::errno::Errno;
 use nix::mount::{MntFlags, umount2};
 
@@ -22,10 +22,17 @@ pub fn all() -> Result<Vec<PathBuf>> {
     Ok(mounts.collect())
 }
 
+/// Comes before any abort, which would leave the remaining pages in programs' mappings for good.
+pub fn outwait_purge(path: &Path) -> Result<()> {
+    glockworks_mount::empty_and_abort(path)
+        .with_context(|| format!("cannot end the mount on {}", path.display()))
+}
+
 /// Fails every call that waits on the mounts at or below `folders`, and takes them away.
 pub fn force_off(folders: &[PathBuf]) -> Result<()> {
     let ours = |path: &PathBuf| folders.iter().any(|folder| path.starts_with(folder));
     for path in all()?.into_iter().filter(ours) {
+        outwait_purge(&path)?;
         let flags = MntFlags::MNT_FORCE | MntFlags::MNT_DETACH | MntFlags::UMOUNT_NOFOLLOW;
         if umount2(&path, flags) == Err(Errno::EPERM) {
             Command::new("fusermount3").args(["-u", "-z", "-q"]).arg(&path).status()?;

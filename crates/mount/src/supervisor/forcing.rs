@@ -18,25 +18,36 @@ use crate::machine::procfs;
 /// To the supervisor.
 pub(super) const ORDER: Signal = Signal::SIGUSR2;
 const LOOK_INTERVAL: Duration = Duration::from_millis(20);
+/// A command must end, even if the purge does not.
+const PATIENCE: Duration = Duration::from_secs(60);
 
-/// Has the supervisor fail every call, empty the kernel's cache and abort the connection. Returns
-/// false if that is still not done after `limit`.
-pub fn empty_and_abort(connection: u64, limit: Duration) -> bool {
-    let supervisors = keepers(connection, NAME);
-    for supervisor in supervisors.iter().map(|&process| Pid::from_raw(process as i32)) {
-        let _just_ended = kill(supervisor, ORDER).and_then(|()| kill(supervisor, Signal::SIGCONT));
-    }
-    // A node that has lost its supervisor is ending anyway.
-    let awaited =
-        if supervisors.is_empty() { keepers(connection, undertaker::NAME) } else { supervisors };
-    let began = Instant::now();
-    while awaited.iter().any(|&keeper| has_switch(keeper, connection)) {
-        if began.elapsed() > limit {
-            return false;
+/// Has the supervisor fail every call, empty the kernel's cache and abort the connection. If this
+/// gives up waiting, that work goes on, and the caller must not cut it short.
+pub fn empty_and_abort(mount_point: &Path) -> io::Result<()> {
+    let Some(connection) = mount_table::connection_at(mount_point)? else { return Ok(()) };
+    let signal = |process: u32, signal| kill(Pid::from_raw(process as i32), signal);
+    let (began, mut awaited) = (Instant::now(), Vec::new());
+    while mount_table::connection_at(mount_point)? == Some(connection) {
+        // One that has let go of the switch may have died, or made way for another.
+        if !awaited.iter().any(|&keeper| has_switch(keeper, connection)) {
+            let (undertakers, supervisors) =
+                (keepers(connection, undertaker::NAME), keepers(connection, NAME));
+            supervisors.iter().for_each(|&it| _ = signal(it, ORDER));
+            awaited = if supervisors.is_empty() { undertakers } else { supervisors };
+            awaited.iter().for_each(|&it| _ = signal(it, Signal::SIGCONT));
+            if awaited.is_empty() {
+                break;
+            }
+        }
+        if began.elapsed() > PATIENCE {
+            return Err(io::Error::other(
+                "its calls now fail, but the kernel is still dropping its pages; try again later, or \
+                 kill the programs that use it and run `umount --internal-only --force`",
+            ));
         }
         std::thread::sleep(LOOK_INTERVAL);
     }
-    true
+    Ok(())
 }
 
 /// Frees the programs on a mount whose three processes have all been killed, if a thread of theirs
