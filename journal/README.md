@@ -147,7 +147,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A call outlasts 30 s if it queues in the kernel behind dozens of calls that each take just under a second, or is already old and queues behind another user's slow call](long-queue-outlasts-deadline.md)
 - [A rename, write, sync or page fault outlasts 30 s if the disk is over 75 ms away](slow-disk-outlasts-deadline.md)
 - [A starved program holds up other nodes for up to 3.6 s, or 25 s for a `chown`](starved-caller-holds-up-other-nodes.md)
-- [A node stops, and gives `ENOTCONN`, if its supervisor dies](supervisor-is-not-replaced.md)
+- [A node stops, and gives `ENOTCONN`, if its supervisor dies while the node has no lease](busy-supervisor-is-not-replaced.md)
 - [A poor link slows the farm, and nobody is fenced, if it is under 70 ms late, drops only packets over 16 KiB, is a SAN's and takes under a second, or spoils only a data connection that is never quiet](poor-links-are-not-graded.md)
 - [One failure has cost other nodes 12.6 s, and 22.5 s on a SAN, at the farm's peak or on busy machines](failure-costs-over-ten-seconds.md)
 - [A node is fenced if a thread keeps a page locked for 5 s, and no loan of a processor reaches it](locked-page-fences-node.md)
@@ -320,6 +320,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [A fenced node's locks moved while its kernel was still dropping pages](slow-purge-stale-mapping.md)
 - [The wait for a dead node's purge could keep its locks for good](user-holds-up-fencing.md)
 - [A user could make a fencing skip the wait for a purge](user-skips-wait-for-purge.md)
+- [A node stopped whenever its supervisor died](supervisor-is-not-replaced.md)
 - [`down` and `umount -f` cut a long purge short](down-cuts-purge-short.md)
 - [`FIONREAD` gave zero or less on a node without a lease](dead-mount-gives-false-fionread.md)
 - [`sendfile` showed an old page if the daemon froze just as it had read its writeback](frozen-daemon-keeps-page.md)

@@ -724,3 +724,8 @@ The script's case was cured, and the simulator's `a_rename_shows_on_another_node
 ## A renewal is late at half of the lease
 
 `a_path_is_bad_only_while_one_renewal_after_another_is_late` had renewals of 1.4 and 1.6 s, on either side of the old limit. It now has 0.95 and 1.05 s, on either side of [the new one](slow-data-connection-is-kept.md), and the same checks.
+
+## When supervisors came to be replaced
+
+`supervisor-dies-in-short-outage` now hides `/proc` during its faults, so that no node can start another supervisor, and all three still stop. Its steps, times and checks are the same.
+`supervisor-is-not-replaced` kills three supervisors and not one, waits for each undertaker to go and not for 2 s, and checks that the last supervisor works. `is_cached` has moved to `tools.py`.

@@ -1,21 +1,27 @@
-# A node stops, and gives `ENOTCONN`
+# A node stopped whenever its supervisor died
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-A node stops, and gives `ENOTCONN`, if its supervisor dies. Let systemd start it again.
+After its supervisor was killed, a healthy node wrote everything back and left, and its programs got `ENOTCONN`.
 
 ## The cause
 
-Without a supervisor nobody could empty the cache of a frozen daemon, so the node writes everything back and leaves.
+Without a [supervisor](the-supervisor.md) nobody could empty the cache of a frozen daemon, and no other was started.
 
-The background is in [The supervisor](the-supervisor.md).
+## The fix
 
-## What was tried
-
-Starting another supervisor has not been tried.
+A supervisor that is not covering holds nothing of its own, so the daemon starts another on the same board (`Link::replace_supervisor`), and goes on serving.
+The old undertaker keeps watch until the new supervisor has an undertaker and has *taken office*. That is one word on the board, which an undertaker closes before it ends the mount.
+So exactly one of them acts if the lease runs out meanwhile. A supervisor that dies before it has begun to watch is not replaced, so a broken one is not started without end.
 
 ## The test
 
-[`supervisor-is-not-replaced`](../tests/bugs/stuck/supervisor-is-not-replaced.py) is expected to fail.
+`supervisor-is-not-replaced` in `tests/bugs/stuck` kills three in turn, and then has the fourth empty the cache.
+
+## The cost
+
+By reading: the daemon's event loop starts the process, so [a user who holds the lock of `/proc`](user-delays-supervisors-start.md) just then can stall it. The undertaker then ends the mount, as it would have before.
+
+## What is left
+
+[A supervisor that dies while it covers](busy-supervisor-is-not-replaced.md).

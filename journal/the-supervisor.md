@@ -28,7 +28,7 @@ daemon, which knows nothing of that, gets the lock later. The daemon now ends an
 before it hears their owners again, and a close or unlock that was failed is still passed on
 (`calls_that_failed_in_an_outage_leave_no_lock_behind`).
 
-**Still open.** A supervisor that dies is not replaced: its node stops.
+A supervisor that dies [is replaced](supervisor-is-not-replaced.md), unless it was covering.
 
 ## When both are killed
 

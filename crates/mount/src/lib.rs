@@ -51,7 +51,7 @@ pub enum MountError {
     Mount { path: PathBuf, source: io::Error },
     #[error("the supervisor cannot work: {0}")]
     Supervisor(io::Error),
-    #[error("the supervisor has died, and the node is not safe without it; mount again")]
+    #[error("the supervisor has died and cannot be replaced, so the node is not safe; mount again")]
     SupervisorGone,
     #[error("cannot listen for signals: {0}")]
     Signals(io::Error),

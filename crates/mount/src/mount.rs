@@ -4,11 +4,9 @@ use std::ffi::OsString;
 use std::io;
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
-use std::process::Child;
 use std::rc::Rc;
 use std::time::Duration;
 
-use glockworks_cluster::Sentry;
 use glockworks_cluster::observer::Observer;
 use glockworks_fs::interface::{Operations, UpperCache};
 use glockworks_runtime::{now, sleep, timeout};
@@ -44,7 +42,6 @@ pub struct Mount {
     on_mounted: fn(),
     device: Device,
     own_mount: OwnMount,
-    supervisor: Child,
     service: Service,
     dirty_bytes: u64,
     /// The connection of a dead mount, which stays until this one is ready to take its place.
@@ -72,16 +69,14 @@ impl Mount {
         let device = Device::open().map_err(MountError::Device)?;
         procfs::mount().map_err(failed)?;
         mount_table::mount_privately("fusectl").map_err(MountError::Controls)?;
-        let (supervisor, socket) =
-            supervisor::start(&supervisor_arguments).map_err(MountError::Supervisor)?;
         let board = Board::create_file().map_err(MountError::Supervisor)?;
         let doorstep = Doorstep::open(&board).map_err(MountError::Supervisor)?;
         let linux = Linux::of_a_daemon(device.clone(), doorstep);
         let own_mount = linux.own_mount();
         let machine: Rc<dyn Machine> = Rc::new(linux);
-        let sentry = Sentry::bind(ip).map_err(MountError::Supervisor)?;
-        let link = Link::new(Rc::clone(&machine), &device, &board, sentry, socket)
-            .map_err(MountError::Supervisor)?;
+        let link =
+            Link::start(Rc::clone(&machine), supervisor_arguments, device.clone(), board, ip)
+                .map_err(MountError::Supervisor)?;
         Ok(Self {
             mount_point,
             source,
@@ -89,7 +84,6 @@ impl Mount {
             on_mounted,
             device,
             own_mount,
-            supervisor,
             service: Service::new(machine, link, buffer_bytes),
             dirty_bytes: buffer_bytes,
             predecessor,
@@ -160,8 +154,7 @@ impl Mount {
             let _already_gone = end_mount(&self.mount_point, served.connection);
         }
         self.service.cache.link.dismiss();
-        let _stuck_or_reaped =
-            timeout(PREDECESSOR_PATIENCE, blocking::start(move || self.supervisor.wait())).await;
+        let _stuck_or_reaped = timeout(PREDECESSOR_PATIENCE, self.service.cache.link.reap()).await;
     }
 
     async fn mount(&mut self, membership: &impl Membership) -> io::Result<mount_table::Served> {

@@ -26,7 +26,10 @@ const LAST_SEEN: usize = 4;
 const FORSAKEN: usize = 5;
 /// Until when a purge that is under way counts as getting on.
 const PURGE_TRUSTED: usize = 6;
-const HEADER_WORDS: usize = 7;
+/// The number of the supervisor that is in office, or [`CLOSED`].
+const OFFICE: usize = 7;
+const HEADER_WORDS: usize = 8;
+const CLOSED: u64 = u64::MAX;
 /// A node, or zero; then what [`Row`] has.
 const ROW_WORDS: usize = 3;
 /// Only the rows in use take memory.
@@ -115,6 +118,22 @@ impl Board {
 
     pub fn forsake(&self) {
         self.words()[FORSAKEN].store(1, SeqCst);
+    }
+
+    /// Relieves the earlier supervisors' undertakers. Fails if one of them is ending the mount.
+    pub fn take_office(&self, supervisor: u64) -> bool {
+        self.words()[OFFICE].fetch_max(supervisor, SeqCst) != CLOSED
+    }
+
+    /// Whether that supervisor's undertaker has been relieved, or another is ending the mount.
+    pub fn has_passed_on(&self, supervisor: u64) -> bool {
+        self.words()[OFFICE].load(SeqCst) > supervisor
+    }
+
+    /// For that supervisor's undertaker, before it ends the mount. Fails if the office has passed on.
+    pub fn close_office(&self, supervisor: u64) -> bool {
+        let close = |holder| (holder <= supervisor).then_some(CLOSED);
+        self.words()[OFFICE].fetch_update(SeqCst, SeqCst, close).is_ok()
     }
 
     pub fn is_purge_getting_on(&self) -> bool {

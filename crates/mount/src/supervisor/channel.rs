@@ -18,10 +18,22 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use crate::kernel::Request;
 
+/// What a supervisor and its undertaker look after.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Charge {
+    pub mount_point: PathBuf,
+    pub connection: u64,
+    pub sentry: Option<Sentry>,
+    /// The daemon and its supervisor, which fills its own in.
+    pub processes: [u32; 2],
+    /// How many supervisors the daemon has had before.
+    pub number: u64,
+}
+
 #[derive(Serialize, Deserialize)]
 pub enum Order {
     /// Look after this mount from now on, and say [`Report::Watching`].
-    Watch { mount_point: PathBuf, connection: u64, sentry: Option<Sentry> },
+    Watch(Charge),
     /// Treat this request as if you had read it yourself.
     Take(Passed),
     /// Cover for the daemon, empty the kernel's cache afresh, and say [`Report::Purged`].

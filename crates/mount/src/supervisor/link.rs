@@ -2,13 +2,14 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
+use std::ffi::OsString;
 use std::fs::File;
 use std::io;
-use std::net::UdpSocket;
+use std::net::{IpAddr, UdpSocket};
 use std::ops::Range;
-use std::os::fd::AsRawFd;
-use std::os::unix::net::UnixStream;
+use std::os::fd::{AsFd, AsRawFd};
 use std::path::Path;
+use std::process::Child;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -19,10 +20,10 @@ use tokio::sync::Notify;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 
 use super::board::{Board, Row};
-use super::channel::{self, Order, Passed, Report};
+use super::channel::{self, Charge, Order, Passed, Report};
 use super::{ends, last_purge};
 use crate::kernel::{Device, Request};
-use crate::machine::Machine;
+use crate::machine::{Machine, blocking};
 
 /// The undertaker has no socket to the daemon.
 const LOOK_INTERVAL: Duration = Duration::from_millis(20);
@@ -32,7 +33,8 @@ pub struct Link(Rc<State>);
 
 struct State {
     board: Board,
-    sentry: Option<Sentry>,
+    starter: Option<Starter>,
+    charge: Cell<Option<Charge>>,
     rows: RefCell<Slab<()>>,
     orders: RefCell<Option<UnboundedSender<Order>>>,
     reports_awaited: Cell<usize>,
@@ -50,33 +52,53 @@ struct State {
     changed: Notify,
 }
 
+type Channel = (UnboundedSender<Order>, UnboundedReceiver<Report>);
+
+/// What it takes to start a supervisor that is a real process.
+pub(super) struct Starter {
+    arguments: Vec<OsString>,
+    device: Device,
+    board: File,
+    sentry: (Sentry, UdpSocket),
+    latest: Cell<Option<Child>>,
+}
+
+impl Starter {
+    fn start(&self) -> io::Result<Channel> {
+        let (child, socket) = super::start(&self.arguments)?;
+        if let Some(mut dead) = self.latest.replace(Some(child)) {
+            drop(blocking::start(move || dead.wait()));
+        }
+        let descriptors = [self.device.as_fd(), self.board.as_fd(), self.sentry.1.as_fd()];
+        channel::send_descriptors(&socket, descriptors.map(|it| it.as_raw_fd()))?;
+        channel::open(socket)
+    }
+}
+
 impl Link {
-    /// The other end of `socket` is the supervisor's standard input.
-    pub fn new(
+    /// Runs this program again with `arguments`, which must lead it to [`super::supervise`].
+    pub fn start(
         machine: Rc<dyn Machine>,
-        device: &Device,
-        file: &File,
-        (sentry, post): (Sentry, UdpSocket),
-        socket: UnixStream,
+        arguments: Vec<OsString>,
+        device: Device,
+        board: File,
+        ip: IpAddr,
     ) -> io::Result<Self> {
-        let board = Board::open(file, machine)?;
-        channel::send_descriptors(
-            &socket,
-            [device.as_raw_fd(), file.as_raw_fd(), post.as_raw_fd()],
-        )?;
-        let (orders, reports) = channel::open(socket)?;
-        Ok(Self::over(board, Some(sentry), orders, reports))
+        let (opened, sentry) = (Board::open(&board, machine)?, Sentry::bind(ip)?);
+        let starter = Starter { arguments, device, board, sentry, latest: Cell::new(None) };
+        let channel = starter.start()?;
+        Ok(Self::over(opened, Some(starter), channel))
     }
 
     pub(super) fn over(
         board: Board,
-        sentry: Option<Sentry>,
-        orders: UnboundedSender<Order>,
-        mut reports: UnboundedReceiver<Report>,
+        starter: Option<Starter>,
+        (orders, mut reports): Channel,
     ) -> Self {
         let link = Self(Rc::new(State {
             board,
-            sentry,
+            starter,
+            charge: Cell::new(None),
             rows: RefCell::default(),
             orders: RefCell::new(Some(orders)),
             reports_awaited: Cell::new(0),
@@ -90,38 +112,74 @@ impl Link {
             gone: Cell::new(false),
             changed: Notify::new(),
         }));
-        let state = Rc::clone(&link.0);
+        let own = link.clone();
         spawn(async move {
-            while let Some(report) = reports.recv().await {
-                match report {
-                    Report::Covering => {}
-                    Report::Refused => state.refused.set(true),
-                    Report::Hidden(file) => state.hidden.borrow_mut().push(file),
-                    Report::Held(passed) => state.held.borrow_mut().extend(passed.into_request()),
-                    Report::Kept(end) => state.end_of_kept.set(end),
-                    Report::Watching | Report::Purged | Report::HandedBack => {
-                        state.reports_awaited.update(|n| n - 1)
-                    }
+            loop {
+                while let Some(report) = reports.recv().await {
+                    own.hear(report);
                 }
-                state.changed.notify_waiters();
+                let Some(next) = own.replace_supervisor() else { break };
+                reports = next;
             }
-            state.gone.set(true);
-            state.changed.notify_waiters();
+            own.0.gone.set(true);
+            own.0.changed.notify_waiters();
         });
         link
     }
 
+    fn hear(&self, report: Report) {
+        let state = &self.0;
+        match report {
+            Report::Covering => {}
+            Report::Refused => state.refused.set(true),
+            Report::Hidden(file) => state.hidden.borrow_mut().push(file),
+            Report::Held(passed) => state.held.borrow_mut().extend(passed.into_request()),
+            Report::Kept(end) => state.end_of_kept.set(end),
+            Report::Watching | Report::Purged | Report::HandedBack => {
+                state.reports_awaited.update(|n| n - 1)
+            }
+        }
+        state.changed.notify_waiters();
+    }
+
+    /// One that died at its work has taken calls with it, and is not replaced. Nor is one that never
+    /// began to watch, since the next would fare no better.
+    fn replace_supervisor(&self) -> Option<UnboundedReceiver<Report>> {
+        let State { starter, charge, orders, reports_awaited, .. } = &*self.0;
+        let was_idle =
+            !self.is_covering() && reports_awaited.get() == 0 && orders.borrow().is_some();
+        let starter = starter.as_ref().filter(|it| was_idle && it.device.is_connected())?;
+        let last = charge.take()?;
+        tracing::warn!("the supervisor has died; starting another");
+        let (sender, reports) = starter.start().ok()?;
+        orders.replace(Some(sender));
+        self.give_charge(Charge { number: last.number + 1, ..last });
+        Some(reports)
+    }
+
+    fn give_charge(&self, charge: Charge) {
+        self.0.charge.set(Some(charge.clone()));
+        self.0.reports_awaited.update(|count| count + 1);
+        self.order(Order::Watch(charge));
+    }
+
     /// Serve nothing until this ends: a daemon that froze before the order had left would have no cover.
     pub async fn watch(&self, mount_point: &Path, connection: u64) {
-        tokio::select! {
-            biased;
-            () = self.ask(Order::Watch { mount_point: mount_point.into(), connection, sentry: self.0.sentry }) => {}
-            () = self.gone() => {}
-        }
+        let (mount_point, processes) = (mount_point.into(), [std::process::id(), 0]);
+        let sentry = self.sentry();
+        self.give_charge(Charge { mount_point, connection, sentry, processes, number: 0 });
+        self.until(|| self.0.reports_awaited.get() == 0 || self.0.gone.get()).await;
     }
 
     pub fn sentry(&self) -> Option<Sentry> {
-        self.0.sentry
+        self.0.starter.as_ref().map(|it| it.sentry.0)
+    }
+
+    /// Ends when the process of a supervisor that has been dismissed has.
+    pub async fn reap(&self) {
+        if let Some(mut child) = self.0.starter.as_ref().and_then(|it| it.latest.take()) {
+            let _reaped_already = blocking::start(move || child.wait()).await;
+        }
     }
 
     pub fn publish_lease(&self, lease_left: impl FnOnce() -> Duration) {

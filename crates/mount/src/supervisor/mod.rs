@@ -4,7 +4,8 @@
 //! is. When the lease is about to end, because the daemon is frozen or cut off, the supervisor
 //! *covers*: it takes the kernel's requests and empties its cache. It keeps the dirty pages and
 //! holds the calls for the daemon, which may yet wake unfenced. When the daemon dies, it makes
-//! every call on the mount fail. When both die, the [`undertaker`] does.
+//! every call on the mount fail. When both die, the [`undertaker`] does. A supervisor that dies while it
+//! is not covering is replaced.
 
 mod board;
 mod channel;
@@ -23,7 +24,7 @@ use std::future::pending;
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
-use std::os::unix::process::{CommandExt, parent_id};
+use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 use std::rc::Rc;
 use std::time::Duration;
@@ -40,12 +41,12 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 pub use self::board::Board;
-use self::channel::{Order, Report};
+use self::channel::{Charge, Order, Report};
 use self::cover::Cover;
 pub use self::ends::HIDDEN_END;
 pub use self::forcing::{abort_if_abandoned, empty_and_abort};
 pub use self::link::{Link, Listing};
-use self::undertaker::Charge;
+use self::undertaker::{Life, life_of};
 use crate::MountError;
 use crate::kernel::abort_switch::AbortSwitch;
 use crate::kernel::{BackgroundLimit, Device, Request, mount_table};
@@ -59,8 +60,7 @@ const SHORTEST_HOLD: Duration = Duration::from_secs(3);
 const REPLACEMENT_PAUSE: Duration = Duration::from_millis(100);
 const NAME: &str = "glock-supervise";
 
-/// Runs this program again with `arguments`, which must lead it to [`supervise`].
-pub fn start(arguments: &[OsString]) -> io::Result<(Child, UnixStream)> {
+fn start(arguments: &[OsString]) -> io::Result<(Child, UnixStream)> {
     start_as(&std::env::args_os().next().unwrap_or_default(), arguments)
 }
 
@@ -113,18 +113,23 @@ async fn supervise_over(
 ) -> io::Result<()> {
     let [device, board, post] = channel::receive_descriptors(&socket)?;
     let (reports, mut orders) = channel::open(socket)?;
-    let Some(Order::Watch { mount_point, connection, sentry }) = orders.recv().await else {
+    let Some(Order::Watch(mut charge)) = orders.recv().await else { return Ok(()) };
+    // No signal tells of a death before we asked for one. The last undertaker is still there for that.
+    if life_of(charge.processes[0]) != Life::Running {
         return Ok(());
-    };
+    }
+    charge.processes[1] = std::process::id();
+    let Charge { ref mount_point, connection, sentry, number, .. } = charge;
     let (descriptors, file) = ([&device, &board, &post].map(AsRawFd::as_raw_fd), board.into());
     let device = Device::from(device);
     let machine: Rc<dyn Machine> = Rc::new(Linux::new(device.clone()));
     let board = Board::open(&file, Rc::clone(&machine))?;
-    let switch = Some((AbortSwitch::of(&device, &mount_point, connection), device.clone()));
+    let switch = Some((AbortSwitch::of(&device, mount_point, connection), device.clone()));
     sentry.map(|it| sentry::post(it, &post, &device, &file)).transpose()?;
-    let processes = [parent_id(), std::process::id()];
-    let charge = Charge { mount_point, connection, sentry, processes };
     let first_undertaker = undertaker::engage(descriptors, charge.clone()).await?;
+    if !board.take_office(number) {
+        return Ok(());
+    }
     let replace_undertakers = async {
         first_undertaker.await;
         loop {
@@ -174,7 +179,7 @@ pub fn in_this_process(
         switch: None,
     };
     let live = async move |died| {
-        if let Some(Order::Watch { .. }) = supervisor.orders.recv().await {
+        if let Some(Order::Watch(_)) = supervisor.orders.recv().await {
             supervisor.report(Report::Watching);
             tokio::select! {
                 biased;
@@ -184,7 +189,7 @@ pub fn in_this_process(
             last_purge::run(&supervisor.machine, &supervisor.board).await;
         }
     };
-    (Link::over(daemons_board, None, give_orders, take_reports), live)
+    (Link::over(daemons_board, None, (give_orders, take_reports)), live)
 }
 
 struct Supervisor {
@@ -236,7 +241,7 @@ impl Supervisor {
         self.report(Report::Covering);
         loop {
             match order.take() {
-                None | Some(Order::Watch { .. }) => {}
+                None | Some(Order::Watch(_)) => {}
                 Some(Order::Take(passed)) => cover.take(passed.into_request()?),
                 Some(Order::Purge) => {
                     cover.purge_afresh(&self.board);

@@ -66,7 +66,9 @@ impl Purge {
             match row {
                 Row::File { end } => purge.waiting.push_back((node, 0..end)),
                 // A `stat` must ask before the file's end is hidden.
-                Row::Attributes | Row::Watched { .. } => _ = purge.machine.invalidate_attributes(node),
+                Row::Attributes | Row::Watched { .. } => {
+                    _ = purge.machine.invalidate_attributes(node)
+                }
                 Row::Read(pages) => purge.read_arrived(node, pages),
                 Row::WriteBack { unique, length } => _ = purge.acknowledge(node, unique, length),
             }

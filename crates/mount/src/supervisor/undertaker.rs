@@ -10,15 +10,14 @@ use std::ffi::CString;
 use std::io::{self, Write};
 use std::os::fd::RawFd;
 use std::os::unix::net::UnixStream;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::rc::Rc;
 use std::time::Duration;
 
-use glockworks_cluster::Sentry;
 use glockworks_runtime::{block_on, sleep};
-use serde::{Deserialize, Serialize};
 
 use super::board::Board;
+use super::channel::Charge;
 use super::{LEASE_MARGIN, channel, last_purge, sentry, start_as};
 use crate::kernel::abort_switch::AbortSwitch;
 use crate::kernel::{BackgroundLimit, Device, mount_table};
@@ -30,15 +29,6 @@ pub const NAME: &str = "undertaker";
 /// Neither a socket nor a process descriptor tells of a death while a thread is stuck, so we look.
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 const SHORTEST_LOOK_INTERVAL: Duration = Duration::from_millis(50);
-
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Charge {
-    pub mount_point: PathBuf,
-    pub connection: u64,
-    pub sentry: Option<Sentry>,
-    /// The daemon and its supervisor.
-    pub processes: [u32; 2],
-}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Life {
@@ -86,9 +76,9 @@ pub fn run(socket: UnixStream) -> io::Result<()> {
         let file = board.into();
         charge.sentry.map(|it| sentry::post(it, &post, &device, &file)).transpose()?;
         let board = Board::open(&file, Rc::clone(&machine))?;
-        await_deaths(&device, &board, charge.processes).await;
+        await_deaths(&device, &board, &charge).await;
         // Its number may belong to another mount by now.
-        if !device.is_connected() {
+        if !device.is_connected() || !board.close_office(charge.number) {
             return Ok(());
         }
         let background = BackgroundLimit::default();
@@ -106,11 +96,12 @@ pub fn run(socket: UnixStream) -> io::Result<()> {
     })
 }
 
-/// Ends when nobody else can be relied on to empty the kernel's cache in time, or the mount has ended.
-async fn await_deaths(device: &Device, board: &Board, processes: [u32; 2]) {
-    while device.is_connected() {
+/// Ends when nobody else can be relied on to empty the kernel's cache in time, or the mount has ended,
+/// or has another supervisor.
+async fn await_deaths(device: &Device, board: &Board, charge: &Charge) {
+    while device.is_connected() && !board.has_passed_on(charge.number) {
         let calm = board.lease_left().saturating_sub(LEASE_MARGIN);
-        match processes.map(|process| life_of(process) == Life::Running) {
+        match charge.processes.map(|process| life_of(process) == Life::Running) {
             [false, false] => return,
             // The supervisor may be paused. If it is at work, it is only helped.
             [false, true] if calm.is_zero() => return,

@@ -60,7 +60,8 @@ impl KernelCache {
         let mut watched = self.sizes.watched.borrow_mut();
         let file = watched.entry(inode).or_default();
         file.watches += 1;
-        let list = || Rc::new(self.link.list_watched(inode.0, self.sizes.ledger.borrow().latest(inode)));
+        let list =
+            || Rc::new(self.link.list_watched(inode.0, self.sizes.ledger.borrow().latest(inode)));
         let listing = can_read.then(|| file.listing.upgrade().unwrap_or_else(list));
         listing.iter().for_each(|listing| file.listing = Rc::downgrade(listing));
         SizeWatch { cache: self.shared(), inode, _listing: listing }
