@@ -8,7 +8,8 @@ A `flock` on a directory holds only within one node. Lock a file in the director
 
 ## The cause
 
-The kernel grants it without a request.
+The kernel grants it without a request. The `flock` call goes to a file system only through `flock` in its file operations, and otherwise to `locks_lock_file_wait`.
+In the newest source that we have read, `fuse_dir_operations` still has neither `flock` nor `lock`.
 
 The background is in [Locks on directories](locks-on-directories.md).
 
@@ -30,6 +31,8 @@ with `EPERM`, to root. So this could not be tested, and was not built. It is sti
 So the guard is no refusal for a caller that waits: the daemon hears nothing of the wait, and cannot end it with an error. It would hang programs that work today on one node.
 By reading, finding such waiters in `/proc/locks` and passing a cluster lock round does not save it. The other nodes must then make their guards exclusive, and `flock_lock_inode` drops the shared lock
 before it waits. A program there can take the exclusive lock meanwhile, while a third node has a shared holder.
+
+No fix is left to try on a kernel that refuses BPF. It needs a change to Linux.
 
 ## The test
 

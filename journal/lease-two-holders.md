@@ -9,6 +9,8 @@ A lease (`F_SETLEASE`) can have a holder on each node. Turn leases off in server
 ## The cause
 
 The kernel grants leases without a request, and FUSE has no way to refuse or break one.
+In the newest source that we have read, a file system names its own `setlease`. FUSE's `fuse_file_operations` names `generic_setlease` for every mount, with no capability to turn that off,
+and `fuse_notify` has no message that breaks a lease.
 
 The background is in [What FUSE leaves no way to do](what-fuse-leaves-no-way-to-do.md).
 
@@ -27,6 +29,8 @@ A process that answered `fanotify`'s permission events stood in for the daemon, 
 So only a guard that writes ends the bug, and it brings wrong answers to programs that take no lease. By reading, the daemon could drop it for an `execve`, but could not hide its events.
 Nor can it guard a new file in time, since the kernel has no inode to open until the reply to the create, which also lets the caller go on.
 A guard that reads would end only the two write leases, on files that are not new, and would cost every open a call through the daemon's own mount, and a descriptor.
+
+No fix is left to try on a kernel that refuses BPF. It needs a change to Linux.
 
 ## The test
 
