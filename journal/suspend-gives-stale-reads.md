@@ -4,7 +4,7 @@
 
 ## How it shows
 
-Cached names, attributes and mappings are briefly stale after suspend to RAM. Do not suspend a node.
+Cached names, attributes and mappings are briefly stale after a suspend to RAM that bypasses systemd. Do not suspend a node.
 
 ## The cause
 
@@ -18,8 +18,8 @@ The background is in [Leases from the disk](leases-from-the-disk.md).
 `thaw_processes` wakes all programs in one loop, and lets none go first. `fuse_dentry_revalidate`, `fuse_update_get_attr` and `fuse_permission` compare their timeouts with `get_jiffies_64`, and an ordinary walk or `stat` sends no request while those last.
 Those three have been read in `fs/fuse/dir.c`, and the loop in excerpts of `kernel/power/process.c`. So it is [a frozen machine](frozen-machine-stale-mapping.md), and needs a fence agent.
 
-This does not show that no fix is possible. A node that heard of the sleep beforehand, as systemd can arrange, could empty the kernel's cache first. That has not been tried, and would not cover a sleep that root starts through `/sys/power/state`.
-A machine can be kept from sleeping with `systemctl mask sleep.target`.
+[systemd now refuses to sleep](systemd-suspends-a-node.md) while a volume is mounted. What is left is root's own write to `/sys/power/state`, of which the kernel tells no program beforehand, and a machine without the package's units.
+No fix is left to try.
 
 ## The test
 
