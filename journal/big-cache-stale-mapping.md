@@ -17,6 +17,9 @@ The background is in [The supervisor](the-supervisor.md).
 Stopping every program that maps a file during the purge narrowed the race in a trial, but did not close it. A configured fence agent is now waited for, and so is
 [a machine that says it is still dropping pages](slow-purge-stale-mapping.md). That cannot cross a cut link, and a machine that says nothing may as well be dead.
 
+No fix is left to try for a machine that is cut off from everything. The others cannot tell it from a dead one, so they must either wait for good or go by a time, and no time bounds a purge.
+One that can still reach the shared disk could not say so there either, since its key is preempted first.
+
 ## The test
 
 [`big-cache-stale-mapping`](../tests/bugs/lost/big-cache-stale-mapping.py) is expected to fail.

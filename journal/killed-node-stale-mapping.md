@@ -19,6 +19,9 @@ The last close of the device (`fuse_dev_release`) only aborts the connection (`f
 A mapped page goes only for a notification, a reply, a program's own call or a lack of memory, and nobody is left to send the first two.
 Nor can a later process do it, since the mount is then [aborted](aborted-connection-stale-mapping.md). The other nodes cannot tell this from a machine that has died, so only a power fence helps.
 
+Whatever restarts the node could kill the programs that map the dead mount. [That was tried](aborted-connection-stale-mapping.md#what-was-tried), and still left old data. Here it is worse, since a later process cannot tell whether a purge had finished,
+and would kill those programs after every crash. No fix is left to try.
+
 ## The test
 
 [`killed-node-stale-mapping`](../tests/bugs/lost/killed-node-stale-mapping.py) is expected to fail.
