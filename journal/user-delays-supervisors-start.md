@@ -17,6 +17,9 @@ The background is in [A user could lock a folder of `/proc`, and the daemon wait
 Every look at a caller now goes through a private procfs, and so do an unmount and the search for a mount's processes.
 With the lock held, the program was started by its path in another procfs. It still hung, at `/proc/self/maps`, as did one that was started by its plain path. So the node's own restart waits too.
 
+A small program with `#![no_main]`, which skips that runtime, did start and end with the lock held, while a plain one beside it hung. So a fix is left to try: that entry point, a start through the private procfs, and a private one for the SAN device.
+It has not been built into `glockworks`. Every role would lose the runtime's report of a stack overflow, and would have to reopen closed standard streams itself, and the lock would still hang any other program that looks in `/proc`.
+
 ## The test
 
 [`user-delays-supervisors-start`](../tests/bugs/users/user-delays-supervisors-start.py) is expected to fail, though it may pass by chance. No undertaker is replaced while a user holds the lock. The other two cases have no script.
