@@ -116,7 +116,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A machine shows old pages for a second, and believes an old reply when it wakes from a freeze past its lease, on a farm with no fence agent](frozen-machine-stale-mapping.md)
 - [Cached names, attributes and mappings are briefly stale after a suspend to RAM that bypasses systemd](suspend-gives-stale-reads.md)
 - [A mapping loses a store, and shows the bytes from before it again, while another thread on that node punches the range](lent-page-brings-old-bytes-back.md)
-- [A store to a pinned page is seen a second late, can win over a later write of the old bytes, or fails a sync though it was kept, after a direct read into a mapping](late-store-is-merged-late.md)
+- [A store to a pinned page is seen up to a second late, or can win over a later write of the old bytes, after a read into a mapping by AIO or `io_uring`, and rarely after a direct read that takes half a second or spans pages that others are using](late-store-is-merged-late.md)
 - [An asynchronous append whose pieces cannot be counted is torn](uncounted-append-is-torn.md)
 - [The file position is wrong after an append that overlaps another node's change of the size](racing-append-position-is-wrong.md)
 - [A cached read shows zeros in place of an append if its thread has sent no request for the file, and loses its processor at one point in the kernel](unknown-reader-sees-zeros.md)
@@ -160,7 +160,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A wait of 10.9 s, 270 broken connections, an abort of the store and a soak that did not end were each seen once under heavy load](untraced-failures.md)
 
 **False errors**
-- [A sync or a `close` gives `EIO`, mostly though nothing is lost, if another node overwrites bytes during or within a second of a direct read into their mapping, or a write through `/proc/PID/mem`](overwritten-late-store-gives-eio.md)
+- [A sync or a `close` gives `EIO`, mostly though nothing is lost, if another node overwrites the bytes of a read into a mapping that goes by AIO or `io_uring`, takes half a second, or spans pages that others are using](overwritten-late-store-gives-eio.md)
 - [A call gives `EIO` before its 25 s in an outage of over 5 s, beside its user's other slow calls, or as a suspended job resumes then](early-eio-in-outage.md)
 - [An `exec` gives `ETXTBSY` while an open for writing on its node is being refused](refused-writer-refuses-exec.md)
 - [A healthy node's rename, create or `stat` gives `ESTALE` if it is held up in its second try, and loses again](rename-behind-fencing-gives-estale.md)
@@ -270,6 +270,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [Any sleep in state D was taken for an old call](own-thread-taken-for-overdue-call.md)
 - [A loop of slow calls was taken for one overdue call, and young calls gave `EIO`](slow-loop-taken-for-overdue-call.md)
 - [A rename or a removal was refused by a new mode and an old name](permission-refused-wrongly.md)
+- [A direct read that ended while the daemon was paused lost its store in silence](paused-daemon-loses-pinned-store.md)
 - [A pinned page that the supervisor dropped lost its store in silence](pin-outlasts-paused-daemon.md)
 - [A store to a pinned page was lost](pinned-page-loses-store.md)
 - [A user could lock a folder of `/proc`, and the daemon waited for it](proc-read-stops-daemon.md)
@@ -292,6 +293,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [A running program could be written to once its mode had changed](running-program-opened-for-writing.md)
 - [A device went back under running nodes, and nobody noticed](san-reverts-under-nodes.md)
 - [An allocation on a full volume gave `EIO` in place of `ENOSPC`](scraps-give-eio.md)
+- [Other nodes missed a direct read into a mapping for a second, or made its sync fail](short-pin-is-merged-late.md)
 - [A node without a lease kept its locks](slow-disk-path-freezes-farm.md)
 - [A late lookup brought old attributes in](slow-lookup-sees-old-attributes.md)
 - [Slow masters were excused](slow-master-kept.md)

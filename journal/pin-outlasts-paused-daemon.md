@@ -22,7 +22,7 @@ One search after each lapse.
 
 ## What is left
 
-[A pin that ends before that search](unseen-pin-loses-store.md).
+A pin that ends before that search is [reported in another way](paused-daemon-loses-pinned-store.md), or [not at all](unseen-pin-loses-store.md).
 
 ## Attempts to break it
 

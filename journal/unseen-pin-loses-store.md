@@ -12,7 +12,8 @@ The daemon retains written-back pages until a search finds no call that may have
 
 - The search misses some calls. While the kernel counts any pin, their pages are kept all the same, but only until half of the room is taken, or one page has been dropped 128 times.
   The kernel does not count an asynchronous read from NFS, whose page goes after five seconds, or after it has been dropped six times.
-- Some pages cannot be retained: those that the supervisor acknowledges, those under a program's write lease, and those that a `syncfs` writes once the mount point has gone. A pin on one is reported only if it lasts until the next search.
+- Some pages cannot be retained: those that the supervisor acknowledges, those under a program's write lease, and those that a `syncfs` writes once the mount point has gone. A pin on one is reported only if it lasts until the next search,
+  or, after a lapse, [if its descriptor is still open](paused-daemon-loses-pinned-store.md).
 - Nothing is kept of a file that has been unmapped and closed, or of a page's part past the file's end.
 
 The background is in [A store to a pinned page was lost](pinned-page-loses-store.md).
@@ -24,4 +25,4 @@ Failing every sync after such a page would fail programs that pin nothing. The s
 
 ## The test
 
-`unseen-pin-loses-store` has an unseen pin beside a flood, and `paused-daemon-loses-pinned-store` a pin that ends during a lapse. The other cases are by reading.
+`unseen-pin-loses-store` has an unseen pin beside a flood. The other cases are by reading.

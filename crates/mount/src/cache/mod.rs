@@ -52,7 +52,7 @@ use self::metadata::Metadata;
 use self::own_calls::Detours;
 use self::own_calls::OwnCalls;
 pub use self::own_calls::Purpose;
-use self::pages::Pages;
+use self::pages::{Pages, Settler};
 pub use self::protections::History;
 use self::protections::Protections;
 use self::punches::Punches;
@@ -99,6 +99,8 @@ pub struct KernelCache {
     pub readers: RefCell<Readers>,
     pub protections: RefCell<Protections>,
     pub retained: RefCell<Retained>,
+    /// That needs the file system, which only a session has.
+    pub settler: RefCell<Option<Settler>>,
     pub backlog: Rc<Backlog>,
     detours: Detours,
     pub streams: RefCell<Streams>,
@@ -158,6 +160,7 @@ impl KernelCache {
             holds: Holds::default(),
             detours: Detours::default(),
             retained: Retained::new(buffer_bytes).into(),
+            settler: RefCell::default(),
             backlog: Backlog::new(buffer_bytes),
             streams: Streams::new(buffer_bytes).into(),
             tree: RefCell::default(),
@@ -340,6 +343,11 @@ impl UpperCache for KernelCache {
         writable_only: bool,
     ) -> LocalBoxFuture<'static, ()> {
         let which = if writable_only { pages::Which::Writable } else { pages::Which::All };
-        self.take_back_pages(inode, pages, which)
+        let recalled = self.take_back_pages(inode, pages.clone(), which);
+        if !self.retained.borrow().has_users(inode) {
+            return recalled;
+        }
+        let (cache, taken) = (self.shared(), self.retained.borrow().taken);
+        recalled.then(async move |()| cache.settle(inode, pages, taken).await).boxed_local()
     }
 }

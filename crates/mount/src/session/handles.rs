@@ -243,8 +243,9 @@ impl Handles {
         self.handles.get(&handle).is_some_and(|handle| handle.access == Access::Both)
     }
 
-    pub fn is_last_to_map(&self, handle: u64) -> bool {
-        self.can_map(handle) && self.files[&self.handles[&handle].inode].mappable == 1
+    pub fn file_mapped_only_by(&self, handle: u64) -> Option<InodeId> {
+        let inode = self.handles.get(&handle).filter(|it| it.access == Access::Both)?.inode;
+        (self.files[&inode].mappable == 1).then_some(inode)
     }
 
     pub fn check(&self, handle: u64) -> Result<(), Errno> {

@@ -159,6 +159,7 @@ impl<F: Operations> Session<F> {
         }
         let can_map_direct = self.cache.kernel.get().passes_syncs_on;
         if access == Access::Both && can_map_direct {
+            self.retained().note_user(inode, call.thread());
             let recalled = in_time(self.cache.recall_read_only_pages(inode)).await;
             recalled.inspect_err(|_| self.drop_handle(handle))?;
         }
@@ -224,14 +225,11 @@ impl<F: Operations> Session<F> {
         if self.handles.borrow().can_map(handle) {
             self.cache.backlog.landed(call.inode, &ALL_PAGES).await;
         }
-        if self.handles.borrow().is_last_to_map(handle) {
+        if self.handles.borrow().file_mapped_only_by(handle).is_some() {
             self.merge_for_the_last_time(call.inode).await;
             self.cache.backlog.landed(call.inode, &ALL_PAGES).await;
         }
         self.drop_handle(handle);
-        if !self.handles.borrow().is_mappable(call.inode) {
-            self.cache.retained.borrow_mut().forget(call.inode);
-        }
         if !self.handles.borrow().is_open(call.inode) {
             self.cache.ends().forget(call.inode);
         }
@@ -243,6 +241,8 @@ impl<F: Operations> Session<F> {
     fn drop_handle(&self, handle: u64) {
         self.cache.readers.borrow_mut().note_close(handle);
         let claim = self.handles.borrow().claim_of(handle);
+        let unmappable = self.handles.borrow().file_mapped_only_by(handle);
+        unmappable.into_iter().for_each(|inode| self.retained().forget(inode));
         let inode = self.handles.borrow_mut().remove(handle);
         if let Some((inode, claim, _)) = claim {
             self.drop_unused_claim(inode, claim);

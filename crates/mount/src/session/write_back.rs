@@ -1,10 +1,12 @@
 //! Dirty pages on their way from the kernel to the file system.
 
+use std::collections::BTreeSet;
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::OptionFuture;
+use futures::future::{LocalBoxFuture, OptionFuture, join_all};
 use glockworks_fs::interface::{Deadline, Error, InodeId, Operations, PAGE_BYTES};
 use glockworks_runtime::{sleep, timeout};
 use nix::errno::Errno;
@@ -13,7 +15,10 @@ use scopeguard::ScopeGuard;
 
 use super::Session;
 use super::call::{Call, Outcome};
+use crate::cache::Punch;
 use crate::kernel::abi::{LengthOut, TransferIn};
+
+type Store = LocalBoxFuture<'static, Result<(), Errno>>;
 
 impl<F: Operations> Session<F> {
     /// The kernel is never told of a failure, since its next `close` would then send no flush, and
@@ -39,7 +44,7 @@ impl<F: Operations> Session<F> {
         while self.write_backs.get() > 0 {
             sleep(Duration::from_millis(1)).await;
         }
-        let mut spoiled = FxHashSet::default();
+        let (mut spoiled, mut unretained) = (FxHashSet::default(), BTreeSet::new());
         while let Some(mut request) = self.cache.link.next_kept() {
             let inode = self.cache.inode_of(request.header.node);
             let Ok(TransferIn { offset, .. }) = request.take() else { continue };
@@ -50,9 +55,11 @@ impl<F: Operations> Session<F> {
             }
             for too_late in self.note_written(inode, offset, &request.body) {
                 self.attach_frame(too_late, None);
+                unretained.insert(inode);
             }
             let _shows_at_the_next_sync = self.store_pages(inode, offset, request.body).await;
         }
+        join_all(unretained.into_iter().map(|inode| self.suspect_late_stores(inode))).await;
     }
 
     /// Applies a write from the page cache, or leaves it in the backlog. A failure also shows at the next
@@ -70,15 +77,54 @@ impl<F: Operations> Session<F> {
         if !self.cache.may_be_dirty(inode, pages.start) {
             return Err(self.lose_stores(inode, &Error::Fenced));
         }
-        // The kernel may have been told that these are written. So they count as lost if a fencing drops this.
-        let session = scopeguard::guard(Rc::clone(self), move |session| {
+        let session = self.guard_against_fencing(inode);
+        let punch = self.punch_to_follow(inode, &pages).await;
+        let mut store = Self::store_in_turn(session, (inode, offset), data, punch);
+        let (patience, overflows) = self.cache.backlog.patience(inode);
+        if let Ok(outcome) = timeout(patience, &mut store).await {
+            return outcome;
+        }
+        self.add_to_backlog(inode, pages, store);
+        if overflows {
+            self.cache.stop_stores();
+        }
+        Ok(())
+    }
+
+    /// For bytes of one page, whose lock is still here. They are in the backlog at once.
+    pub(super) fn store_in_the_background(
+        self: &Rc<Self>,
+        inode: InodeId,
+        offset: u64,
+        data: Bytes,
+    ) {
+        self.handles.borrow_mut().note_write_back(inode);
+        let (session, page) = (self.guard_against_fencing(inode), offset / PAGE_BYTES);
+        let store = Self::store_in_turn(session, (inode, offset), data, None);
+        self.add_to_backlog(inode, page..page + 1, store);
+    }
+
+    /// The kernel may have been told that the pages are written. So they count as lost if a fencing drops this.
+    fn guard_against_fencing(
+        self: &Rc<Self>,
+        inode: InodeId,
+    ) -> ScopeGuard<Rc<Self>, impl FnOnce(Rc<Self>) + use<F>> {
+        scopeguard::guard(Rc::clone(self), move |session| {
             let mut handles = session.handles.borrow_mut();
             handles.note_fenced_with_changes(inode);
             handles.note_loss(inode, Errno::EIO);
-        });
-        let punch = self.punch_to_follow(inode, &pages).await;
-        let earlier = self.cache.backlog.landed(inode, &pages);
-        let mut store = Box::pin(async move {
+        })
+    }
+
+    fn store_in_turn(
+        session: ScopeGuard<Rc<Self>, impl FnOnce(Rc<Self>) + 'static>,
+        (inode, offset): (InodeId, u64),
+        data: Bytes,
+        punch: Option<Rc<Punch>>,
+    ) -> Store {
+        let pages = offset / PAGE_BYTES..(offset + data.len() as u64).div_ceil(PAGE_BYTES);
+        let earlier = session.cache.backlog.landed(inode, &pages);
+        Box::pin(async move {
             earlier.await;
             OptionFuture::from(punch.as_deref().map(|punch| punch.effect())).await;
             let stored = session.outwait_outages(inode, offset, data).await;
@@ -87,21 +133,16 @@ impl<F: Operations> Session<F> {
                 ScopeGuard::into_inner(session);
             }
             outcome
-        });
-        let (patience, overflows) = self.cache.backlog.patience(inode);
-        if let Ok(outcome) = timeout(patience, &mut store).await {
-            return outcome;
-        }
+        })
+    }
+
+    fn add_to_backlog(self: &Rc<Self>, inode: InodeId, pages: Range<u64>, store: Store) {
         let (cache, listed) = (Rc::clone(&self.cache), self.cache.backlog.add(inode, pages));
         self.start(None, async move {
             let _shows_at_the_next_sync = store.await;
             cache.attributes_changed(inode);
             drop(listed);
         });
-        if overflows {
-            self.cache.stop_stores();
-        }
-        Ok(())
     }
 
     /// Only a refusal ends this. Running out of time is none.

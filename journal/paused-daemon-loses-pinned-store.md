@@ -1,0 +1,26 @@
+# A direct read that ended while the daemon was paused lost its store in silence
+
+## How it showed
+
+The daemon was stopped for 2.6 s during a direct read into a mapping, which ended before it was back. `msync` returned 0, and the file had its old bytes.
+
+## The cause
+
+The supervisor drops pages while the lease has lapsed, and [retains](pinned-page-loses-store.md) none. [The search that follows](pin-outlasts-paused-daemon.md) finds only a pin that is still there.
+
+## The fix
+
+A read's descriptor mostly outlasts it. Before the daemon serves calls again, it looks at the users of each file whose dirty pages the supervisor has taken.
+If one has a file of another file system open for direct transfers, the next sync gives `EIO`.
+
+## The test
+
+`paused-daemon-loses-pinned-store` failed before the fix.
+
+## The cost
+
+By reading, such a program gets one `EIO` after a lapse even if it had nothing pinned, and calls resume up to half a second later if it has very many descriptors.
+
+## What is left
+
+[A read whose descriptor has been closed by then](unseen-pin-loses-store.md).
