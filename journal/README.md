@@ -128,7 +128,6 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [`getcwd` gives `ENOENT` or tildes, and mounts beneath a directory are detached in some races with another node's move of it](getcwd-fails-beside-moves.md)
 - [`getcwd` keeps a removed or old path on a node that is fenced](getcwd-on-fenced-node.md)
 - [`getcwd` can give an old path just after another node's rename, and during its `rmdir`](getcwd-lags-behind-rename.md)
-- [`statfs` is up to 3 s late, and briefly counts a deleted, open file as free when other nodes make the changes](statfs-is-late.md)
 
 **What one user can do to others**
 - [Everybody's record locks give `ENOLCK` if somebody with a range of user numbers uses up the masters' memory](many-user-numbers-deny-locks.md)
@@ -309,6 +308,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [One bad bit in the superblock lost the volume](superblock-has-no-copy.md)
 - [A disk that had been put to another use was still taken for the volume](reused-disk-is-written-over.md)
 - [A repair of a full volume could be refused, or be unsafe to interrupt](repair-of-full-volume.md)
+- [`statfs` was up to 3 s late, and briefly counted a deleted, open file as free](statfs-is-late.md)
 - [A node that lost its supervisor in a short outage was killed](supervisor-dies-in-short-outage.md)
 - [Unsynced stores to a mapping were lost with a supervisor](supervisor-dies-with-kept-stores.md)
 - [A flood of stores held up a recall, and got the node fenced](suspect-flood-fences-node.md)

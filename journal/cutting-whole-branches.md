@@ -67,15 +67,13 @@ punch of 20,000 extents each, crashes at eight moments of both, and a truncate o
 
 **A node counts what its own reaper is about to free as free already.** Its own writes, truncates and deletions therefore show at once. This is
 true enough for that node, since a write of its own that finds no room waits for the reaper. A slot inode's `blocks` includes all that the slot
-lists, so this needs no new counter. A deleted file is left out while it is open here, or is known to be open elsewhere. That becomes known at the
-reaper's first look, within half a second; until then, such a file's space shows as free.
+lists, so this needs no new counter. A deleted file is left out while it is open anywhere.
 
-Other nodes' changes show within about 3 s, counted for a deletion from when the blocks have really been freed: each writes its counters every 2 s, and they are read at most twice a second. We left that as it is.
+Other nodes' changes at first showed up to 3 s late. [Now every node is asked](statfs-is-late.md).
 
 | To be exact | Why not |
 |---|---|
-| Ask every node at each call | It would wait 5 s or more for a dead node, and one user's `df` in a loop would load all 96. A limit on either brings the lateness back. |
 | Keep one counter under a cluster lock | Every write on the farm would pass through that lock. |
 | Wait for the reaper | It would wait for other nodes' groups, and would end the pause that lets one commit free many files. |
 
-GFS2 makes the same choice: each node keeps its own changes apart, and adds them to the shared total every 30 s unless it is told otherwise.
+GFS2 asks nobody: each node keeps its own changes apart, and adds them to the shared total every 30 s unless it is told otherwise.

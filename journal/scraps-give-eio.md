@@ -30,6 +30,6 @@ The node's other writers still queue behind its searches for those 7 s. An alloc
 The usage shows blocks only once they have been freed, which for a large file takes long. But each slot's inode also counts the blocks that it has yet to free, so the check now adds those.
 The test is `a_long_allocation_counts_on_what_another_node_is_still_freeing`, in the simulator's `slow_disks.rs`.
 
-The 7 s stay. They refuse nothing by themselves, and only keep the counters from being believed while they may be too old. Doing without them would need a message to every node.
+The 7 s stay. They refuse nothing by themselves, and only keep the counters from being believed while they may be too old. Doing without them would need a message to every node at each step.
 
 A second look at that change, by reading only, found no loss or hang. It can only put a refusal off. If others take the freed blocks first, the call may still end in `EIO` at its deadline.

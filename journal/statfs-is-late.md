@@ -1,21 +1,28 @@
-# `statfs` is up to 3 s late, and briefly counts a deleted, open file as free
+# `statfs` was up to 3 s late, and briefly counted a deleted, open file as free
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-`statfs` is up to 3 s late, and briefly counts a deleted, open file as free when other nodes make the changes. Wait 3 s.
+`statfs` left out a file that another node had written and fsynced. For half a second it also counted a file as free that this node had deleted, and that another had open.
 
 ## The cause
 
-It adds up what each slot has written to the disk, and asks no other node. GFS2's is 30 s late.
+It added up what each slot had written to the disk, and asked no other node.
 
-The background is in [Cutting whole branches](cutting-whole-branches.md).
+## The fix
 
-## What was tried
-
-Asking every node would cure it, but has not been tried.
+It now asks every node for its counters (`fs::space::census`), and whether it is using any of this node's deleted files. A node has one such question out at a time, and the answer serves all the calls that came before it was sent.
+The next waits half a millisecond for each node, so `df` in a loop on all of 96 nodes sends each of them at most 2,000 questions a second. Vacant slots are still read from the disk, again after each change of the view.
 
 ## The test
 
-[`statfs-is-late`](../tests/bugs/wrong/statfs-is-late.py) is expected to fail.
+[`statfs-is-late`](../tests/bugs/wrong/statfs-is-late.py), and `statfs_shows_at_once_what_other_nodes_have_written_or_still_have_open` in the simulator's `reaping.rs`.
+
+## The cost
+
+By reading: each `statfs` takes a round trip to every node, and on 96 nodes up to 48 ms more if another has just been made on the same node. `find`, `du` and `rm -r` each make one.
+A node that has stopped delays the first by 1 s. The protocol has one more message.
+
+## What is left
+
+A node that does not answer within that second is taken at what it last wrote to the disk, until it answers again.
+Space that another node has deleted shows when it has really been freed, since only then can this node use it. So does that of this node's own deletions past 256 at a time, if other nodes have known the files.

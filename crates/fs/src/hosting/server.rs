@@ -63,6 +63,9 @@ impl Node {
                         node.report_closes(target).await;
                         return Bytes::new();
                     }
+                    (Some(node), Ok(Message::Count(orphans))) => {
+                        return encode(&node.answer_census(orphans).await);
+                    }
                     (None, _) => Err(Setback::NotHost),
                     (_, Err(_)) => Err(Error::Invalid.into()),
                 };

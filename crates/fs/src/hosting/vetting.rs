@@ -51,6 +51,7 @@ impl Message<Work> {
     pub(super) fn is_well_formed(&self, geometry: &Geometry) -> bool {
         match self {
             Self::Call(_) => true,
+            Self::Count(orphans) => orphans.iter().all(|&it| is_inode(it, geometry)),
             Self::Grown(growth) => growth.is_well_formed(),
             Self::Moving { from, to } => {
                 [from.0, to.directory, to.parent].iter().all(|&it| is_inode(it, geometry))

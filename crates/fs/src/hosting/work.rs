@@ -35,6 +35,8 @@ pub(crate) enum Message<W> {
     Removed(InodeId),
     /// For the holder of a record lock that is in the way. Its answer is empty.
     ReportCloses(Target),
+    /// For every node, from `space::census`, with orphans that it may be using.
+    Count(Vec<InodeId>),
 }
 
 impl<W: Serialize> Message<W> {

@@ -141,14 +141,14 @@ impl Node {
         }
     }
 
-    fn listeners(&self) -> Vec<Incarnation> {
+    pub(crate) fn listeners(&self) -> Vec<Incarnation> {
         let (view, here) = (self.member.view(), self.member.incarnation());
         let others = view.live().filter(|&(id, entry)| id != here && entry.slot.is_some());
         others.map(|(id, _)| id).collect()
     }
 
     /// Returns the answers that came in time. The others are still owed, if the message has a `subject`.
-    async fn tell_everyone(
+    pub(crate) async fn tell_everyone(
         self: &Rc<Self>,
         message: Message<()>,
         subject: Option<InodeId>,

@@ -6,6 +6,7 @@
 //! group, and no block is used again before its release is durable.
 
 mod backing;
+mod census;
 mod groups;
 mod inode_pool;
 mod reaper;
@@ -20,6 +21,7 @@ use glockworks_format::{BlockKind, Blocks, BlocksMut, Geometry, GroupHeader, Pla
 
 use self::backing::Backing;
 pub(crate) use self::backing::fit_journal_to_backing;
+use self::census::Census;
 use self::inode_pool::InodePool;
 use self::reaper::Reaper;
 pub(crate) use self::shortage::Search;
@@ -74,7 +76,8 @@ pub(crate) struct Space {
     pool: InodePool,
     pub(crate) backing: Backing,
     reaper: Reaper,
-    others_usage: OthersUsage,
+    others_usage: RefCell<OthersUsage>,
+    census: tokio::sync::Mutex<Census>,
 }
 
 impl Space {
@@ -94,7 +97,8 @@ impl Space {
             pool: InodePool::new(),
             backing: Backing::default(),
             reaper: Reaper::default(),
-            others_usage: OthersUsage::default(),
+            others_usage: RefCell::default(),
+            census: tokio::sync::Mutex::default(),
         }
     }
 

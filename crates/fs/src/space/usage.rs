@@ -1,6 +1,6 @@
 //! How full the volume is: the sum of what each slot has counted.
 
-use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -10,19 +10,24 @@ use glockworks_format::{BLOCK_BYTES, Geometry, Inode, VolumeError, read_geometry
 use glockworks_runtime::{Instant, now};
 
 use super::{Room, reserve_per_group};
-use crate::interface::{Result, Usage};
+use crate::interface::{InodeId, Result, Usage};
 use crate::node::Node;
 use crate::setback::Attempt;
 use crate::storage::{Transaction, View};
 
 const FRESH_FOR: Duration = Duration::from_millis(500);
 
+/// The blocks and inodes that slots have counted as used, by slot.
+pub(super) type Counts = BTreeMap<u32, (i64, i64)>;
+
+/// What the other slots said on the disk, when they were last read.
 #[derive(Default)]
 pub(super) struct OthersUsage {
-    /// Blocks and inodes, and when they were read.
-    counted: Cell<Option<(i64, i64, Instant)>>,
+    /// With the epoch of the view. A node that has left it since has written its last counts.
+    read_at: Option<(Instant, u64)>,
+    counts: Counts,
     /// Those of the blocks that no file has any more, and that a reaper is freeing.
-    unreaped_blocks: Cell<u64>,
+    unreaped_blocks: u64,
 }
 
 /// What some slots have counted as used.
@@ -81,14 +86,17 @@ impl Node {
     }
 
     async fn tally_others(&self) -> Result<Tally> {
-        let (mut tally, mut unreaped) = (Tally::default(), 0_u64);
-        self.survey_slots(|_, sector| {
-            tally.add(Inode::view(sector));
-            unreaped = unreaped.saturating_add(Inode::view(sector).blocks.get());
+        let read_at = Some((now(), self.member.view().epoch));
+        let (mut tally, mut others) =
+            (Tally::default(), OthersUsage { read_at, ..Default::default() });
+        self.survey_slots(|slot, sector| {
+            let stored = Inode::view(sector);
+            tally.add(stored);
+            others.counts.insert(slot, (stored.slot_blocks.get(), stored.slot_inodes.get()));
+            others.unreaped_blocks = others.unreaped_blocks.saturating_add(stored.blocks.get());
         })
         .await?;
-        self.space.others_usage.counted.set(Some((tally.blocks, tally.inodes, now())));
-        self.space.others_usage.unreaped_blocks.set(unreaped);
+        self.space.others_usage.replace(others);
         Ok(tally)
     }
 
@@ -100,27 +108,39 @@ impl Node {
         Ok(tally)
     }
 
-    pub(crate) async fn usage(self: &Rc<Self>) -> Attempt<Usage> {
-        let mut tally = match self.space.others_usage.counted.get() {
-            Some((blocks, inodes, at)) if at.elapsed() < FRESH_FOR => {
-                Tally { blocks, inodes, ..Tally::default() }
-            }
-            _ => try_join(self.tally_others(), self.storage.notice_growth()).await?.0,
+    /// Takes the counts that some nodes have just `told`, and the disk's for all other slots.
+    /// Of this node's orphans, those count as free that are known to be `unused_elsewhere`.
+    pub(super) async fn usage_given(
+        self: &Rc<Self>,
+        told: &Counts,
+        unused_elsewhere: impl Fn(InodeId) -> bool,
+    ) -> Attempt<Usage> {
+        let is_fresh = |(at, epoch): (Instant, u64)| {
+            at.elapsed() < FRESH_FOR && epoch == self.member.view().epoch
         };
+        if !self.space.others_usage.borrow().read_at.is_some_and(is_fresh) {
+            try_join(self.tally_others(), self.storage.notice_growth()).await?;
+        }
         let own = |at: &mut Transaction| {
-            Ok((at.inode(self.space.slot_inode)?, self.about_to_be_freed(at)?))
+            Ok((at.inode(self.space.slot_inode)?, self.about_to_be_freed(at, &unused_elsewhere)?))
         };
         let (slot, (blocks, inodes)) = self.inspect(View::Current, own).await?;
+        let mut tally = Tally::default();
         tally.add(&slot);
+        for (slot, recorded) in &self.space.others_usage.borrow().counts {
+            let (blocks, inodes) = *told.get(slot).unwrap_or(recorded);
+            tally.blocks = tally.blocks.saturating_add(blocks);
+            tally.inodes = tally.inodes.saturating_add(inodes);
+        }
         tally.blocks = tally.blocks.saturating_sub_unsigned(blocks);
         tally.inodes = tally.inodes.saturating_sub_unsigned(inodes);
         Ok(tally.usage(&self.storage.latest_geometry()))
     }
 
-    /// The blocks that are free, or will be once every node's reaper has caught up.
+    /// The blocks that are free, or will be once every node's reaper has caught up. It asks no node.
     pub(crate) async fn blocks_in_prospect(self: &Rc<Self>) -> Attempt<u64> {
-        let free = self.usage().await?.free_bytes / BLOCK_BYTES;
-        Ok(free.saturating_add(self.space.others_usage.unreaped_blocks.get()))
+        let free = self.usage_given(&Counts::new(), |_| true).await?.free_bytes / BLOCK_BYTES;
+        Ok(free.saturating_add(self.space.others_usage.borrow().unreaped_blocks))
     }
 }
 

@@ -122,6 +122,27 @@ fn a_node_sees_the_space_of_its_own_deletions_at_once() {
     });
 }
 
+#[test]
+fn statfs_shows_at_once_what_other_nodes_have_written_or_still_have_open() {
+    tell(ROOMY, async |_, [a, b, c]| {
+        let empty = a.does(Call::Usage).await.usage();
+        let in_use = async || {
+            let now = a.does(Call::Usage).await.usage();
+            ((empty.free_bytes - now.free_bytes) >> 20, empty.free_inodes - now.free_inodes)
+        };
+        let (open, plain) = (b.create(b.root, "open").await, c.create(c.root, "plain").await);
+        b.write(open, 0, bytes(1, 1 << 20)).await;
+        c.write(plain, 0, bytes(1, 1 << 20)).await;
+        assert_eq!(in_use().await, (2, 2));
+        b.does(Call::Open(open)).await;
+        a.unlink("open").await;
+        assert_eq!(in_use().await, (2, 2));
+        a.unlink("plain").await;
+        assert_eq!(in_use().await, (1, 1));
+        b.does(Call::Close(open)).await;
+    });
+}
+
 async fn remount(simulation: &Simulation, node: &Node) {
     let life = &Node::on(simulation, node.host).await.mount.life;
     life.ask_to_leave();
