@@ -174,7 +174,6 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A program's store to a mapping breaks its own write lease when the page is written back](store-breaks-own-lease.md)
 - [A removed inode behind `O_PATH` or a working directory gives `ESTALE` before Linux 6.18, or past 65,536 of them](removed-inode-gives-estale.md)
 - [Shared writable mappings are refused before Linux 6.18, or without loop devices](old-kernels-refuse-mappings.md)
-- [Calls give `EIO` under `--hot-policy bounce` on 96 nodes](bounce-gives-eio.md)
 
 ## Fixed bugs
 
@@ -308,6 +307,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [One bad bit in the superblock lost the volume](superblock-has-no-copy.md)
 - [A disk that had been put to another use was still taken for the volume](reused-disk-is-written-over.md)
 - [A repair of a full volume could be refused, or be unsafe to interrupt](repair-of-full-volume.md)
+- [Calls gave `EIO` under `--hot-policy bounce` on 96 nodes](bounce-gives-eio.md)
 - [`statfs` was up to 3 s late, and briefly counted a deleted, open file as free](statfs-is-late.md)
 - [A node that lost its supervisor in a short outage was killed](supervisor-dies-in-short-outage.md)
 - [Unsynced stores to a mapping were lost with a supervisor](supervisor-dies-with-kept-stores.md)

@@ -1,22 +1,25 @@
-# Calls give `EIO`
+# Calls gave `EIO` under `--hot-policy bounce`
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-Calls give `EIO` under `--hot-policy bounce` on 96 nodes. Keep the default policy.
+On 96 nodes, with nothing wrong, calls in a hot directory gave `EIO`.
 
 ## The cause
 
-A hot lock then visits every node in turn, and a call that needs it several times runs out of its 25 s.
+A hot lock then visited every node in turn, and a call that needed it several times ran out of its 25 s.
 
 The background is in [A deadline for a whole call](a-deadline-for-a-whole-call.md).
 
-## What was tried
+## The fix
 
-The default policy is the cure. This one is kept for comparisons.
+Under this policy too, a lock is deferred once its round is too long: when eight or more wait for it, and the call at the front is 3 s old. A shorter line is slow because of a holder, which deferral would not cure.
+Deleting the policy would have cured it too, but many tests need it to make locks move.
 
 ## The test
 
-[`bounce-gives-eio`](../tests/bugs/wrong/bounce-gives-eio.py) is expected to fail, though it may pass by chance. It has 16 nodes, and the store's answers are 0.1 s late.
-Under the default policy, no call of the same load took over 2.1 s.
+[`bounce-gives-eio`](../tests/bugs/wrong/bounce-gives-eio.py) has 16 nodes, and the store's answers are 0.1 s late. Its longest call now took 6.0 s.
+`the_bounce_policy_defers_once_a_long_line_has_waited_long`, in the lock crate, pins the rule.
+
+## The cost
+
+On a large farm the policy no longer shows what pure bouncing costs. The figures for it in [performance.md](../docs/performance.md) are from before this change.

@@ -625,7 +625,7 @@ Each of these only tightens. None was run more than a few times, so a soak may y
 |---|---|---|
 | The audit's age at which a change is safe | 5 s, and not 10 | |
 | Saturated processors | They excuse waits, and no error | |
-| A wait with no fault under `bounce` | Over 10 s makes the run overloaded | 96 nodes, where [calls fail](bounce-gives-eio.md) |
+| A wait with no fault under `bounce` | Over 10 s makes the run overloaded | 96 nodes, where [calls used to fail](bounce-gives-eio.md) |
 | Overlapping faults | No daemon may end by itself | [Any node may be fenced](overlapping-faults-fence-nodes.md) |
 | A late `EIO` from `syncfs` in the audit | The fault must have met a change on that node that was not yet safe. `sync-fails-with-nothing-lost` fences a node that has none, and allows no error | The record cannot show that such a change was really lost. `mounts` still allows each inode's first sync after a fencing to fail |
 | An `ESTALE` in `mounts`, from a call that outlives its incarnation | It counts as an interruption only if an inode that the call names can no longer be found. It used to fail the seed even then | `ESTALE` for an inode that has no name, since the workloads name inodes by number |

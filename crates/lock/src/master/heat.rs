@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use glockworks_runtime::Instant;
 
-use super::{Context, HotPolicy};
+use super::Context;
 use crate::{LockId, Mode};
 
 #[derive(Clone, Copy, Debug, Hash)]
@@ -26,7 +26,7 @@ impl HeatMap {
 
     /// A request that accepts deferral is about to take the lock from another node.
     pub fn note_handoff(&mut self, lock: LockId, wanted: Mode, context: &mut Context) {
-        let Some(heat) = self.touch(lock, context) else { return };
+        let heat = self.touch(lock, context);
         heat.handoffs = heat.handoffs.saturating_add(1);
         // Readers, one write, and readers again is two handoffs, yet caching serves it best. So
         // only a writer can tip the balance.
@@ -39,9 +39,7 @@ impl HeatMap {
 
     /// A request that refuses deferral interrupts it. It should resume without bouncing first.
     pub fn keep_hot(&mut self, lock: LockId, context: &Context) {
-        if let Some(heat) = self.touch(lock, context) {
-            heat.hot = true;
-        }
+        self.touch(lock, context).hot = true;
     }
 
     pub fn forget(&mut self, lock: LockId) {
@@ -56,16 +54,13 @@ impl HeatMap {
         self.0.is_empty()
     }
 
-    fn touch(&mut self, lock: LockId, context: &Context) -> Option<&mut Heat> {
-        if context.settings.policy == HotPolicy::Bounce {
-            return None;
-        }
+    fn touch(&mut self, lock: LockId, context: &Context) -> &mut Heat {
         let cold = Heat { handoffs: 0, hot: false, expires: context.now };
         let heat = self.0.entry(lock).or_insert(cold);
         if heat.expires <= context.now {
             *heat = cold;
         }
         heat.expires = context.now + context.settings.hot_window;
-        Some(heat)
+        heat
     }
 }

@@ -38,7 +38,7 @@ pub enum HotPolicy {
     /// Grant `Deferred` to all who accept it, so that the lock stops moving.
     #[default]
     Defer,
-    /// Keep handing it round.
+    /// Keep handing it round, until a round takes so long that calls would fail.
     Bounce,
 }
 

@@ -11,6 +11,11 @@ use super::peers::Scope;
 use crate::message::{Ask, ToGlock};
 use crate::{Blocked, Incarnation, LockId, Mode, RequestId};
 
+/// A call can need one lock several times, and must not run out of time going round.
+const LONGEST_ROUND: Duration = Duration::from_secs(3);
+/// A shorter line that is so slow is held up by a holder, which deferral would not cure.
+const LONG_LINE: usize = 8;
+
 #[derive(Clone, Debug, Default, Hash)]
 pub(super) struct Queue {
     /// One line for new requests and conversions alike, so that neither can starve the other.
@@ -66,6 +71,10 @@ impl Queue {
         let passed = self.waiters.range(1..place).rev().take_while(|other| other.age(now) < age);
         let ahead = place - passed.count();
         self.waiters.make_contiguous()[ahead..=place].rotate_right(1);
+    }
+
+    pub fn is_too_long_to_go_round(&self, now: Instant) -> bool {
+        self.waiters.len() >= LONG_LINE && self.waiters[0].age(now) >= LONGEST_ROUND
     }
 
     pub fn is_quiet(&self) -> bool {

@@ -47,6 +47,24 @@ fn the_bounce_policy_never_defers() {
 }
 
 #[test]
+fn the_bounce_policy_defers_once_a_long_line_has_waited_long() {
+    for (nodes, wait, expected) in [(12, 4, DF), (12, 1, EX), (6, 4, EX)] {
+        let bounce = MasterSettings { policy: HotPolicy::Bounce, ..MasterSettings::default() };
+        let mut rig = Rig::with(nodes, ClientSettings::default(), bounce);
+        for node in 0..nodes {
+            rig.ask_with(node, EX, Accept);
+            rig.run();
+        }
+        rig.pass(seconds(wait));
+        for node in 0..3 {
+            rig.unhold(node);
+            rig.run();
+        }
+        assert_eq!(rig.holders(3), [expected]);
+    }
+}
+
+#[test]
 fn slow_handoffs_are_not_hot() {
     let mut rig = Rig::new(2);
     for node in [A, B, A, B] {

@@ -4,7 +4,7 @@ use super::Table;
 use crate::master::peers::Scope;
 use crate::master::queue::{Queue, Waiter};
 use crate::message::{Held, IfBusy, Outcome, ToGlock};
-use crate::{Deferral, Incarnation, Kind, LockId, Mode, ToClient};
+use crate::{Deferral, HotPolicy, Incarnation, Kind, LockId, Mode, ToClient};
 
 impl Table {
     /// Answers a new request at once if it can, and otherwise queues it.
@@ -66,8 +66,10 @@ impl Table {
             return false;
         }
         if first.announced.is_none() {
+            let may_heat = scope.context.settings.policy == HotPolicy::Defer
+                || queue.is_too_long_to_go_round(scope.context.now);
             match first.ask.deferral {
-                Deferral::Accept if !holders.is_only(first.member) => {
+                Deferral::Accept if !holders.is_only(first.member) && may_heat => {
                     self.heat.note_handoff(lock, first.ask.mode, scope.context);
                 }
                 Deferral::Refuse if holders.mode() == Mode::Deferred => {
