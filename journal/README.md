@@ -199,6 +199,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [After a crash, young files needed a search of their whole directory](crash-in-big-directory.md)
 - [A damaged journal header kept a dead member from being recovered](damaged-header-stops-replay.md)
 - [An open file description's lock gave `EDEADLK`](description-lock-gives-edeadlk.md)
+- [A wait that had been interrupted gave another process `EDEADLK`](interrupted-wait-gives-edeadlk.md)
 - [Closes that each had a deadline of their own](exit-outlasts-deadline.md)
 - [An `fcntl` deadlock over two files was never found](fcntl-deadlock-of-two-files.md)
 - [A node was fenced for losing the disk after it had the disk again](fenced-after-disk-returned.md)

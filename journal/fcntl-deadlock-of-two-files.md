@@ -29,4 +29,4 @@ The search gives up after 8,192 steps, which follow a chain of some 480 processe
 ## Attempts to break it
 
 Only by reading: every way in which a wait ends takes it off the list, and a file with a waiter is never dropped.
-An interrupted call returns before the master hears of it, so for that moment its wait can still give another process `EDEADLK`.
+An interrupted call returns before the master hears of it, which [gave a false `EDEADLK`](interrupted-wait-gives-edeadlk.md).

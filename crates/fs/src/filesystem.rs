@@ -253,6 +253,10 @@ impl Operations for Filesystem {
         self.node().await_closes(holder, target).await;
     }
 
+    async fn await_ended_waits(&self, target: Target) {
+        self.node().await_everyones_closes(target).await;
+    }
+
     fn outline(&self, directory: InodeId) -> Option<Attributes> {
         self.node().outline(directory)
     }

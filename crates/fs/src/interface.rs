@@ -499,6 +499,10 @@ pub trait Operations: 'static {
     /// or is no longer a member. It has no deadline.
     async fn await_closes(&self, holder: Incarnation, target: Target);
 
+    /// Ends when the master of `target` has heard of every wait for a record lock that has ended on
+    /// another node. It has no deadline.
+    async fn await_ended_waits(&self, _target: Target) {}
+
     /// Reads bytes that the caller will not cache. Short only at the end of the file. The caller
     /// first writes back its own dirty pages among them.
     async fn read(&self, inode: InodeId, offset: u64, length: u32) -> Result<Bytes>;

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use glockworks_cluster::records::{Owner, Range, RecordMode, Target};
 use glockworks_cluster::{CallError, Incarnation};
 use glockworks_runtime::sleep;
@@ -26,6 +27,10 @@ impl Node {
         {
             sleep(RETRY_PAUSE).await;
         }
+    }
+
+    pub(crate) async fn await_everyones_closes(&self, target: Target) {
+        join_all(self.listeners().into_iter().map(|peer| self.await_closes(peer, target))).await;
     }
 
     /// The holder's side. Ends when the master knows of every unlock that was due.

@@ -174,8 +174,8 @@ impl<F: Operations> Session<F> {
                     } else {
                         Waiting::AsProcess
                     };
-                    let set = self.records.set(target, owner, mode, range, wait, user);
-                    self.interruptibly(unique, set).await
+                    let set = || self.records.set(target, owner, mode, range, wait, user);
+                    self.wait_for_lock(unique, target, set).await
                 } else {
                     self.try_lock(&wanted, user).await
                 }
@@ -255,6 +255,22 @@ impl<F: Operations> Session<F> {
                 Ok(outcome)
             }
         }
+    }
+
+    /// An interrupted wait returns before its master hears of it, so a deadlock must be found twice.
+    async fn wait_for_lock(
+        &self,
+        unique: u64,
+        target: Target,
+        set: impl Fn() -> RecordCall,
+    ) -> RecordResult {
+        let outcome = self.interruptibly(unique, set()).await;
+        if outcome != Err(RecordError::Deadlock) {
+            return outcome;
+        }
+        let heard = Box::pin(in_time(self.filesystem.await_ended_waits(target)));
+        let _a_node_is_silent = self.unless_interrupted(unique, heard).await?;
+        self.interruptibly(unique, set()).await
     }
 
     async fn interruptibly(&self, unique: u64, mut set: RecordCall) -> RecordResult {
