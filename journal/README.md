@@ -130,7 +130,6 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [`getcwd` can give an old path just after another node's rename, and during its `rmdir`](getcwd-lags-behind-rename.md)
 
 **What one user can do to others**
-- [Everybody's record locks give `ENOLCK` if somebody with a range of user numbers uses up the masters' memory](many-user-numbers-deny-locks.md)
 - [A user holds up a directory on all nodes, 3 s at a time by starving calls that have had to start over](starved-second-pass-holds-directory.md)
 - [A starved reader slows a log's appends on all nodes by seconds if its user cuts its loans of a processor short, or until they give `EIO` if none reaches it](starved-reader-holds-up-appends.md)
 - [A starved program's `sched_setscheduler` gives `EPERM`, its child can shed niceness, and it keeps real-time priority if the daemon is killed, while the node is lending it a processor](loan-refuses-scheduler-calls.md)
@@ -308,6 +307,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [One bad bit in the superblock lost the volume](superblock-has-no-copy.md)
 - [A disk that had been put to another use was still taken for the volume](reused-disk-is-written-over.md)
 - [A repair of a full volume could be refused, or be unsafe to interrupt](repair-of-full-volume.md)
+- [Somebody with a range of user numbers could deny everybody record locks](many-user-numbers-deny-locks.md)
 - [Calls gave `EIO` under `--hot-policy bounce` on 96 nodes](bounce-gives-eio.md)
 - [`statfs` was up to 3 s late, and briefly counted a deleted, open file as free](statfs-is-late.md)
 - [A node that lost its supervisor in a short outage was killed](supervisor-dies-in-short-outage.md)

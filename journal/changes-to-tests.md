@@ -729,3 +729,7 @@ The script's case was cured, and the simulator's `a_rename_shows_on_another_node
 
 `supervisor-dies-in-short-outage` now hides `/proc` during its faults, so that no node can start another supervisor, and all three still stop. Its steps, times and checks are the same.
 `supervisor-is-not-replaced` kills three supervisors and not one, waits for each undertaker to go and not for 2 s, and checks that the last supervisor works. `is_cached` has moved to `tools.py`.
+
+## A range of user numbers is given out as a real one is
+
+`many-user-numbers-deny-locks` now lists its range in an `/etc/subuid` of its own, which is how an ordinary user comes by one. Its workload, limits and verdict are the same, and it still shows the bug without the fix.

@@ -1,21 +1,26 @@
-# Everybody's record locks give `ENOLCK`
+# Somebody with a range of user numbers could deny everybody record locks
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-Everybody's record locks give `ENOLCK` if somebody with a range of user numbers uses up the masters' memory. Give out no subordinate ids.
+Under one subordinate id after another, a user took a whole allowance of record locks. That used up the masters' memory, and everybody else got `ENOLCK`.
 
 ## The cause
 
-Every allowance is for one user number.
+Every allowance was for one user number. The background is in [Bounding record locks, and not losing them](bounding-record-locks.md).
 
-The background is in [Bounding record locks, and not losing them](bounding-record-locks.md).
+## The fix
 
-## What was tried
-
-Nothing has been tried. The owner of the user namespace could be charged.
+A node reads `/etc/subuid` when it mounts (`mount::machine::subordinates`). All the numbers that it gives to one person share one allowance of record locks, and one of open files, beside those of that person's own number.
+Charging the owner of the caller's user namespace would not do, since a set-user-ID program takes a subordinate id out of its namespace.
 
 ## The test
 
-[`many-user-numbers-deny-locks`](../tests/bugs/users/many-user-numbers-deny-locks.py) is expected to fail.
+[`many-user-numbers-deny-locks`](../tests/bugs/users/many-user-numbers-deny-locks.py).
+
+## The cost
+
+The containers of one person, or of one daemon that remaps users, now share those allowances.
+
+## What is left
+
+A range that is given out after the mount, or by a directory service, is not known to the node. Its numbers count as separate users, for whom the shares only shrink.

@@ -1,6 +1,9 @@
-"""The allowance of record locks is for each user number. Somebody who has a range of them, as a user namespace gives, uses up the masters' memory,
-and another user's first lock is refused. Right: other users are not affected."""
+"""The allowance of record locks was for each user number. Somebody who had a range of them, as `/etc/subuid` gives, used up the masters' memory,
+and another user's first lock was refused. Right: other users are not affected."""
 from tools import *
+for folder in "upper", "work": os.mkdir("/dev/shm/" + folder)
+subprocess.run("mount -t overlay -o lowerdir=/etc,upperdir=/dev/shm/upper,workdir=/dev/shm/work none /etc".split(), check=True)
+with open("/etc/subuid", "w") as ranges: ranges.write("1001:100000:65536\n")
 def take(name):
     file = os.open(f"{M[0]}/{name}", os.O_RDWR)
     for n in range(10**6):

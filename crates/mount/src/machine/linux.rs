@@ -21,6 +21,7 @@ use rustix::fs::{
 };
 
 use super::procfs::{self, Unseen, read_about_thread, status_of};
+use super::subordinates::Subordinates;
 use super::{
     BlockedThread, Blocking, Frame, Job, Lane, Machine, OwnFile, Requests, Worker, shelves,
     starvation,
@@ -35,15 +36,18 @@ pub struct Linux {
     doorstep: Option<Doorstep>,
     own_mount: OwnMount,
     may_lend: bool,
+    subordinates: Subordinates,
 }
 
 impl Linux {
     pub fn new(device: Device) -> Self {
-        Self { device, doorstep: None, own_mount: OwnMount::default(), may_lend: false }
+        let (own_mount, subordinates) = Default::default();
+        Self { device, doorstep: None, own_mount, may_lend: false, subordinates }
     }
 
     pub fn of_a_daemon(device: Device, doorstep: Doorstep) -> Self {
-        Self { doorstep: Some(doorstep), may_lend: starvation::may_lend(), ..Self::new(device) }
+        let (may_lend, subordinates) = (starvation::may_lend(), Subordinates::read());
+        Self { doorstep: Some(doorstep), may_lend, subordinates, ..Self::new(device) }
     }
 
     /// No call can be made through the mount until this has been attached.
@@ -92,6 +96,10 @@ impl Machine for Linux {
     fn turns_of(&self, thread: u32) -> Option<u64> {
         let figures = read_about_thread(thread, "schedstat").ok()?;
         std::str::from_utf8(&figures).ok()?.split_ascii_whitespace().nth(2)?.parse().ok()
+    }
+
+    fn account_of(&self, user: u32) -> u32 {
+        self.subordinates.account_of(user)
     }
 
     fn may_lend(&self) -> bool {

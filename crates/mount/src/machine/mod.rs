@@ -20,6 +20,7 @@ mod linux;
 pub mod procfs;
 mod shelves;
 pub mod starvation;
+mod subordinates;
 
 use std::io;
 use std::ops::Range;
@@ -78,6 +79,11 @@ pub trait Machine {
 
     /// Whether [`Worker::lend_a_processor`] is allowed.
     fn may_lend(&self) -> bool;
+
+    /// One number for all those that were given to the same person as subordinate ids.
+    fn account_of(&self, user: u32) -> u32 {
+        user
+    }
 
     /// The time since boot, which all processes share.
     fn uptime(&self) -> Duration;

@@ -56,6 +56,11 @@ impl Call {
         self.request.header.thread
     }
 
+    /// Whose allowances of locks and open files the call draws on.
+    pub fn account(&self) -> u32 {
+        self.machine.account_of(self.request.header.user)
+    }
+
     pub fn caller(&self) -> Caller {
         Caller { thread: self.thread(), inode: self.inode, may_block: false }
     }

@@ -151,7 +151,7 @@ impl<F: Operations> Session<F> {
 
     async fn change_lock(&self, call: &mut Call) -> Outcome {
         let request: LockIn = call.request.take()?;
-        let InHeader { opcode, unique, user, .. } = call.request.header;
+        let (InHeader { opcode, unique, .. }, user) = (call.request.header, call.account());
         let placed = self.place_lock(call, request);
         let (wanted @ Wanted { target, owner, mode, range }, is_of_a_description) =
             if opcode == opcode::SETLKW && request.lock.kind != libc::F_UNLCK as u32 {

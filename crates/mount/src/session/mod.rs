@@ -195,7 +195,7 @@ impl<F: Operations> Session<F> {
             return;
         }
         let opens = matches!(code, opcode::OPEN | opcode::CREATE);
-        if opens && !self.handles.borrow().has_room_for(call.request.header.user) {
+        if opens && !self.handles.borrow().has_room_for(call.account()) {
             return call.fail(Errno::ENFILE);
         }
 

@@ -152,7 +152,7 @@ impl<F: Operations> Session<F> {
         watch: SizeWatch,
     ) -> Outcome<OpenOut> {
         let access = Access::of(flags);
-        let handle = self.handles.borrow_mut().add(inode, flags, call.request.header.user, watch);
+        let handle = self.handles.borrow_mut().add(inode, flags, call.account(), watch);
         if access != Access::Read {
             let appends = has_flag(flags, libc::O_APPEND);
             self.cache.ends().watch(inode, self.cache.size_bounds(inode), appends);
