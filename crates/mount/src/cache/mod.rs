@@ -135,7 +135,8 @@ struct Cached {
     /// See [`KernelCache::unchanging_time`].
     modified: Option<Timestamp>,
     last_used: Instant,
-    awaits_review: bool,
+    /// Any other entry for this inode among the reviews was for an earlier record.
+    review_at: Option<Instant>,
 }
 
 impl KernelCache {
@@ -216,12 +217,14 @@ impl KernelCache {
         self.sweep_truncates();
         let now = now();
         let (mut inodes, mut reviews) = (self.inodes.borrow_mut(), self.reviews.borrow_mut());
-        while let Some((_, inode)) = reviews.pop_front_if(|(due, _)| *due <= now) {
-            let cached = inodes.get_mut(&inode).expect("only a review removes a record");
+        while let Some((due, inode)) = reviews.pop_front_if(|(due, _)| *due <= now) {
+            let Some(cached) = inodes.get_mut(&inode).filter(|it| it.review_at == Some(due)) else {
+                continue;
+            };
             if cached.metadata.prune(now) || now - cached.last_used < LINGER {
-                reviews.push_back((now + LINGER, inode));
+                reviews.push_back((*cached.review_at.insert(now + LINGER), inode));
             } else if cached.pages.is_some() {
-                cached.awaits_review = false;
+                cached.review_at = None;
             } else {
                 inodes.remove(&inode);
             }
@@ -232,12 +235,26 @@ impl KernelCache {
         }
     }
 
+    /// For an inode whose lock is leaving. The budget counts records by the node's locks, so in a scan
+    /// they must go as fast as those do.
+    fn drop_record_if_empty(&self, inode: InodeId) {
+        let is_empty = |cached: &mut Cached| {
+            cached.pages.is_none()
+                && cached.last_fill.0 == 0
+                && cached.modified.is_none()
+                && !cached.metadata.prune(now())
+        };
+        if self.existing(inode, is_empty) == Some(true) {
+            self.inodes.borrow_mut().remove(&inode);
+        }
+    }
+
     fn record<T>(&self, inode: InodeId, now: Instant, change: impl FnOnce(&mut Cached) -> T) -> T {
         let mut inodes = self.inodes.borrow_mut();
         let cached = inodes.entry(inode).or_default();
         cached.last_used = now;
-        if !std::mem::replace(&mut cached.awaits_review, true) {
-            self.reviews.borrow_mut().push_back((now + LINGER, inode));
+        if cached.review_at.is_none() {
+            self.reviews.borrow_mut().push_back((*cached.review_at.insert(now + LINGER), inode));
         }
         change(cached)
     }
@@ -262,7 +279,9 @@ impl UpperCache for KernelCache {
     }
 
     fn recall_metadata(&self, inode: InodeId) -> LocalBoxFuture<'static, ()> {
-        self.take_back_metadata(inode)
+        let recalled = self.take_back_metadata(inode);
+        self.drop_record_if_empty(inode);
+        recalled
     }
 
     fn refresh_attributes(&self, inode: InodeId) {
