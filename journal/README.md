@@ -153,7 +153,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A healthy node may be fenced when faults overlap, all masters are away, or a thousand members leave together](overlapping-faults-fence-nodes.md)
 - [A healthy node is fenced if it gets no processor for 5 s, or writes on a new SAN path, or if etcd is emptied just as a master starts and a node joins](paused-node-is-fenced.md)
 - [An overloaded machine can collapse if it runs many nodes, and all of their jobs have a niceness of 10 or more](nice-farm-collapses.md)
-- [A node passes its memory budget by 5%, and a rebuilt master can too, when it scans millions of files](scan-exceeds-memory-budget.md)
+- [A very fast scan can take a node past its memory budget, and a rebuild a master](scan-exceeds-memory-budget.md)
 - [A call waits until a frozen daemon wakes before Linux 6.9](old-kernels-frozen-call.md)
 - [A wait of 10.9 s, 270 broken connections, an abort of the store and a soak that did not end were each seen once under heavy load](untraced-failures.md)
 
@@ -169,6 +169,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A rename gives `EIO` after 25 s with no fault if many nodes move names between nested directories that all of them change, and the disk is 40 ms away](hot-moves-give-eio.md)
 - [A write gives `ENOSPC` though it has room in allocated space on a full store, with 0.2% free, or just after another node made room](full-store-refuses-allocated-space.md)
 - [A write through an `io_uring` that races another node's growth gives `EAGAIN`, or is taken for an append](racing-ring-write-is-in-doubt.md)
+- [A lock gives `ENOLCK` if its `struct flock` is in secret memory](secret-range-gives-enolck.md)
 - [`msync` gives `EIO` though nothing is lost if a program that uses AIO and has a direct file open stores to more of a mapping than the daemon can retain, or one direct read fills that much](suspect-flood-fails-sync.md)
 - [A program's store to a mapping breaks its own write lease when the page is written back](store-breaks-own-lease.md)
 - [A removed inode behind `O_PATH` or a working directory gives `ESTALE` before Linux 6.18, or past 65,536 of them](removed-inode-gives-estale.md)
@@ -263,6 +264,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [The daemon reached its own mount by path](old-node-renames-for-real.md)
 - [One slow write at the store got half of the nodes fenced](one-slow-write-fences-nodes.md)
 - [An open for writing gave `EIO` while the masters were away](open-for-writing-needs-master.md)
+- [Claims piled up while the masters were away](claims-pile-up.md)
 - [The daemon guessed for callers that it could not see](outsiders-are-refused.md)
 - [A `chown` waited behind another node's blocked reads of memory](blocked-looks-hold-up-chown.md)
 - [Any sleep in state D was taken for an old call](own-thread-taken-for-overdue-call.md)

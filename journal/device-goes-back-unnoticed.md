@@ -20,7 +20,7 @@ They now fail. By reading, each read from a device takes a second round trip, fo
 **A renewal before each load of an inode was built on top of that, and dropped.** The script then did not show in three runs of three, since the reader's renewal follows the other node's write. But a device that goes back
 after that write, and before the reader takes the lock, still passes. So it would silence the script for two more round trips, and not end the bug.
 
-To end it, each grant of a lock would have to carry a mark that the last holder had written after its changes, through a change of master too. That has not been built.
+To end it, each grant of a lock would have to carry a mark that the last holder had written after its changes, through a change of master too. That has not been built, and is the fix that is left to try.
 
 ## The test
 

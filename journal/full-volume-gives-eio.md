@@ -25,5 +25,4 @@ A long allocation now [gives `ENOSPC` if the hole that it is filling is larger t
 
 ## The test
 
-None shows what is left. A `fallocate` over 2,700 small holes, beside two nodes that were deleting, gave `ENOSPC` after 7 s.
-A test needs free space that is scattered over thousands of groups, or an overloaded farm.
+[`full-volume-gives-eio`](../tests/bugs/wrong/full-volume-gives-eio.py) is expected to fail. It allocates 25 MiB in 400 scraps, from a store that is 20 ms late. No test shows the other writers' waits.

@@ -32,7 +32,7 @@ A lock and its unlock took 270 to 440 µs on a busy machine, against 70 to 160 b
 
 By reading: `flock64_to_posix_lock` gives `EINVAL`, without a request, for a range that would start before zero by the kernel's size. That needs a size that is too small, as [after an overtaken reply](hidden-end-is-seen.md).
 
-If the daemon cannot read the caller's `struct flock`, as in memory from `memfd_secret`, even a lock from `SEEK_SET` gives `ENOLCK`.
+If the daemon cannot read the caller's `struct flock`, as in memory from `memfd_secret`, even a lock from `SEEK_SET` [gives `ENOLCK`](secret-range-gives-enolck.md).
 
 ## Attempts to break it
 

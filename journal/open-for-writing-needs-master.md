@@ -11,7 +11,7 @@ With all masters stopped, a node that had a file's lock could read the file, but
 ## The fix
 
 A change of mode sets the flag `WAS_EXECUTABLE` in the inode of a file that had an execute bit. A file with neither the flag nor such a bit cannot be running, so a truncate asks nobody, and an open
-sends its claim without waiting. Whoever makes the file executable needs its lock first, and this node gives that up through the same master, after the claim.
+does not wait for its claim, which is [sent only if it is needed](claims-pile-up.md). Whoever makes the file executable needs its lock first, and this node gives that up through the same master, after the claim.
 A claim that is not waited for is now sent again each time that it runs out, for as long as its handle is open. That of a new file used to be given up after 25 s.
 
 ## The test
@@ -22,11 +22,6 @@ A claim that is not waited for is now sent again each time that it runs out, for
 
 The inode has one more flag, and a host's description of an inode one more field.
 A file that is or ever was executable still needs a master to be opened for writing. By reading: a node that is unmounted while the masters are away can wait up to 25 s for an unanswered claim.
-
-## What is left
-
-Claims pile up while the masters are away: 55,000 opens in 12 s left the daemon at 180 MB, and the longest call after the masters' return took 0.75 s.
-By reading: the user's allowance ends that at about 130,000, and a file that is opened after that has no claim.
 
 ## Attempts to break it
 

@@ -36,7 +36,7 @@ Both marks now follow what the last group gave (51506cd). A fixed lower mark, on
 
 A node that scanned for 43 minutes reached 245 MiB early on and stayed there, so nothing leaks. It reached 270 when the scan was paused and resumed beside the main job. By reading, the one
 part that grows with the *rate* of lookups, and not with the budget, is the mount's record of what the kernel caches, which lasts 4 to 8 s. Its entries are now boxed (d1d24f3), so that the
-table's spare room is small. That gain was not measured by itself, and a node several times as fast could still pass its limit.
+table's spare room is small. That gain was not measured by itself, and a node several times as fast could still pass its limit. Empty records [now go with their locks](scan-exceeds-memory-budget.md).
 
 ## Found and not fixed
 

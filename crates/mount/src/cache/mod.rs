@@ -25,7 +25,7 @@ mod tree;
 mod truncates;
 
 use std::cell::{Cell, RefCell};
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
@@ -77,6 +77,8 @@ use crate::supervisor::{HIDDEN_END, Link};
 /// How long the record of an inode outlives its last use.
 const LINGER: Duration = Duration::from_secs(4);
 
+type SendClaim = Box<dyn FnOnce()>;
+
 /// One mount's record of the kernel's caches. It outlives the node's incarnations.
 ///
 /// It may list more than the kernel has, never less. It does not follow the kernel's inode cache,
@@ -123,6 +125,8 @@ pub struct KernelCache {
     familiarity: RefCell<Familiarity>,
     receipts: Receipts,
     holds: Holds,
+    /// By file and handle, each to be sent before the file's lock is shared or given up.
+    pub unsent_claims: RefCell<BTreeMap<(InodeId, u64), SendClaim>>,
     next_number: Cell<u64>,
 }
 
@@ -159,6 +163,7 @@ impl KernelCache {
             protections: RefCell::default(),
             receipts: Receipts::default(),
             holds: Holds::default(),
+            unsent_claims: RefCell::default(),
             detours: Detours::default(),
             retained: Retained::new(buffer_bytes).into(),
             settler: RefCell::default(),
@@ -249,6 +254,12 @@ impl KernelCache {
         }
     }
 
+    fn send_claims(&self, inode: InodeId) {
+        let handles = (inode, 0)..=(inode, u64::MAX);
+        let due = Vec::from_iter(self.unsent_claims.borrow_mut().extract_if(handles, |_, _| true));
+        due.into_iter().for_each(|(_, send)| send());
+    }
+
     fn record<T>(&self, inode: InodeId, now: Instant, change: impl FnOnce(&mut Cached) -> T) -> T {
         let mut inodes = self.inodes.borrow_mut();
         let cached = inodes.entry(inode).or_default();
@@ -279,12 +290,14 @@ impl UpperCache for KernelCache {
     }
 
     fn recall_metadata(&self, inode: InodeId) -> LocalBoxFuture<'static, ()> {
+        self.send_claims(inode);
         let recalled = self.take_back_metadata(inode);
         self.drop_record_if_empty(inode);
         recalled
     }
 
     fn refresh_attributes(&self, inode: InodeId) {
+        self.send_claims(inode);
         self.attributes_changed(inode);
     }
 

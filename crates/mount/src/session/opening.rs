@@ -245,6 +245,7 @@ impl<F: Operations> Session<F> {
         unmappable.into_iter().for_each(|inode| self.retained().forget(inode));
         let inode = self.handles.borrow_mut().remove(handle);
         if let Some((inode, claim, _)) = claim {
+            self.cache.unsent_claims.borrow_mut().remove(&(inode, handle));
             self.drop_unused_claim(inode, claim);
         }
         if let Some(inode) = inode {

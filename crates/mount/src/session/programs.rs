@@ -5,7 +5,7 @@
 //! So each kind of claim keeps out the other kind, and not its own.
 //!
 //! A file that has never had an execute bit cannot be running, so its writers need no master. Their
-//! claim is only sent. It arrives before the file's lock can move to whoever would set such a bit.
+//! claim is only sent, at the latest as the file's lock moves to whoever would set or use such a bit.
 
 use std::rc::Rc;
 
@@ -63,11 +63,17 @@ impl<F: Operations> Session<F> {
         let Some((inode, claim, user)) = self.handles.borrow().claim_of(handle) else {
             return Ok(());
         };
-        if claim == Claim::Run || self.filesystem.may_be_running(inode).await? {
-            return Ok(self.claim(inode, claim, user).await?);
+        if claim == Claim::Write {
+            // Before the look, at whose very end the lock may leave.
+            let session = Rc::downgrade(self);
+            let send =
+                move || session.upgrade().into_iter().for_each(|it| it.claim_in_background(handle));
+            self.cache.unsent_claims.borrow_mut().insert((inode, handle), Box::new(send));
+            if !self.filesystem.may_be_running(inode).await? {
+                return Ok(());
+            }
         }
-        self.claim_in_background(handle);
-        Ok(())
+        Ok(self.claim(inode, claim, user).await?)
     }
 
     /// Linux keeps writers from a dynamic loader only until it is mapped, but its handle stays open.
