@@ -16,13 +16,15 @@ A second fault within the same wipe is lent the same old contents. The first one
 
 ## What was tried
 
-Two trial builds, of which neither was kept.
+Three trial builds, of which none was kept.
 
+- **Refusing a punch over pages that its node has been given writable**, with `EOPNOTSUPP`. The kernel's notice of the call has recalled those, so a program with one thread was never refused.
+  Beside a storing process, 20 of 40 punches were. With refusals allowed, the script still showed the bug in one of three runs, since a first fault can come after the check. To refuse that fault too would kill its program.
 - **Refusing a second loan of a page within one wipe.** The storing process died in both of two runs, so this only trades the old bytes for a signal.
 - **Holding each thread that faults in the range until the punch has ended**, with `PTRACE_SEIZE` and `PTRACE_INTERRUPT`. The script then passed twice, with over 2,000 punches each,
   and so did [that of the edges](punch-edge-is-not-atomic.md). But a run with sixteen storing processes never ended, most likely because those that were killed stayed with their tracer.
   By reading, a cure of this kind must also reap them, pass on signals that come meanwhile, and do without a thread that a debugger has. It would miss a thread that uses a lent page without a request.
-  It is the most promising way.
+  It is the one fix that is left to try.
 
 ## The test
 

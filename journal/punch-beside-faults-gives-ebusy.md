@@ -20,6 +20,8 @@ Two trial builds, of which neither was kept.
   the faulting programs with `SIGBUS`. [Earlier trials](punching-beside-stores.md#figures) had wipes that never ended, and a refusal does less harm.
 - **[Holding the faulting threads](lent-page-brings-old-bytes-back.md#what-was-tried) as well.** The script passed, but a variant that waits for its processes never ended.
 
+Only holding the threads is left to try again.
+
 ## The test
 
 [`punch-beside-faults-gives-ebusy`](../tests/bugs/wrong/punch-beside-faults-gives-ebusy.py) is expected to fail.

@@ -17,6 +17,7 @@ The background is in [Punching beside stores](punching-beside-stores.md).
 ## What was tried
 
 A trial build [held the faulting threads](lent-page-brings-old-bytes-back.md#what-was-tried) until the punch had ended. The script then passed twice, with about 4,000 punches each, but the build was not fit to keep.
+Another refused a punch over writable pages, and this script's with it, but let through those whose first fault came later. Only holding the threads is left to try again.
 
 ## The test
 

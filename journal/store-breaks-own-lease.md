@@ -16,6 +16,10 @@ The background is in [A store to a pinned page was lost](pinned-page-loses-store
 
 The false `EIO` that followed [was cured](store-under-lease-fails-sync.md). A descriptor that the daemon held beforehand would make the kernel refuse the lease.
 
+A small FUSE server read its requests with `splice`, and kept a copy of each write-back's pipe. That retained the page without an open: the lease stood, and the pipe showed a later store to the page.
+
+That fix is left to try in the daemon. Every request would take two calls, and a daemon that froze between them would hide a write-back from its supervisor, which now finds it in `kernel::doorstep`.
+
 ## The test
 
 `store-breaks-own-lease`.

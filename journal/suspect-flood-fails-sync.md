@@ -14,7 +14,10 @@ The background is in [A store to a pinned page was lost](pinned-page-loses-store
 
 ## What was tried
 
-Nothing has been tried. To let the pages go without an error would lose stores in silence.
+To let the pages go without an error would lose stores in silence, so a cure must learn which are pinned.
+[Evicting them](unseen-pin-loses-store.md#what-was-tried) was tried on a small FUSE server. It picked out the one pinned page of 256, and none once a second process had them mapped.
+
+That fix is left to try in the daemon. It would have to give up its own hold on a page before the test, while the kernel may drop the page, and would make the program read all its pages again.
 
 ## The test
 

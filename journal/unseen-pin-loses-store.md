@@ -20,8 +20,15 @@ The background is in [A store to a pinned page was lost](pinned-page-loses-store
 
 ## What was tried
 
-Retaining pages, [heeding the kernel's total of pins](counted-pin-loses-store.md) and [searching after a lapse](pin-outlasts-paused-daemon.md) each cured some cases. No interface shows a page's own count of pins.
-Failing every sync after such a page would fail programs that pin nothing. The supervisor could retain pages too, which has not been tried.
+Retaining pages, [heeding the kernel's total of pins](counted-pin-loses-store.md), and two looks after a lapse, [for pins](pin-outlasts-paused-daemon.md) and [for descriptors](paused-daemon-loses-pinned-store.md), each cured some cases.
+
+- **Failing the sync whenever pages are given up while the kernel counts a pin.** A trial build passed the script. But one buffer that was registered with an `io_uring` then failed three of three plain floods of stores,
+  which all succeed now. A graphics card keeps such pins for good, so that build was not kept.
+- **Asking the kernel to evict the pages.** `/proc/kpagecount` counts only mappings, but eviction tests the page's own count. On a small FUSE server, `MADV_PAGEOUT` and `POSIX_FADV_DONTNEED` left exactly the pinned page of 256.
+  With a second process that mapped them, all 256 stayed. Nor does it say anything of a page that has been dropped already, as the script's has.
+- **Reading `/dev/fuse` with `splice`.** On the same server, the pipe then held the written page itself, and showed a later store to it.
+
+Two fixes are left to try. The supervisor could retain pages by that `splice`, and hand its pipes to the daemon. And eviction could clear a flood's cached pages, so that only those that stay, and the dropped ones, are kept or reported.
 
 ## The test
 
