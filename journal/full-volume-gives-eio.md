@@ -23,6 +23,11 @@ The background is in [The soak runs](soak-runs.md) and [Searching a full volume]
 
 A long allocation now [gives `ENOSPC` if the hole that it is filling is larger than the free space](scraps-give-eio.md). That leaves one that would just fit, and the other writers' waits.
 
+**A search that began with the groups which the last one had seen was built, and dropped.** It saves the look over the volume for each scrap, but each group's lock and header still take their round trips.
+The script gave `EIO` after 25 s as before, and did so with the store only 10 ms late too.
+
+The fix that is left to try is to take several groups at once. Any such gain only raises the number of scraps that it takes to use up the call's time.
+
 ## The test
 
 [`full-volume-gives-eio`](../tests/bugs/wrong/full-volume-gives-eio.py) is expected to fail. It allocates 25 MiB in 400 scraps, from a store that is 20 ms late. No test shows the other writers' waits.
