@@ -131,7 +131,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 
 **What one user can do to others**
 - [A user holds up a directory on all nodes, 3 s at a time by starving calls that have had to start over](starved-second-pass-holds-directory.md)
-- [A starved reader slows a log's appends on all nodes by seconds if its user cuts its loans of a processor short, or until they give `EIO` if none reaches it](starved-reader-holds-up-appends.md)
+- [A reader that is starved within a read slows a log's appends on all nodes by seconds if its user cuts its loans of a processor short, or until they give `EIO` if none reaches it](starved-reader-holds-up-appends.md)
 - [A starved program's `sched_setscheduler` gives `EPERM`, its child can shed niceness, and it keeps real-time priority if the daemon is killed, while the node is lending it a processor](loan-refuses-scheduler-calls.md)
 - [A user slows a node for its other users with many starved threads or a flood of closes](starved-threads-slow-a-node.md)
 - [A stranger can use up a port's bandwidth, fill the log, or displace a member's first handshake by flooding it](stranger-keeps-port-busy.md)
@@ -230,6 +230,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [An append of over 256 segments through an `io_uring` was torn](ring-append-of-segments-is-torn.md)
 - [A long append was torn after one that had ended early](append-after-a-fault-is-torn.md)
 - [A write to a hot file reached its host, and took effect, after it had given `EIO`](failed-write-lands-later.md)
+- [A starved thread held up appends though it was in no read](reader-outside-a-read-holds-up-appends.md)
 - [An `RWF_APPEND` write landed in a hole at an old end](ring-append-lands-in-hole.md)
 - [An `RWF_APPEND` write overwrote another node's append if its `io_uring` entry was used again](reused-ring-entry-overwrites-append.md)
 - [The file position was wrong after an append that followed another node's](append-position-is-wrong.md)

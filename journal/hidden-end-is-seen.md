@@ -21,7 +21,9 @@ In three runs of the test, no program got the false size, against 6 to 10 of 16 
 and in three of three runs `sendfile` gave the old end after another node had appended and synced. That is worse, so the change was taken out.
 The list would have to name each thread, so that the supervisor could watch it itself, and a fencing would have to wait for that watch as it does for a purge.
 
-For `SEEK_END`, the supervisor could first [take the kernel's lock on the file](hidden-end-kills-appender.md#what-was-tried). That has not been tried either. A `stat` takes no lock, so it would remain.
+For `SEEK_END`, the supervisor could first [take the kernel's lock on the file](hidden-end-kills-appender.md#what-was-tried). That has been tried only for appends. A `stat` takes no lock, so it would remain.
+
+So two fixes are left to try, each for a part of the bug: the list of threads, and the lock.
 
 ## The test
 

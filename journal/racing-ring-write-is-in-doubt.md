@@ -23,7 +23,7 @@ Believing every entry [lost data](reused-ring-entry-overwrites-append.md). Belie
 No reading of the ring can be right in every race. Take an append whose entry has been filled in again with a write of the same bytes at the old end, and that write by itself with its entry intact.
 The request, the entries, the buffer and the ring's counters are the same in both, since filling an entry in moves no counter. The right results differ. The same holds the other way round.
 
-Nor can the kernel be made to start the write again from a fresh size. `io_write` turns a short write into `EAGAIN`, `io_rw_should_reissue` refuses to repeat the work of a ring's worker,
+Nor can the kernel be made to start the write again from a fresh size. A reply of no bytes was tried, and the program still got `EAGAIN`. `io_write` turns a short write into `EAGAIN`, `io_rw_should_reissue` refuses to repeat the work of a ring's worker,
 and `io_wq_submit_work` tries again only for a ring that polls its device. An append and a write past the end also take the same lock, in `fuse_dio_lock`.
 
 No fix is left to try within FUSE. A BPF program could read the flags from the kernel's own structures. Retiring the old ends of logs too would cure `RWF_NOAPPEND`, at the price of a request on every appending node for each append.

@@ -23,6 +23,6 @@ No append from the old size can be on its way after that, and a write there is n
 ## The cost
 
 By reading, each growth or shrink costs one more request on every other node that has the file open for writing without `O_APPEND`, or a millisecond if a call there has the kernel's lock.
-It waits for at most a second for that. A look into a queue also reads the buffer of each entry that fits.
+It waits for at most a second for that. On a busy machine, one node's appends to such a file took 790 µs in place of 690. A look into a queue also reads the buffer of each entry that fits.
 
 Believing an entry brings back one rare misplaced write, which destroys nothing. It is described with [what is left](racing-ring-write-is-in-doubt.md).

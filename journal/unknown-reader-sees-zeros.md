@@ -13,8 +13,13 @@ A read from the page cache sends no request, so the daemon [knows only some read
 
 ## What was tried
 
-[Known readers](starved-reader-sees-zeros.md) are now waited for without limit. Waiting for every runnable thread of the machine would cover the rest. It would let any starved thread
-hold up every followed log, and has not been tried.
+[Known readers](starved-reader-sees-zeros.md) are waited for without limit.
+
+Waiting for every thread of the machine was built, and the test then passed. But with 2,000 idle threads, a round of reading a log and appending to it took 66 ms in place of 4.
+One `tail -f` would so slow a log's writers on all nodes, and any starved thread could [hold them up](starved-reader-holds-up-appends.md), whether or not its user may read the log. So it was taken out.
+The bug itself has been seen only in the simulator, and needs a kernel that preempts its own code.
+
+A partial fix is left to try: to watch all the threads of each known reader's process. It would miss a descriptor that was inherited.
 
 ## The test
 

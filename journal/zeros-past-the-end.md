@@ -19,6 +19,8 @@ A truncate now [lowers every watcher's size](fionread-gives-old-size.md) before 
 Refusing the page was built, and run in the simulator. A writer was starved after its reply, another node cut its bytes off, and a starved reader sent the last page, 400 times.
 Without the refusal all 400 answers were right. With it, 362 were `EIO`, which a mapping would get as `SIGBUS`. So it was taken out.
 
+No fix is left to try but to keep the truncate from taking the lock until the writer has run, and a recall may not wait for that.
+
 ## The test
 
 The simulator's `zeros::a_reader_sees_no_zeros_past_the_end_when_a_truncate_overlaps_a_write` is expected to fail. The reader must read the size just after the writer has raised it, since the truncate's review soon lowers it again.

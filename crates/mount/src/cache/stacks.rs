@@ -1,8 +1,8 @@
 //! Telling apart requests that look the same, by the kernel's functions that their thread is in.
 //!
 //! `/proc` shows a sleeping thread's stack. That is slow to read, so it is done only while a
-//! directory is moving, and for `execve`. Not knowing is always safe: it makes `getcwd` late, a call
-//! wait a little, or a dynamic loader busy.
+//! directory is moving, for `execve`, and for a starved reader. Not knowing is always safe: it makes
+//! `getcwd` late, a call wait a little, or a dynamic loader busy.
 
 use std::time::Duration;
 
@@ -41,4 +41,15 @@ impl Stack {
         }
         None
     }
+}
+
+/// For a thread that is waiting for a processor. One that has a processor shows no stack, and one that
+/// gets it during the look shows part of one. So it must be the same twice, and reach the kernel's entry.
+pub async fn is_outside_any_read(worker: &dyn Worker, thread: u32) -> bool {
+    let Ok(stack) = worker.read_about_thread(thread, "stack").await else { return false };
+    let text = String::from_utf8_lossy(&stack);
+    let is_an_entry = |line: &str| [" entry_", " asm_", " el0"].iter().any(|it| line.contains(it));
+    text.lines().next_back().is_some_and(is_an_entry)
+        && !["read", "splice", "filemap_"].iter().any(|name| text.contains(name))
+        && worker.read_about_thread(thread, "stack").await.is_ok_and(|again| again == stack)
 }

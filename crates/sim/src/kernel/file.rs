@@ -228,10 +228,13 @@ impl Thread {
             }
             world().count("pages from the kernel's cache", 1);
             // It has the page now, even if that is dropped, and has yet to read the size.
-            if let Some(length) = self.activity.starved_with_a_page.take() {
-                world().sleep(length).await;
-            }
-            self.may_be_preempted().await;
+            let stand_still = async {
+                if let Some(length) = self.activity.starved_with_a_page.take() {
+                    world().sleep(length).await;
+                }
+                self.may_be_preempted().await;
+            };
+            self.within("filemap_read", stand_still).await;
             let end = bytes.end.min(inode.size()).min((index + 1) * PAGE_BYTES).max(offset);
             let within = |byte| (byte - index * PAGE_BYTES) as usize;
             read.extend_from_slice(&page.data.borrow()[within(offset)..within(end)]);

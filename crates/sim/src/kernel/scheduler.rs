@@ -156,6 +156,11 @@ impl Activity {
                 format!("{} 0x0 0x0 0x0 0x0 0x0 0x0 0x7000 0x4000\n", self.system_call.get())
             }
             "maps" | "io" => String::new(),
+            "stack" if self.state.get() == State::Runnable => {
+                let frames = self.frames.borrow();
+                let all = frames.iter().copied().chain(["entry_SYSCALL_64"]);
+                all.map(|function| format!("[<0>] {function}+0x1/0x2\n")).collect()
+            }
             "stack" if letter == 'R' => String::new(),
             "stack" => {
                 let frames = self.frames.borrow();

@@ -104,6 +104,29 @@ fn a_reader_that_is_starved_for_seconds_sees_no_zeros_either() {
     });
 }
 
+#[test]
+fn a_reader_that_is_starved_outside_a_read_does_not_hold_up_an_append() {
+    play(4, async |stage, seed| {
+        let flags = O_CREAT | O_WRONLY | O_APPEND;
+        let writer = open(stage, seed as usize % 2, flags, Temper::PROMPT).await;
+        stage.call(&writer, Call::Write(0, u64::MAX)).await.unwrap();
+        let reader = open(stage, 0, O_RDONLY, Temper::PROMPT).await;
+        stage.call(&reader, Call::Read(0)).await.unwrap();
+        reader.starve_after(opcode::OPEN, Duration::from_secs(20));
+        let append = async {
+            world().sleep(Duration::from_secs(3)).await;
+            let began = world().now();
+            stage.call(&writer, Call::Write(0, u64::MAX)).await.unwrap();
+            assert!(world().now() - began < Duration::from_secs(2), "it waited for the reader");
+        };
+        let open_again = stage.call(&reader, Call::OpenAndClose("/log".into(), O_RDONLY, 0));
+        join(open_again, append).await.0.unwrap();
+        for actor in [writer, reader] {
+            stage.call(&actor, Call::Close).await.unwrap();
+        }
+    });
+}
+
 /// The kernel's size is too great when the call starts, and too small by the time that we look at it.
 #[test]
 fn seek_end_gives_no_size_from_before_a_truncate() {

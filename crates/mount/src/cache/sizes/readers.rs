@@ -4,16 +4,19 @@
 //! from the cache, but not from a reader that has it. If that reader loses its processor in between,
 //! and the size rises meanwhile, it copies the zeros that followed the old end. It does not sleep
 //! there, so it is enough to see that each reader has run, or sleeps, once the page has gone.
+//! One that is waiting for a processor is also harmless if its stack shows that it is in no read.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use glockworks_fs::interface::InodeId;
 use glockworks_runtime::{now, sleep, spawn};
 use rustc_hash::FxHashMap;
-use tokio::sync::oneshot;
+use tokio::sync::{Mutex, oneshot};
 
+use crate::cache::stacks::is_outside_any_read;
 use crate::cache::{Caller, KernelCache, Watch};
 use crate::machine::{Lane, Worker};
 
@@ -34,6 +37,8 @@ pub struct Readers {
     handles: FxHashMap<u64, InodeId>,
     /// The threads that are being watched, each with those who have begun to wait for it since.
     awaited: FxHashMap<u32, Vec<oneshot::Sender<()>>>,
+    /// A process can block a look at its stacks, by stalling in an `exec`. So they go one at a time.
+    turn_at_stacks: Arc<Mutex<()>>,
 }
 
 #[derive(Clone, Default)]
@@ -158,7 +163,11 @@ impl KernelCache {
             let cache = self.shared();
             spawn(async move {
                 while let Some(waiters) = cache.take_waiters(caller.thread) {
-                    cache.watch_reader(caller).await;
+                    tokio::select! {
+                        biased;
+                        () = cache.watch_reader(caller) => {}
+                        () = cache.see_outside_any_read(caller.thread) => {}
+                    }
                     drop(waiters);
                 }
             });
@@ -172,6 +181,21 @@ impl KernelCache {
         let waiters = awaited.remove(&thread).filter(|waiters| !waiters.is_empty())?;
         awaited.insert(thread, Vec::new());
         Some(waiters)
+    }
+
+    async fn see_outside_any_read(&self, thread: u32) {
+        loop {
+            sleep(USUAL_WAIT / 2).await;
+            let turns = Arc::clone(&self.readers.borrow().turn_at_stacks);
+            let turn = turns.lock_owned().await;
+            let look = async move |worker: &dyn Worker| {
+                let _turn = turn;
+                is_outside_any_read(worker, thread).await
+            };
+            if self.machine.start(look).await {
+                return;
+            }
+        }
     }
 
     /// It pauses on a timer, since every other user's calls need the threads that can block.
