@@ -19,7 +19,7 @@ Now a connection whose probe gets no answer for 2.5 s is replaced, and the data'
 
 ## The test
 
-`tests/bugs/stuck/slow-data-connection-is-kept.py`, and in the simulator the 1.1 s case of `a_node_whose_renewals_all_come_too_late_is_fenced_and_stays_out`.
+`tests/bugs/stuck/slow-data-connection-is-kept.py`, and in the simulator `so_does_one_that_is_under_the_limit_and_slower_than_the_others` and the 1.1 s case of `a_node_whose_renewals_all_come_too_late_is_fenced_and_stays_out`.
 
 ## The cost
 

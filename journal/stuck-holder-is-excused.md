@@ -18,4 +18,4 @@ The excuses that only one node has now end: [stalled flushes](own-flushes-stall.
 
 ## The test
 
-None yet.
+`a_disk_that_is_slow_for_all_does_not_excuse_a_hung_recall`, among the simulator's scripts, is expected to fail.

@@ -191,6 +191,21 @@ fn so_do_two_that_share_a_bad_switch() {
 }
 
 #[test]
+fn so_does_one_that_is_under_the_limit_and_slower_than_the_others() {
+    tell(ROOMY, async |simulation, [a, ..]| {
+        seconds(10).await;
+        let watch = async {
+            seconds(20).await;
+            for _ in 0..9 {
+                assert_eq!(serving_masters(&a), 2);
+                seconds(1).await;
+            }
+        };
+        join!(simulation.farm.suffer(Fault::Lag(Host::Master(1), 60), LENGTH), watch);
+    });
+}
+
+#[test]
 fn streaming_does_not_excuse_a_slight_delay_at_one_master() {
     tell_once(ROOMY, async |simulation, nodes| {
         let fault = Fault::Spoil(Host::Master(1), Direction::Out, SLIGHT_DELAY);

@@ -150,6 +150,24 @@ fn nobody_is_when_all_flushes_stall_again_and_again() {
     });
 }
 
+/// One recall hangs, and the node's other threads answer a roll call. This is an open bug.
+#[test]
+#[should_panic(expected = "the hung node was excused")]
+fn a_disk_that_is_slow_for_all_does_not_excuse_a_hung_recall() {
+    tell_once(ROOMY, async |simulation, [a, b, _]| {
+        let farm = &simulation.farm;
+        let file = a.make_file("file", bytes(1, 100)).await;
+        let slow = farm.nodes().map(|host| Fault::SlowPath(host, 1_300));
+        let faults = slow.chain([Fault::Hang(a.host)]).map(|fault| fault.inflict(farm, LENGTH));
+        let wait = async {
+            seconds(3).await;
+            _ = b.mount.call(Call::Write(file, WriteAt::End, Data(bytes(2, 8)))).await;
+            assert!(a.mount.life.is_lost(), "the hung node was excused");
+        };
+        join!(farm.episode(vec![a.host], true, join_all(faults)), wait);
+    });
+}
+
 /// The cuts begin at every stage of a renewal and of a pulse.
 #[test]
 fn a_node_that_has_the_disk_again_just_in_time_is_not_fenced() {
