@@ -14,7 +14,10 @@ The background is in [Checking the SAN from outside](checking-the-san-from-outsi
 
 ## What was tried
 
-The rest has not been measured again.
+A replay now searches the rest of the journal eight reads at a time, and its reading ahead grows faster. In one run of the script each, on a busy machine, the replay then took 7.0 s, and the call 12.5 s.
+A trial with 16 times as many blocks in flight gave 6.0 and 12.0 s. It was not kept, since it needs more memory, and on a SAN the lease would queue behind it. The peak and the SAN have not been measured again.
+
+One fix is left to try: the survivor could read the journal while it posts the notice, 3 s before the fencing, and afterwards read only what has been added.
 
 ## The test
 

@@ -2,7 +2,8 @@
 
 ## How it showed
 
-In the simulator a master was away for 90 s while etcd had no quorum. A node's writeback waited for a group's lock there, and another node wanted the file. When the quorum returned, the writer was fenced.
+By reading. A node's writeback waits for a group's lock that cannot move, as when its master is lost while etcd has no quorum, and another node wants the file. After a minute the writer is blamed, and fenced when that becomes possible.
+A script of the simulator that was written for this did not show it, and was dropped.
 
 ## The cause
 
@@ -15,7 +16,8 @@ A holder must still send its excuses, so one that has none is blamed as soon as 
 
 ## The test
 
-`a_writeback_that_waits_long_for_a_lost_master_does_not_get_its_node_fenced` in the simulator.
+`excuses_are_needed_and_not_used_up_while_a_fault_holds_other_locks_up` among the tests of the lock protocol, which also shows the blame when the master is not told, and
+`a_lost_master_holds_the_farm_up_until_its_shards_have_moved` among the master's.
 
 ## The cost
 

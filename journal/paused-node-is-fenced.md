@@ -16,6 +16,11 @@ The background is in [Detecting failures without fencing the healthy](detecting-
 
 [A starting master that finds etcd empty](starting-master-begins-an-era.md) no longer gets anybody fenced by itself.
 
+A daemon that gets no processor sends nothing, like one that has lost power. Its locks must move within 10 s, so it is fenced after 5.
+
+Nothing was built for a new SAN path. A node that simply registered on it could undo a preempt that came just before, and write while its journal was replayed.
+One fix is left to try, on real hardware: wait for all of the node's commands, register, and write again only if the key is still on the older paths too.
+
 ## The test
 
 [`paused-node-is-fenced`](../tests/bugs/stuck/paused-node-is-fenced.py) is expected to fail, though it may pass by chance. It stops a daemon for 8 s. The other two cases have no script.

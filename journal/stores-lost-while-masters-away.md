@@ -26,4 +26,4 @@ It is that of [the backlog](writebacks-wait-in-turn.md#the-cost).
 
 ## Attempts to break it
 
-The retry was checked by reading only, and no loss was found. When its 25 s end it starts again with the same pages, and a fencing ends it. Writes that go to a host are already retried on that error. Its excuse had the usual limit, [which got a holder fenced](holder-outwaits-its-excuses.md).
+The retry was checked by reading only, and no loss was found. When its 25 s end it starts again with the same pages, and a fencing ends it. Writes that go to a host are already retried on that error. Its excuse had the usual limit, [which could get a holder fenced](holder-outwaits-its-excuses.md).

@@ -127,6 +127,15 @@ fn a_silent_member_is_marked_dead_after_five_seconds_and_not_before() {
 }
 
 #[test]
+fn a_lost_master_holds_the_farm_up_until_its_shards_have_moved() {
+    let mut farm = Farm::of(8);
+    for (seconds, is_held_up) in [(0.5, false), (2.0, true), (2.0, false)] {
+        farm.pass(seconds, |_, master| master == 1, nobody);
+        assert_eq!(farm.masters[0].1.is_held_up(&farm.view, farm.now), is_held_up);
+    }
+}
+
+#[test]
 fn one_bad_link_benches_its_master_until_it_heals() {
     let mut farm = Farm::of(8);
     farm.pass(4.25, |member, master| (member, master) == (3, 1), nobody);

@@ -93,6 +93,27 @@ fn a_stalled_flush_stops_the_clock_and_does_not_set_it_back() {
 }
 
 #[test]
+fn excuses_are_needed_and_not_used_up_while_a_fault_holds_other_locks_up() {
+    for (blocked, is_held_up, blames) in [
+        (Some(Blocked::Working), true, false),
+        (Some(Blocked::Working), false, true),
+        (None, true, true),
+    ] {
+        let mut rig = Rig::new(2);
+        rig.hold(A, EX);
+        rig.on_node(A, |node| node.client.set_blocked(blocked));
+        rig.ask(B, EX);
+        for (is_held_up, length) in [(is_held_up, 300), (false, 50)] {
+            rig.on_master(rig.current(), |master, _| master.set_held_up(is_held_up));
+            rig.pass(seconds(length));
+            assert_eq!(!rig.blamed.is_empty(), blames);
+        }
+        rig.pass(seconds(20));
+        assert_eq!(rig.blamed[0], (A, Fault::IgnoredCallback(LOCK)));
+    }
+}
+
+#[test]
 fn a_master_that_was_paused_blames_nobody_on_waking() {
     let mut rig = Rig::new(2);
     rig.cache(A, LOCK, EX);

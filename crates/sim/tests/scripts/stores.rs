@@ -5,7 +5,6 @@ use std::time::Duration;
 use futures::future::{join, join_all, join3};
 use glockworks_fs::interface::PAGE_BYTES as PAGE;
 use glockworks_mount::abi::opcode;
-use glockworks_sim::devices::Host;
 use glockworks_sim::files::races::{Actor, Stage};
 use glockworks_sim::kernel::{Answer, Call, Temper};
 use glockworks_sim::world::world;
@@ -303,56 +302,4 @@ fn stores_to_a_hole_outlast_a_group_lock_that_is_refused_at_once() {
         }
         sync_and_close(stage, [storer, far]).await;
     });
-}
-
-/// One master stays away, and cannot be replaced. It may have the group that the writeback needs,
-/// while another has the file's lock.
-#[test]
-fn a_writeback_that_waits_long_for_a_lost_master_does_not_get_its_node_fenced() {
-    for lost in (0..3).map(Host::Master) {
-        play(1, async move |stage, _| {
-            let (storer, filler) =
-                (map(stage, 0, Temper::PROMPT).await, stage.cast(0, 0, Temper::PROMPT));
-            let far = map(stage, 1, Temper::PROMPT).await;
-            stage
-                .call(&filler, Call::Open("/filler".into(), O_CREAT | O_RDWR, 0o666))
-                .await
-                .unwrap();
-            let fill = async |page| stage.call(&filler, Call::Write(page * PAGE, OLD)).await;
-            fill(0).await.unwrap();
-            world().sleep(Duration::from_secs(10)).await;
-            stage.call(&storer, Call::Truncate(16 * PAGE)).await.unwrap();
-            let farm = &stage.simulation.farm;
-            let process = |master| farm.process(master).expect("it is running");
-            let outage = async {
-                farm.view_store.lose_quorum();
-                farm.masters().for_each(|master| world().pause(process(master)));
-                for page in 0.. {
-                    if fill(page).await.is_err() {
-                        break;
-                    }
-                }
-                for page in 0..16 {
-                    stage.call(&storer, Call::Store(page * PAGE, NEW)).await.unwrap();
-                }
-                farm.masters().filter(|&it| it != lost).for_each(|it| world().resume(process(it)));
-                let end = world().now() + Duration::from_secs(90);
-                let read = async {
-                    while world().now() < end + Duration::from_secs(10) {
-                        _ = stage.call(&far, Call::Read(0)).await;
-                        world().sleep(Duration::from_millis(100)).await;
-                    }
-                };
-                let mend = async {
-                    world().sleep(end - world().now()).await;
-                    farm.view_store.regain_quorum();
-                    world().resume(process(lost));
-                };
-                futures::join!(read, mend);
-            };
-            farm.episode(vec![], true, outage).await;
-            assert_eq!(stage.call(&far, Call::Read(0)).await, Ok(Answer::Number(NEW)));
-            sync_and_close(stage, [storer, far]).await;
-        });
-    }
 }
