@@ -209,6 +209,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [`FIONREAD` gave nothing for a log that was left open](fionread-of-idle-reader.md)
 - [A holder that waited long for a fault elsewhere was fenced](holder-outwaits-its-excuses.md)
 - [A hung node was excused by waits that had nothing to do with it](hung-node-is-excused-too-long.md)
+- [A node that unmounted while flushes stalled was fenced](leaving-node-is-fenced.md)
 - [A node whose flushes alone stalled was never fenced](own-flushes-stall.md)
 - [A slow data connection, a slow path and a slightly slow master were all kept](slow-data-connection-is-kept.md)
 - [A master that started on an empty etcd got every node fenced](starting-master-begins-an-era.md)

@@ -16,6 +16,10 @@ The background is in [A thousand nodes](a-thousand-nodes.md).
 
 Leaving members now wait longer, which has not been tried under that load.
 
+A trial made every episode of the simulator a storm, and let it fence only the nodes that its faults had struck. It left out partitions, power cuts, deaths of a replayer, and an etcd that goes back.
+Of about 650 seeds of `files` and 110 of `locks`, three failed, all for [one cause, which is mended](leaving-node-is-fenced.md).
+What is left to try is to keep that judge, once it has been swept widely enough to be trusted, and to run a thousand members under that load.
+
 ## The test
 
 None has been written yet. The audit must first judge such fencings. The third case needs a thousand members.

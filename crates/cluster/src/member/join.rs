@@ -390,8 +390,9 @@ impl Core {
     /// Returns the epoch that it wrote in the ledger.
     async fn vacate(self: &Rc<Self>, slot: u32) -> Result<u64, String> {
         self.release_all().await;
-        self.lease.revoke();
+        // While this stalls, only the renewals show that it has not lost the disk.
         self.disk.flush().await.map_err(|error| error.to_string())?;
+        self.lease.revoke();
         let record = self.write_own_record(slot, Use::Free).await.map_err(|it| it.to_string())?;
         self.trace(TraceEvent::Leave);
         // This also stops any replay that it had in hand, which then goes to another.

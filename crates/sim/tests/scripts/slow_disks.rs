@@ -168,6 +168,17 @@ fn a_disk_that_is_slow_for_all_does_not_excuse_a_hung_recall() {
     });
 }
 
+#[test]
+fn a_node_that_leaves_while_flushes_stall_is_not_fenced() {
+    tell(ROOMY, async |simulation, [a, ..]| {
+        let farm = &simulation.farm;
+        seconds(10).await;
+        a.mount.life.ask_to_leave();
+        let stall = farm.disk.stall_flushes(16 << 10, seconds(12));
+        farm.episode(Vec::new(), true, stall).await;
+    });
+}
+
 /// The cuts begin at every stage of a renewal and of a pulse.
 #[test]
 fn a_node_that_has_the_disk_again_just_in_time_is_not_fenced() {
