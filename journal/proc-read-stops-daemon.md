@@ -19,7 +19,8 @@ A watch of a thread now reads `status` and `schedstat`, and no longer `stat`, wh
 
 ## The test
 
-`tests/bugs/users/proc-read-stops-daemon.py` and `proc-read-keeps-node-out.py`. A unit test in `procfs` checks that the two file systems differ.
+`tests/bugs/users/proc-read-stops-daemon.py` and `proc-read-keeps-node-out.py`. `locked-proc-stops-unmount.py` covers a node that stops, and `umount -f`; it shows its bug if either goes back to the shared `/proc`.
+A unit test in `procfs` checks that the two file systems differ.
 
 ## The cost
 

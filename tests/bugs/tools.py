@@ -1,6 +1,6 @@
 """What several scripts need beyond the rig: calls that may fail, a node's processes, an io_uring, and the bytes of the disk."""
 from rig import *
-import glob, re
+import glob, re, tempfile
 
 
 def save(path, data):
@@ -36,6 +36,29 @@ def start_traced(node):
 def stop(node):
     before = len(logged(" left ", node))
     os.kill(pid(node), signal.SIGTERM); until(lambda: len(logged(" left ", node)) > before); time.sleep(0.5)
+
+
+def lock_folders(folders, user=54321):
+    """A user lists each folder into a page that never comes, and queues a `mkdir` behind that. Every lookup in them waits until the result is called."""
+    attributes = lambda node: struct.pack("6Q10I", node, 1 << 20, 0, 0, 0, 0, 0, 0, 0, 0o40755 if node == 1 else 0o100644, 1, 0, 0, 0, 0, 0)
+    def serve():   # one file, whose reads are never answered
+        while True:
+            _, code, unique, node = struct.unpack_from("IIQQ", os.read(device, 1 << 21))
+            answers = {26: struct.pack("4I2HI", 7, 31, 0, 0, 0, 0, 4096) + bytes(40), 1: struct.pack("4Q2I", 2, 0, 999, 999, 0, 0) + attributes(2),
+                       3: struct.pack("Q2I", 999, 0, 0) + attributes(node), 14: struct.pack("Q2I", 0, 2, 0)}
+            if code == 15: os.write(asked, b"!")
+            elif code not in (2, 36, 42): os.write(device, struct.pack("IiQ", 16 + len(answers.get(code, b"")), 0 if code in answers else -errno.ENOSYS, unique) + answers.get(code, b""))
+    def list_into_page(folder, number):
+        page = mmap.mmap(os.open(own + "/file", os.O_RDONLY), 4096, mmap.MAP_PRIVATE, offset=number << 12); page.madvise(mmap.MADV_RANDOM)
+        libc.syscall(217, os.open(folder, os.O_RDONLY), ctypes.byref(ctypes.c_char.from_buffer(page)), 4096)   # getdents64
+    own, device, (heard, asked) = tempfile.mkdtemp(dir="/dev/shm"), os.open("/dev/fuse", os.O_RDWR), os.pipe()
+    assert libc.mount(b"own", own.encode(), b"fuse", 6, f"fd={device},rootmode=40000,user_id={user},group_id={user}".encode()) == 0   # as fusermount does for any user
+    server = fork(serve, user); os.close(device)
+    for number, folder in enumerate(folders):
+        fork(lambda: list_into_page(folder, number), user); os.read(heard, 1)
+        maker = fork(lambda: attempt(os.mkdir, folder + "/x") and 0, user)
+        until(lambda: open(f"/proc/{maker}/stat").read().split()[2] == "D")
+    return lambda: os.kill(server, signal.SIGKILL)
 
 
 def stall_flushes():
