@@ -104,10 +104,12 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [An old copy of the disk is believed if all processes stop at once and the copy is under 5 s older, or over 32 nodes left together](recent-copy-of-disk-believed.md)
 - [A SAN device that has gone back by less than half a second is believed until a node misses its last renewal, and for good if none does](device-goes-back-unnoticed.md)
 - [SQLite in WAL mode loses sight of a committed transaction when its node crashes while another has the database open](sqlite-wal-hides-commit.md)
+- [Damage that the disk does not report is believed if it changes a file's data, or puts an inode back to an older copy](silent-damage-is-believed.md)
 
 **Two holders of one lock**
 - [A `flock` on a directory holds only within one node](directory-lock-two-holders.md)
 - [A lease (`F_SETLEASE`) can have a holder on each node](lease-two-holders.md)
+- [A running program can be written to through a handle from before its node was fenced, or by a user who has 87,000 files open for writing](running-program-can-be-written.md)
 
 **Stale or wrong data**
 - [Mappings and `sendfile` show old data for seconds if a node with gigabytes mapped is cut off from the node that fences it, on a farm with no fence agent](big-cache-stale-mapping.md)
@@ -123,6 +125,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A cached read shows zeros past the end if a write on this node overlaps another node's truncate](zeros-past-the-end.md)
 - [`stat` or `SEEK_END` gives 2^62, or an old size for 50 ms if its thread stands still as the node's lease ends, or a reply is overtaken](hidden-end-is-seen.md)
 - [`FIONREAD` counts from an old size while another node's truncate is under way, and `sendfile` can stop at one just as a crashed host's recovery ends](fionread-beside-truncate.md)
+- [`FIONREAD` on one node misses bytes that it has counted on another, while the write that adds them is under way](fionread-beside-growth.md)
 - [`FIONREAD` misses what other nodes have written since its own node died or was fenced](dead-mount-gives-old-fionread.md)
 - [A hot file can grow after an append to it has given `EIO`, if the host had done it and was still waiting](failed-write-is-seen-late.md)
 - [`getcwd` gives `ENOENT` or tildes, and mounts beneath a directory are detached in some races with another node's move of it](getcwd-fails-beside-moves.md)
@@ -285,6 +288,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [A user who could only read made other users' calls give `EIO`](reader-fails-others-calls.md)
 - [A rename waited for a truncate that had landed](rename-beside-truncate-stalls.md)
 - [A rename gave `EINVAL` just after another node had moved a directory](rename-gives-einval.md)
+- [A rename gave `EINVAL` while its kernel could not follow another node's move](stuck-move-gives-einval.md)
 - [A rename that was judged by a directory which had moved](rename-onto-moved-directory-gives-eisdir.md)
 - [A repair put rescued files into a user's `/lost+found`](repair-into-users-lost-found.md)
 - [Masters kept inodes from before a repair](repair-undone-by-master.md)

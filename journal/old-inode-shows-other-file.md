@@ -28,7 +28,7 @@ A volume of about 100 GiB or more has half as many inodes, one for 32 KiB. A sma
 
 ## What is left
 
-An inode that goes back is still believed if all its blocks are still its own, or if the disk loses the witness's write too. The file then lacks its last changes, as when a block of its data goes back.
+An inode that goes back is [still believed](silent-damage-is-believed.md) if all its blocks are still its own, or if the disk loses the witness's write too. The file then lacks its last changes, as when a block of its data goes back.
 
 ## Attempts to break it
 
