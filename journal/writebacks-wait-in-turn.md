@@ -21,7 +21,7 @@ If it still does not move, all writable pages are recalled into it, and faults o
 
 ## The test
 
-`no_call_waits_for_as_long_as_an_outage_holds_up_a_punch` in the simulator's scripts, `tests/bugs/stuck/writebacks-wait-in-turn.py`, and the unit tests of `cache::backlog`.
+`no_call_waits_for_as_long_as_an_outage_holds_up_a_punch` and `stores_outlast_an_outage_and_no_call_waits_for_their_writebacks_in_turn` in the simulator's scripts, `tests/bugs/stuck/writebacks-wait-in-turn.py`, and the unit tests of `cache::backlog`.
 
 ## The cost
 
@@ -38,4 +38,5 @@ After an `munmap` whose writeback was slow, `stat` on that node can show the old
 - A node was fenced with a backlog, and another node wrote to one of its pages. The newer bytes stayed, and the first node's `fsync` gave `EIO`.
 - A writeback could still [lose its stores to a lock that is refused at once](stores-lost-while-masters-away.md#the-fix), which is fixed.
 - With the backlog and its retries switched off, that script of the simulator fails, and so does `stores_to_a_hole_outlast_a_group_lock_that_is_refused_at_once`.
-  `stores_outlast_an_outage_and_no_call_waits_for_their_writebacks_in_turn` still passes, so it is no evidence for this fix. Its writebacks are probably never held up.
+  `stores_outlast_an_outage_and_no_call_waits_for_their_writebacks_in_turn` passed, since its fillers ran out of space before the commit was full. They now overwrite.
+  Without the backlog its sync outlasts 30 s, and without the retries its stores are lost.

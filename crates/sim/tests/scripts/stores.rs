@@ -221,6 +221,14 @@ fn stores_outlast_an_outage_and_no_call_waits_for_their_writebacks_in_turn() {
             let create = Call::Open(format!("/filler{number}"), O_CREAT | O_RDWR, 0o666);
             stage.call(filler, create).await.unwrap();
         }
+        let fill = async |filler| {
+            for page in 0..512 {
+                stage.call(filler, Call::Write(page * PAGE, OLD)).await?;
+            }
+            stage.call(filler, Call::Sync).await
+        };
+        // Writes to new blocks would stop for want of space, long before the commit is full.
+        assert!(join_all(fillers.iter().map(fill)).await.iter().all(Result::is_ok));
         let places = [0, 2 * PAGE, 4 * PAGE];
         for place in places {
             stage.call(&storer, Call::Write(place, OLD)).await.unwrap();
@@ -230,13 +238,6 @@ fn stores_outlast_an_outage_and_no_call_waits_for_their_writebacks_in_turn() {
         for place in places {
             stage.call(&storer, Call::Store(place, NEW)).await.unwrap();
         }
-        let fill = async |filler| {
-            for page in 0..1024 {
-                if stage.call(filler, Call::Write(page * PAGE, OLD)).await.is_err() {
-                    break;
-                }
-            }
-        };
         let store = async {
             world().sleep(Duration::from_secs(2)).await;
             for value in [NEW + 1, NEW + 2] {
