@@ -80,6 +80,9 @@ impl<'a> Injection<'a> {
         let (etcd, masters, all) = (cluster.etcd(), cluster.masters(), cluster.processes());
         let nodes: Vec<_> = (0..cluster.nodes).map(Process::Node).collect();
 
+        if !self.is_alone && self.draw.kind.weakens_its_node() {
+            self.strike(number);
+        }
         match self.draw.kind {
             KillDaemon => self.strike(number).restart(&node, DOWNTIME),
             KillMachine => self.strike(number).crash(&[], &[number]),
@@ -123,11 +126,13 @@ impl<'a> Injection<'a> {
 
             StoreOutage => self.outage(OnlyWaits).ending_cleanly().restart(&store, ANY),
             EtcdOutage => self.outage(Unnoticed).restart(&etcd, ANY),
-            MastersOutage => self.outage(Everyone).restart(&masters, ANY),
+            MastersOutage => self.outage(NobodyElseFenced).restart(&masters, ANY),
             LongCutNode => self.strike(number).cut(&node, &all, PAST_THE_CALL_LIMIT),
             LongStoreOutage => self.outage(NobodyElseFenced).restart(&store, PAST_THE_CALL_LIMIT),
             LongEtcdOutage => self.outage(Unnoticed).restart(&etcd, PAST_THE_CALL_LIMIT),
-            LongMastersOutage => self.outage(Everyone).restart(&masters, PAST_THE_CALL_LIMIT),
+            LongMastersOutage => {
+                self.outage(NobodyElseFenced).restart(&masters, PAST_THE_CALL_LIMIT)
+            }
 
             OldEtcdMember => self.reach(Everyone).return_with_old_disks(&member),
             EmptyEtcdMember => self.reach(Everyone).return_with_empty_disks(&member),

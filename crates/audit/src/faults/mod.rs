@@ -124,6 +124,22 @@ impl Kind {
         matches!(self, Self::FillStore | Self::KillOnFullStore)
     }
 
+    /// Alone, these must get nobody fenced. Two of them can add up to a failure of their node.
+    fn weakens_its_node(self) -> bool {
+        use Kind::*;
+        matches!(
+            self,
+            BlinkDaemon
+                | StallDaemon
+                | CutNodeFromMaster
+                | CutNodeFromEtcd
+                | CutNodeFromNodes
+                | SpoilNodeToMaster
+                | SpoilNodeToNodes
+                | SmallMtuToMaster
+        )
+    }
+
     /// The others need the processes that they work on to stay as they left them.
     fn can_overlap(self) -> bool {
         use Kind::*;
@@ -207,8 +223,8 @@ impl Stage<'_> {
         // Recorded even if something broke, since the judges need it to explain the calls.
         for Injection { mut fault, .. } in injections {
             fault.recovered = now();
-            if round.len() > 1 {
-                fault.reach = Reach::Everyone;
+            if round.len() > 1 && fault.reach != Reach::Everyone {
+                (fault.reach, fault.ends_cleanly) = (Reach::NobodyElseFenced, false);
             }
             self.events.event(Event::Fault(fault));
         }

@@ -3,7 +3,7 @@
 
 use std::collections::HashMap;
 
-use super::durability::{Change, Changes, Floor, is_excused_by_a_thaw};
+use super::durability::{Change, Changes, Floor};
 use super::{Promise, Verdict};
 use crate::record::{Call, Chore, Event, Object, Record, Reply, Request};
 use crate::time::Span;
@@ -23,7 +23,7 @@ pub fn judge(record: &Record, changes: &Changes, verdict: &mut Verdict) {
     for (object, changes) in changes {
         let reads = reads.remove(object).unwrap_or_default();
         match object {
-            Object::Counter(_) => judge_counter(record, changes, &reads, verdict),
+            Object::Counter(_) => judge_counter(changes, &reads, verdict),
             Object::Claim(_) => judge_claim(record, changes, &reads, verdict),
             _ => {}
         }
@@ -37,7 +37,7 @@ pub fn judge(record: &Record, changes: &Changes, verdict: &mut Verdict) {
 }
 
 /// An increment returns the value that it found, so it is a read as well.
-fn judge_counter(record: &Record, increments: &[Change], reads: &[&Call], verdict: &mut Verdict) {
+fn judge_counter(increments: &[Change], reads: &[&Call], verdict: &mut Verdict) {
     let mut floor = Floor::new(0);
     let mut finders = HashMap::new();
     for increment in increments {
@@ -50,7 +50,7 @@ fn judge_counter(record: &Record, increments: &[Change], reads: &[&Call], verdic
             }
         }
     }
-    for &read in reads.iter().filter(|read| !is_excused_by_a_thaw(record, read)) {
+    for &read in reads {
         let Reply::Values(found, _) = read.reply else { continue };
         let least = floor.at(read.span.from);
         let begun = increments.partition_point(|other| other.call.span.from <= read.span.to);

@@ -5,13 +5,11 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use crate::record::{Call, Chore, Object, Record, Reply, Request, Via};
+use crate::record::{Call, Chore, Object, Record, Reply, Request};
 use crate::time::{Nanos, SECOND, Span};
 
 /// A crash may lose "about the last five seconds" of changes that were not synced.
 pub const UNSYNCED_LIFE: Nanos = 5 * SECOND;
-/// For this long after a frozen machine wakes, its mappings and `sendfile` may show old pages.
-const THAW: Nanos = SECOND;
 
 pub struct Change<'a> {
     pub call: &'a Call,
@@ -60,18 +58,6 @@ fn firm_from(record: &Record, call: &Call, object: Object, synced: Option<Nanos>
     let endangered = record.may_have_lost(call.node, exposed)
         || record.faults_during(exposed).any(|fault| fault.fills_volume);
     if endangered { synced } else { Some(call.span.to) }
-}
-
-/// The one documented case in which a read may be stale.
-pub fn is_excused_by_a_thaw(record: &Record, call: &Call) -> bool {
-    let from_cached_pages = match call.request {
-        Request::Read(_, via) => matches!(via, Via::Mapping | Via::Sendfile),
-        Request::Increment(object) => object.is_stored_through_a_mapping(),
-        _ => false,
-    };
-    let mut freezes = record.faults.iter().filter_map(|fault| fault.frozen);
-    from_cached_pages
-        && freezes.any(|(node, span)| node == call.node && span.extended(THAW).overlaps(call.span))
 }
 
 /// The highest of the values that have come due, for readers taken in the order they began.

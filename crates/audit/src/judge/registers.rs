@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use super::durability::{Change, Changes, Floor, is_excused_by_a_thaw};
+use super::durability::{Change, Changes, Floor};
 use super::{Promise, Verdict};
 use crate::load::layout::ANCHORS;
 use crate::record::{Call, Object, Record, Reply, Request};
@@ -25,7 +25,6 @@ pub fn judge(record: &Record, changes: &Changes, verdict: &mut Verdict) {
         };
         match (call.request, &call.reply) {
             (_, Reply::Garbled(_)) => verdict.blame(Promise::Freshness, "garbled data", &[call]),
-            _ if is_excused_by_a_thaw(record, call) => {}
             (Request::Read(Object::Counter(_) | Object::Claim(_), _), _) => {}
             (Request::Read(object, _), &Reply::Values(least, greatest)) => {
                 see(object, least, greatest);
@@ -194,9 +193,9 @@ mod tests {
     }
 
     #[test]
-    fn only_mappings_may_be_stale_after_a_freeze_and_only_for_a_second() {
+    fn nothing_may_be_stale_after_a_freeze() {
         let thawed = || written().freeze(1, 0.5, 10.0);
-        thawed().sees(1, 10.5, Via::Mapping, 0).passes();
+        thawed().sees(1, 10.5, Via::Mapping, 0).breaks(Promise::Freshness);
         thawed().sees(1, 11.5, Via::Mapping, 0).breaks(Promise::Freshness);
         thawed().sees(1, 10.5, Via::Handle, 0).breaks(Promise::Freshness);
         thawed().sees(2, 10.5, Via::Mapping, 0).breaks(Promise::Freshness);
