@@ -80,6 +80,8 @@ impl Drop for File {
 impl Thread {
     /// `mode` is for a new file.
     pub(crate) async fn open(&self, path: &Path, flags: i32, mode: u32) -> Result<File> {
+        // A file whose open fails is let go only as the call returns, and keeps its dentry until then.
+        let abandoned = Cell::new(None);
         with_one_retry(Trust::Cached, async |trust| {
             let place = self.walk_to_last(path, trust).await?;
             let is_exclusive = flags & libc::O_EXCL != 0;
@@ -91,6 +93,9 @@ impl Thread {
             if found.is_none() {
                 let directory = place.parent.inode()?;
                 let locked = self.lock(&directory).await;
+                if directory.is_dead.get() {
+                    return Err(Errno::ENOENT);
+                }
                 let trust = if is_exclusive { Trust::Nothing } else { trust };
                 found = self.cached(&place, trust).await?;
                 if found.as_ref().is_none_or(|dentry| dentry.inode().is_err()) {
@@ -103,7 +108,11 @@ impl Thread {
                         let file = self.create(&place, flags, mode).await?;
                         drop(locked);
                         // It needs no right to its own new file, but the kernel still renews the attributes.
-                        return self.check_access(&file.inode, 0).await.map(|()| file);
+                        let Err(error) = self.check_access(&file.inode, 0).await else {
+                            return Ok(file);
+                        };
+                        abandoned.set(Some(file));
+                        return Err(error);
                     }
                 }
             }
@@ -309,6 +318,11 @@ impl Thread {
             }
             if extends {
                 inode.extend_to(bytes.end);
+            }
+            if zeroes && bytes.end < PAGE_BYTES {
+                // Linux rounds the end of what it unmaps down to zero, which stands for no end.
+                let later = inode.pages.within(bytes.start.div_ceil(PAGE_BYTES)..u64::MAX);
+                later.iter().for_each(|page| drop(page.mapped_by.take()));
             }
             if zeroes {
                 self.within("fuse_file_fallocate", self.cut_pages(inode, bytes)).await;

@@ -123,6 +123,13 @@ impl Pages {
 }
 
 impl Inode {
+    /// Even a read that has failed may have changed the access time.
+    fn end_read(&self, pages: &[Locked], reply: Result<Bytes>, asked: Asked) -> Result {
+        let filled = reply.map(|data| self.fill(pages, &data, asked));
+        self.mark_stale(part::TIMES);
+        filled
+    }
+
     /// A short read shows where the file ends, unless something newer has.
     fn fill(&self, pages: &[Locked], data: &[u8], asked: Asked) {
         for (Locked(page), start) in pages.iter().zip((0..).step_by(PAGE)) {
@@ -136,7 +143,6 @@ impl Inode {
             self.note_change();
             self.set_size(end);
         }
-        self.mark_stale(part::TIMES);
     }
 
     /// Call with the page locked, and not being written.
@@ -215,8 +221,7 @@ impl Thread {
             run.iter().for_each(|Locked(page)| page.is_locked.set(true));
             let (read, asked) = (read_request(handle, &run), self.kernel.asking());
             let (to, inode) = ((opcode::READ, inode.node), Rc::clone(inode));
-            let end =
-                move |reply: Result<Bytes>| _ = reply.map(|data| inode.fill(&run, &data, asked));
+            let end = move |reply: Result<Bytes>| _ = inode.end_read(&run, reply, asked);
             self.kernel.connection.send(Some(self), to, &[read.as_bytes()], Some(Box::new(end)));
         }
     }
@@ -226,9 +231,7 @@ impl Thread {
     pub(super) async fn read_page(&self, inode: &Inode, handle: u64, page: Locked) -> Result {
         let (pages, asked) = ([page], self.kernel.asking());
         let read = read_request(handle, &pages);
-        let data = self.ask(opcode::READ, inode.node, &[read.as_bytes()]).await?;
-        inode.fill(&pages, &data, asked);
-        Ok(())
+        inode.end_read(&pages, self.ask(opcode::READ, inode.node, &[read.as_bytes()]).await, asked)
     }
 
     pub(super) async fn start_writeback(&self, inode: &Rc<Inode>, pages: Range<u64>) {

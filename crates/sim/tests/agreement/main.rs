@@ -55,8 +55,15 @@ fn compare(seed: u64) -> Result<(), String> {
 }
 
 fn the_model_asks_and_answers_as_linux_does() -> Result<(), Failed> {
-    let scripts = std::env::var("AGREEMENT_SCRIPTS").map_or(Ok(SCRIPTS), |count| count.parse())?;
-    let differences: Vec<_> = (0..scripts).filter_map(|seed| compare(seed).err()).collect();
+    let seeds = match std::env::var("AGREEMENT_SCRIPTS") {
+        Ok(range) => {
+            let (first, end) = range.split_once("..").ok_or("write a range, such as 0..4000")?;
+            Vec::from_iter(first.parse()?..end.parse()?)
+        }
+        Err(_) => Vec::from_iter(0..SCRIPTS),
+    };
+    let scripts = seeds.len();
+    let differences: Vec<_> = seeds.into_iter().filter_map(|seed| compare(seed).err()).collect();
     match differences.len() {
         0 => Ok(()),
         count => {
