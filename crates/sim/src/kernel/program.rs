@@ -1,6 +1,6 @@
 //! System calls as values, and a program of one thread that makes them.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
@@ -122,17 +122,22 @@ struct State {
     working_directory: RefCell<Rc<Dentry>>,
     file: RefCell<Option<Rc<File>>>,
     mapping: RefCell<Option<Rc<Mapping>>>,
+    shown_number: Cell<Option<i64>>,
 }
 
 impl Program {
     pub fn new(thread: Thread) -> Self {
-        let (working_directory, (file, mapping)) =
+        let (working_directory, (file, mapping, shown_number)) =
             (thread.kernel.root().into(), Default::default());
-        Self(Rc::new(State { thread, working_directory, file, mapping }))
+        Self(Rc::new(State { thread, working_directory, file, mapping, shown_number }))
     }
 
     pub fn starve_after(&self, opcode: u32, length: Duration) {
         self.0.thread.activity.starved_after.set(Some((opcode, length)));
+    }
+
+    pub fn show_calls_as(&self, number: i64) {
+        self.0.shown_number.set(Some(number));
     }
 
     pub fn starve_with_a_page(&self, length: Duration) {
@@ -159,7 +164,7 @@ impl Program {
         let state = Rc::clone(&self.0);
         let make = async move |thread: &Thread| {
             detail(format_args!("thread {} calls {call:?}", thread.id));
-            thread.begin_call(call.number());
+            thread.begin_call(state.shown_number.get().unwrap_or(call.number()));
             let answer = state.perform(thread, &call).await;
             detail(format_args!("thread {} ends {call:?}: {answer:?}", thread.id));
             answer

@@ -50,6 +50,25 @@ fn a_new_mode_is_not_judged_together_with_a_name_that_had_gone_before() {
     }
 }
 
+#[test]
+#[should_panic(expected = "EACCES")]
+fn a_removal_by_a_32_bit_program_is_not_judged_by_a_new_mode_and_an_old_name() {
+    const UNLINK_OF_32_BITS: i64 = 10;
+    play(async |_, stage, [root, user]| {
+        must(stage, &root, [make("/d/name"), Call::SetMode("/d".into(), 0o777)]).await;
+        seconds(3).await;
+        let remove_and_protect = async {
+            world().sleep(MOMENT).await;
+            let calls = [Call::Unlink("/d/name".into()), Call::SetMode("/d".into(), 0o755)];
+            must(stage, &root, calls).await;
+        };
+        user.show_calls_as(UNLINK_OF_32_BITS);
+        user.starve_after(opcode::LOOKUP, Duration::from_secs(8));
+        let remove = stage.call(&user, Call::Unlink("name".into()));
+        assert_eq!(join!(remove, remove_and_protect).0, Err(Errno::ENOENT));
+    });
+}
+
 /// The kernel would then judge the call without asking for the mode.
 #[test]
 fn another_thread_does_not_bring_in_a_new_sticky_bit_behind_the_back_of_a_removal() {

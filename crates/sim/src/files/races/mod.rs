@@ -74,6 +74,11 @@ impl Actor {
         self.program.starve_with_a_page(length);
     }
 
+    /// Has `/proc` give this number for each of its calls. A 32-bit program's numbers differ, for one.
+    pub fn show_calls_as(&self, number: i64) {
+        self.program.show_calls_as(number);
+    }
+
     pub fn name_of_working_directory(&self) -> Vec<u8> {
         self.program.name_of_working_directory()
     }
