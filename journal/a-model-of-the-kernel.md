@@ -60,6 +60,13 @@ And what we had simply misremembered:
 - The kernel renews a new file's attributes after `CREATE`, and a link's source's before `LINK`.
 - A fault gets three reads before `SIGBUS`. It maps its cached neighbours, and a store to a mapped page checks no size.
 
+Seven of the first 4,000 scripts went on differing for a long time. One of them has since agreed by itself, and the others had four causes:
+
+- A read that fails makes the access time stale, as one that succeeds does.
+- A punch that ends within the first page unmaps every later page of the file, since the end of its whole pages rounds down to zero.
+- An open that may create gives `ENOENT` in a removed directory before it checks a cached name.
+- A new file whose open then fails is let go only as the call returns, so its name is still cached for the second try.
+
 ## Wrong guesses
 
 - **The judge took a step at once if it changed nothing**, to shorten its search. But a punch of zeros changes nothing only now, and
@@ -102,8 +109,8 @@ The workloads take a program to end with its incarnation, so `Translator::perfor
 and that was judged as if the node had never been fenced.
 
 As a trial we turned a late `ESTALE` into `EIO` too, and all three seeds then passed to their ends. We did not keep that, since it would also hide a wrong
-`ESTALE` just after a fencing. Now the translator looks for the call's inodes in what the recovery left, and accepts the refusal only if one cannot be found.
-No seed that needs this has been found since.
+`ESTALE` just after a fencing. Now the translator has an error of its own for an inode to which it finds no path, and only that counts as an interruption when it comes late.
+An `ESTALE` from the mount fails the seed at any time.
 
 ## Fresh seeds at 18e4d50
 
@@ -112,7 +119,7 @@ These are the seeds from 70000 on.
 | Subject | Fail | Seeds | What |
 |---|---|---|---|
 | `names`, `moves`, `growth`, `verdicts`, `waits` | 0 of 3,000 each | | |
-| `sizes` | 0 of 2,999 | 70965 | The judge's search does not end on this one, so it has no verdict. |
+| `sizes` | 0 of 2,999 | 70965 | The judge's search did not end on this one, so it had no verdict. The search now forgets words that nobody reads again; that seed has since been dealt anew. |
 | `permissions` | 3 of 3,000 | 70689, 72437, 72523 | `EACCES` from a rename, and `EPERM` from a `chmod` and an `unlink`, which no order of the calls explains. Not traced. |
 | `queues` | 3 of 3,000 | 71635, 71794 | A rename and a write outlast the 30 s, with the disk 337 and 123 ms away. Not traced. |
 | | | 71232 | A write to a file whose lock is cached gives `EIO`, 25 s into an outage of all masters. |
@@ -120,9 +127,6 @@ These are the seeds from 70000 on.
 
 ## What is left
 
-- **Seven of the first 4,000 scripts differ** between the model and Linux 7.3 (871, 1826, 2510, 2820, 3095, 3724 and 3978). In five, one of
-  the two asks again for something that the other still has cached. In two, the model allows an access to a mapping that Linux refuses.
-  `make test` runs the first 400.
 - **Which locks a call holds, and for how long, is not compared with Linux.** That needs scripts that hold a reply back while a
   second call runs.
 - The stand-in remains, for `files`, `repair`, `decay`, `scale` and the scripts. They cut calls of the file system short, and need to

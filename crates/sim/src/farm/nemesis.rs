@@ -35,6 +35,7 @@ pub struct Alibis {
     /// When an episode last ended that excused errors on a host.
     excused_until: RefCell<std::collections::BTreeMap<Host, Duration>>,
     is_fault_active: Cell<bool>,
+    episode_began: Cell<Duration>,
 }
 
 impl Alibis {
@@ -64,6 +65,10 @@ impl Alibis {
         let waited = world().now() - start;
         let is_excused = waited <= usual + LONGEST_LONE_STALL || self.may_fail(host, start);
         assert!(is_excused, "{what:x?} waited {waited:?} on {host}, for one failure elsewhere");
+    }
+
+    pub fn episode_began(&self) -> Duration {
+        self.episode_began.get()
     }
 
     /// Whether a message sent now might be held up for long.
@@ -132,6 +137,7 @@ impl Farm {
         alibis.suspects.replace(suspects.into_iter().collect());
         alibis.excuses_errors.set(excuses_errors);
         alibis.is_fault_active.set(true);
+        alibis.episode_began.set(world.now());
         trouble.await;
         alibis.is_fault_active.set(false);
         for round in 1.. {

@@ -9,6 +9,7 @@ use glockworks_fs::Filesystem;
 use glockworks_fs::interface::UpperCache;
 use glockworks_mount::{Ended, Incarnation, Service};
 
+use super::translator::Exposure;
 use crate::farm::Life;
 use crate::kernel::{Kernel, Temper};
 use crate::world::{note, world};
@@ -21,7 +22,7 @@ pub struct Daemon {
     pub kernel: Rc<Kernel>,
     service: Service,
     passes_syncs_on: bool,
-    pub has_been_fenced: bool,
+    pub exposure: Rc<Exposure>,
 }
 
 impl Daemon {
@@ -50,7 +51,7 @@ impl Daemon {
             supervised.abort();
         });
         kernel.start_housekeeping(Duration::from_millis(dice.pick(&[50, 2000, 30_000])), temper);
-        Self { kernel, service, passes_syncs_on, has_been_fenced: false }
+        Self { kernel, service, passes_syncs_on, exposure: Rc::default() }
     }
 
     pub fn upper_cache(&self) -> Rc<dyn UpperCache> {
@@ -81,7 +82,7 @@ impl Daemon {
             self.service.connect(&incarnation, "/".as_ref(), 0, self.passes_syncs_on).await;
         connected.expect("the model's handshake is valid");
         match self.service.serve(filesystem, &incarnation, stop, async {}).await {
-            Ok(Ended::Fenced) => return Some(Self { has_been_fenced: true, ..self }),
+            Ok(Ended::Fenced) => return Some(self),
             Ok(Ended::Stopped) => {}
             Err(error) => note(format_args!("did not stop cleanly: {error}")),
         }

@@ -1,12 +1,11 @@
 //! One incarnation's mount, as the workloads outside its process see it.
 
-use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
+use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
 use glockworks_cluster::{Incarnation, Member};
-use glockworks_fs::interface::{Error, InodeId, Operations};
+use glockworks_fs::interface::{Error, Operations};
 use glockworks_fs::{Filesystem, Settings, StartError};
 use glockworks_runtime::timeout;
 
@@ -45,9 +44,6 @@ pub struct Mount {
     /// How long a call may wait for room, with no fault.
     wait_for_space: Duration,
     expects_damage: bool,
-    /// `Some` if an earlier incarnation under the same kernel was fenced. Each inode's next sync
-    /// may then fail, to tell of the changes that were lost.
-    losses_reported: RefCell<Option<BTreeSet<Option<InodeId>>>>,
 }
 
 impl Mount {
@@ -87,10 +83,10 @@ impl Mount {
         let daemon =
             daemons.borrow_mut().remove(&life.process).expect("it has just been put there");
         let (kernel, places) = (Rc::clone(&daemon.kernel), Rc::clone(&simulation.places));
-        let translator = Translator::new(Rc::clone(&kernel), filesystem.root(), places);
+        let exposure = Rc::clone(&daemon.exposure);
+        let translator = Translator::new(kernel, filesystem.root(), places, Rc::clone(&exposure));
         let mount =
             Self::announce(simulation, life, Above::Linux(Rc::clone(&translator)), &filesystem);
-        mount.losses_reported.replace(daemon.has_been_fenced.then(BTreeSet::new));
         let stores_lost = daemon.stores_lost();
         let end_programs = async {
             tokio::select! {
@@ -112,6 +108,7 @@ impl Mount {
         };
         mount.is_up.set(false);
         translator.end();
+        exposure.note_fencing(simulation.farm.alibis.episode_began());
         daemons.borrow_mut().extend(daemon.map(|daemon| (mount.life.process, daemon)));
         Ok(())
     }
@@ -167,7 +164,6 @@ impl Mount {
             is_up,
             wait_for_space,
             expects_damage,
-            losses_reported: RefCell::default(),
         });
         simulation.mounts.borrow_mut().insert(mount.life.host, Rc::clone(&mount));
         mount
@@ -276,14 +272,9 @@ impl Mount {
                 world().count("calls cut short", 1);
                 Failure::Interrupted
             }
-            Error::Unavailable(_)
-                if matches!(call, Call::Sync(_))
-                    && self
-                        .losses_reported
-                        .borrow_mut()
-                        .as_mut()
-                        .is_some_and(|it| it.insert(call.inode())) =>
+            Error::Unavailable(_) if matches!(&self.above, Above::Linux(it) if it.may_report_loss(call)) =>
             {
+                world().count("syncs that may have reported a loss", 1);
                 Failure::Interrupted
             }
             Error::Unavailable(_) | Error::Fenced => {

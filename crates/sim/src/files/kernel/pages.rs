@@ -252,7 +252,8 @@ impl Kernel {
             let turn = inode.pages.turn.write().await;
             let pages = bytes.start / PAGE_BYTES..bytes.end.div_ceil(PAGE_BYTES);
             self.drop_pages(id, inode.pages.cached(pages.clone(), true)).await;
-            let cleared = self.in_time_after_outages(call, files.clear(&hold, bytes, change)).await;
+            let cleared =
+                self.in_time_but_for_outages(call, files.clear(&hold, bytes, change)).await;
             drop(turn);
             inode.pages.until(|it| it.filling.borrow().range(pages.clone()).next().is_none()).await;
             self.drop_pages(id, inode.pages.cached(pages, false)).await;
@@ -264,23 +265,23 @@ impl Kernel {
     }
 
     /// For the second half of a punch. The real mount has answered its caller by then, so it must
-    /// outwait any outage, and its time starts again for as long as one lasts.
-    async fn in_time_after_outages<T>(&self, call: &Call, work: impl Future<Output = T>) -> T {
+    /// outwait any outage. The rest of its time is held to the limit of a call.
+    async fn in_time_but_for_outages<T>(&self, call: &Call, work: impl Future<Output = T>) -> T {
         const SECOND: Duration = Duration::from_secs(1);
-        let outage = async || loop {
-            world().sleep(SECOND).await;
-            let silences = self.member.silences();
-            if silences.disk.max(silences.master) >= SECOND {
-                break;
+        let watchdog = async {
+            let mut counted = Duration::ZERO;
+            while counted < LONGEST_CALL {
+                world().sleep(SECOND).await;
+                let silences = self.member.silences();
+                if silences.disk.max(silences.master) < SECOND {
+                    counted += SECOND;
+                }
             }
         };
-        let mut work = std::pin::pin!(work);
-        loop {
-            tokio::select! {
-                biased;
-                output = in_time(call, &mut work) => return output,
-                () = outage() => {}
-            }
+        tokio::select! {
+            biased;
+            output = work => output,
+            () = watchdog => panic!("{call:?} has not ended after {LONGEST_CALL:?} with no outage"),
         }
     }
 

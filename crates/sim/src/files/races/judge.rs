@@ -8,7 +8,7 @@ use std::hash::BuildHasher;
 use std::ops::Range;
 use std::time::Duration;
 
-use rustc_hash::{FxBuildHasher, FxHashSet};
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
 use super::reference::{Progress, System, Turn};
 use crate::kernel::{self, Answer, Call};
@@ -61,7 +61,8 @@ pub fn judge(history: &[Event]) -> Result<(), Verdict<'_>> {
     let calls: Vec<Vec<&Event>> = (0..count).map(calls_of).collect();
     let first = Position { system: System::new(count), programs: vec![Default::default(); count] };
     let (mut waiting, mut seen, mut culprit) = (vec![first], FxHashSet::default(), None::<&Event>);
-    while let Some(position) = waiting.pop() {
+    let last_reads = last_reads(history);
+    while let Some(mut position) = waiting.pop() {
         let next =
             position.programs.iter().zip(&calls).filter_map(|((done, _), all)| all.get(*done));
         let mut next: Vec<&Event> = next.copied().collect();
@@ -69,6 +70,9 @@ pub fn judge(history: &[Event]) -> Result<(), Verdict<'_>> {
         let Some(&due) = next.last() else { return Ok(()) };
         culprit = culprit.filter(|it| it.during.end >= due.during.end).or(Some(due));
         next.retain(|event| event.during.start <= due.during.end);
+        // Otherwise each race whose outcome nobody looks at would double the rest of the search.
+        let is_read_no_more = |at| last_reads.get(&at).is_none_or(|&last| last < due.during.end);
+        position.system.forget_words(is_read_no_more);
         let mut moves: Vec<_> = next.iter().filter_map(|event| position.after(event)).collect();
         if let Some(harmless) = moves.iter().position(|(_, is_harmless)| *is_harmless) {
             moves = vec![moves.swap_remove(harmless)];
@@ -82,6 +86,18 @@ pub fn judge(history: &[Event]) -> Result<(), Verdict<'_>> {
     story.sort_by_key(|event| event.during.start);
     story.drain(..story.len().saturating_sub(CALLS_TOLD));
     Err(Verdict { culprit, story })
+}
+
+/// When the last read of each offset ended.
+fn last_reads(history: &[Event]) -> FxHashMap<u64, Duration> {
+    let mut last_reads = FxHashMap::default();
+    for event in history {
+        if let Call::Read(offset) | Call::Send(offset) | Call::Load(offset) = event.call {
+            let last = last_reads.entry(offset).or_default();
+            *last = event.during.end.max(*last);
+        }
+    }
+    last_reads
 }
 
 impl fmt::Display for Event {
@@ -144,6 +160,21 @@ mod tests {
             (1, 5..6, Call::Write(0, 7), DONE),
             (1, 8..9, Call::Read(0), Ok(Answer::Number(0))),
         ]));
+    }
+
+    #[test]
+    fn races_that_nobody_looks_at_do_not_keep_the_search_from_ending() {
+        let open = || Call::Open("/a".into(), libc::O_CREAT | libc::O_RDWR, 0o644);
+        let first_word_is = |word| {
+            let mut calls = vec![(0, 0..1, open(), DONE), (1, 0..1, open(), DONE)];
+            for (race, program) in (0..60).flat_map(|race| [(race, 0), (race, 1)]) {
+                let write = Call::Write(8 * race, 1 + program as u64);
+                calls.push((program, 2 * race + 2..2 * race + 3, write, DONE));
+            }
+            calls.push((0, 200..201, Call::Read(0), Ok(Answer::Number(word))));
+            is_explained(calls)
+        };
+        assert_eq!([0, 1, 2].map(first_word_is), [false, true, true]);
     }
 
     #[test]

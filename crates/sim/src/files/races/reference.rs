@@ -144,6 +144,14 @@ impl System {
         Self { inodes: vec![Rc::new(root)], programs: vec![Program::default(); programs] }
     }
 
+    pub fn forget_words(&mut self, is_forgotten: impl Fn(u64) -> bool) {
+        for inode in &mut self.inodes {
+            if inode.words.keys().any(|&offset| is_forgotten(offset)) {
+                Rc::make_mut(inode).words.retain(|&offset, _| !is_forgotten(offset));
+            }
+        }
+    }
+
     /// Takes the next step of `event`'s call. `None` if its answer rules out that this was done now.
     pub fn take_step(&mut self, event: &Event, progress: &mut Progress) -> Option<Turn> {
         let ((paths, rest), program) = (plan(&event.call), self.programs[event.program]);

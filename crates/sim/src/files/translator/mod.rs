@@ -1,5 +1,6 @@
 //! Making the workloads' calls as system calls, on the model of the kernel.
 
+mod exposure;
 mod places;
 
 use std::cell::{Cell, RefCell};
@@ -15,6 +16,8 @@ use glockworks_mount::abi::{self, SetAttributesIn, Stat, UsageOut, change};
 use libc::{O_APPEND, O_CREAT, O_DIRECT, O_DIRECTORY, O_EXCL, O_RDONLY, O_RDWR, O_WRONLY};
 use nix::errno::Errno;
 
+pub use self::exposure::Exposure;
+use self::places::NO_PATH;
 pub use self::places::Places;
 use super::call::{Answer, Call, Data, FIRST_OWNERSHIP, Listing, Name, Ownership, Status};
 use crate::farm::in_time;
@@ -31,6 +34,7 @@ pub struct Translator {
     pub kernel: Rc<Kernel>,
     root: InodeId,
     places: Rc<Places>,
+    exposure: Rc<Exposure>,
     open: RefCell<BTreeMap<InodeId, Vec<Rc<OpenFile>>>>,
     /// The daemon, which its programs do not outlive.
     process: ProcessId,
@@ -59,10 +63,10 @@ pub fn error_of(errno: Errno) -> Error {
         NoSuchAttribute,
         PastTheEnd,
         NoSpace,
-        Stale,
     ];
     refusals.into_iter().find(|error| error.errno() == errno as i32).unwrap_or_else(
         || match errno {
+            NO_PATH => Stale,
             Errno::EIO | Errno::ENOTCONN | Errno::ECONNABORTED => Unavailable(errno.to_string()),
             _ => panic!("no call should fail with {errno}"),
         },
@@ -70,11 +74,17 @@ pub fn error_of(errno: Errno) -> Error {
 }
 
 impl Translator {
-    pub fn new(kernel: Rc<Kernel>, root: InodeId, places: Rc<Places>) -> Rc<Self> {
+    pub fn new(
+        kernel: Rc<Kernel>,
+        root: InodeId,
+        places: Rc<Places>,
+        exposure: Rc<Exposure>,
+    ) -> Rc<Self> {
         Rc::new(Self {
             kernel,
             root,
             places,
+            exposure,
             open: RefCell::default(),
             process: world().current_process(),
             has_ended: Cell::new(false),
@@ -102,34 +112,36 @@ impl Translator {
     }
 
     pub async fn perform(&self, thread: &Thread, call: &Call) -> Result<Answer> {
+        let began = world().now();
+        if call.changes_something() {
+            self.exposure.note_change(call, None);
+        }
         let answer =
             with_one_retry(Trust::Cached, async |trust| self.attempt(thread, call, trust).await)
                 .await;
+        if call.changes_something() {
+            self.exposure.note_change(call, answer.as_ref().ok());
+        }
         if self.is_over() && call.changes_something() {
             // The next incarnation has served it, which the workload has no way to account for.
             thread.sync_all().await.or(thread.sync_all().await)?;
         }
-        match answer {
-            Ok(_) if self.is_over() => Err(Errno::EIO),
-            Err(Errno::ESTALE) if self.is_over() && self.has_lost_subject(thread, call).await => {
-                Err(Errno::EIO)
+        match (call, &answer) {
+            // That incarnation may rightly lack what the call was meant for.
+            (_, Ok(_) | Err(NO_PATH)) if self.is_over() => return Err(Errno::EIO),
+            (&Call::Sync(inode), Ok(_)) => self.exposure.note_sync(inode, began),
+            (_, Err(Errno::ESTALE)) => {
+                panic!("{call:x?} gave ESTALE, as no local file system does")
             }
-            answer => answer,
+            _ => {}
         }
+        answer
     }
 
-    /// A call that outlives a fencing is served by the next incarnation, when an inode that it names
-    /// may rightly have gone. If all of them can still be found, its `ESTALE` is judged as any other.
-    async fn has_lost_subject(&self, thread: &Thread, call: &Call) -> bool {
-        let directories = call.names().into_iter().map(|at| at.directory);
-        for inode in directories.chain(call.inode()) {
-            thread.begin_call(libc::SYS_openat);
-            if in_time(call, self.reach(thread, inode, Trust::Nothing)).await.is_err() {
-                world().count("calls whose inode went while their node was fenced", 1);
-                return true;
-            }
-        }
-        false
+    /// Whether the failure of this call may be the report of what a fencing has lost.
+    pub fn may_report_loss(&self, call: &Call) -> bool {
+        let &Call::Sync(inode) = call else { return false };
+        self.exposure.excuses_sync(inode, !self.places.can_be_opened(inode))
     }
 
     async fn attempt(&self, thread: &Thread, call: &Call, trust: Trust) -> Result<Answer> {

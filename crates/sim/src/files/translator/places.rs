@@ -18,18 +18,29 @@ const MOST_SEARCHES: usize = 30;
 /// Hints that are out of date can form a loop.
 const DEEPEST_PATH: usize = 200;
 
-/// Where each inode was last seen, on any node, and whether it is a directory.
+/// For an inode that has no name, and is not open here. It is not `ESTALE`, so that one from the mount stands out.
+pub(super) const NO_PATH: Errno = Errno::EIDRM;
+
+/// Where each inode was last seen, on any node, and its type.
 #[derive(Default)]
-pub struct Places(RefCell<BTreeMap<InodeId, (Name, bool)>>);
+pub struct Places(RefCell<BTreeMap<InodeId, (Name, u32)>>);
 
 impl Places {
     pub fn note(&self, inode: InodeId, at: Name, file_type: u32) {
-        self.0.borrow_mut().insert(inode, (at, file_type == libc::S_IFDIR));
+        self.0.borrow_mut().insert(inode, (at, file_type));
     }
 
     pub fn note_rename(&self, from: &Name, to: &Name) {
         let mut places = self.0.borrow_mut();
         places.values_mut().filter(|(at, _)| at == from).for_each(|(at, _)| *at = to.clone());
+    }
+
+    fn type_of(&self, inode: InodeId) -> Option<u32> {
+        self.0.borrow().get(&inode).map(|place| place.1)
+    }
+
+    pub(super) fn can_be_opened(&self, inode: InodeId) -> bool {
+        matches!(self.type_of(inode), None | Some(libc::S_IFREG | libc::S_IFDIR))
     }
 
     /// From the top down.
@@ -48,7 +59,6 @@ fn is_wrong_turn(error: Errno) -> bool {
 }
 
 impl Translator {
-    /// Fails with `ESTALE` if the inode has no name, and is not open here.
     pub(super) async fn reach(
         &self,
         thread: &Thread,
@@ -61,7 +71,7 @@ impl Translator {
         if let Some(open) = self.open_file(inode) {
             return Ok(open.file.dentry.clone().expect("it was opened by name"));
         }
-        let is_directory = self.places.0.borrow().get(&inode).is_some_and(|place| place.1);
+        let is_directory = self.places.type_of(inode) == Some(libc::S_IFDIR);
         for searches_left in (0..=if is_directory { MOST_SEARCHES } else { 1 }).rev() {
             let names = self.places.path_to(inode);
             let text = names.iter().map(|at| &*at.name).collect::<Vec<_>>().join(&b'/').into();
@@ -76,7 +86,8 @@ impl Translator {
                 },
             }
         }
-        Err(Errno::ESTALE)
+        // The kernel's retry makes one more search.
+        Err(if trust == Trust::Cached { Errno::ESTALE } else { NO_PATH })
     }
 
     /// Notes the places of all that lies below a name in `parent`.
