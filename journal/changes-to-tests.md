@@ -733,3 +733,28 @@ The script's case was cured, and the simulator's `a_rename_shows_on_another_node
 ## A range of user numbers is given out as a real one is
 
 `many-user-numbers-deny-locks` now lists its range in an `/etc/subuid` of its own, which is how an ordinary user comes by one. Its workload, limits and verdict are the same, and it still shows the bug without the fix.
+
+## How the eased tests stand
+
+At 5eb8357, fifteen tests or groups of tests were known to be eased, to fail now and then, or never to have been run. The changes marked *new* only tighten, and have had no second reader.
+
+| The test | How it stands |
+|---|---|
+| `no_size_that_comes_late_costs_a_byte` failed now and then | It met [a real loss](pinned-page-loses-store.md), which was fixed. The test is unchanged. |
+| Fixed seeds are dealt anew by any change of timing | That is still so. But `mounts` failed 5 of 300 fresh seeds then, and has now failed none of over 1,800. |
+| Two of the mount's tests of deadlines failed once under overload | Never explained. No limit was changed. |
+| `audit short` fails if a wait without a fault passes 3 s | It keeps that limit. The one failure of its bad links was never explained. |
+| A late `EIO` from a sync needed no loss | *New:* in `mounts` it needs a change of that inode through that kernel, not synced, and under 5 s old when the trouble began unless it is a store. The audit has the same rule. Neither can tell whether that change was really lost, and in `mounts` such a removal or rename excuses any inode's first sync. |
+| `queues` excused its bystander in a long outage | The excuse has gone. |
+| Three checks of `ages` were dropped | They are back, for a victim who is not the poser. |
+| A slight delay could slow 1 call in 6 | Not mended. At 1 in 20 it fails, with 30 slow calls of 307. |
+| The starved grower's test starves one reply | Not mended. Its random form meets [an open bug](locked-page-fences-node.md). |
+| The audit's excuses | *New:* it no longer excuses a stale page after a freeze, nor the fencing of an untouched node while the masters are away or faults overlap. Two freezes then failed a run, on [the known bug](frozen-machine-stale-mapping.md). `audit short` has none of these faults. The excuses for the age of a safe change, saturated processors, `bounce` and a daemon that ends went earlier. |
+| `audit races` is not in `make test` | It stays out. Its schedules are the machine's, and it can meet open bugs, so it could fail by chance. It keeps its excuse for `getcwd`, which `--strict` takes away. The simulator's races are in, and replay exactly. |
+| `mounts` accepted `ESTALE`, and misjudged calls that outlive a fencing | *New:* any `ESTALE` from the mount fails the seed. A late call is excused only if it succeeds, or the workload finds no path to its inode. |
+| The judge of races did not end on one seed | *New:* it forgets words that nobody reads again, and a unit test has 60 such races. That this was the seed's trouble is a guess, since it has been dealt anew, and over 5,000 others all ended. |
+| The kernel's model differed from Linux in 7 of 4,000 scripts | *New:* [corrected](a-model-of-the-kernel.md#checking-the-model). All 4,000 agreed at the first try. A script still gets five, since Linux may reclaim or write back at any time. |
+| The second half of a punch had its 30 s anew after each outage | *New:* it has 30 s in all, and only the seconds of an outage are not counted. No limit can count those, since the punch must not be lost. Its callers are held to 30 s under the real mount. |
+| The test of `getcwd` beside renames, and the lock simulation's second of quiet | Unchanged. Neither has been run under load for this. The second can only fail a good run, and a seed replays exactly. |
+| `glockworks demo` lowered its load | It has a least load, and is still no evidence for any promise. |
+| Runs that had never been made | The two attacks are scripts, `starved-second-pass-holds-directory` and `starved-reader-holds-up-appends`. [Soaks](soak-runs.md) and [outside suites](outside-suites.md) have their own records. |

@@ -8,12 +8,13 @@ A healthy node may be fenced when faults overlap, all masters are away, or a tho
 
 ## The cause
 
-The audit excuses any fencing in the first two cases, so they have never been judged. In the third, up to 33 of 1,000 members were fenced.
+The first two cases have never been seen: they are listed because the audit used to excuse any fencing then. In the third, up to 33 of 1,000 members were fenced.
 
 The background is in [A thousand nodes](a-thousand-nodes.md).
 
 ## What was tried
 
+The audit now fails a run in which a node is fenced that no fault has touched. Three runs of `overlapping`, with 59 faults, and four outages of all masters showed none. That is too few to close those cases.
 Leaving members now wait longer, which has not been tried under that load.
 
 A trial made every episode of the simulator a storm, and let it fence only the nodes that its faults had struck. It left out partitions, power cuts, deaths of a replayer, and an etcd that goes back.
@@ -22,4 +23,4 @@ What is left to try is to keep that judge, once it has been swept widely enough 
 
 ## The test
 
-None has been written yet. The audit must first judge such fencings. The third case needs a thousand members.
+`audit run overlapping` and `audit run outages` judge the first two cases, and `make soak` runs them. The third case needs a thousand members.

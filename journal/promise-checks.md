@@ -13,8 +13,27 @@ Known bugs are not excused. *Kept* means only that these runs did not show other
 | deb9a2b | 21 | 6 | 79 | 1.5 million | 3 | 58 | 87 |
 | e137ff3 | 12 | 7 | 42 | 0.8 million | 7 | 50 | 91 |
 | 591b74a | 113 | 60 | 422 | 12.2 million | 18 | 48 | 82 |
+| b241d8f | 58 | 24 | 204 | 5.1 million | 7 | 59 | 82 |
 
 The rows do not compare directly, since they have different shares of runs that were aimed at one kind of call or fault.
+
+## At b241d8f
+
+Forty-five runs drew everything from a fresh seed. Thirteen were aimed at fencings, crashes, absent masters and a full volume. Three ran at once, on eight cores, with a release build.
+The longest call took 0.7 s with no fault, 7.6 s on a bystander of one fault, and 27.8 s in all.
+
+| Bug | Promises that it broke | Runs | A seed |
+|---|---|---|---|
+| **New:** [`FIONREAD` on two nodes disagrees during a write](fionread-beside-growth.md) | P19, P37 | 1 | 2715292 |
+| [A store to a pinned page is seen late](late-store-is-merged-late.md) | P3, P25 | 1 | 2715305 |
+| [A punch's edge is not zeroed at one instant](punch-edge-is-not-atomic.md) | P25, P37 | 1 | 2715283 |
+| [A late store that is overwritten gives `EIO`](overwritten-late-store-gives-eio.md) | P14, P19 | 2 | 2715289 |
+| [A write through an `io_uring` gives `EAGAIN`](ring-write-gives-eagain.md) | P37 | 29 | 2715277 |
+| [A lock on a directory](directory-lock-two-holders.md) | P30 | 11 | 2715267 |
+| [A refused writer refuses an `exec`](refused-writer-refuses-exec.md) | P34, P37 | 4 | 2715284 |
+| [`FIONREAD` during a truncate](fionread-beside-truncate.md) | P19, P37 | 1 | 2715303 |
+
+No run showed conflicting modes, a synced `write` lost, a healthy node fenced, a call of over 30 s, a panic or an unclean `fsck`.
 
 ## At 591b74a
 
