@@ -145,8 +145,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [Programs cannot be killed if a node's daemon, supervisor and undertaker are killed together](killed-node-leaves-unkillable-programs.md)
 - [Calls give `EIO` if a master dies, or a holder is stuck, while etcd has no quorum](dead-master-stays-without-etcd.md)
 - [Others get `EIO` if one recall hangs on a node that also has a long job (for up to a minute), or while the disk is slow for all (for up to ten minutes)](stuck-holder-is-excused.md)
-- [A call outlasts 30 s if it queues in the kernel behind dozens of calls that each take just under a second, or is already old and queues behind another user's slow call](long-queue-outlasts-deadline.md)
-- [A rename, write, sync or page fault outlasts 30 s if the disk is over 75 ms away](slow-disk-outlasts-deadline.md)
+- [A call outlasts 30 s if it is already old, and queues in the kernel behind another user's slow call](long-queue-outlasts-deadline.md)
 - [A starved program holds up other nodes for up to 3.6 s, or 25 s for a `chown`](starved-caller-holds-up-other-nodes.md)
 - [A node stops, and gives `ENOTCONN`, if its supervisor dies while the node has no lease](busy-supervisor-is-not-replaced.md)
 - [A poor link slows the farm, and nobody is fenced, if it is under 70 ms late, drops only packets over 16 KiB, is a SAN's and takes under a second, or spoils only a data connection that is never quiet](poor-links-are-not-graded.md)
@@ -162,7 +161,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 
 **False errors**
 - [A sync or a `close` gives `EIO`, mostly though nothing is lost, if another node overwrites the bytes of a read into a mapping that goes by AIO or `io_uring`, takes half a second, or spans pages that others are using](overwritten-late-store-gives-eio.md)
-- [A call gives `EIO` before its 25 s in an outage of over 5 s, beside its user's other slow calls, or as a suspended job resumes then](early-eio-in-outage.md)
+- [A call gives `EIO` before its 25 s in an outage of over 5 s, or beside its user's other slow calls, if some thread has been blocked in the kernel for 25 s](early-eio-in-outage.md)
 - [An `exec` gives `ETXTBSY` while an open for writing on its node is being refused](refused-writer-refuses-exec.md)
 - [A healthy node's rename, create or `stat` gives `ESTALE` if it is held up in its second try, and loses again](rename-behind-fencing-gives-estale.md)
 - [Both the old and the new owner are refused during a `chown`, and the new one just after a fencing](chown-refuses-both-owners.md)
@@ -215,7 +214,9 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [A hung node was excused by waits that had nothing to do with it](hung-node-is-excused-too-long.md)
 - [A node that unmounted while flushes stalled was fenced](leaving-node-is-fenced.md)
 - [A node whose flushes alone stalled was never fenced](own-flushes-stall.md)
+- [A call outlasted 30 s in a long queue of short waits](short-waits-make-long-queue.md)
 - [A slow data connection, a slow path and a slightly slow master were all kept](slow-data-connection-is-kept.md)
+- [A rename, write or truncate outlasted 30 s on a slow disk](slow-disk-outlasts-deadline.md)
 - [A master that started on an empty etcd got every node fenced](starting-master-begins-an-era.md)
 - [A starved reader made other nodes' appends fail](starved-reader-fails-appends.md)
 - [A reader that was starved for 3 s saw zeros in place of an append](starved-reader-sees-zeros.md)

@@ -758,3 +758,11 @@ At 5eb8357, fifteen tests or groups of tests were known to be eased, to fail now
 | The test of `getcwd` beside renames, and the lock simulation's second of quiet | Unchanged. Neither has been run under load for this. The second can only fail a good run, and a seed replays exactly. |
 | `glockworks demo` lowered its load | It has a least load, and is still no evidence for any promise. |
 | Runs that had never been made | The two attacks are scripts, `starved-second-pass-holds-directory` and `starved-reader-holds-up-appends`. [Soaks](soak-runs.md) and [outside suites](outside-suites.md) have their own records. |
+
+## Deadlines in long queues
+
+| Change | As strict? |
+|---|---|
+| The posers in `mounts/deadlines.rs` wait for a pipe's lock, not in `vfork` | Yes. The census now leaves out the parent of a `vfork`, so they would have posed in vain. Their times and checks are the same. |
+| `an_overdue_call_suspects_the_inode_that_it_asked_about_and_later_any_slow_call` expects a thread to be given up after 30 s of silence, not at an age of 30 s | It checks both sides of the new limit. The old limit was a cause of [a bug](slow-disk-outlasts-deadline.md), but suspects are now failed for longer. |
+| The seeds of `slow-disk-outlasts-deadline` and `early-eio-in-outage` are off the list | All pass, and only 71232 did not before. Scripted tests pin their causes. |

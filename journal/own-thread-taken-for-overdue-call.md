@@ -25,7 +25,7 @@ By reading, one user's slow requests lift the limit of 11 s for every user of th
 
 ## What is left
 
-Just after an outage, or while any user's requests keep taking over a second, a resumed job's first call can still fail early.
+The census has since learnt to [leave out a frozen thread](short-waits-make-long-queue.md), and the limit now gives way to short waits too.
 
 ## Attempts to break it
 

@@ -27,6 +27,9 @@ Of 1,200 fresh seeds of `queues`, the same two outlast 30 s with the fix and wit
 
 By reading: a loop that sleeps fewer than 32 times in 27 s still looks like one call, and can cost [its own user](outages-and-jams.md) a slow call during a jam.
 
+A limit of 8 sleeps was built, and no call outlasted 30 s in 800 seeds of a harsher `queues`. It was not kept: it only moves the edge, and the model's kernel does not show how often Linux wakes a waiter in vain.
+By reading, the counts of a thread's finished calls and faults would settle it, but a program can block a read of `io` or `stat`, and with it the census.
+
 ## Attempts to break it
 
 By reading only, and no loss was found. The change can only make a call seem younger. So it fails no more calls than before, but a queued call that is woken over 32 times can outlast 30 s.

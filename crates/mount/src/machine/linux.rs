@@ -180,7 +180,8 @@ impl Worker for Linux {
             let [state, users, sleeps] = status_of(thread, fields).ok()?;
             // The last is the one for files, which is the one that its requests carry.
             let user = users.split_ascii_whitespace().next_back()?.parse().ok()?;
-            state.starts_with('D').then_some(BlockedThread {
+            let is_idle = || read_about_thread(thread, "wchan").is_ok_and(|it| is_in_no_queue(&it));
+            (state.starts_with('D') && !is_idle()).then_some(BlockedThread {
                 thread,
                 user,
                 sleeps: sleeps.parse().ok()?,
@@ -399,6 +400,15 @@ impl OwnFile for Opened {
             Ok(())
         })
     }
+}
+
+/// For the `wchan` of a thread in an uninterruptible sleep. A freezer leaves a thread in the refrigerator,
+/// or in a sleep that it was in. The others are the parent of a `vfork`, and a client of NFS.
+fn is_in_no_queue(place: &[u8]) -> bool {
+    const FROZEN: [&str; 6] =
+        ["refrigerator", "nanosleep", "futex", "sigtimedwait", "unix_stream", "do_signal_stop"];
+    let place = String::from_utf8_lossy(place);
+    FROZEN.iter().chain(&["vfork", "kernel_clone", "rpc_wait"]).any(|part| place.contains(part))
 }
 
 fn size_of_file(file: &Opened, how: AtFlags) -> io::Result<u64> {

@@ -171,7 +171,7 @@ pub trait Worker {
 
     /// Each thread of the machine that is in an uninterruptible sleep, as it is in a queue for a
     /// kernel lock. Ours are left out: a worker goes from one queue to the next, and would look like
-    /// one very old call.
+    /// one very old call. So are those that are seen to be frozen, or to wait for something else.
     fn blocked_threads(&self) -> Blocking<'_, Vec<BlockedThread>>;
 
     /// The ids of all the machine's threads.

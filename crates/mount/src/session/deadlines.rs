@@ -30,7 +30,8 @@ use crate::kernel::Request;
 use crate::kernel::abi::opcode;
 
 const TICK: Duration = Duration::from_millis(250);
-/// Ages are followed from when a request is found to be this old, until none has been for `CALM`.
+/// Ages are followed from when a request is found to be this old, or quicker ones have followed
+/// each other for `CALM`, until neither has been so for `CALM`.
 const SLOW: Duration = Duration::from_millis(100);
 const CALM: Duration = Duration::from_secs(2);
 /// A call that comes out of a queue too late still gets the time for a healthy answer, as long as
@@ -130,11 +131,11 @@ impl Deadlines {
             self.follow(|ages| ages.end_failed_fault(step.thread));
         }
         let is_jammed = self.is_jammed(step.user);
-        if is_jammed {
+        if is_jammed || self.jams.borrow().has_long_queue(step.inode, came) {
             self.follow(|ages| ages.was_in_a_jam(step.thread));
         }
         let began = self.follow(|ages| ages.asked(step.thread, came)).unwrap_or(came);
-        // A frozen thread looks just like a queued one. But it may be older than any queue.
+        // A thread that waited for something else can look like a queued one, but older than any queue.
         if is_jammed { began } else { began.max(self.jams.borrow().earliest_in_a_queue(came)) }
     }
 
@@ -151,7 +152,8 @@ impl Deadlines {
             self.until_needed().await;
             sleep(TICK).await;
             let earliest = self.parked.borrow().iter().map(|(_, it)| it.came).min();
-            if let Some(came) = earliest.filter(|came| came.elapsed() >= SLOW) {
+            let busy = self.jams.borrow().busy_since(now()).filter(|it| it.elapsed() >= CALM);
+            if let Some(came) = earliest.filter(|came| came.elapsed() >= SLOW).or(busy) {
                 self.note_slow_request(came);
             } else if self.last_slow.get().elapsed() >= CALM && !cache.link.is_covering() {
                 self.ages.take();
@@ -189,9 +191,11 @@ impl Deadlines {
         self.outages.set(after);
         let parked = self.parked.borrow();
         // The kernel sends writeback and releases in nobody's name.
-        let calls =
-            parked.iter().filter(|(_, it)| it.is_a_call && it.step.operation != opcode::RELEASE);
-        self.jams.borrow_mut().observe(calls.map(|(_, it)| (it.step.user, it.came)), now());
+        let user = |it: &Parked| {
+            (it.is_a_call && it.step.operation != opcode::RELEASE).then_some(it.step.user)
+        };
+        let waiting = parked.iter().map(|(_, it)| (it.step.inode, it.came, user(it)));
+        self.jams.borrow_mut().observe(waiting, now());
     }
 
     /// Whether this user's calls may be failed on a guess about another call.
@@ -238,14 +242,15 @@ impl Deadlines {
         });
     }
 
-    fn expire_if_in_the_way(&self, &Parked { step, ref deadline, is_a_call, .. }: &Parked) {
+    fn expire_if_in_the_way(&self, &Parked { step, came, ref deadline, is_a_call, .. }: &Parked) {
         if is_a_call
-            && self.is_jammed(step.user)
+            && (self.is_jammed(step.user) || self.jams.borrow().has_long_queue(step.inode, now()))
             && self.follow(|ages| ages.may_hold_up_an_overdue_call(step, now())) == Some(true)
         {
             let Step { inode, operation, .. } = step;
             tracing::warn!(inode, operation, "failing a call, since one behind it is out of time");
             deadline.expire();
+            self.jams.borrow_mut().note_long_wait(step.user, came, now());
         }
     }
 

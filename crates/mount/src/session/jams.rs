@@ -16,34 +16,110 @@ const ONE_FAILURE: Duration = Duration::from_secs(11);
 const LONG_WAIT: Duration = Duration::from_secs(1);
 /// A jam is over when its user has had no long wait for this long.
 const RELIEF: Duration = Duration::from_secs(3);
+/// A queue in the kernel lasts only while its head waits for us, or is on its way here.
+const LULL: Duration = Duration::from_secs(1);
 
-/// For each user, when the run of long waits began, and when one was last seen. `None` stands for
-/// all users together.
+/// Which waits make up a run.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Waits {
+    LongOf(u32),
+    Long,
+    /// Enough short ones make a long queue too.
+    For(u64),
+    All,
+}
+
+/// For each run of waits, when it began, and when it will be over unless another is seen.
 #[derive(Default)]
-pub struct Jams(FxHashMap<Option<u32>, (Instant, Instant)>);
+pub struct Jams(FxHashMap<Waits, (Instant, Instant)>);
 
 impl Jams {
-    /// Call often, with the user of each waiting request and the time at which that came.
-    pub fn observe(&mut self, waiting: impl Iterator<Item = (u32, Instant)>, now: Instant) {
-        self.0.retain(|_, &mut (_, seen)| now - seen < RELIEF);
-        for (user, came) in waiting.filter(|&(_, came)| now - came >= LONG_WAIT) {
-            for whose in [Some(user), None] {
-                self.0.entry(whose).or_insert((came, now)).1 = now;
+    /// Call often, with each waiting request's inode, the time at which it came, and its user if any.
+    pub fn observe(
+        &mut self,
+        waiting: impl Iterator<Item = (u64, Instant, Option<u32>)>,
+        now: Instant,
+    ) {
+        self.0.retain(|_, &mut (_, end)| now < end);
+        for (inode, came, user) in waiting {
+            self.note([Waits::For(inode), Waits::All], came, now + LULL);
+            if let Some(user) = user.filter(|_| now - came >= LONG_WAIT) {
+                self.note_long_wait(user, came, now);
             }
         }
     }
 
-    pub fn has_caught(&self, user: u32, now: Instant) -> bool {
-        let is_lasting = |&(since, seen): &(Instant, Instant)| {
-            seen - since >= ONE_FAILURE && now - seen < RELIEF
-        };
-        self.0.get(&Some(user)).is_some_and(is_lasting)
+    /// Also for a wait that was cut short for an overdue call: that is no sign of relief.
+    pub fn note_long_wait(&mut self, user: u32, came: Instant, now: Instant) {
+        self.note([Waits::LongOf(user), Waits::Long], came, now + RELIEF);
     }
 
-    /// The earliest that a call can have joined a queue which it left at `came`. Only a run of long
+    fn note(&mut self, runs: [Waits; 2], came: Instant, end: Instant) {
+        runs.into_iter().for_each(|waits| self.0.entry(waits).or_insert((came, end)).1 = end);
+    }
+
+    fn start_of(&self, waits: Waits, now: Instant) -> Option<Instant> {
+        self.0.get(&waits).filter(|&&(_, end)| now < end).map(|&(since, _)| since)
+    }
+
+    pub fn has_caught(&self, user: u32, now: Instant) -> bool {
+        let is_lasting =
+            |&(since, end): &(Instant, Instant)| end - since >= ONE_FAILURE + RELIEF && now < end;
+        self.0.get(&Waits::LongOf(user)).is_some_and(is_lasting)
+    }
+
+    /// Whether requests about the inode have followed each other for longer than one failure takes.
+    pub fn has_long_queue(&self, inode: u64, now: Instant) -> bool {
+        self.start_of(Waits::For(inode), now).is_some_and(|since| now - since >= ONE_FAILURE)
+    }
+
+    /// Since when some request or other has been waiting, if that is still so.
+    pub fn busy_since(&self, now: Instant) -> Option<Instant> {
+        self.start_of(Waits::All, now)
+    }
+
+    /// The earliest that a call can have joined a queue which it left at `came`. Only a run of
     /// waits, whoever's they are, makes a queue last longer than one failure.
     pub fn earliest_in_a_queue(&self, came: Instant) -> Instant {
-        let run = self.0.get(&None).filter(|&&(_, seen)| came - seen < RELIEF);
-        run.map_or(came, |&(since, _)| since).min(came - ONE_FAILURE)
+        let runs = [Waits::Long, Waits::All].into_iter().filter_map(|it| self.start_of(it, came));
+        runs.fold(came - ONE_FAILURE, Instant::min)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FILE: u64 = 7;
+    const USER: u32 = 1000;
+
+    fn at(seconds: u64) -> Instant {
+        Instant::ORIGIN + Duration::from_secs(seconds)
+    }
+
+    /// From 100 s to 120 s, there is always a request that has waited this long.
+    fn after_waits_of(length: Duration) -> Jams {
+        let mut jams = Jams::default();
+        for now in (0..=80).map(|tick| at(100) + length + Duration::from_millis(250) * tick) {
+            jams.observe([(FILE, now - length, Some(USER))].into_iter(), now);
+        }
+        jams
+    }
+
+    #[test]
+    fn short_waits_make_a_long_queue_for_their_inode_but_no_jam() {
+        let jams = after_waits_of(Duration::from_millis(50));
+        assert_eq!(jams.earliest_in_a_queue(at(121)), at(100));
+        assert!(jams.has_long_queue(FILE, at(121)) && !jams.has_long_queue(FILE + 1, at(121)));
+        assert!(!jams.has_caught(USER, at(121)));
+        assert_eq!(jams.earliest_in_a_queue(at(122)), at(122) - ONE_FAILURE);
+    }
+
+    #[test]
+    fn a_jam_lasts_while_calls_are_failed_for_an_overdue_one() {
+        let mut jams = after_waits_of(LONG_WAIT);
+        assert!(jams.has_caught(USER, at(123)) && !jams.has_caught(USER, at(125)));
+        jams.note_long_wait(USER, at(123), at(123));
+        assert!(jams.has_caught(USER, at(125)) && !jams.has_caught(USER, at(126)));
     }
 }

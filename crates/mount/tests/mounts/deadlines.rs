@@ -2,12 +2,13 @@
 //! of its own, so they run side by side.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
+use std::os::unix::net::UnixStream;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use nix::sched::{CloneFlags, clone};
+use nix::fcntl::{SpliceFFlags, splice};
 use nix::sys::signal::Signal;
 
 use crate::double::{CONTESTED_WRITE, UNREACHABLE};
@@ -146,17 +147,20 @@ fn a_poser_fails_no_call_of_another_user_who_is_in_a_jam(farm: &Farm) {
     });
 }
 
-/// As the parent of a `vfork` does.
-#[expect(unsafe_code, reason = "there is no safe way to make such a child")]
+/// In a real queue for one of the kernel's locks: that of a pipe, which a `splice` keeps while it waits.
 fn sleep_uninterruptibly(time: Duration) {
-    let flags = CloneFlags::CLONE_VFORK | CloneFlags::CLONE_VM | CloneFlags::CLONE_FILES;
-    let life = Box::new(move || {
-        sleep(time);
-        0
+    let ((_reader, mut pipe), (source, mut feeder)) =
+        (io::pipe().unwrap(), UnixStream::pair().unwrap());
+    let (sink, head_start) = (pipe.try_clone().unwrap(), Duration::from_millis(100));
+    std::thread::scope(|scope| {
+        scope.spawn(|| splice(&source, None, &sink, None, 1, SpliceFFlags::empty()).unwrap());
+        scope.spawn(|| {
+            sleep(time);
+            feeder.write_all(b"!").unwrap();
+        });
+        sleep(head_start);
+        pipe.write_all(b"!").unwrap();
     });
-    // SAFETY: the child only sleeps, and its stack outlives it, since this thread waits for it.
-    let child = unsafe { clone(life, &mut vec![0; 1 << 16], flags, Some(libc::SIGCHLD)) };
-    nix::sys::wait::waitpid(child.unwrap(), None).unwrap();
 }
 
 fn a_fault_ends_in_time_though_the_kernel_reads_again(farm: &Farm) {

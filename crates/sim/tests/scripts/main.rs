@@ -16,6 +16,7 @@ mod guesses;
 mod hostile_peers;
 mod late_replies;
 mod late_writes;
+mod long_queues;
 mod long_scans;
 mod lost_masters;
 mod lost_races;

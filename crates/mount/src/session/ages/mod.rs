@@ -26,7 +26,8 @@ const MOST_SLEEPS: u64 = 32;
 const HANDOVER: Duration = Duration::from_millis(500);
 /// How long an overdue call stays in its queue before we doubt which lock it is queued for.
 const BENEFIT_OF_THE_DOUBT: Duration = Duration::from_secs(2);
-/// A call that is still blocked at this age was never queued behind us.
+/// A thread that has been blocked for this long without a word to us was never queued behind us. Its
+/// age proves no such thing, since that may include the calls that it made just before.
 const PROMISED: Duration = Duration::from_secs(30);
 /// An age can be too high by this much.
 const CENSUS_INTERVAL: Duration = Duration::from_secs(3);
@@ -276,7 +277,14 @@ impl Ages {
     /// census, and any user can keep the ages followed with requests that are only a little slow.
     pub fn needs_a_census(&self, now: Instant) -> bool {
         let mut ends = self.oldest_overtaken.keys().filter_map(|&user| self.end_of_doubt(user));
+        // The supervisor asks only once how old the oldest call is, and may do so at any moment.
+        let may_have_queued = |it: &Thread| {
+            it.unseen_call().is_some_and(|(_, began)| now - began >= CENSUS_INTERVAL)
+                && it.last_heard > self.last_census - HANDOVER
+                && now - it.last_heard >= HANDOVER
+        };
         now - self.last_census >= CENSUS_INTERVAL
+            || now - self.last_census >= 2 * HANDOVER && self.threads.values().any(may_have_queued)
             || ends.any(|end| self.last_census < end && end <= now)
     }
 
@@ -288,10 +296,11 @@ impl Ages {
     /// Works out what the two questions below depend on. Call often.
     pub fn review_queues(&mut self, now: Instant) {
         let unseen_call = |id| self.threads.get(id)?.unseen_call();
-        let is_overdue = |began| (Deadline::LIMIT..PROMISED).contains(&(now - began));
+        let is_elsewhere = |id| self.threads.get(id).map(|it| now - it.last_heard >= PROMISED);
         let overdue = self.queued.iter().filter_map(|id| {
             let (inode, began) = unseen_call(id)?;
-            is_overdue(began).then(|| (self.threads[id].user, inode))
+            let is_overdue = now - began >= Deadline::LIMIT && is_elsewhere(id) == Some(false);
+            is_overdue.then(|| (self.threads[id].user, inode))
         });
         self.wanted_by_overdue_calls = overdue.collect();
         self.oldest_queued = None;
@@ -299,7 +308,8 @@ impl Ages {
         for (id, blocked) in &self.blocked {
             let known = unseen_call(id).map(|(_, began)| (began, true));
             let (began, has_moved) = known.unwrap_or((blocked.since, blocked.has_stirred));
-            if now - began >= PROMISED {
+            let is_elsewhere = known.and(is_elsewhere(id));
+            if is_elsewhere.unwrap_or(now - began >= PROMISED + CENSUS_INTERVAL) {
                 continue;
             }
             self.oldest_queued = Some(self.oldest_queued.unwrap_or(began).min(began));

@@ -119,8 +119,9 @@ fn an_overdue_call_suspects_the_inode_that_it_asked_about_and_later_any_slow_cal
     assert_eq!(review(&mut ages, 127), [true, true]);
     ages.asked(4, at(127));
     assert!(!ages.may_hold_up_an_overdue_call(step(4, opcode::MKDIR, ELSEWHERE), at(127)));
-    // A thread that is still blocked now was never queued behind us.
-    assert_eq!(review(&mut ages, 130), [false; 2]);
+    // Its age may include an earlier call. But one that is silent for 30 s was never queued behind us.
+    assert_eq!(review(&mut ages, 147), [true; 2]);
+    assert_eq!(review(&mut ages, 148), [false; 2]);
 }
 
 #[test]
@@ -187,5 +188,16 @@ fn a_thread_that_poses_as_overdue_fails_no_call_of_another_user() {
                 assert_eq!(ages.may_hold_up_an_overdue_call(victim, at(time)), user == 0);
             }
         }
+    }
+}
+
+/// If the disk stalls now, the supervisor will ask for the oldest call before the next census is due.
+#[test]
+fn an_old_call_that_falls_silent_is_looked_for_at_once() {
+    for (last, is_needed) in [(opcode::LOOKUP, true), (opcode::MKDIR, false)] {
+        let mut ages = Ages::new(at(100));
+        request(&mut ages, 1, 100, &[opcode::GETATTR, opcode::LOOKUP, last]);
+        ages.count([], at(109));
+        assert_eq!(ages.needs_a_census(at(110)), is_needed);
     }
 }
