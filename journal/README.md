@@ -137,7 +137,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A reader that is starved within a read slows a log's appends on all nodes by seconds if its user cuts its loans of a processor short, or until they give `EIO` if none reaches it](starved-reader-holds-up-appends.md)
 - [A starved program's `sched_setscheduler` gives `EPERM`, its child can shed niceness, and it keeps real-time priority if the daemon is killed, while the node is lending it a processor](loan-refuses-scheduler-calls.md)
 - [A user slows a node for its other users with many starved threads or a flood of closes](starved-threads-slow-a-node.md)
-- [A stranger can use up a port's bandwidth, fill the log, or displace a member's first handshake by flooding it](stranger-keeps-port-busy.md)
+- [A stranger can use up a port's bandwidth, or displace a member's first handshake by flooding it](stranger-keeps-port-busy.md)
 - [A user can delay the start of a supervisor or an undertaker, or the reopening of a SAN device, by holding the lock of `/proc` itself](user-delays-supervisors-start.md)
 
 **Hangs, crashes and healthy nodes that are fenced**
@@ -224,6 +224,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [`FIONREAD` counted from an old size after another node's truncate](fionread-gives-old-size.md)
 - [Writeback waited behind reads that the daemon held](held-writeback-may-wait.md)
 - [An append of over 1 MiB or 256 segments was torn](long-append-is-torn.md)
+- [A stranger could fill the log](stranger-fills-log.md)
 - [`symlink` of a name that existed gave `ESTALE`](symlink-gives-estale.md)
 - [`O_CREAT` with `O_TRUNC` emptied a file and gave `EIO`](create-empties-and-fails.md)
 - [A read gave `EIO` beside a `chown` that had waited out a lapse](read-behind-chown-gives-eio.md)

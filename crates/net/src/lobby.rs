@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
-use crate::NetError;
+use crate::{NetError, Refusals};
 
 /// For one port. It has room for a thousand nodes that all call one new master.
 pub const MOST_HANDSHAKES: usize = 1024;
@@ -21,6 +21,8 @@ const UNCOUNTED_HANDSHAKES: usize = 8;
 pub struct Lobby {
     room: Arc<Semaphore>,
     known: Known,
+    /// Of strangers, and of known addresses, so that a flood hides no trouble of a member's.
+    refusals: [Refusals; 2],
     /// Oldest first. Dropping a sender ends its handshake.
     waiting: VecDeque<(IpAddr, oneshot::Sender<()>)>,
 }
@@ -37,6 +39,7 @@ impl Known {
 
 /// The right to one handshake, which may take place on another thread.
 pub struct Admission {
+    pub refusals: Refusals,
     peer: IpAddr,
     known: Known,
     withdrawn: oneshot::Receiver<()>,
@@ -46,7 +49,12 @@ pub struct Admission {
 impl Default for Lobby {
     fn default() -> Self {
         let room = Arc::new(Semaphore::new(MOST_HANDSHAKES));
-        Self { room, known: Known::default(), waiting: VecDeque::new() }
+        Self {
+            room,
+            known: Known::default(),
+            refusals: Default::default(),
+            waiting: VecDeque::new(),
+        }
     }
 }
 
@@ -60,7 +68,9 @@ impl Lobby {
         let place = Arc::clone(&self.room).acquire_owned().await.expect("it is never closed");
         let (stands, withdrawn) = oneshot::channel();
         self.waiting.push_back((peer, stands));
-        Admission { peer, known: self.known.clone(), withdrawn, _place: place }
+        let known = self.known.clone();
+        let refusals = self.refusals[usize::from(known.addresses().contains(&peer))].clone();
+        Admission { refusals, peer, known, withdrawn, _place: place }
     }
 
     /// The oldest of those from the addresses that have the most.

@@ -67,9 +67,10 @@ async fn admit(
         handshakes.spawn(async move {
             let securing = transport.secure_incoming(socket, READ_BUFFER_BYTES);
             let handshake = greet(securing, transport.cluster_id, service, peer, true);
+            let refusals = admission.refusals.clone();
             match admission.shake_hands(handshake).await {
                 Ok(connection) => drop(admitted.send(connection)),
-                Err(error) => tracing::warn!(%peer, %error, "refused a connection"),
+                Err(error) => refusals.log(peer, &error),
             }
         });
     }

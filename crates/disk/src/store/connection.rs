@@ -67,13 +67,14 @@ impl Host {
         peer: SocketAddr,
         admission: Admission,
     ) {
+        let refusals = admission.refusals.clone();
         match admit(&self.export, socket, admission).await {
             Ok(Some((stream, gate))) => {
                 let history = History::default();
                 self.serve(Client { stream, peer, gate, history, next_request: None }).await;
             }
             Ok(None) => {}
-            Err(error) => tracing::warn!(%peer, %error, "refused a connection"),
+            Err(error) => refusals.log(peer, &error),
         }
     }
 
