@@ -23,7 +23,7 @@ By reading: up to 1,024 more threads while so many are blocked.
 
 ## What is left
 
-By reading: somebody with that many user numbers still delays other users' calls on the same node, if those need a read of memory too.
+Somebody with that many user numbers still delayed other users' calls on the same node, which [has since been cured](blocked-looks-hold-up-locks.md).
 
 ## Attempts to break it
 

@@ -766,3 +766,7 @@ At 5eb8357, fifteen tests or groups of tests were known to be eased, to fail now
 | The posers in `mounts/deadlines.rs` wait for a pipe's lock, not in `vfork` | Yes. The census now leaves out the parent of a `vfork`, so they would have posed in vain. Their times and checks are the same. |
 | `an_overdue_call_suspects_the_inode_that_it_asked_about_and_later_any_slow_call` expects a thread to be given up after 30 s of silence, not at an age of 30 s | It checks both sides of the new limit. The old limit was a cause of [a bug](slow-disk-outlasts-deadline.md), but suspects are now failed for longer. |
 | The seeds of `slow-disk-outlasts-deadline` and `early-eio-in-outage` are off the list | All pass, and only 71232 did not before. Scripted tests pin their causes. |
+
+## A share for each block of user numbers
+
+The users of `blocked-looks-hold-up-chown` now lie 65,536 apart. Neighbours would share 64 threads, and no longer fill the pool. Its limit is the same.

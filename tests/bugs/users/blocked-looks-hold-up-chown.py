@@ -1,4 +1,4 @@
-"""Programs under 128 user numbers, as one user with a range of them has, each keep eight of the daemon's threads reading their memory. A filter holds those
+"""Programs under 128 user numbers, which lie too far apart to have one share, each keep eight of the daemon's threads reading their memory. A filter holds those
 reads here, as memory that is mapped from a stalled file system would. A `chown` on another node must not wait for a free thread on that node."""
 from tools import *
 
@@ -20,7 +20,7 @@ def main():
     assert gw("up", DIR).returncode == 0
     save(M[0] + "/log", b"a"), save(M[1] + "/scene", b"")
     file = os.open(M[0] + "/scene", os.O_RDONLY); os.fstat(file)
-    programs = [fork(lock_from_end, 2000 + user) for user in range(USERS)]
+    programs = [fork(lock_from_end, 2000 + (user << 16)) for user in range(USERS)]
     with contextlib.suppress(TimeoutError):
         until(lambda: len(held) >= 400, 10)                      # the pool now grows slowly, so the other looks are queued
     began = time.time(); answer = attempt(os.chown, M[1] + "/scene", 1000, 1000); took = time.time() - began

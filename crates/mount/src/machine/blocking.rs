@@ -32,6 +32,8 @@ pub enum Lane {
     Move,
     /// Reading programs' memory, which blocks for as long as they like.
     Memory,
+    /// The same, in search of pinned pages. No call waits for these, so none may queue behind them.
+    Search,
     /// All else. Whatever waits for one of these does so within a deadline, or holds up only this node.
     Call,
 }
@@ -46,8 +48,8 @@ struct Pool {
     token: Option<Arc<()>>,
 }
 
-static POOLS: [(Mutex<Pool>, Condvar); 6] =
-    [const { (Mutex::new(Pool::EMPTY), Condvar::new()) }; 6];
+static POOLS: [(Mutex<Pool>, Condvar); 7] =
+    [const { (Mutex::new(Pool::EMPTY), Condvar::new()) }; 7];
 
 impl Pool {
     const EMPTY: Self = Self {
@@ -76,7 +78,7 @@ impl Lane {
             Self::Look => EAGER_THREADS,
             Self::Move => 64,
             Self::Retain => 64,
-            Self::Memory | Self::Call => 1024,
+            Self::Memory | Self::Search | Self::Call => 1024,
         }
     }
 

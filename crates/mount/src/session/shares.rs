@@ -27,11 +27,16 @@ const MOST_READS_AHEAD: usize = 1024;
 const MOST_AWAITED_FILLS: usize = 8192;
 /// A look into a program's memory takes a thread of ours, which that program can keep waiting.
 const MOST_LOOKS: usize = 8;
+/// One person may have a range of subordinate user numbers, which as a rule is this long. So each
+/// block of so many numbers has a share too, and it takes many people to use up the threads.
+const NUMBERS_IN_A_BLOCK: u32 = 1 << 16;
+const MOST_LOOKS_OF_A_BLOCK: usize = 64;
 
 #[derive(Default)]
 pub struct Shares {
     transfers: RefCell<FxHashMap<u32, Arc<Semaphore>>>,
     looks: RefCell<FxHashMap<u32, Arc<Semaphore>>>,
+    looks_by_block: RefCell<FxHashMap<u32, Arc<Semaphore>>>,
     fills: RefCell<Fills>,
 }
 
@@ -114,15 +119,23 @@ impl Shares {
         }
     }
 
-    pub async fn admit_look(&self, user: u32) -> Result<OwnedSemaphorePermit, Errno> {
-        let new = || Arc::new(Semaphore::new(MOST_LOOKS));
-        let turns = Arc::clone(self.looks.borrow_mut().entry(user).or_insert_with(new));
-        in_time(turns.acquire_owned()).await?.or(Err(Errno::EIO))
+    pub async fn admit_look(&self, user: u32) -> Result<[OwnedSemaphorePermit; 2], Errno> {
+        let take_turn = async |shares: &RefCell<FxHashMap<u32, Arc<Semaphore>>>, whose, most| {
+            let new = || Arc::new(Semaphore::new(most));
+            let turns = Arc::clone(shares.borrow_mut().entry(whose).or_insert_with(new));
+            in_time(turns.acquire_owned()).await?.or(Err(Errno::EIO))
+        };
+        Ok([
+            take_turn(&self.looks, user, MOST_LOOKS).await?,
+            take_turn(&self.looks_by_block, user / NUMBERS_IN_A_BLOCK, MOST_LOOKS_OF_A_BLOCK)
+                .await?,
+        ])
     }
 
     pub fn sweep(&self) {
-        self.looks.borrow_mut().retain(|_, turns| Arc::strong_count(turns) > 1);
-        self.transfers.borrow_mut().retain(|_, room| Arc::strong_count(room) > 1);
+        for shares in [&self.looks, &self.looks_by_block, &self.transfers] {
+            shares.borrow_mut().retain(|_, share| Arc::strong_count(share) > 1);
+        }
     }
 
     fn room_of(&self, user: u32) -> Arc<Semaphore> {

@@ -170,7 +170,7 @@ impl Pins {
                 Subject::Process(thread) => queued_reads(&Process { worker, thread }, device).await,
             }
         };
-        timeout(LONGEST_LOOK, machine.start_in(Lane::Memory, look)).await.ok()
+        timeout(LONGEST_LOOK, machine.start_in(Lane::Search, look)).await.ok()
     }
 }
 
