@@ -135,7 +135,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 **What one user can do to others**
 - [A user holds up a directory on all nodes, 3 s at a time by starving calls that have had to start over](starved-second-pass-holds-directory.md)
 - [A reader that is starved within a read slows a log's appends on all nodes by seconds if its user cuts its loans of a processor short, or until they give `EIO` if none reaches it](starved-reader-holds-up-appends.md)
-- [A starved program's `sched_setscheduler` gives `EPERM`, its child can shed niceness, and it keeps real-time priority if the daemon is killed, while the node is lending it a processor](loan-refuses-scheduler-calls.md)
+- [A starved program's `sched_setscheduler` gives `EPERM`, and its child can shed niceness while the node is lending it a processor](loan-refuses-scheduler-calls.md)
 - [A user slows a node for its other users with many starved threads or a flood of closes](starved-threads-slow-a-node.md)
 - [A stranger can use up a port's bandwidth, or displace a member's first handshake by flooding it](stranger-keeps-port-busy.md)
 - [A user can delay the start of a supervisor or an undertaker, or the reopening of a SAN device, by holding the lock of `/proc` itself](user-delays-supervisors-start.md)
@@ -214,6 +214,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [A holder that waited long for a fault elsewhere was fenced](holder-outwaits-its-excuses.md)
 - [A hung node was excused by waits that had nothing to do with it](hung-node-is-excused-too-long.md)
 - [A node that unmounted while flushes stalled was fenced](leaving-node-is-fenced.md)
+- [A program kept real-time priority when the daemon was killed](loan-outlives-daemon.md)
 - [A node whose flushes alone stalled was never fenced](own-flushes-stall.md)
 - [A call outlasted 30 s in a long queue of short waits](short-waits-make-long-queue.md)
 - [A slow data connection, a slow path and a slightly slow master were all kept](slow-data-connection-is-kept.md)

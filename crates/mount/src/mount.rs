@@ -14,7 +14,7 @@ use nix::errno::Errno;
 
 use crate::cache::KernelCache;
 use crate::kernel::{Device, Doorstep, OwnMount, mount_table, tuning};
-use crate::machine::{Linux, Machine, blocking, procfs};
+use crate::machine::{Linux, Machine, blocking, procfs, starvation};
 use crate::service::{Ended, Membership, Service};
 use crate::supervisor::{self, Board, Link};
 use crate::{MountError, Restrictions, identify};
@@ -71,6 +71,7 @@ impl Mount {
         mount_table::mount_privately("fusectl").map_err(MountError::Controls)?;
         let board = Board::create_file().map_err(MountError::Supervisor)?;
         let doorstep = Doorstep::open(&board).map_err(MountError::Supervisor)?;
+        starvation::enter_loans_in(&board).map_err(MountError::Supervisor)?;
         let linux = Linux::of_a_daemon(device.clone(), doorstep);
         let own_mount = linux.own_mount();
         let machine: Rc<dyn Machine> = Rc::new(linux);

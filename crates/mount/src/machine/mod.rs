@@ -15,8 +15,10 @@
 //!    program's scheduling outlasts its reason. So every lane has a limit, and no job waits for a
 //!    program to run: such waits are timers of the loop.
 
+mod anchors;
 pub mod blocking;
 mod linux;
+pub mod loan_book;
 pub mod procfs;
 mod shelves;
 pub mod starvation;

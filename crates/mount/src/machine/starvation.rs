@@ -12,15 +12,20 @@
 //! A loan is not harmless: a child that is made during one loses its niceness. So it goes only to a
 //! thread that the mount is waiting for, or that is in a part of the kernel where it can hold such a lock.
 
+use std::fs::File;
+use std::io;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::is_a_wait_for_a_page;
-use super::procfs::{all_threads, read_about_thread, status_of};
+use super::loan_book::{Loan, LoanBook};
+use super::procfs::{all_threads, read_about_thread, status_of, threads_of};
 
 /// A caller that can run, and has not from one round to the next, is starved.
 pub const ROUND: Duration = Duration::from_millis(200);
@@ -296,13 +301,23 @@ pub fn lend_once(thread: u32) {
     sleep(LOAN);
 }
 
+/// Has the daemon's loans recorded on the supervisor's board.
+pub fn enter_loans_in(board: &File) -> io::Result<()> {
+    LoanBook::open(board).map(|book| drop(BOOK.set(book)))
+}
+
+/// For the undertaker, once the daemon or its mount has ended.
+pub fn end_loans(book: &LoanBook) {
+    book.close().for_each(|loan| drop(Precedence { loan, line: None }));
+}
+
+static BOOK: OnceLock<LoanBook> = OnceLock::new();
+
 /// A real-time priority, for as long as this lives. The thread's children do not inherit it.
 struct Precedence {
-    thread: u32,
-    usual_policy: i32,
-    /// A thread that starts another program takes over the number of its process, and must not
-    /// keep the loan that way. `None` if the process has by right what we lend.
-    process: Option<u32>,
+    loan: Loan,
+    /// In the [`BOOK`].
+    line: Option<usize>,
 }
 
 const LENT_POLICY: i32 = libc::SCHED_FIFO | libc::SCHED_RESET_ON_FORK;
@@ -324,8 +339,8 @@ impl Precedence {
     /// Zero is the calling thread. A program that is in real time already is left alone.
     fn give(thread: u32, priority: i32) -> Option<Self> {
         if thread == 0 {
-            let usual_policy = policy_of(0);
-            let lender = || Self { thread, usual_policy, process: None };
+            let loan = Loan { thread, process: None, usual_policy: policy_of(0) };
+            let lender = || Self { loan, line: None };
             return set_policy(0, LENT_POLICY, priority).then(lender);
         }
         // A loan that could not be followed through an `exec` is not given.
@@ -336,37 +351,50 @@ impl Precedence {
         let usual_policy = policy_of(thread);
         let ordinary = [libc::SCHED_OTHER, libc::SCHED_BATCH, libc::SCHED_IDLE];
         let is_eligible = ordinary.contains(&(usual_policy & !libc::SCHED_RESET_ON_FORK));
-        (is_eligible && set_policy(thread, LENT_POLICY, priority)).then(|| {
-            borrowers.push(thread);
-            Self { thread, usual_policy, process }
-        })
+        let loan = is_eligible.then_some(Loan { thread, process, usual_policy })?;
+        let line = BOOK.get().map_or(Some(None), |book| book.enter(loan).map(Some))?;
+        if !set_policy(thread, LENT_POLICY, priority) {
+            strike_out(line);
+            return None;
+        }
+        borrowers.push(thread);
+        Some(Self { loan, line })
     }
 
     fn take_back_from(&self, thread: u32) {
         // It may have chosen another policy meanwhile.
         if policy_of(thread) == LENT_POLICY {
-            let is_real_time = [libc::SCHED_RR, libc::SCHED_FIFO].contains(&self.usual_policy);
-            set_policy(thread, self.usual_policy, is_real_time.into());
+            let Loan { usual_policy, .. } = self.loan;
+            let is_real_time = [libc::SCHED_RR, libc::SCHED_FIFO].contains(&usual_policy);
+            set_policy(thread, usual_policy, is_real_time.into());
         }
     }
 }
 
 impl Drop for Precedence {
     fn drop(&mut self) {
-        if self.thread == 0 {
+        let Loan { thread, process, .. } = self.loan;
+        if thread == 0 {
             return self.take_back_from(0);
         }
         let mut borrowers = borrowers();
-        borrowers.iter().position(|&it| it == self.thread).map(|at| borrowers.swap_remove(at));
-        self.take_back_from(self.thread);
+        borrowers.iter().position(|&it| it == thread).map(|at| borrowers.swap_remove(at));
+        self.take_back_from(thread);
         // That a thread still has the old number proves nothing, since a new one can take it at once.
         // If the process's number has a loan of its own, the end of that one will do.
-        if let Some(process) = self.process
+        if let Some(process) = process
             && !borrowers.contains(&process)
             && looks_like_a_borrower(process)
         {
             self.take_back_from(process);
         }
+        strike_out(self.line);
+    }
+}
+
+fn strike_out(line: Option<usize>) {
+    if let Some((book, line)) = BOOK.get().zip(line) {
+        book.strike_out(line);
     }
 }
 

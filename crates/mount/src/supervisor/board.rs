@@ -15,6 +15,7 @@ use nix::sys::memfd::{MFdFlags, memfd_create};
 use super::kept::Kept;
 use crate::kernel::Doorstep;
 use crate::machine::Machine;
+use crate::machine::loan_book::LoanBook;
 
 const LEASE_END: usize = 0;
 const COVERING: usize = 1;
@@ -34,14 +35,14 @@ const CLOSED: u64 = u64::MAX;
 const ROW_WORDS: usize = 3;
 /// Only the rows in use take memory.
 const ROWS: usize = 1 << 26;
-const WORDS: usize = Doorstep::WORDS + HEADER_WORDS + ROWS * ROW_WORDS;
+const WORDS: usize = Doorstep::WORDS + LoanBook::WORDS + HEADER_WORDS + ROWS * ROW_WORDS;
 const WHOLE_FILE: u64 = u64::MAX;
 const ATTRIBUTES: u64 = u64::MAX - 1;
 const WATCHED: u64 = u64::MAX - 2;
 const WRITE_BACK: u64 = 1 << 63;
 
 pub struct Board {
-    /// It takes the first words.
+    /// It takes the first words, and the [`LoanBook`] the next.
     pub doorstep: Doorstep,
     /// It comes after the last word.
     pub kept: Kept,
@@ -199,6 +200,6 @@ impl Board {
         // SAFETY: the mapping is page-aligned and lives as long as `self`; its file never
         // gets shorter, and both processes touch it only through these atomics.
         let all = unsafe { std::slice::from_raw_parts(self.memory.as_ptr().cast(), WORDS) };
-        &all[Doorstep::WORDS..]
+        &all[Doorstep::WORDS + LoanBook::WORDS..]
     }
 }

@@ -21,8 +21,9 @@ use super::channel::Charge;
 use super::{LEASE_MARGIN, channel, last_purge, sentry, start_as};
 use crate::kernel::abort_switch::AbortSwitch;
 use crate::kernel::{BackgroundLimit, Device, mount_table};
+use crate::machine::loan_book::LoanBook;
 use crate::machine::procfs::{self, Unseen, status_of};
-use crate::machine::{Linux, Machine, blocking};
+use crate::machine::{Linux, Machine, blocking, starvation};
 
 /// Its name, and its first argument, by which this program knows its part.
 pub const NAME: &str = "undertaker";
@@ -76,7 +77,9 @@ pub fn run(socket: UnixStream) -> io::Result<()> {
         let file = board.into();
         charge.sentry.map(|it| sentry::post(it, &post, &device, &file)).transpose()?;
         let board = Board::open(&file, Rc::clone(&machine))?;
-        await_deaths(&device, &board, &charge).await;
+        let loans = LoanBook::open(&file)?;
+        await_deaths(&device, &board, &loans, &charge).await;
+        end_orphaned_loans(&device, &loans, charge.processes[0]);
         // Its number may belong to another mount by now.
         if !device.is_connected() || !board.close_office(charge.number) {
             return Ok(());
@@ -86,6 +89,7 @@ pub fn run(socket: UnixStream) -> io::Result<()> {
         background.widen();
         let mut cover = last_purge::run(&machine, &board).await;
         board.forsake();
+        starvation::end_loans(&loans);
         switch.abort(&device)?;
         // Without a switch, a mount that is out of the tree ends only with the device.
         let is_any_stuck = || charge.processes.into_iter().any(|it| life_of(it) == Life::Stuck);
@@ -98,8 +102,9 @@ pub fn run(socket: UnixStream) -> io::Result<()> {
 
 /// Ends when nobody else can be relied on to empty the kernel's cache in time, or the mount has ended,
 /// or has another supervisor.
-async fn await_deaths(device: &Device, board: &Board, charge: &Charge) {
+async fn await_deaths(device: &Device, board: &Board, loans: &LoanBook, charge: &Charge) {
     while device.is_connected() && !board.has_passed_on(charge.number) {
+        end_orphaned_loans(device, loans, charge.processes[0]);
         let calm = board.lease_left().saturating_sub(LEASE_MARGIN);
         match charge.processes.map(|process| life_of(process) == Life::Running) {
             [false, false] => return,
@@ -111,6 +116,12 @@ async fn await_deaths(device: &Device, board: &Board, charge: &Charge) {
             }
             _ => sleep(calm.clamp(SHORTEST_LOOK_INTERVAL, LOOK_INTERVAL)).await,
         }
+    }
+}
+
+fn end_orphaned_loans(device: &Device, loans: &LoanBook, daemon: u32) {
+    if !device.is_connected() || life_of(daemon) != Life::Running {
+        starvation::end_loans(loans);
     }
 }
 
