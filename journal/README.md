@@ -146,11 +146,10 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [Calls give `EIO` if a master dies, or a holder is stuck, while etcd has no quorum](dead-master-stays-without-etcd.md)
 - [Others get `EIO` if one recall hangs on a node that also has a long job (for up to a minute), or while the disk is slow for all (for up to ten minutes)](stuck-holder-is-excused.md)
 - [A call outlasts 30 s if it is already old, and queues in the kernel behind another user's slow call](long-queue-outlasts-deadline.md)
-- [A starved program holds up other nodes for up to 3.6 s, or 25 s for a `chown`](starved-caller-holds-up-other-nodes.md)
+- [A starved program holds up other nodes for up to 3.6 s, or until they give `EIO` if it is in a `chmod` or has a page locked](starved-caller-holds-up-other-nodes.md)
 - [A node stops, and gives `ENOTCONN`, if its supervisor dies while the node has no lease](busy-supervisor-is-not-replaced.md)
 - [A poor link slows the farm, and nobody is fenced, if it is under 70 ms late, drops only packets over 16 KiB, is a SAN's and takes under a second, or spoils only a data connection that is never quiet](poor-links-are-not-graded.md)
 - [One failure has cost other nodes 12.6 s, and 22.5 s on a SAN, at the farm's peak or on busy machines](failure-costs-over-ten-seconds.md)
-- [A node is fenced if a thread keeps a page locked for 5 s, and no loan of a processor reaches it](locked-page-fences-node.md)
 - [A node can stand still, and be fenced, while a program frees an inode that has tens of gigabytes cached, or a smaller one if no loan of a processor reaches it](event-loop-waits-for-starved-program.md)
 - [A healthy node may be fenced when faults overlap, all masters are away, or a thousand members leave together](overlapping-faults-fence-nodes.md)
 - [A healthy node is fenced if it gets no processor for 5 s, or writes on a new SAN path, or if etcd is emptied just as a master starts and a node joins](paused-node-is-fenced.md)
@@ -215,6 +214,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [A hung node was excused by waits that had nothing to do with it](hung-node-is-excused-too-long.md)
 - [A node that unmounted while flushes stalled was fenced](leaving-node-is-fenced.md)
 - [A program kept real-time priority when the daemon was killed](loan-outlives-daemon.md)
+- [A starved thread's page got its node fenced](locked-page-fences-node.md)
 - [A node whose flushes alone stalled was never fenced](own-flushes-stall.md)
 - [A call outlasted 30 s in a long queue of short waits](short-waits-make-long-queue.md)
 - [A slow data connection, a slow path and a slightly slow master were all kept](slow-data-connection-is-kept.md)

@@ -1,21 +1,23 @@
-# A node is fenced
+# A starved thread's page got its node fenced
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-A node is fenced if a thread keeps a page locked for 5 s, and no loan of a processor reaches it. Do not freeze programs that use the volume.
+On a node whose daemon lacked `CAP_SYS_NICE`, a user's threads got no processor in the middle of their faults. Another node wrote to that page, and this one was fenced for keeping its lock.
 
 ## The cause
 
-A recall waits for the page, and a late demote looks like a hang.
+A recall waits for the page's lock, and a late demote looked like a hang.
 
-The background is in [A hostile user](a-hostile-user.md).
+## The fix
 
-## What was tried
-
-Nothing has been tried.
+The thread that looks for starved programs now says when two things hold: a thread of ours waits for a page, and a starved thread is in the kernel's code for files.
+Recalls that have stood still for 1.5 s then count as making progress, and the log says why. Progress used to excuse only an inode's lock, and now excuses that of a hot file's page too.
+Killing the program would not help, since it must run to let go of the page.
 
 ## The test
 
-[`locked-page-fences-node`](../tests/bugs/users/locked-page-fences-node.py) is expected to fail, though it may pass by chance. It starves faulting threads on a node whose daemon lacks `CAP_SYS_NICE`.
+[`locked-page-fences-node`](../tests/bugs/users/locked-page-fences-node.py).
+
+## The cost
+
+By reading: [other nodes wait for that file](starved-caller-holds-up-other-nodes.md) until the program has run, and may get `EIO`, where a fencing freed it within 10 s. A real hang of another recall is excused meanwhile.

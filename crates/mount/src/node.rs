@@ -23,6 +23,8 @@ use crate::{Ended, Membership, Mount, MountError, MountSettings};
 const BUFFER_SHARE: u64 = 16;
 /// A recall that stands still for this long may be waiting for a program that gets no processor.
 const SUSPICIOUS_STALL: Duration = Duration::from_millis(400);
+/// A stall that a starved program causes is no hang, and must be excused well before it is blamed.
+const EXCUSED_STALL: Duration = Duration::from_millis(1500);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(30);
 
@@ -89,11 +91,15 @@ pub async fn run(environment: &Environment, mut settings: NodeSettings) -> Resul
 async fn relieve_the_starved(filesystem: Filesystem, cache: Rc<KernelCache>) {
     let (reliever, mut earlier) = (Reliever::start(), FxHashSet::default());
     loop {
-        let answered = cache.answered.take();
+        let (answered, stall) = (cache.answered.take(), filesystem.longest_stall());
+        if stall >= EXCUSED_STALL && reliever.has_found_a_cause() {
+            tracing::warn!("a starved program holds up other nodes; has the daemon CAP_SYS_NICE?");
+            cache.excuse_recalls();
+        }
         reliever.tell(Report {
             silent: earlier.difference(&answered).copied().collect(),
             late: cache.take_late_threads(),
-            is_held_up: filesystem.longest_stall() >= SUSPICIOUS_STALL || cache.has_stragglers(),
+            is_held_up: stall >= SUSPICIOUS_STALL || cache.has_stragglers(),
         });
         earlier = answered;
         sleep(starvation::ROUND).await;

@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::rc::Rc;
 
-use glockworks_cluster::{Holder, Kind, Mode};
+use glockworks_cluster::{Holder, Kind, LockId, Mode};
 use glockworks_runtime::{Instant, now, timeout};
 use rustc_hash::FxHashMap;
 
@@ -149,13 +149,16 @@ impl Node {
         writable_only: bool,
     ) {
         let (inode, mut progress) = (state.id, self.upper.recall_progress(state.id));
+        let locks = [lock_of(Kind::Inode, inode), LockId::new(Kind::Page, inode.0, pages.start)];
         let mut recalled = self.upper.recall_pages(inode, pages, writable_only);
         let follow = async {
             while timeout(NOTICEABLE, &mut recalled).await.is_err() {
                 let latest = self.upper.recall_progress(inode);
                 if std::mem::replace(&mut progress, latest) < latest {
                     self.recalls.note_progress(inode);
-                    self.member.note_progress(lock_of(Kind::Inode, inode), self.next_number());
+                    for lock in locks {
+                        self.member.note_progress(lock, self.next_number());
+                    }
                 }
             }
         };

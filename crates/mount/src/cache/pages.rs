@@ -276,6 +276,13 @@ impl KernelCache {
         self.existing(inode, |cached| cached.pages.as_deref().map(count)).flatten().unwrap_or(0)
     }
 
+    /// Has the recalls that are under way count as having made progress.
+    pub fn excuse_recalls(&self) {
+        for pages in self.inodes.borrow().values().filter_map(|cached| cached.pages.as_ref()) {
+            pages.slices_done.fetch_add(u64::from(!pages.pieces.is_empty()), Relaxed);
+        }
+    }
+
     pub(super) fn has_unanswered_reads(&self, inode: InodeId) -> bool {
         let has_any = |pages: &Pages| !pages.unanswered_reads.is_empty();
         self.existing(inode, |cached| cached.pages.as_deref().is_some_and(has_any)) == Some(true)

@@ -126,20 +126,30 @@ pub struct Report {
 /// A thread that gives the loans, for as long as this lives. Giving them needs `CAP_SYS_NICE`.
 ///
 /// It needs neither a worker nor the event loop, since either may be what is held up.
-pub struct Reliever(SyncSender<Report>);
+pub struct Reliever {
+    reports: SyncSender<Report>,
+    has_found_a_cause: Arc<AtomicBool>,
+}
 
 impl Reliever {
     pub fn start() -> Self {
         let (sender, reports) = mpsc::sync_channel(MOST_REPORTS);
         let thread = std::thread::Builder::new().name("reliever".into());
-        if let Err(error) = thread.spawn(move || Relief::default().run(&reports)) {
+        let relief = Relief::default();
+        let has_found_a_cause = Arc::clone(&relief.has_found_a_cause);
+        if let Err(error) = thread.spawn(move || relief.run(&reports)) {
             tracing::error!(%error, "cannot start a thread, so starved programs will get no help");
         }
-        Self(sender)
+        Self { reports: sender, has_found_a_cause }
     }
 
     pub fn tell(&self, report: Report) {
-        let _another_will_follow = self.0.try_send(report);
+        let _another_will_follow = self.reports.try_send(report);
+    }
+
+    /// Whether the last round left a thread of ours waiting for a page, and a starved one that may have it.
+    pub fn has_found_a_cause(&self) -> bool {
+        self.has_found_a_cause.load(Relaxed)
     }
 }
 
@@ -151,6 +161,7 @@ struct Relief {
     needy: FxHashMap<u32, Instant>,
     /// As of the latest report.
     late: FxHashSet<u32>,
+    has_found_a_cause: Arc<AtomicBool>,
 }
 
 impl Relief {
@@ -184,6 +195,13 @@ impl Relief {
         if !(self.needy.is_empty() && others.is_empty()) {
             self.lend(&others, ROUND);
         }
+        let may_have_a_page = |&thread: &u32| {
+            state_of(thread) == Some('R') && stack_of(thread).is_none_or(|it| is_file_work(&it))
+        };
+        let is_cause = is_held_up
+            && threads_of(std::process::id()).into_iter().any(waits_for_a_page)
+            && self.needy.keys().chain(&others).any(may_have_a_page);
+        self.has_found_a_cause.store(is_cause, Relaxed);
     }
 
     fn find_starved_callers(&mut self) -> bool {
