@@ -770,3 +770,7 @@ At 5eb8357, fifteen tests or groups of tests were known to be eased, to fail now
 ## A share for each block of user numbers
 
 The users of `blocked-looks-hold-up-chown` now lie 65,536 apart. Neighbours would share 64 threads, and no longer fill the pool. Its limit is the same.
+
+## A script that cached nothing
+
+`event-loop-waits-for-starved-program` had stopped showing its bug, since `read` caches nothing on a node that may not lend. It is now `freed-cache-fences-node`, fills the cache through a mapping, and must pass. The old name runs it with a small file.

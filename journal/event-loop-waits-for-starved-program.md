@@ -4,7 +4,7 @@
 
 ## How it shows
 
-A node can stand still, and be fenced, while a program frees an inode that has tens of gigabytes cached, or a smaller one if no loan of a processor reaches it. Leave the daemon `CAP_SYS_NICE`.
+A node can stand still, and be fenced if a program loses its processor while it frees a small inode, and no loan of a processor reaches it. Leave the daemon `CAP_SYS_NICE`.
 
 ## The cause
 
@@ -15,9 +15,10 @@ The background is in [`nice rm` of a cached file got the node fenced](nice-rm-fe
 
 ## What was tried
 
-A removed file's pages are now dropped first, and a starved program that frees an inode gets [long loans](idle-lookup-fences-node.md). A whole cure needs the daemon to
-hold the last reference to each inode that has many pages, which has not been tried.
+A removed file's pages are dropped first, a starved program that frees an inode gets [long loans](idle-lookup-fences-node.md), and the daemon [holds each inode that has 16 MiB cached](freed-cache-fences-node.md).
+So a program frees an inode in a few milliseconds of its own time. To hold every inode would need a watch for each, and keep them all from being reclaimed.
+One fix is left to try: sending notifications about inodes that no request pins from a worker. The recalls of that inode would still wait, and would need an excuse.
 
 ## The test
 
-[`event-loop-waits-for-starved-program`](../tests/bugs/stuck/event-loop-waits-for-starved-program.py) is expected to fail, though it may pass by chance. Its daemons lack `CAP_SYS_NICE`, and 500 MiB are then enough.
+[`event-loop-waits-for-starved-program`](../tests/bugs/stuck/event-loop-waits-for-starved-program.py) is expected to fail, though it mostly passes by chance. Its daemons lack `CAP_SYS_NICE`.

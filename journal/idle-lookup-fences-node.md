@@ -27,7 +27,7 @@ By reading, a starved program that frees a large inode has up to nine tenths of 
 
 ## What is left
 
-The event loop [still waits](event-loop-waits-for-starved-program.md) for as long as the work takes.
+The event loop [still waits](event-loop-waits-for-starved-program.md) for as long as the work takes, but a large inode [is now freed by the daemon](freed-cache-fences-node.md).
 
 ## Attempts to break it
 

@@ -1,24 +1,4 @@
-"""As idle-lookup-fences-node, but the daemons may not lend a processor to the program that frees the inode. The daemon's one thread
-waits for that program in the kernel, and the node is fenced. Right: only that program is slow."""
-from watch import *
-USER, CORE, SIZE = 54321, [max(os.sched_getaffinity(0))], 500 << 20
-cached = Figures(1)
-def cache():
-    with open(M[0] + "/old", "wb") as f: f.truncate(SIZE); os.fsync(f.fileno())
-    with open(M[0] + "/old", "rb", 0) as f:
-        os.rename(M[1] + "/old", M[1] + "/new")
-        while f.read(1 << 20): pass
-    cached[0] = True
-def look():
-    os.sched_setaffinity(0, CORE); os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0)); os.path.exists(M[0] + "/old")
-def main():
-    peek_at = lambda process, what: attempt(lambda: open(f"/proc/{process}/{what}").read())
-    daemon = pid("node-0"); fork(cache)
-    if not within(10, lambda: cached[0]): return False
-    renderers, looker = [fork(lambda: spin(CORE), USER) for _ in range(4)], fork(look, USER)
-    within(8, lambda: "evict" in peek_at(looker, "stack")); fork(lambda: os.chmod(M[1] + "/new", 0o600))
-    fenced, place = within(12, lambda: any("node-0" in line for line in logged("marked dead"))), peek_at(daemon, "wchan")
-    signal_all(renderers, signal.SIGKILL); print(f"the daemon's thread is in {place}", *logged("marked dead")[:1], sep="\n")
-    return fenced and "freeing" in place
-assert libc.prctl(24, 23, 0, 0, 0) == 0                          # the daemons get no CAP_SYS_NICE
-run(main)
+"""As freed-cache-fences-node, but the file is too small for the daemon to keep its inode. The starved program must lose its processor within a few milliseconds."""
+import pathlib, runpy, sys
+sys.argv.append("small")
+runpy.run_path(pathlib.Path(__file__).with_name("freed-cache-fences-node.py"))

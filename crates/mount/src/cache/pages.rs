@@ -24,7 +24,7 @@ use tokio::sync::oneshot;
 
 use super::callers::Sleeper;
 use super::{Cached, KernelCache, Purpose};
-use crate::machine::{Lane, Worker};
+use crate::machine::{Anchor, Lane, Worker};
 use crate::runs::{overlap, without};
 use crate::supervisor::Listing;
 
@@ -45,6 +45,9 @@ const MOST_RUNS: usize = 1024;
 const SLICE_PAGES: u64 = 4096;
 /// A piece can span a sparse file of any size.
 const MOST_SLICES: u64 = 4096;
+/// Whoever lets go of an inode last drops its pages, and the event loop's notifications about it wait
+/// meanwhile. That could be a starved program, so a file that has been given this many gets an [`Anchor`].
+const ANCHORED_PAGES: u64 = 4096;
 
 /// Starts bringing recalled pages' late stores into the backlog, and drops the sender when that is done.
 pub type Settler = Box<dyn Fn(InodeId, Range<u64>, oneshot::Sender<()>)>;
@@ -69,6 +72,9 @@ pub struct Pages {
     waiters: Vec<Waiter>,
     listing: Option<Listing>,
     slices_done: Arc<AtomicU64>,
+    handed_out: u64,
+    /// A job sends it here. It goes with this record, once the kernel has none of the pages.
+    anchor: Option<oneshot::Receiver<io::Result<Anchor>>>,
 }
 
 #[derive(Clone)]
@@ -189,6 +195,10 @@ impl UnansweredRead {
             }
             let listing = pages.listing.get_or_insert_with(|| cache.link.list_file(self.inode.0));
             listing.extend_to(self.pages.end);
+            pages.handed_out += self.pages.end - self.pages.start;
+            if pages.handed_out >= ANCHORED_PAGES {
+                pages.anchor.get_or_insert_with(|| cache.anchor(self.inode));
+            }
         });
     }
 }
@@ -325,6 +335,16 @@ impl KernelCache {
                 drop(self.take_back_pages(inode, 0..u64::MAX, Which::Writable));
             }
         }
+    }
+
+    fn anchor(&self, inode: InodeId) -> oneshot::Receiver<io::Result<Anchor>> {
+        let (own, node) = (self.own_calls.clone(), self.node_of(inode));
+        let (sender, anchor) = oneshot::channel();
+        drop(self.machine.start(async move |worker| {
+            let _own = own.enter(worker, inode, Purpose::Probe);
+            let _no_longer_needed = sender.send(worker.anchor(node).await);
+        }));
+        anchor
     }
 
     async fn write_in_place(&self, inode: InodeId) -> io::Result<()> {

@@ -23,8 +23,8 @@ use rustix::fs::{
 use super::procfs::{self, Unseen, read_about_thread, status_of};
 use super::subordinates::Subordinates;
 use super::{
-    BlockedThread, Blocking, Frame, Job, Lane, Machine, OwnFile, Requests, Worker, shelves,
-    starvation,
+    Anchor, BlockedThread, Blocking, Frame, Job, Lane, Machine, OwnFile, Requests, Worker, anchors,
+    shelves, starvation,
 };
 use crate::kernel::abi::Stat;
 use crate::kernel::{Device, Doorstep, OwnMount, Reader, handshake};
@@ -280,6 +280,10 @@ impl Worker for Linux {
                 Ok(renameat_with(root.reach(from.0)?, from.1, root.reach(to.0)?, to.1, flags)?)
             })
         })
+    }
+
+    fn anchor(&self, node: u64) -> Blocking<'_, io::Result<Anchor>> {
+        Box::pin(async move { anchors::anchor(&self.reach(node)?) })
     }
 
     fn cached_attributes(&self, node: u64) -> Blocking<'_, io::Result<Stat>> {

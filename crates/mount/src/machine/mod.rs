@@ -7,8 +7,8 @@
 //! Every program on the machine may be hostile, so three rules hold for all that is built on this.
 //!
 //! 1. The event loop makes no system call that a user can block. It reads only our own [`procfs`].
-//!    A notification does wait for an inode that some program is freeing, so we empty an inode before
-//!    a program can free it, and [`starvation`] helps that program without the loop.
+//!    A notification does wait for an inode that some program is freeing, so a large one has an
+//!    [`Anchor`] until we have emptied it, and [`starvation`] helps that program without the loop.
 //! 2. A recall never waits for a free worker, since it has a [`Lane`] of its own. Nor does it wait
 //!    for the watch of a thread to end: a caller gets a second by the clock, and is then guarded against.
 //! 3. Nothing that a user does grows a stack, a pool or a table without limit, and no change to a
@@ -49,6 +49,9 @@ pub struct BlockedThread {
 
 /// On Linux this blocks its thread when it is polled. In the simulator it waits on the seeded clock.
 pub type Blocking<'a, T> = LocalBoxFuture<'a, T>;
+
+/// Keeps an inode in the kernel's cache, though not its entries or its mount. Dropping it never blocks.
+pub type Anchor = Box<dyn Send>;
 
 pub type Job = Box<dyn for<'a> FnOnce(&'a dyn Worker) -> Blocking<'a, ()> + Send>;
 
@@ -213,6 +216,9 @@ pub trait Worker {
         to: (u64, &'a [u8]),
         flags: u32,
     ) -> Blocking<'a, io::Result<()>>;
+
+    /// The check of the inode's permissions may cause a GETATTR.
+    fn anchor(&self, node: u64) -> Blocking<'_, io::Result<Anchor>>;
 
     /// The attributes that the kernel has of a cached inode, which cost no request about it.
     fn cached_attributes(&self, node: u64) -> Blocking<'_, io::Result<Stat>>;

@@ -82,13 +82,15 @@ pub fn path_of(file: &impl AsRawFd) -> io::Result<PathBuf> {
     read_link(&format!("self/fd/{}", file.as_raw_fd()))
 }
 
+/// Makes our top the working directory of this thread alone, for good.
+pub(super) fn enter() -> io::Result<()> {
+    nix::sched::unshare(nix::sched::CloneFlags::CLONE_FS)?;
+    Ok(nix::unistd::fchdir(mount()?)?)
+}
+
 /// For a call that takes only a path: runs it on a thread whose working directory is our top.
 pub fn within<T: Send>(call: impl FnOnce() -> T + Send) -> io::Result<T> {
-    let enter_and_call = || {
-        nix::sched::unshare(nix::sched::CloneFlags::CLONE_FS)?;
-        nix::unistd::fchdir(mount()?)?;
-        Ok(call())
-    };
+    let enter_and_call = || enter().map(|()| call());
     std::thread::scope(|scope| {
         let thread = std::thread::Builder::new().spawn_scoped(scope, enter_and_call)?;
         thread.join().expect("a panic ends the process")

@@ -11,7 +11,7 @@ use glockworks_fs::access::Protection;
 use glockworks_fs::interface::{InodeId, PAGE_BYTES};
 use glockworks_mount::abi;
 use glockworks_mount::machine::{
-    BlockedThread, Blocking, Frame, Job, Lane, Machine, OwnFile, Requests, Unseen, Worker,
+    Anchor, BlockedThread, Blocking, Frame, Job, Lane, Machine, OwnFile, Requests, Unseen, Worker,
 };
 use glockworks_runtime::Instant;
 use nix::errno::Errno;
@@ -243,6 +243,11 @@ impl Worker for Thread {
             };
             threads.iter().filter_map(sight).collect()
         })
+    }
+
+    /// The model frees an inode in no time.
+    fn anchor(&self, _node: u64) -> Blocking<'_, io::Result<Anchor>> {
+        Box::pin(async { Err(io::ErrorKind::Unsupported.into()) })
     }
 
     fn parent_of(&self, directory: u64) -> Blocking<'_, io::Result<u64>> {
