@@ -15,7 +15,11 @@ The background is in [A hostile user](a-hostile-user.md).
 ## What was tried
 
 Loans have since been [limited to threads that hold somebody up](loan-resets-niceness.md), which has not ended it. On four cores, 16 nodes and 400 processes did as much at a niceness
-of 10 or 19 as at 0. With 32 nodes and 800 processes, a render that took 12 s had not ended after 35 s at a niceness of 10. Where the time now goes was not measured.
+of 10 or 19 as at 0. With 32 nodes and 800 processes, a render that took 12 s had not ended after 35 s at a niceness of 10.
+
+With 20 nodes on two cores, the threads that give loans took 35 of the 50 s that the cores had during the nice render, and the render itself took 3 s.
+A build in which they go into real time only for the loans themselves brought that to 16 s, but the daemons' other threads took most of the rest. The render had still not ended after 35 s in either of two runs, so it was not kept.
+One fix is left to try: a single lender for the whole machine, which a paused daemon must not be able to hold up.
 
 ## The test
 

@@ -14,7 +14,8 @@ The background is in [A short queue in the kernel](a-short-queue-in-the-kernel.m
 
 ## What was tried
 
-No cure is known. It slows only that node.
+It slows only that node. A build kept helping every blocked thread of low priority once one had been found starved, so that none would have to be noticed in its turn.
+Root still waited 2.3 and 3.4 s, against 5.2 s without it, and each run ends at the first wait of over 2 s. It was not kept, since it lends to more threads and cures nothing. No other fix is known.
 
 ## The test
 
