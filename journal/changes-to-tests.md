@@ -774,3 +774,8 @@ The users of `blocked-looks-hold-up-chown` now lie 65,536 apart. Neighbours woul
 ## A script that cached nothing
 
 `event-loop-waits-for-starved-program` had stopped showing its bug, since `read` caches nothing on a node that may not lend. It is now `freed-cache-fences-node`, fills the cache through a mapping, and must pass. The old name runs it with a small file.
+
+## The bystander of `queues` has a folder of its own
+
+Its file lay in the root, where the other node looks names up and fetches their neighbours ahead. In about one seed in 1,500, that node so took a shared lock on the file just before the masters went.
+The next write did need a master, and rightly failed when they had been silent for 25 s. The test's premise was wrong. Its check is the same: no write or sync of the bystander's may fail.

@@ -50,7 +50,9 @@ pub async fn simulate() {
     };
     let spares_the_disk = !is_slow_at_first && matches!(outage, MastersDie | MastersPause);
     let bystander = stage.cast(0, 0, Temper::PROMPT);
-    must(&bystander, Call::Open("/private".into(), O_CREAT | O_RDWR, 0o644)).await;
+    // The other node may fetch any neighbour of a name that it looks up, and so share its lock.
+    must(&bystander, Call::MakeDirectory("/private".into(), 0o755)).await;
+    must(&bystander, Call::Open("/private/file".into(), O_CREAT | O_RDWR, 0o644)).await;
     must(&bystander, Call::Write(0, 1)).await;
     must(&bystander, Call::Sync).await;
 
