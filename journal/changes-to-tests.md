@@ -741,13 +741,13 @@ At 5eb8357, fifteen tests or groups of tests were known to be eased, to fail now
 | The test | How it stands |
 |---|---|
 | `no_size_that_comes_late_costs_a_byte` failed now and then | It met [a real loss](pinned-page-loses-store.md), which was fixed. The test is unchanged. |
-| Fixed seeds are dealt anew by any change of timing | That is still so. But `mounts` failed 5 of 300 fresh seeds then, and has now failed none of over 1,800. |
+| Fixed seeds are dealt anew by any change of timing | That is still so. But `mounts` failed 5 of 300 fresh seeds then, and has now failed none of over 2,100. |
 | Two of the mount's tests of deadlines failed once under overload | Never explained. No limit was changed. |
 | `audit short` fails if a wait without a fault passes 3 s | It keeps that limit. The one failure of its bad links was never explained. |
 | A late `EIO` from a sync needed no loss | *New:* in `mounts` it needs a change of that inode through that kernel, not synced, and under 5 s old when the trouble began unless it is a store. The audit has the same rule. Neither can tell whether that change was really lost, and in `mounts` such a removal or rename excuses any inode's first sync. |
 | `queues` excused its bystander in a long outage | The excuse has gone. |
 | Three checks of `ages` were dropped | They are back, for a victim who is not the poser. |
-| A slight delay could slow 1 call in 6 | Not mended. At 1 in 20 it fails, with 30 slow calls of 307. |
+| A slight delay could slow 1 call in 6 | It stays, since 1 in 20 was wrong. With a delay of zero, up to 13% of the calls in a run are slow too, and 2.7% on average, against 1.9 to 2.6% under the faults. |
 | The starved grower's test starves one reply | Not mended. Its random form meets [an open bug](locked-page-fences-node.md). |
 | The audit's excuses | *New:* it no longer excuses a stale page after a freeze, nor the fencing of an untouched node while the masters are away or faults overlap. Two freezes then failed a run, on [the known bug](frozen-machine-stale-mapping.md). `audit short` has none of these faults. The excuses for the age of a safe change, saturated processors, `bounce` and a daemon that ends went earlier. |
 | `audit races` is not in `make test` | It stays out. Its schedules are the machine's, and it can meet open bugs, so it could fail by chance. It keeps its excuse for `getcwd`, which `--strict` takes away. The simulator's races are in, and replay exactly. |

@@ -14,8 +14,19 @@ Known bugs are not excused. *Kept* means only that these runs did not show other
 | e137ff3 | 12 | 7 | 42 | 0.8 million | 7 | 50 | 91 |
 | 591b74a | 113 | 60 | 422 | 12.2 million | 18 | 48 | 82 |
 | b241d8f | 58 | 24 | 204 | 5.1 million | 7 | 59 | 82 |
+| 73c1b25 | 22 | 18 | 74 | 1.5 million | 3 | 62 | 83 |
 
 The rows do not compare directly, since they have different shares of runs that were aimed at one kind of call or fault.
+
+## At 73c1b25
+
+Every run drew everything from a fresh seed. Two ran at once, on four cores, with a build of the dev profile. The longest call took 3.0 s with no fault, 6.0 s on a bystander of one fault, and 25.7 s in all.
+No violation showed a new bug. So few runs say little about the bugs that b241d8f showed once or twice.
+
+| Bug | Promises that it broke | Runs | A seed |
+|---|---|---|---|
+| [A lock on a directory](directory-lock-two-holders.md) | P30 | 4 | 99367364 |
+| [A refused writer refuses an `exec`](refused-writer-refuses-exec.md) | P34, P37 | 1 | 52889053 |
 
 ## At b241d8f
 
