@@ -779,3 +779,13 @@ The users of `blocked-looks-hold-up-chown` now lie 65,536 apart. Neighbours woul
 
 Its file lay in the root, where the other node looks names up and fetches their neighbours ahead. In about one seed in 1,500, that node so took a shared lock on the file just before the masters went.
 The next write did need a master, and rightly failed when they had been silent for 25 s. The test's premise was wrong. Its check is the same: no write or sync of the bystander's may fail.
+
+## A second reading of the tests of rings, hosts and queues
+
+Read by someone who wrote none of the changes.
+
+| Change | As strict? |
+|---|---|
+| `real/transfers.rs` allows a ring `EAGAIN` in two cases only | Stricter than before. One of them, `RWF_NOAPPEND` at a log's old end, was not allowed at 5eb8357. |
+| `hostile_peers.rs` writes and skips a deadline | Yes. No check changed. |
+| The bystander of `queues` has a folder of its own | Its checks are the same, but the workload was changed after a fixed seed had failed. The old one assumed that the bystander had its lock, which no document promises once another node reads ahead. Nothing now tests a write whose lock was taken in that way. |
