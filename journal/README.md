@@ -168,7 +168,6 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A punch gives `EBUSY` or `EOPNOTSUPP`, and a slow punch or shrink fails a fault or the next sync, while threads of its node fault on the range](punch-beside-faults-gives-ebusy.md)
 - [An append under `RLIMIT_FSIZE` gets `SIGXFSZ` while its node has no lease](hidden-end-kills-appender.md)
 - [A full volume gives `EIO` or `SIGBUS` in place of `ENOSPC`, and writes take seconds, while other programs keep freeing a little, or on an overloaded farm](full-volume-gives-eio.md)
-- [A rename gives `EIO` after 25 s with no fault if many nodes move names between nested directories that all of them change, and the disk is 40 ms away](hot-moves-give-eio.md)
 - [A write gives `ENOSPC` though it has room in allocated space on a full store, with 0.2% free, or just after another node made room](full-store-refuses-allocated-space.md)
 - [A lock gives `ENOLCK` if its `struct flock` is in secret memory](secret-range-gives-enolck.md)
 - [A write through an `io_uring` that races another node's growth gives `EAGAIN`, or is taken for an append](racing-ring-write-is-in-doubt.md)
@@ -234,6 +233,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [`link` gave `ENOENT` beside the removal of a name that the kernel had not counted](link-count-too-low.md)
 - [`getcwd` kept the path of a removed directory](getcwd-keeps-removed-path.md)
 - [A `chown` or truncate that failed late was not announced](failed-change-is-not-announced.md)
+- [A rename between hot directories gave `EIO` with no fault](hot-moves-give-eio.md)
 - [`mkdir` of a name that existed gave `ESTALE`](mkdir-gives-estale.md)
 - [Nodes took over a mebibyte more than a full store had room for](old-share-overfills-store.md)
 - [A write through an `io_uring` gave `EAGAIN` at an old end, and so did racing appends](ring-write-gives-eagain.md)

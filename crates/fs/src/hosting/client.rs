@@ -21,6 +21,8 @@ const ANSWER_PATIENCE: Duration = Duration::from_secs(4);
 const SILENCE_PATIENCE: Duration = Duration::from_secs(2);
 /// A refusal mostly means that the host lock is just now arriving or leaving.
 const REFUSAL_PATIENCE: Duration = Duration::from_millis(100);
+/// A caller that has waited out this many slow handovers may never catch a host at work.
+const MOST_SLOW_REFUSALS: u32 = 8;
 const SHORT_PAUSE: Duration = Duration::from_millis(1);
 const LONG_PAUSE: Duration = Duration::from_millis(20);
 const DEAD_HOST_PAUSE: Duration = Duration::from_millis(500);
@@ -71,6 +73,7 @@ impl Node {
         work: &Work,
     ) -> Attempt<Answer> {
         let (mut letdown, mut dead_host): (Option<Letdown>, _) = (None, None);
+        let mut slow_refusals = 0;
         loop {
             let (peer, tenure) = match self.find_host(state.id, deferred).await? {
                 Host::There(peer, tenure) => (peer, tenure),
@@ -90,7 +93,8 @@ impl Node {
                 self.note_handoff(state.id);
             }
             let is_alive = self.member.is_member(peer);
-            if is_alive && earlier.is_some_and(|earlier| earlier.take_over_at <= now()) {
+            let is_due = earlier.is_some_and(|earlier| earlier.take_over_at <= now());
+            if is_alive && (is_due || slow_refusals >= MOST_SLOW_REFUSALS) {
                 self.take_over_from(peer, state.id, deferred).await?;
             } else if !is_alive && dead_host.replace(peer) == Some(peer) {
                 // The master has confirmed it. Every node asking again and again would swamp it.
@@ -102,8 +106,12 @@ impl Node {
             } else if !is_alive || earlier.is_some_and(|earlier| earlier.in_doubt) {
                 sleep(LONG_PAUSE).await;
             } else {
+                let sent = now();
                 let (in_doubt, patience) = match self.send((peer, tenure), state.id, work).await {
-                    Ok(Err(Setback::NotHost)) => (false, REFUSAL_PATIENCE),
+                    Ok(Err(Setback::NotHost)) => {
+                        slow_refusals += u32::from(sent.elapsed() >= REFUSAL_PATIENCE);
+                        (false, REFUSAL_PATIENCE)
+                    }
                     Ok(outcome) => return outcome,
                     // Spread out, so that most of its callers find that another has taken over.
                     Err(Some(CallError::Rerouted)) => (true, LONG_PAUSE * (random() % 16) as u32),

@@ -68,6 +68,8 @@ pub(crate) struct Deferred {
     pub(crate) since: Instant,
     /// When this node last moved a file between this directory and one that was not hot.
     pub(crate) last_cold_move: Cell<Option<Instant>>,
+    /// How often this node has set out to move a name into or out of it.
+    pub(crate) moves: Cell<u64>,
     /// Which inodes may know their names in this directory. See [`crate::names::KnownName`].
     pub(crate) name_hints: RefCell<FxHashMap<Bytes, InodeId>>,
 }
@@ -91,6 +93,7 @@ impl Deferred {
             described_at: Cell::new(now()),
             since: now(),
             last_cold_move: Cell::default(),
+            moves: Cell::default(),
             name_hints: RefCell::default(),
         }
     }

@@ -1,21 +1,26 @@
 //! The host's side: doing other nodes' work, and answering only with what no crash can undo.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use glockworks_cluster::{Deferral, Incarnation, Mode, Request, Tenure, Wait};
-use glockworks_runtime::{Instant, now};
+use glockworks_cluster::{Deferral, Incarnation, Kind, Mode, Request, Tenure, Wait};
+use glockworks_runtime::{Instant, now, sleep};
 use serde::Serialize;
 
 use super::work::{Call, Message, Reply};
 use super::{Answer, Site, Work};
-use crate::interface::Error;
-use crate::locking::InodeState;
+use crate::interface::{Error, InodeId};
+use crate::locking::{InodeState, lock_of};
 use crate::node::Node;
 use crate::setback::{Attempt, Setback};
 use crate::signal::Pass;
 use crate::storage::Owner;
+
+/// Well short of the time for which a caller waits for an answer.
+const LONGEST_HANDOVER: Duration = Duration::from_secs(2);
+const HANDOVER_POLL: Duration = Duration::from_millis(1);
 
 fn encode(answer: &impl Serialize) -> Bytes {
     postcard::to_stdvec(answer).expect("an answer can always be encoded").into()
@@ -85,6 +90,7 @@ impl Node {
         work.vet()?;
         let state = self.inodes.get(inode).ok_or(Setback::NotHost)?;
         if state.deferred().is_none_or(|deferred| deferred.tenure.get() != Some(tenure)) {
+            self.outwait_handover(inode, tenure).await;
             return Err(Setback::NotHost);
         }
         // Pages may be locked only under the inode's lock.
@@ -95,6 +101,18 @@ impl Node {
         };
         let until = Some(Instant::from_nanoseconds(until));
         self.host(&state, tenure, (caller, until), None, work).await
+    }
+
+    /// A caller that is refused for long queues for the host lock itself. If all did so during one
+    /// slow handover, each would cause another, and no host would stay for long enough to serve.
+    async fn outwait_handover(&self, inode: InodeId, tenure: Tenure) {
+        let (lock, began) = (lock_of(Kind::Host, inode), now());
+        while self.member.tenure(lock) == Some(tenure)
+            && self.member.is_called_back(lock)
+            && began.elapsed() < LONGEST_HANDOVER
+        {
+            sleep(HANDOVER_POLL).await;
+        }
     }
 
     pub(super) async fn host(

@@ -1,5 +1,6 @@
 //! Having a host do a rename: whose host to ask, and what the sender must do before and after.
 
+use std::cmp::Reverse;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -17,10 +18,20 @@ use crate::storage::{Owner, View};
 /// Two moves so close together are worth making a directory hot for.
 const MOVES_GAP: Duration = Duration::from_secs(2);
 
-/// If both are hot, the one that has been so for longer, which is likely to have more users.
+/// If both are hot, the one that more moves have in common, or else that has been hot for longer.
+/// The hosts of its several partners would otherwise keep taking it from each other.
 pub(super) fn whose_host(locks: &LockSet, directories: [InodeId; 2]) -> Option<InodeId> {
-    let [first, second] = directories.map(|id| Some((locks.get(id).deferred()?.since, id)));
-    Some(first?.min(second?).1)
+    let [first, second] = directories.map(|id| {
+        let deferred = locks.get(id).deferred()?;
+        Some((Reverse(deferred.moves.get()), deferred.since, id))
+    });
+    Some(first?.min(second?).2)
+}
+
+pub(super) fn count_move(locks: &LockSet, directories: [InodeId; 2]) {
+    for deferred in directories.iter().filter_map(|&id| locks.get(id).deferred()) {
+        deferred.moves.update(|moves| moves + u64::from(directories[0] != directories[1]));
+    }
 }
 
 /// The hot directory and the other, if just one is hot and this is not the first such move.

@@ -11,7 +11,7 @@ use std::rc::Rc;
 use glockworks_cluster::{Deferral, Mode};
 
 use self::ancestry::Ancestry;
-use self::hosted::{SentRename, whose_host, worth_attracting};
+use self::hosted::{SentRename, count_move, whose_host, worth_attracting};
 use super::remove::{check_expected, check_type};
 use super::{Child, check_name, entries, links, require_sure};
 use crate::access::Credentials;
@@ -156,6 +156,7 @@ impl Node {
                 self.perform(&*self.lock(hot, Mode::Shared).await?, Work::Attract(cold)).await?;
                 continue;
             }
+            count_move(&locks, [from.0, to.0]);
             let is_guess = hosts_can_do_it
                 && expected.to.is_none()
                 && whose_host(&locks, [from.0, to.0]).is_some();
