@@ -14,8 +14,14 @@ The background is in [Late replies and old modes](late-replies-and-old-modes.md)
 
 ## What was tried
 
-Nothing has been built. In the kernel's source, `fuse_do_setattr` calls `setattr_prepare` on the cached owner before it sends anything, and only a mount without `default_permissions` skips that.
-So no reply can prevent the refusal. By reading, the one way left is for every node to hold the inode's kernel lock until all have the new owner, and then a slow node would hold up that file on all others.
+In the kernel's source, `fuse_do_setattr` calls `setattr_prepare` on the cached owner before it sends anything, and only a mount without `default_permissions` skips that. So no reply can prevent the refusal.
+The only thing that comes before it is `inode_lock`, in `chmod_common`, `chown_common` and `vfs_utimes`. So every kernel must hold that lock from before the first has the new owner until it has that itself.
+
+That was built. A `chown` first had every node start a change of times through its own mount, and hold the answer back until the new owner was announced. The script then did not show, in three tries.
+But two nodes that changed one file's owner at once deadlocked within two calls, and both gave `EIO` after 25 s. Each `chown` holds its own kernel's lock, which the other's barrier needs, and FUSE sends no request after `chown_common` has released it.
+So one of the two must go ahead without the barrier, which is this bug again. By reading, a slow node would also stop every write to that file on all others. It was thrown away.
+
+No complete fix is possible. A barrier that gives way to another `chown` could still be tried, and would cure only the case of a single one.
 
 ## The test
 

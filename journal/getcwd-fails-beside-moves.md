@@ -14,8 +14,12 @@ The background is in [Directories that move](directories-that-move.md).
 
 ## What was tried
 
-No cure is known for those cases.
+A rename now [waits for the other kernels to follow it](getcwd-lags-behind-rename.md), so a node no longer falls behind by several moves unless it is slow, or is renaming directories itself.
+One mover that passed three names round had given `ENOENT` in 4 of 6 runs of 10 s, and now did so in none of 6.
+
+For a node that has fallen behind, FUSE gives only renames, exchanges and lookups to move an entry with. None of them turns a ring of three in one step, so one directory must be discarded or bear a false name meanwhile.
+One fix is left to try for rings: to replay every announced move in its order, through the names that the mover used. For the other cases none is known, since `lookup_fast` calls `d_invalidate` whenever `fuse_dentry_revalidate` is told of another inode or of none.
 
 ## The test
 
-[`getcwd-fails-beside-moves`](../tests/bugs/wrong/getcwd-fails-beside-moves.py) is expected to fail.
+[`getcwd-fails-beside-moves`](../tests/bugs/wrong/getcwd-fails-beside-moves.py) is expected to fail, though it may pass by chance. With the argument `alone`, only one node renames.

@@ -21,8 +21,8 @@ So if two nodes rename directories in one parent at once, neither kernel can fol
 
 A node first tried to follow for a second. With three nodes moving directories beside other work, 3 of 151 renames then waited for all of it, probably behind second passes. So the limit is 0.1 s. No fix is left to try.
 
-The cost was measured once, on a busy machine, with the longer limit and four nodes that all held the directories. One mover made 500 to 760 renames in 3 s, where it had made 650 to 1,240.
-By reading, walks through the two parents on the mover's node wait meanwhile. If a node fails between its two answers, the rename waits until it is marked dead.
+With one mover, 50 of 50 paths had been old, and now none was. The cost was measured once, on a busy machine with four nodes that all held the directories: in eight workloads, directories were renamed at 0.5 to 0.8 of the earlier rate.
+The longest rename took 0.15 s. By reading, walks through the two parents on the mover's node wait meanwhile. If a node fails between its two answers, the rename waits until it is marked dead.
 
 ## The test
 

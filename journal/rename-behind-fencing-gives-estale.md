@@ -21,7 +21,8 @@ Two ways to lose are cured. Both needed only a wait of 3 s, as for another node'
   `a_second_pass_is_known_for_one_however_late_it_comes` in the simulator's scripts gets `ESTALE` without this.
 - By reading, a freeze could run out while a lookup was checking the rename's other name. The lookup now freezes again and looks again.
 
-What is left is a first name that really changes once the freeze has run out. The kernel has that name already, and allows no third pass.
+What is left is a first name that really changes once the freeze has run out. The kernel has that name already, and allows no third pass: `retry_estale` is false once `LOOKUP_REVAL` is set.
+A longer freeze would let any user [hold up a directory](starved-second-pass-holds-directory.md) for longer, and past 5 s would get the node fenced. For a starved thread whose daemon cannot lend it a processor, no fix is left to try.
 A fencing of its own node also ends a freeze, and [a fenced node has given `ESTALE`](fenced-rename-gives-estale.md) in such a race.
 
 ## The test
