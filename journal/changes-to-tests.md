@@ -720,6 +720,7 @@ The test of the warning has 60 attributes in place of 30, since 30 now fit in th
 ## `getcwd-lags-behind-rename` has a second mover
 
 The script's case was cured, and the simulator's `a_rename_shows_on_another_node_as_soon_as_it_has_returned` now insists on it. So that the script goes on showing what is left of the bug, its own node renames another directory meanwhile.
+For the same reason, `getcwd-fails-beside-moves` now pauses its node for 1.3 s during each round of moves. Both are still listed as open.
 
 ## A renewal is late at half of the lease
 

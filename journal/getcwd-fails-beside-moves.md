@@ -22,4 +22,4 @@ One fix is left to try for rings: to replay every announced move in its order, t
 
 ## The test
 
-[`getcwd-fails-beside-moves`](../tests/bugs/wrong/getcwd-fails-beside-moves.py) is expected to fail, though it may pass by chance. With the argument `alone`, only one node renames.
+[`getcwd-fails-beside-moves`](../tests/bugs/wrong/getcwd-fails-beside-moves.py) is expected to fail, though it may pass by chance. It pauses its node during each round of moves.
