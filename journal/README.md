@@ -337,6 +337,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [A fenced node's locks moved while its kernel was still dropping pages](slow-purge-stale-mapping.md)
 - [The wait for a dead node's purge could keep its locks for good](user-holds-up-fencing.md)
 - [A user could make a fencing skip the wait for a purge](user-skips-wait-for-purge.md)
+- [A flood could silence a node's sentry](flood-silences-sentry.md)
 - [systemd could suspend a machine that had a volume mounted](systemd-suspends-a-node.md)
 - [A node stopped whenever its supervisor died](supervisor-is-not-replaced.md)
 - [`down` and `umount -f` cut a long purge short](down-cuts-purge-short.md)

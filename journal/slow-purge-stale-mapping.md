@@ -31,4 +31,4 @@ Nodes must be able to send each other UDP. A member's entry in the view has a ne
 Two succeeded, and are fixed: [the wait could hold a dead node's locks for good](user-holds-up-fencing.md).
 
 The rest is by reading. To say "still dropping" or "done" takes the second secret, which only the sentry sends. A user who takes the port of a sentry that has gone learns only the first.
-The sentry is no amplifier: it gives nine bytes for eight, and only to one who has the first secret. Someone who floods its port, or forges the news that the port is closed, can make the machine one that cannot be heard.
+The sentry is no amplifier: it gives nine bytes for eight, and only to one who has the first secret. A flood of its port [is now dropped by the kernel](flood-silences-sentry.md). Someone who forges the news that the port is closed can make the machine one that cannot be heard.

@@ -22,3 +22,7 @@ If that fails too, it keeps trying for the 40 s that a purge may take. So a lack
 ## The cost
 
 By reading: a command such as `grow` has no sentry. If it does the fencing while a user has every port of its machine, the locks wait for 40 s.
+
+## Attempts to break it
+
+By reading, [a flood](flood-silences-sentry.md) did what taking the ports no longer could. It could also have filled the queue of the shared port's new socket, before that was connected. Both are fixed.

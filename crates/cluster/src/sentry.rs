@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use glockworks_runtime::{now, random, sleep};
 use serde::{Deserialize, Serialize};
-use socket2::{Domain, SockRef, Socket, Type};
+use socket2::{Domain, SockFilter, Socket, Type};
 
 const ASKING_INTERVAL: Duration = Duration::from_millis(10);
 /// Questions are counted, and not timed, so that a pause of the asker is not taken for silence.
@@ -30,21 +30,12 @@ pub struct Sentry {
 impl Sentry {
     /// A new sentry, and the socket on which it is to stand.
     pub fn bind(ip: IpAddr) -> io::Result<(Self, UdpSocket)> {
-        let socket = UdpSocket::bind((ip, 0))?;
+        let (question, answer) = (random(), random());
+        let socket = listen_for(question, SocketAddr::new(ip, 0))?;
         // Only now, or it could have been given the port of another sentry.
-        SockRef::from(&socket).set_reuse_port(true)?;
-        let port = socket.local_addr()?.port();
-        Ok((Self { port, question: random(), answer: random() }, socket))
-    }
-
-    /// A user can take every free port, but cannot share this one. Once the new socket is connected,
-    /// it gets only what its peer sends.
-    fn share_port(self, ip: IpAddr) -> io::Result<UdpSocket> {
-        let address = SocketAddr::new(ip, self.port);
-        let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
         socket.set_reuse_port(true)?;
-        socket.bind(&address.into())?;
-        Ok(socket.into())
+        let socket = UdpSocket::from(socket);
+        Ok((Self { port: socket.local_addr()?.port(), question, answer }, socket))
     }
 
     /// Blocks for good, and answers on the socket that has this sentry's port.
@@ -69,10 +60,12 @@ impl Sentry {
     ) -> io::Result<()> {
         let began = now();
         let socket = loop {
-            let spare = |error| own_sentry.ok_or(error)?.share_port(own_ip);
-            match UdpSocket::bind((own_ip, 0)).or_else(spare) {
+            let listen = |port| listen_for(self.answer, SocketAddr::new(own_ip, port));
+            // A user can take every free port, but cannot share our own sentry's. Once the new socket
+            // is connected, it gets only what its peer sends.
+            match listen(0).or_else(|error| listen(own_sentry.ok_or(error)?.port)) {
                 Err(_) if began.elapsed() < limit => sleep(ASKING_INTERVAL).await,
-                outcome => break outcome?,
+                outcome => break UdpSocket::from(outcome?),
             }
         };
         socket.set_nonblocking(true)?;
@@ -100,6 +93,28 @@ impl Sentry {
         reply[..8].copy_from_slice(&self.answer.to_le_bytes());
         reply
     }
+}
+
+/// The kernel drops whatever does not begin with `secret`, so a stranger's flood cannot fill the queue.
+fn listen_for(secret: u64, address: SocketAddr) -> io::Result<Socket> {
+    const UDP_HEADER_BYTES: u32 = 8;
+    let load = |offset| SockFilter::new(0x20, 0, 0, UDP_HEADER_BYTES + offset);
+    let skip_unless = |word, steps| SockFilter::new(0x15, 0, steps, word);
+    let keep = |bytes| SockFilter::new(0x06, 0, 0, bytes);
+    // A filter reads its words with the high byte first.
+    let words = secret.swap_bytes();
+    let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+    socket.attach_filter(&[
+        load(0),
+        skip_unless((words >> 32) as u32, 3),
+        load(4),
+        skip_unless(words as u32, 1),
+        keep(u32::MAX),
+        keep(0),
+    ])?;
+    socket.set_reuse_port(address.port() != 0)?;
+    socket.bind(&address.into())?;
+    Ok(socket)
 }
 
 #[cfg(test)]
@@ -134,6 +149,21 @@ mod tests {
     fn a_stranger_on_the_sentrys_port_cannot_hold_the_locks() {
         let (outcome, asked) = outwait_an_endless_purge(3);
         assert!(outcome.is_ok() && asked <= UNANSWERED_AT_FIRST);
+    }
+
+    #[test]
+    fn only_a_question_takes_room_in_the_queue() {
+        let (sentry, socket) = Sentry::bind(HERE).unwrap();
+        let asker = UdpSocket::bind((HERE, 0)).unwrap();
+        asker.connect((HERE, sentry.port)).unwrap();
+        for bit in 0..64 {
+            asker.send(&(sentry.question ^ 1 << bit).to_le_bytes()).unwrap();
+        }
+        asker.send(&sentry.question.to_le_bytes()).unwrap();
+        let mut heard = [0; 8];
+        socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+        socket.recv(&mut heard).unwrap();
+        assert_eq!(heard, sentry.question.to_le_bytes());
     }
 
     /// The wait may also end because the sentry's thread is too late to be heard.
