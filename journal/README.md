@@ -340,6 +340,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [A flood could silence a node's sentry](flood-silences-sentry.md)
 - [systemd could suspend a machine that had a volume mounted](systemd-suspends-a-node.md)
 - [A node stopped whenever its supervisor died](supervisor-is-not-replaced.md)
+- [A user could hang a daemon or a supervisor that was starting a process](user-stalls-replacement.md)
 - [`down` and `umount -f` cut a long purge short](down-cuts-purge-short.md)
 - [`FIONREAD` gave zero or less on a node without a lease](dead-mount-gives-false-fionread.md)
 - [`sendfile` showed an old page if the daemon froze just as it had read its writeback](frozen-daemon-keeps-page.md)

@@ -731,6 +731,14 @@ For the same reason, `getcwd-fails-beside-moves` now pauses its node for 1.3 s d
 `supervisor-dies-in-short-outage` now hides `/proc` during its faults, so that no node can start another supervisor, and all three still stop. Its steps, times and checks are the same.
 `supervisor-is-not-replaced` kills three supervisors and not one, waits for each undertaker to go and not for 2 s, and checks that the last supervisor works. `is_cached` has moved to `tools.py`.
 
+| Script | A second reader's verdict |
+|---|---|
+| `supervisor-dies-in-short-outage` | As strict. All three nodes must still stop, keep their mounts and write everything back. |
+| `supervisor-is-not-replaced` | Stricter. It judges the same write, three times, and also that the last supervisor empties the cache. |
+| `stopped-node-gives-old-end` | It was not changed, but had become weaker: the node whose supervisor died no longer stopped. It now hides `/proc` in that trial too. |
+
+`user-delays-supervisors-start` takes the lock of `/proc` through `proc_lock.py`, with the same steps and times.
+
 ## A range of user numbers is given out as a real one is
 
 `many-user-numbers-deny-locks` now lists its range in an `/etc/subuid` of its own, which is how an ordinary user comes by one. Its workload, limits and verdict are the same, and it still shows the bug without the fix.

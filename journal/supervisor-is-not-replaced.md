@@ -20,7 +20,7 @@ So exactly one of them acts if the lease runs out meanwhile. A supervisor that d
 
 ## The cost
 
-By reading: the daemon's event loop starts the process, so [a user who holds the lock of `/proc`](user-delays-supervisors-start.md) just then can stall it. The undertaker then ends the mount, as it would have before.
+By reading: until the new supervisor has taken office, a lapse of the lease ends the mount. [A user can draw that time out](user-delays-supervisors-start.md).
 
 ## What is left
 

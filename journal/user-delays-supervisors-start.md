@@ -14,7 +14,7 @@ The background is in [A user could lock a folder of `/proc`, and the daemon wait
 
 ## What was tried
 
-Every look at a caller now goes through a private procfs, and so do an unmount and the search for a mount's processes.
+[No event loop waits for such a start](user-stalls-replacement.md) any more. Every look at a caller now goes through a private procfs, and so do an unmount and the search for a mount's processes.
 With the lock held, the program was started by its path in another procfs. It still hung, at `/proc/self/maps`, as did one that was started by its plain path. So the node's own restart waits too.
 
 A small program with `#![no_main]`, which skips that runtime, did start and end with the lock held, while a plain one beside it hung. So a fix is left to try: that entry point, a start through the private procfs, and a private one for the SAN device.

@@ -9,7 +9,6 @@ use std::net::{IpAddr, UdpSocket};
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd};
 use std::path::Path;
-use std::process::Child;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -21,9 +20,9 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 
 use super::board::{Board, Row};
 use super::channel::{self, Charge, Order, Passed, Report};
-use super::{ends, last_purge};
+use super::{Starting, ends, last_purge, reap, start_as};
 use crate::kernel::{Device, Request};
-use crate::machine::{Machine, blocking};
+use crate::machine::Machine;
 
 /// The undertaker has no socket to the daemon.
 const LOOK_INTERVAL: Duration = Duration::from_millis(20);
@@ -60,15 +59,14 @@ pub(super) struct Starter {
     device: Device,
     board: File,
     sentry: (Sentry, UdpSocket),
-    latest: Cell<Option<Child>>,
+    latest: Cell<Option<Starting>>,
 }
 
 impl Starter {
     fn start(&self) -> io::Result<Channel> {
-        let (child, socket) = super::start(&self.arguments)?;
-        if let Some(mut dead) = self.latest.replace(Some(child)) {
-            drop(blocking::start(move || dead.wait()));
-        }
+        let name = std::env::args_os().next().unwrap_or_default();
+        let (process, socket) = start_as(&name, &self.arguments)?;
+        drop(self.latest.replace(Some(process)).map(reap));
         let descriptors = [self.device.as_fd(), self.board.as_fd(), self.sentry.1.as_fd()];
         channel::send_descriptors(&socket, descriptors.map(|it| it.as_raw_fd()))?;
         channel::open(socket)
@@ -120,6 +118,12 @@ impl Link {
                 }
                 let Some(next) = own.replace_supervisor() else { break };
                 reports = next;
+                // A user can hold up its start for longer than the last undertaker can wait.
+                tokio::select! {
+                    biased;
+                    watching = reports.recv() => watching.into_iter().for_each(|it| own.hear(it)),
+                    () = own.await_undertaker() => break,
+                }
             }
             own.0.gone.set(true);
             own.0.changed.notify_waiters();
@@ -177,8 +181,8 @@ impl Link {
 
     /// Ends when the process of a supervisor that has been dismissed has.
     pub async fn reap(&self) {
-        if let Some(mut child) = self.0.starter.as_ref().and_then(|it| it.latest.take()) {
-            let _reaped_already = blocking::start(move || child.wait()).await;
+        if let Some(process) = self.0.starter.as_ref().and_then(|it| it.latest.take()) {
+            reap(process).await;
         }
     }
 
@@ -303,6 +307,10 @@ impl Link {
 
     pub async fn forsaken(&self) {
         self.gone().await;
+        self.await_undertaker().await;
+    }
+
+    async fn await_undertaker(&self) {
         while !self.is_forsaken() {
             sleep(LOOK_INTERVAL).await;
         }

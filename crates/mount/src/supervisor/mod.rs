@@ -27,6 +27,7 @@ use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 use std::rc::Rc;
+use std::thread::JoinHandle;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -50,7 +51,7 @@ use self::undertaker::{Life, life_of};
 use crate::MountError;
 use crate::kernel::abort_switch::AbortSwitch;
 use crate::kernel::{BackgroundLimit, Device, Request, mount_table};
-use crate::machine::{Linux, Machine, Requests};
+use crate::machine::{Linux, Machine, Requests, blocking};
 
 /// Covering begins when this much of the lease is left.
 pub const LEASE_MARGIN: Duration = Duration::from_millis(250);
@@ -60,20 +61,25 @@ const SHORTEST_HOLD: Duration = Duration::from_secs(3);
 const REPLACEMENT_PAUSE: Duration = Duration::from_millis(100);
 const NAME: &str = "glock-supervise";
 
-fn start(arguments: &[OsString]) -> io::Result<(Child, UnixStream)> {
-    start_as(&std::env::args_os().next().unwrap_or_default(), arguments)
-}
+/// A thread that starts a process. It waits for as long as a user holds the lock of `/proc`, so no
+/// event loop may do that itself.
+type Starting = JoinHandle<io::Result<Child>>;
 
-fn start_as(name: &OsStr, arguments: &[OsString]) -> io::Result<(Child, UnixStream)> {
+/// If the process cannot be started, the socket closes as if it had died.
+fn start_as(name: &OsStr, arguments: &[OsString]) -> io::Result<(Starting, UnixStream)> {
     let (ours, theirs) = UnixStream::pair()?;
     // Still this very program after an upgrade has replaced its file.
-    let child = Command::new("/proc/self/exe")
-        .arg0(name)
-        .args(arguments)
-        .stdin(OwnedFd::from(theirs))
-        .stdout(Stdio::null())
-        .spawn()?;
-    Ok((child, ours))
+    let mut command = Command::new("/proc/self/exe");
+    command.arg0(name).args(arguments).stdin(OwnedFd::from(theirs)).stdout(Stdio::null());
+    let start = move || {
+        command.spawn().inspect_err(|error| tracing::error!(%error, "cannot start a process"))
+    };
+    Ok((std::thread::Builder::new().name("starter".into()).spawn(start)?, ours))
+}
+
+/// Ends when that process has. It is reaped even if the future is dropped.
+fn reap(process: Starting) -> impl Future<Output = ()> {
+    blocking::start(move || drop(process.join().map(|child| child?.wait())))
 }
 
 /// The whole life of the supervisor process. The daemon starts it, and talks over standard input.
@@ -95,29 +101,32 @@ pub fn supervise() -> Result<(), MountError> {
             signal(SignalKind::hangup())?,
         ];
         // A killed daemon can stay stuck in a notification, with its socket open, until we free it.
-        // This signal comes as soon as its main thread has gone.
-        let mut orphaned = signal(SignalKind::user_defined1())?;
+        // This signal comes as soon as its main thread has gone, and also when the one that started us has.
+        let orphaned = signal(SignalKind::user_defined1())?;
         nix::sys::prctl::set_pdeathsig(Signal::SIGUSR1)?;
         let mut forced = signal(SignalKind::from_raw(forcing::ORDER as i32))?;
         let forced = async move { forced.recv().await.unwrap_or(()) }.boxed_local();
-        supervise_over(socket, async { orphaned.recv().await.unwrap_or(()) }, forced).await
+        supervise_over(socket, orphaned, forced).await
     };
     block_on(run).map_err(MountError::Supervisor)
 }
 
-/// Supervises the daemon at the other end of `socket`, until that closes or `died` ends.
+/// Supervises the daemon at the other end of `socket`, until that closes or it has died.
 async fn supervise_over(
     socket: UnixStream,
-    died: impl Future<Output = ()>,
+    mut orphaned: tokio::signal::unix::Signal,
     forced: LocalBoxFuture<'static, ()>,
 ) -> io::Result<()> {
     let [device, board, post] = channel::receive_descriptors(&socket)?;
     let (reports, mut orders) = channel::open(socket)?;
     let Some(Order::Watch(mut charge)) = orders.recv().await else { return Ok(()) };
     // No signal tells of a death before we asked for one. The last undertaker is still there for that.
-    if life_of(charge.processes[0]) != Life::Running {
+    let daemon = charge.processes[0];
+    if life_of(daemon) != Life::Running {
         return Ok(());
     }
+    let died =
+        async { while orphaned.recv().await.is_some() && life_of(daemon) == Life::Running {} };
     charge.processes[1] = std::process::id();
     let Charge { ref mount_point, connection, sentry, number, .. } = charge;
     let (descriptors, file) = ([&device, &board, &post].map(AsRawFd::as_raw_fd), board.into());

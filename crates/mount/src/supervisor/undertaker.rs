@@ -18,12 +18,12 @@ use glockworks_runtime::{block_on, sleep};
 
 use super::board::Board;
 use super::channel::Charge;
-use super::{LEASE_MARGIN, channel, last_purge, sentry, start_as};
+use super::{LEASE_MARGIN, channel, last_purge, reap, sentry, start_as};
 use crate::kernel::abort_switch::AbortSwitch;
 use crate::kernel::{BackgroundLimit, Device, mount_table};
 use crate::machine::loan_book::LoanBook;
 use crate::machine::procfs::{self, Unseen, status_of};
-use crate::machine::{Linux, Machine, blocking, starvation};
+use crate::machine::{Linux, Machine, starvation};
 
 /// Its name, and its first argument, by which this program knows its part.
 pub const NAME: &str = "undertaker";
@@ -46,8 +46,8 @@ pub async fn engage(
     charge: Charge,
 ) -> io::Result<impl Future<Output = ()> + use<>> {
     let arguments: Vec<_> = std::env::args_os().skip(1).collect();
-    let (mut child, socket) = start_as(NAME.as_ref(), &arguments)?;
-    drop(blocking::start(move || child.wait()));
+    let (process, socket) = start_as(NAME.as_ref(), &arguments)?;
+    drop(reap(process));
     channel::send_descriptors(&socket, descriptors)?;
     let (sender, mut reports) = channel::open::<Charge, ()>(socket)?;
     let _noticed_below = sender.send(charge);
