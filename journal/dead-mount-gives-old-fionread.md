@@ -5,6 +5,7 @@
 ## How it shows
 
 A file is open on a node that has died, or has been fenced and not yet rejoined. Another node changes its size. `FIONREAD` counts from the old size, where `fstat` and `read` wait or fail.
+It [can go on doing so](end-stays-hidden-after-lapse.md) once the node is back.
 
 ## The cause
 
@@ -14,7 +15,7 @@ The kernel answers `FIONREAD` from its own size, and nobody can tell such a node
 
 The count is now [right for as long as the file does not change](dead-mount-gives-false-fionread.md). No more is possible, so no fix is left to try.
 For a regular file, `do_vfs_ioctl` returns the inode's size less the position, and never calls the file system. It does not even ask whether the inode has been marked bad.
-So the call cannot be made to wait or to fail, and the only right number is one that the node cannot learn.
+So the call cannot be made to wait or to fail, and the only right number is one that the node cannot learn. A second reader of `fs/ioctl.c` agrees.
 
 ## The test
 

@@ -34,6 +34,8 @@ before it waits. A program there can take the exclusive lock meanwhile, while a 
 
 No fix is left to try on a kernel that refuses BPF. It needs a change to Linux.
 
+A second reader of `fuse_dir_operations` agrees.
+
 ## The test
 
 [`directory-lock-two-holders`](../tests/bugs/lost/directory-lock-two-holders.py) is expected to fail.

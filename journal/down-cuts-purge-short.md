@@ -20,3 +20,7 @@ A command must end, so after 60 s it fails, and says what the operator can do. T
 ## The cost
 
 By reading: `umount -f` takes up to 250 ms longer, until the undertaker has gone too. A purge that is stuck for good now needs the operator to kill the programs, and to run `umount --internal-only --force`.
+
+## Attempts to break it
+
+`umount -f` just after a supervisor had been killed left no page, in three rounds. By reading, the wait misses only a daemon that purges alone, after its supervisor and its undertaker have both died and could not be replaced.

@@ -28,6 +28,8 @@ Six ways that need no survivor were weighed. The two likeliest were then built i
 
 The first would only make the race rarer, and the second is far worse than the bug. No fix is left to try. It needs a store that can be killed, which is a change to Linux.
 
+A second reader of `fuse_notify_store` and `fuse_dev_release` agrees. The store raises the size first, so one that failed at its first page would lock only that. But a small file has no page that nobody can be reading.
+
 ## The test
 
 [`killed-node-leaves-unkillable-programs`](../tests/bugs/stuck/killed-node-leaves-unkillable-programs.py) is expected to fail.

@@ -22,6 +22,8 @@ Nor can a later process do it, since the mount is then [aborted](aborted-connect
 Whatever restarts the node could kill the programs that map the dead mount. [That was tried](aborted-connection-stale-mapping.md#what-was-tried), and still left old data. Here it is worse, since a later process cannot tell whether a purge had finished,
 and would kill those programs after every crash. No fix is left to try.
 
+A second reader of `fuse_dev_release` and `fuse_chan_abort` agrees.
+
 ## The test
 
 [`killed-node-stale-mapping`](../tests/bugs/lost/killed-node-stale-mapping.py) is expected to fail.

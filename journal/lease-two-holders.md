@@ -32,6 +32,8 @@ A guard that reads would end only the two write leases, on files that are not ne
 
 No fix is left to try on a kernel that refuses BPF. It needs a change to Linux.
 
+A second reader of `fuse_notify` and `fuse_file_operations` agrees. A capability that refuses leases was proposed for Linux in 2024, but Linux 7.3 does not have it.
+
 ## The test
 
 [`lease-two-holders`](../tests/bugs/lost/lease-two-holders.py) is expected to fail.

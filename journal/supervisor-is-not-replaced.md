@@ -25,3 +25,9 @@ By reading: until the new supervisor has taken office, a lapse of the lease ends
 ## What is left
 
 [A supervisor that dies while it covers](busy-supervisor-is-not-replaced.md).
+
+## Attempts to break it
+
+The event loop started the new process, [which a user could block](user-stalls-replacement.md). That is fixed.
+In 18 rounds under load a supervisor was killed, and at most 50 ms later its daemon was killed, paused or stopped, its successor was killed, or the mount was forced off. In some it died during an outage of the store.
+No page stayed cached, and no living daemon lost a write. By reading, a relieved undertaker ends loans only if the daemon or the connection has gone.

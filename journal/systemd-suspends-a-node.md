@@ -24,3 +24,7 @@ A machine with a volume mounted cannot sleep, even for a closed lid or a low bat
 ## What is left
 
 [A sleep that bypasses systemd](suspend-gives-stale-reads.md).
+
+## Attempts to break it
+
+The package was built, and has the unit and its link. The unit's pattern matches both types that a mount can have. It does not see a mount that exists only in another mount namespace.

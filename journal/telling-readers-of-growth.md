@@ -114,4 +114,4 @@ Each of these needs a fault, or a thread that no loan of a processor reaches. Th
   An append that starts then is placed rightly, but the kernel judges it by that size against `RLIMIT_FSIZE`.
   The same holds for any append that starts before the daemon is back and has shown the end again.
 
-`FIONREAD` goes by the kernel's size too, and gives 0 for a hidden end. `statx` with `AT_STATX_DONT_SYNC` shows the kernel's size as it is, which may be old or hidden. That flag asks for no more.
+`FIONREAD` goes by the kernel's size too, and [counts from the last true size](dead-mount-gives-false-fionread.md) while an end is hidden. `statx` with `AT_STATX_DONT_SYNC` shows the kernel's size as it is, which may be old or hidden. That flag asks for no more.

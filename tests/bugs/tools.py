@@ -125,6 +125,11 @@ def is_cached(page):
     return found.raw[0] & 1
 
 
+def kernels_size(file):
+    found = ctypes.create_string_buffer(256); assert libc.statx(file, b"", 0x1000 | 0x4000, 0x200, found) == 0   # AT_EMPTY_PATH | AT_STATX_DONT_SYNC
+    return struct.unpack_from("Q", found, 40)[0]
+
+
 class Ring:
     """An io_uring with one entry."""
     def __init__(self):

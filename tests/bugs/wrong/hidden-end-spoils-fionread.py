@@ -1,9 +1,6 @@
 """A node hides the ends of its open files while its daemon is paused, and again once that has died. `FIONREAD` then counts as if they were empty.
 Right: it counts what is left, whichever node last changed the size."""
 from tools import *
-def kernels_size(file):
-    found = ctypes.create_string_buffer(256); assert libc.statx(file, b"", 0x1000 | 0x4000, 0x200, found) == 0   # AT_EMPTY_PATH | AT_STATX_DONT_SYNC
-    return struct.unpack_from("Q", found, 40)[0]
 def trial(node, fault):
     files = {}
     for changer, size in (None, 5000), (node, 9000), (2, 9001), (node, 3000), (2, 3001):
