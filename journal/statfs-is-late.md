@@ -22,6 +22,11 @@ The next waits half a millisecond for each node, so `df` in a loop on all of 96 
 By reading: each `statfs` takes a round trip to every node, and on 96 nodes up to 48 ms more if another has just been made on the same node. `find`, `du` and `rm -r` each make one.
 A node that has stopped delays the first by 1 s. The protocol has one more message.
 
+## Attempts to break it
+
+**Questions piled up for a silent node.** Each `statfs` asked it again, and left a task to wait for the answer, until the node was out. With the masters away too, that has no end: 10,000 calls grew a daemon by 8 MiB.
+A node that owes an answer is now not asked again. [`statfs-piles-up-questions`](../tests/bugs/stuck/statfs-piles-up-questions.py) tests that.
+
 ## What is left
 
 A node that does not answer within that second is taken at what it last wrote to the disk, until it answers again.

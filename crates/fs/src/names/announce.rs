@@ -148,7 +148,7 @@ impl Node {
     }
 
     /// Returns the answers that came in time. The others are still owed, if the message has a `subject`.
-    pub(crate) async fn tell_everyone(
+    async fn tell_everyone(
         self: &Rc<Self>,
         message: Message<()>,
         subject: Option<InodeId>,
@@ -169,7 +169,7 @@ impl Node {
     }
 
     /// Goes on by itself, until `peer` has answered or is out.
-    fn tell_until_heard(
+    pub(crate) fn tell_until_heard(
         self: &Rc<Self>,
         peer: Incarnation,
         message: Bytes,

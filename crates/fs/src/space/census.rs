@@ -4,11 +4,14 @@
 //! pause between two bounds what `df` in a loop costs the farm, and makes it slower, not staler.
 //! A node that does not answer is taken at what it last wrote to the disk.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
-use glockworks_runtime::{Instant, now, sleep_until};
+use bytes::Bytes;
+use futures::channel::oneshot;
+use glockworks_cluster::Incarnation;
+use glockworks_runtime::{Instant, now, sleep_until, timeout_at};
 use serde::{Deserialize, Serialize};
 
 use super::usage::Counts;
@@ -20,12 +23,15 @@ use crate::storage::View;
 
 /// So a node sends at most 2,000 questions a second, and gets as many if every node does.
 const PAUSE_FOR_EACH_NODE: Duration = Duration::from_micros(500);
+const PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Census {
     not_before: Instant,
     /// With this node's number from when it began.
     latest: Option<(u64, Usage)>,
+    /// A node is not asked again until it has answered, or questions would pile up for a silent one.
+    unanswered: BTreeMap<Incarnation, oneshot::Receiver<Bytes>>,
 }
 
 /// One node's answer.
@@ -53,7 +59,7 @@ impl Node {
 
         let orphans = self.inspect(View::Current, |at| self.orphans_in_doubt(at)).await?;
         let (mut told, mut unused) = (Counts::new(), BTreeSet::from_iter(orphans.clone()));
-        for (_, answer) in Box::pin(self.tell_everyone(Message::Count(orphans), None)).await {
+        for answer in self.ask_around(&mut census, orphans).await {
             if let Ok(Some(Count { slot, blocks, inodes, in_use })) = postcard::from_bytes(&answer)
             {
                 told.insert(slot, (blocks, inodes));
@@ -63,6 +69,21 @@ impl Node {
         let usage = self.usage_given(&told, |orphan| unused.contains(&orphan)).await?;
         census.latest = Some((began, usage));
         Ok(usage)
+    }
+
+    async fn ask_around(self: &Rc<Self>, census: &mut Census, orphans: Vec<InodeId>) -> Vec<Bytes> {
+        let (question, unanswered) =
+            (Message::<()>::Count(orphans).encode(), &mut census.unanswered);
+        unanswered.retain(|_, answer| answer.try_recv() == Ok(None));
+        let mut asked = self.listeners();
+        asked.retain(|peer| !unanswered.contains_key(peer));
+        let ask = |&peer| (peer, self.tell_until_heard(peer, question.clone(), None));
+        unanswered.extend(asked.iter().map(ask));
+        let (end, mut answers) = (now() + PATIENCE, Vec::new());
+        for (_, answer) in unanswered.iter_mut().filter(|(peer, _)| asked.contains(peer)) {
+            answers.extend(timeout_at(end, answer).await.ok().and_then(Result::ok));
+        }
+        answers
     }
 
     pub(crate) async fn answer_census(self: &Rc<Self>, mut orphans: Vec<InodeId>) -> Option<Count> {
