@@ -109,7 +109,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 **Two holders of one lock**
 - [A `flock` on a directory holds only within one node](directory-lock-two-holders.md)
 - [A lease (`F_SETLEASE`) can have a holder on each node](lease-two-holders.md)
-- [A running program can be written to through a handle from before its node was fenced, or by a user who has 87,000 files open for writing](running-program-can-be-written.md)
+- [A file is run and open for writing at once if a master has no room for its user's claims](full-master-loses-etxtbsy.md)
 
 **Stale or wrong data**
 - [Mappings and `sendfile` show old data for seconds if a node with gigabytes mapped is cut off from the node that fences it, on a farm with no fence agent](big-cache-stale-mapping.md)
@@ -303,6 +303,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [Any reader could condemn the right disk](right-disk-condemned.md)
 - [Rot in a journal's last record lost fsynced changes silently](rot-in-last-record.md)
 - [One rotten record kept a crashed node's locks until a repair](rotten-journal-holds-locks.md)
+- [A running program could be written to after a fencing, or by a user with very many open files](running-program-can-be-written.md)
 - [A running program could be written to once its mode had changed](running-program-opened-for-writing.md)
 - [A device went back under running nodes, and nobody noticed](san-reverts-under-nodes.md)
 - [An allocation on a full volume gave `EIO` in place of `ENOSPC`](scraps-give-eio.md)

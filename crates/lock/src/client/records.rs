@@ -164,6 +164,8 @@ impl Records {
     fn admits(&mut self, key: Key, operation: Operation) -> bool {
         match operation {
             Operation::Test { .. } | Operation::Unlock { range: Range::WHOLE } => true,
+            // These stand for open files, which have a limit of their own.
+            Operation::Set { .. } if key.0.family == Family::Execution => true,
             Operation::Set { user, .. } => {
                 self.allowances.open(key, user);
                 self.allowances.allows_more_ranges(key)

@@ -18,6 +18,7 @@ use super::handles::Access;
 use super::late_stores::WHOLE_FILE;
 use super::lockers::Locker;
 use super::names::new_inode;
+use super::programs::Claim;
 use super::retries::Race;
 use crate::cache::{ALL_PAGES, SizeWatch};
 use crate::kernel::abi::{self, CreateIn, EntryOut, FlushIn, OpenIn, OpenOut, opened};
@@ -261,7 +262,15 @@ impl<F: Operations> Session<F> {
                 match self.filesystem.open(Credentials::ROOT, inode, Rights::NONE).await {
                     // No request is being served yet, so this must not be waited for.
                     Ok(file) => drop(self.cache.follow_size(inode, file.size)),
-                    Err(_) => self.handles.borrow_mut().break_handle(handle),
+                    Err(_) => return self.handles.borrow_mut().break_handle(handle),
+                }
+                // Another node may have begun to run the file meanwhile.
+                let claim = self.handles.borrow().claim_of(handle);
+                if matches!(claim, Some((_, Claim::Write, _)))
+                    && self.claim_for(handle).await.is_err()
+                {
+                    self.handles.borrow_mut().break_handle(handle);
+                    self.filesystem.close(inode);
                 }
             };
             join_all(some.iter().map(reopen)).await;

@@ -109,8 +109,10 @@ impl<F: Operations> Session<F> {
         let taken = in_time(Box::pin(self.try_lock(&claim.lock(inode), account))).await?;
         self.drop_unused_claim(inode, claim);
         match taken {
-            // A user who has spent that allowance can still open files.
-            Ok(_) | Err(RecordError::TooMany) => Ok(()),
+            Ok(_) => Ok(()),
+            // Others can use up a master's room, and must not keep all programs from starting.
+            Err(RecordError::TooMany) if claim == Claim::Run => self.check_free(inode, claim).await,
+            Err(RecordError::TooMany) => Err(Errno::ENFILE),
             Err(RecordError::WouldBlock) => Err(Errno::ETXTBSY),
             Err(_) => Err(Errno::EIO),
         }
@@ -121,10 +123,13 @@ impl<F: Operations> Session<F> {
         if !self.filesystem.may_be_running(inode).await? {
             return Ok(());
         }
-        let lock = Claim::Write.lock(inode);
-        match in_time(Box::pin(self.find_conflict(&lock))).await? {
-            Ok(conflict) => conflict.map_or(Ok(()), |_| Err(Errno::ETXTBSY.into())),
-            Err(_) => Err(Errno::EIO.into()),
+        Ok(self.check_free(inode, Claim::Write).await?)
+    }
+
+    async fn check_free(&self, inode: InodeId, claim: Claim) -> Result<(), Errno> {
+        match in_time(Box::pin(self.find_conflict(&claim.lock(inode)))).await? {
+            Ok(conflict) => conflict.map_or(Ok(()), |_| Err(Errno::ETXTBSY)),
+            Err(_) => Err(Errno::EIO),
         }
     }
 
