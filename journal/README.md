@@ -169,6 +169,8 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A punch gives `EBUSY` or `EOPNOTSUPP`, and a slow punch or shrink fails a fault or the next sync, while threads of its node fault on the range](punch-beside-faults-gives-ebusy.md)
 - [An append under `RLIMIT_FSIZE` gets `SIGXFSZ` while its node has no lease](hidden-end-kills-appender.md)
 - [A full volume gives `EIO` or `SIGBUS` in place of `ENOSPC`, and writes take seconds, while other programs keep freeing a little, or on an overloaded farm](full-volume-gives-eio.md)
+- [A very large repair of a full volume is unsafe to interrupt, or is refused](repair-outgrows-reserve.md)
+- [A range of user numbers that a node does not know of can deny everybody record locks](unknown-user-numbers-deny-locks.md)
 - [A write gives `ENOSPC` though it has room in allocated space on a full store, with 0.2% free, or just after another node made room](full-store-refuses-allocated-space.md)
 - [A lock gives `ENOLCK` if its `struct flock` is in secret memory](secret-range-gives-enolck.md)
 - [A write through an `io_uring` that races another node's growth gives `EAGAIN`, or is taken for an append](racing-ring-write-is-in-doubt.md)

@@ -711,6 +711,8 @@ Read by someone who wrote none of the changes. Nothing was run, except where a r
 A repair now uses blocks that are marked but have no owner. `full`, in the format crate's `repairing.rs`, only set the bits, so its tests would no longer have met a volume without room. It now gives every block to a file.
 The test of the warning has 60 attributes in place of 30, since 30 now fit in the journals. Its checks are the same, and a new test cuts short a repair that needs more than one journal.
 
+Someone who wrote none of this has read it, and finds it as strict. The volume still has no block to give, and each cut must still leave every file as it was. The sizes that no longer warn must now survive every cut, which asks for more.
+
 ## Deadlines at a host
 
 | Change | As strict? |
@@ -742,6 +744,8 @@ For the same reason, `getcwd-fails-beside-moves` now pauses its node for 1.3 s d
 ## A range of user numbers is given out as a real one is
 
 `many-user-numbers-deny-locks` now lists its range in an `/etc/subuid` of its own, which is how an ordinary user comes by one. Its workload, limits and verdict are the same, and it still shows the bug without the fix.
+
+Someone who wrote none of this has read it, and finds it less strict in one respect: it no longer covers a range that the node does not know of. The old script is therefore kept as `unknown-user-numbers-deny-locks`, and is expected to fail.
 
 ## How the eased tests stand
 

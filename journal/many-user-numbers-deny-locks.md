@@ -21,6 +21,10 @@ Charging the owner of the caller's user namespace would not do, since a set-user
 
 The containers of one person, or of one daemon that remaps users, now share those allowances.
 
+## Attempts to break it
+
+By reading, the file is read once, before the mount serves any request, and a handle keeps the account that it was charged to. Nothing was found.
+
 ## What is left
 
-A range that is given out after the mount, or by a directory service, is not known to the node. Its numbers count as separate users, for whom the shares only shrink.
+[This is an open bug](unknown-user-numbers-deny-locks.md). A range that is given out after the mount, or by a directory service, is not known to the node. Its numbers count as separate users, for whom the shares only shrink.

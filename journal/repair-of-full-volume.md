@@ -26,7 +26,12 @@ If the repair is cut short before that, the next one ignores them, and otherwise
 
 By reading, and only on a volume with no free block: two more writes of the new trees, and of the superblock. The superblock's mark of a repair has one more value.
 
+## Attempts to break it
+
+By reading, a block that is taken as ownerless is one that the repair would have freed anyway. Journals are replayed and flushed before any is used again, the sources of copies stay claimed, and each order in which the two superblocks
+can be cut short gives a safe state. Nothing was found.
+
 ## What is left
 
-Both limits need the volume's reserve, a five-hundredth of its blocks, to be too small or to be owned by files. Only calls that free space draw on it.
+[This is an open bug](repair-outgrows-reserve.md). Both limits need the volume's reserve, a five-hundredth of its blocks, to be too small or to be owned by files. Only calls that free space draw on it.
 A repair is then still refused, with nothing written, if the names in `/lost+found` need more blocks than the lost directories had. And it still warns against an interruption if its new trees exceed half of all journals, which by default is at least 64 MiB.
