@@ -802,3 +802,7 @@ Read by someone who wrote none of the changes.
 | `real/transfers.rs` allows a ring `EAGAIN` in two cases only | Stricter than before. One of them, `RWF_NOAPPEND` at a log's old end, was not allowed at 5eb8357. |
 | `hostile_peers.rs` writes and skips a deadline | Yes. No check changed. |
 | The bystander of `queues` has a folder of its own | Its checks are the same, but the workload was changed after a fixed seed had failed. The old one assumed that the bystander had its lock, which no document promises once another node reads ahead. Nothing now tests a write whose lock was taken in that way. |
+
+## `fenced-writer-changes-running-program` waits for its program to run
+
+It went on at any result of the `exec` but `ETXTBSY`. Another error would have left nothing running, and a harmless write would have counted as the bug. Its verdict is the same.

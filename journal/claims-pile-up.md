@@ -20,3 +20,7 @@ A new file's claim is still sent at once. Those cannot pile up, since a create n
 ## The cost
 
 None is known. By reading, most opens for writing now send two messages fewer.
+
+## Attempts to break it
+
+In 257 rounds on three nodes, a file was opened for writing on one, made executable on any, and run on another. In a third of them every node was writing to it meanwhile. Each `exec` gave `ETXTBSY`, and succeeded after the close.

@@ -18,6 +18,8 @@ The background is in [Thirty million files](thirty-million-files.md).
 
 **A record that is empty now goes when its lock does.** With 16 MiB, a scan of 100,000 files then reached 15 MiB, and five of 40,000 files from 13.6 to 14.5.
 
+A second reading found nothing that needs an empty record to stay: whatever the kernel may still hold keeps it from being empty, or makes it anew.
+
 The records of files that have been read, and of the names that the kernel has been given, still last for some seconds. So by reading, a faster machine could still pass the least budget.
 The fix that is left to try is to count those, and to give out shorter timeouts while they are too many. For the master none is possible.
 

@@ -27,6 +27,8 @@ A node that has stopped delays the first by 1 s. The protocol has one more messa
 **Questions piled up for a silent node.** Each `statfs` asked it again, and left a task to wait for the answer, until the node was out. With the masters away too, that has no end: 10,000 calls grew a daemon by 8 MiB.
 A node that owes an answer is now not asked again. [`statfs-piles-up-questions`](../tests/bugs/stuck/statfs-piles-up-questions.py) tests that.
 
+With 24 nodes on four cores, and 560 processes calling it in a loop, each daemon used a ninth of a core, and no other work waited for 0.2 s. A node that was stopped meanwhile rejoined, and no other was fenced. No call failed or took 1.5 s.
+
 ## What is left
 
 A node that does not answer within that second is taken at what it last wrote to the disk, until it answers again.

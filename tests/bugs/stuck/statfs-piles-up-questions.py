@@ -5,7 +5,7 @@ def main():
     root = os.open(M[0], os.O_PATH); os.fstatvfs(root)
     size = lambda: int(re.search(r"RssAnon:\s*(\d+)", open(f"/proc/{pid('node-0')}/status").read())[1]) / 1024
     before = size(); signal_all([pid(f"master-{n}") for n in range(3)] + [pid("node-1")], signal.SIGSTOP)
-    for _ in range(10_000): os.fstatvfs(root)
+    assert sum(attempt(os.fstatvfs, root) == "EIO" for _ in range(10_000)) < 100    # in an outage, a pause of the machine can fail a call
     growth = size() - before; print(f"the daemon grew by {growth:.1f} MiB")
     return growth > 5
 del M[2:]

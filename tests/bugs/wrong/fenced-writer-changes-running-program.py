@@ -9,7 +9,7 @@ def main():
         return int(attempt(os.pwrite, file, b"\x7f", 0) == 1)
     writer = fork(write); os.read(heard, 1)
     os.kill(pid("node-0"), signal.SIGSTOP), until(lambda: logged("marked dead"))
-    until(lambda: attempt(subprocess.Popen, [M[1] + "/program", "100"]) != "ETXTBSY"); os.kill(pid("node-0"), signal.SIGCONT)
+    until(lambda: not isinstance(attempt(subprocess.Popen, [M[1] + "/program", "100"]), str)); os.kill(pid("node-0"), signal.SIGCONT)
     until(lambda: len(logged("joined", "node-0")) > 1 and attempt(os.listdir, M[0]) == ["program"])
     os.write(rejoined, b"!"); written = wait(writer); assert written in (0, 1)
     print("the running program was written to:", bool(written))
