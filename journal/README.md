@@ -213,6 +213,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [A fencing hid the ends of files under a running `stat`](fencing-hides-end-at-once.md)
 - [`FIONREAD` gave nothing for a log that was left open](fionread-of-idle-reader.md)
 - [A starved program freed a large inode, and the node was fenced](freed-cache-fences-node.md)
+- [A store whose disk had stopped got the one busy node fenced](frozen-store-disk-fences-writer.md)
 - [A holder that waited long for a fault elsewhere was fenced](holder-outwaits-its-excuses.md)
 - [A hung node was excused by waits that had nothing to do with it](hung-node-is-excused-too-long.md)
 - [A node that unmounted while flushes stalled was fenced](leaving-node-is-fenced.md)

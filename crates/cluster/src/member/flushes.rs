@@ -25,6 +25,8 @@ pub struct Flushes {
     /// A master has asked for one, to compare with another member's stall.
     pub is_one_wanted: Cell<bool>,
     is_comparing: Cell<bool>,
+    /// The count of renewals when the last of those began.
+    renewals_covered: Cell<u64>,
     compared: Cell<u64>,
 }
 
@@ -78,9 +80,13 @@ impl Core {
         }
     }
 
-    /// On the lease's handle, because a store answers at once if a handle has written nothing new.
+    /// A store answers at once if a handle has written nothing new, even when its disk has stopped. So
+    /// this flushes the lease's handle, and only after a further renewal has been written there.
     pub(super) fn flush_for_comparison(self: &Rc<Self>) {
-        if self.flushes.is_one_wanted.take() && !self.flushes.is_comparing.replace(true) {
+        let (flushes, renewals) = (&self.flushes, self.lease.renewals());
+        let has_written = self.slot().is_some() && renewals != flushes.renewals_covered.get();
+        if has_written && flushes.is_one_wanted.take() && !flushes.is_comparing.replace(true) {
+            flushes.renewals_covered.set(renewals);
             let (core, flush) = (Rc::clone(self), self.lease.disk.flush());
             self.tasks.spawn(async move {
                 let has_succeeded = flush.await.is_ok();
