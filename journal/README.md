@@ -216,6 +216,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [A store whose disk had stopped got the one busy node fenced](frozen-store-disk-fences-writer.md)
 - [A holder that waited long for a fault elsewhere was fenced](holder-outwaits-its-excuses.md)
 - [A hung node was excused by waits that had nothing to do with it](hung-node-is-excused-too-long.md)
+- [A replay failed if a journal's records ran on for more than a lap](journal-under-old-header.md)
 - [A node that unmounted while flushes stalled was fenced](leaving-node-is-fenced.md)
 - [A program kept real-time priority when the daemon was killed](loan-outlives-daemon.md)
 - [A starved thread's page got its node fenced](locked-page-fences-node.md)

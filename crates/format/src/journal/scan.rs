@@ -219,8 +219,9 @@ impl<'a> Reader<'a> {
         let (identity, sector_bytes) = (ring.identity(mark.sequence), ring.padded(1) as usize);
         let (mut position, end) = (mark.position, ring.tail().position + ring.capacity_bytes());
         let reads = std::iter::from_fn(|| {
-            let length =
-                READ_AHEAD_BYTES_MAX.min(ring.bytes_before_end(position)).min(end - position);
+            // Under a header that is out of date, the records can have run on past `end`.
+            let left = end.saturating_sub(position);
+            let length = READ_AHEAD_BYTES_MAX.min(ring.bytes_before_end(position)).min(left);
             position += length;
             (length > 0).then(|| self.read_disk(position - length, length))
         });

@@ -326,3 +326,45 @@ fn a_rewound_ring_takes_a_record_of_more_than_half_its_length() {
     let Replayed { records, blocks } = block_on(replay(&*disk, 0)).unwrap();
     assert_eq!((records, blocks), (1, 12));
 }
+
+#[test]
+fn a_record_far_beyond_the_damage_is_found_in_whichever_piece_of_the_ring_it_lies() {
+    let disk = MemoryDisk::new(1 << 30);
+    let layout = Layout { slots: Some(2), journal_bytes: Some(32 << 20) };
+    let geometry =
+        block_on(mkfs(&*disk, MkfsOptions { layout, ..MkfsOptions::default() })).unwrap();
+    let mut ring = Ring::empty(&geometry, 0, 7);
+    force(&*disk, ring.header(ring.head()));
+    let record = filling(geometry.group_place(1).address, 1);
+    let writes: Vec<_> = std::iter::from_fn(|| ring.place(&record)).collect();
+    for survivor in writes.iter().skip(1).rev().step_by(writes.len() / 16) {
+        let copy = disk.medium().fork().open();
+        force(&*copy, survivor.clone());
+        assert!(matches!(block_on(replay(&*copy, 0)), Err(VolumeError::Damaged(_))));
+    }
+    assert_eq!(block_on(replay(&*disk, 0)).unwrap().records, 0);
+}
+
+/// The disk has lost a write of the header. The old tail lies in a gap that a long record left.
+#[test]
+fn records_that_run_on_for_more_than_a_lap_are_replayed() {
+    let (disk, geometry) = small_disk(512);
+    let mut ring = open_ring(&*disk, &geometry, 0);
+    let short = filling(geometry.group_place(1).address, 1);
+    let mut long = filling(geometry.group_place(2).address, 2);
+    (0..3).for_each(|_| long.append(&short));
+    while ring.free_bytes() >= long.len() as u64 {
+        ring.place(&short).unwrap();
+    }
+    force(&*disk, ring.header(ring.head()));
+    ring.move_tail(ring.head());
+    let first = ring.place(&long).unwrap();
+    force(&*disk, first.clone());
+    ring.move_tail(ring.head());
+    let mut records = 1;
+    while let Some(writes) = ring.place(&short).filter(|it| it[0].address > first[0].address) {
+        force(&*disk, writes);
+        records += 1;
+    }
+    assert_eq!(block_on(replay(&*disk, 0)).unwrap().records, records);
+}
