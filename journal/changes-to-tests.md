@@ -728,6 +728,8 @@ For the same reason, `getcwd-fails-beside-moves` now pauses its node for 1.3 s d
 
 `a_path_is_bad_only_while_one_renewal_after_another_is_late` had renewals of 1.4 and 1.6 s, on either side of the old limit. It now has 0.95 and 1.05 s, on either side of [the new one](slow-data-connection-is-kept.md), and the same checks.
 
+Checked by another: as strict. The limit itself has moved, and the test pins it to within 0.05 s, where it allowed 0.1 s. The simulator's story only gains a case.
+
 ## When supervisors came to be replaced
 
 `supervisor-dies-in-short-outage` now hides `/proc` during its faults, so that no node can start another supervisor, and all three still stop. Its steps, times and checks are the same.

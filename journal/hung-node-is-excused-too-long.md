@@ -26,3 +26,8 @@ By reading: each node has one more timer, four times a second. A node whose reca
 ## What is left
 
 [One thread that hangs](stuck-holder-is-excused.md) is not found by a roll call.
+
+## Attempts to break it
+
+The audit's `hang-daemon` passed four times, with waits of 7.6 to 9.1 s. The script passed twice beside four to six other farms on four cores, and no other node gave up.
+By reading, recalls that wait for pages cannot keep a roll call waiting, since their pool grows to 4,096 threads.

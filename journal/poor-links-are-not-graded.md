@@ -4,7 +4,7 @@
 
 ## How it shows
 
-A poor link slows the farm, and nobody is fenced, if it is under 70 ms late, drops only packets over 16 KiB, is a SAN's and takes under a second, or spoils only a data connection that is never quiet. Watch `glockworks top`, and fence or drain by hand.
+A poor link slows the farm, and nobody is fenced, if it is under 70 ms late, drops only packets over 16 KiB, is a SAN's and takes under a second, or spoils only a data connection that is never quiet. A master's link that drops large packets costs its one wait only when the first is sent. Watch `glockworks top`, and fence or drain by hand.
 
 ## The cause
 
@@ -18,8 +18,13 @@ The background is in [A link's health is its progress](health-is-progress.md).
 For a node, a lower limit trades a slow farm for lost work: TCP holds an acknowledgement back for up to 40 ms on a sound link.
 A busy connection's delay cannot be told from the node's own queue, and grading that [got all writers fenced](busy-store-link-fences-writers.md).
 
-One fix is left to try: a busy node could stop its transfers for a moment when its round trips are long, and measure then.
+Large probes go to the masters only after some other trouble. In a soak (`audit run any --seed 2183777905`), a master that could send only small packets so served for 23 s, and then cost one wait of 3.6 s. The audit fails a wait that comes so late.
+Nothing has been built for that.
+
+Two fixes are left to try. A busy node could stop its transfers for a moment when its round trips are long, and measure then.
+And each node could send the masters a large probe every few seconds. That would bring the wait forward without shortening it, since the probe blocks the connection as any large message does.
 
 ## The test
 
 [`slightly-slow-node-is-kept`](../tests/bugs/stuck/slightly-slow-node-is-kept.py) is expected to fail. [`poor-link-is-not-graded`](../tests/bugs/stuck/poor-link-is-not-graded.py) has a master right at the limit, where an idle node is slow to see it, and still shows now and then.
+In the simulator, `a_master_that_can_send_only_small_packets_stands_by_before_a_large_one_is_needed` is expected to fail.

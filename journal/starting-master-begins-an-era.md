@@ -24,3 +24,7 @@ None is known.
 ## What is left
 
 If a node also joins the new era before any running master has looked, which each does once a second, [the era stands](paused-node-is-fenced.md).
+
+## Attempts to break it
+
+By reading only: no view that has had a member can be overwritten. Every admission sets `roster_epoch`, and the restore swaps against the very view that it read, so it fails if a node has joined meanwhile.

@@ -253,3 +253,37 @@ fn a_flaw_that_all_links_share_gets_nobody_fenced() {
         }
     }
 }
+
+/// Nothing large is sent until a link has had some other trouble. This is an open bug.
+#[test]
+#[should_panic(expected = "the master was kept")]
+fn a_master_that_can_send_only_small_packets_stands_by_before_a_large_one_is_needed() {
+    tell(ROOMY, async |simulation, [a, ..]| {
+        let farm = &simulation.farm;
+        seconds(10).await;
+        let spoil = |node| Fault::SpoilLink(node, Host::Master(1), SMALL_MTU).inflict(farm, LENGTH);
+        let watch = async {
+            world().sleep(ONE_FAILURE).await;
+            assert_eq!(serving_masters(&a), 2, "the master was kept");
+        };
+        join!(farm.episode(Vec::new(), false, join_all(farm.nodes().map(spoil))), watch);
+    });
+}
+
+/// Only the node that must dial again meets the flaw, and so it stands out. This is an open bug.
+#[test]
+#[should_panic(expected = "healthy node-0 was fenced")]
+fn a_reset_gets_no_node_fenced_while_two_masters_pass_only_small_packets() {
+    tell(ROOMY, async |simulation, [a, ..]| {
+        let farm = &simulation.farm;
+        seconds(10).await;
+        let links = farm.nodes().flat_map(|node| [0, 1].map(|it| (node, Host::Master(it))));
+        let spoil =
+            |(node, master)| Fault::SpoilLink(node, master, SMALL_MTU).inflict(farm, LENGTH);
+        let reset = async {
+            seconds(1).await;
+            farm.switch.reset_connections(a.host, 100);
+        };
+        join!(farm.episode(Vec::new(), true, join_all(links.map(spoil))), reset);
+    });
+}
