@@ -220,6 +220,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [A node that unmounted while flushes stalled was fenced](leaving-node-is-fenced.md)
 - [A program kept real-time priority when the daemon was killed](loan-outlives-daemon.md)
 - [A starved thread's page got its node fenced](locked-page-fences-node.md)
+- [A healthy node was fenced six seconds after the store's link had stopped losing packets](loss-leaves-connection-crawling.md)
 - [A node whose flushes alone stalled was never fenced](own-flushes-stall.md)
 - [A call outlasted 30 s in a long queue of short waits](short-waits-make-long-queue.md)
 - [A slow data connection, a slow path and a slightly slow master were all kept](slow-data-connection-is-kept.md)

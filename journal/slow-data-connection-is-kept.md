@@ -14,8 +14,7 @@ Since [the lease got a connection of its own](busy-store-link-fences-writers.md)
 - A renewal is late at half of the lease, not at three quarters. That is where the lease begins to lapse between two renewals.
 - A master stands by when most nodes have had its link in doubt for 4 s, and have had no trouble with the judging master's. Doubt begins at 50 ms.
 
-The first version got a healthy node fenced in `bad-store-link-fences-farm`. The likely cause, by reading, was a probe that stayed stuck on its idle connection when the others had recovered.
-Now a connection whose probe gets no answer for 2.5 s is replaced, and the data's connection is not judged while the lease's is in trouble too.
+A connection whose probe gets no answer for 2.5 s is replaced, and the data's connection is not judged while the lease's is in trouble too. Otherwise a probe could stay stuck on an idle connection when the others had recovered.
 
 ## The test
 
@@ -28,3 +27,8 @@ By reading: each node sends two more packets a second to the store, and an idle 
 ## What is left
 
 [Some poor links are still not graded](poor-links-are-not-graded.md).
+
+## Attempts to break it
+
+The scripts about bad, busy and slow links to the store were run five and seven at a time on four cores. Only `bad-store-link-fences-farm` failed, as it once had with the first version of this fix. [The cause is older](loss-leaves-connection-crawling.md), and is mended.
+No node was fenced in 24 runs in which all of the store's large packets were lost for 10 or 30 s. The limit of 1 s on renewals has not been tried at the farm's peak.

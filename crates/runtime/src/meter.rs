@@ -5,6 +5,11 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use rustix::net::sockopt::{set_tcp_congestion, tcp_congestion};
+
+/// In bytes a second. The probes of a link that is in doubt need about this much.
+const LEAST_PACE: u64 = 64 << 10;
+
 /// The other machine's kernel acknowledges packets by itself, so a busy or paused process at either
 /// end changes none of this. The counts are of the connection's whole life, and wrap.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -41,6 +46,20 @@ impl Meter {
         Some(tcp_state(&*self.socket.upgrade()?)?.tcpi_snd_mss as usize)
     }
 
+    /// Starts congestion control afresh if it has slowed the connection to a crawl. BBR can take heavy
+    /// loss for a policer, and then keeps to a few packets a second for long after the loss has ended.
+    pub fn end_crawl(&self) {
+        let Some(socket) = self.socket.upgrade() else { return };
+        if tcp_state(&socket).is_some_and(|state| is_crawling(&state))
+            && let Ok(usual) = tcp_congestion(&*socket)
+        {
+            // Only a change of algorithm resets it. Every kernel has this one, and it will do if
+            // there is no way back.
+            _ = set_tcp_congestion(&*socket, "reno");
+            _ = set_tcp_congestion(&*socket, &usual);
+        }
+    }
+
     /// `None` if the socket has been closed, or is not TCP.
     pub fn read(&self) -> Option<Reading> {
         let state = tcp_state(&*self.socket.upgrade()?)?;
@@ -54,6 +73,13 @@ impl Meter {
             is_stalled: state.tcpi_retransmits > 0,
         })
     }
+}
+
+/// A link that is really slow still carries a packet in each round trip.
+fn is_crawling(state: &libc::tcp_info) -> bool {
+    state.tcpi_pacing_rate < LEAST_PACE
+        && state.tcpi_pacing_rate * u64::from(state.tcpi_rtt) / 1_000_000
+            < u64::from(state.tcpi_snd_mss)
 }
 
 #[expect(unsafe_code, reason = "there is no safe wrapper for this option")]

@@ -134,6 +134,7 @@ impl Session {
 
     /// A bad cable or a wrong MTU spares small packets, so this sends one as large as data would.
     pub fn probe(&self) {
+        self.meter.borrow().iter().for_each(Meter::end_crawl);
         let packet_bytes = self.meter.borrow().as_ref().and_then(Meter::packet_bytes);
         self.ping(packet_bytes.unwrap_or(0).min(FULL_SIZE_BYTES));
     }

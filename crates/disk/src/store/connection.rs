@@ -271,6 +271,7 @@ impl Connection {
                 return Ok(fields.flat_map(u64::to_be_bytes).collect());
             }
             command::PING => {
+                self.link.end_crawl();
                 let (reading, mut answer) = (self.link.read().unwrap_or_default(), Vec::new());
                 answer.put_u32(reading.delivered_packets);
                 answer.put_u32(reading.lost_packets);
