@@ -238,6 +238,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [A read gave `EIO` beside a `chown` that had waited out a lapse](read-behind-chown-gives-eio.md)
 - [`link` gave `ENOENT` beside the removal of a name that the kernel had not counted](link-count-too-low.md)
 - [`getcwd` kept the path of a removed directory](getcwd-keeps-removed-path.md)
+- [A rename's late reply brought back the path of a removed directory](late-rename-revives-path.md)
 - [A `chown` or truncate that failed late was not announced](failed-change-is-not-announced.md)
 - [A rename between hot directories gave `EIO` with no fault](hot-moves-give-eio.md)
 - [`mkdir` of a name that existed gave `ESTALE`](mkdir-gives-estale.md)

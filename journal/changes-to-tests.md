@@ -808,3 +808,15 @@ Read by someone who wrote none of the changes.
 ## `fenced-writer-changes-running-program` waits for its program to run
 
 It went on at any result of the `exec` but `ETXTBSY`. Another error would have left nothing running, and a harmless write would have counted as the bug. Its verdict is the same.
+
+## A second reading of the scripts and statements about `getcwd`
+
+Read by someone who wrote none of the changes.
+
+| Change | As strict? |
+|---|---|
+| `getcwd-lags-behind-rename` has a second mover | Yes. It was and is expected to fail, and its check is the same. The old case must now pass in the simulator. |
+| `getcwd-fails-beside-moves` pauses its node, and has lost its walkers and its second mover | Its check is the same, in three directories in place of one. It was and is expected to fail, so it guards nothing. The old load has no test now. |
+| The script of a crashed removal lets the farm settle, in place of waiting 2 s | It was new, and its check is the same. It no longer bounds how soon the path goes. |
+| `docs/semantics.md` says that a removal waits for a silent node | The promise is unchanged, and the wait was within the 10 s that a failure may cost. |
+| It says when `getcwd` can show an old path | Stronger than before, since the exception is narrower. It was too narrow to be true, and now names removals and the limit of 0.1 s too. |

@@ -23,3 +23,7 @@ One fix is left to try for rings: to replay every announced move in its order, t
 ## The test
 
 [`getcwd-fails-beside-moves`](../tests/bugs/wrong/getcwd-fails-beside-moves.py) is expected to fail, though it may pass by chance. It pauses its node during each round of moves.
+
+## Attempts to break it
+
+A second reader read `lookup_fast` and `fuse_dentry_revalidate` in the kernel's source, and agrees. Only the errors `ENOMEM` and `EINTR` spare the entry, and those fail the caller's walk.

@@ -27,3 +27,11 @@ If the masters cannot mark the node, the call gives `EIO` after 25 s, though it 
 ## What is left
 
 [A node that is out](getcwd-on-fenced-node.md) cannot be told. A node answers after a second even if its own threads have not yet had the kernel discard the entry, since one may be queued behind a removal that waits for the asker.
+
+## Attempts to break it
+
+Each figure is from one run.
+
+- With one of four nodes stopped, two others removed directories in one parent, while a fourth call moved one and a fifth made a file there. All ended within 4.8 s, without an error or a stale name, and only the stopped node was fenced. After a `kill -9`, no removal waited.
+- A user who kept the parent locked on another node did not slow a removal.
+- With 24 nodes that had all walked them, four trees of 121 directories were removed at once in 2.7 s, where it had taken 1.9 s. That compares a development build with a release build. It was not tried with 96 nodes.

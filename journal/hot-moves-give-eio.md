@@ -30,3 +30,7 @@ A move goes to the directory that more of its node's moves have had in common.
 ## The cost
 
 By reading, a call that meets a handover learns of its end up to a millisecond later.
+
+## Attempts to break it
+
+By reading, a hung host that holds back its refusals adds at most 2 s to each, and only once another node is queued for its lock, which the masters time.

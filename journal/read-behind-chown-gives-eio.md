@@ -21,3 +21,7 @@ If a cut is on its way, the daemon raises nothing. It notes that the kernel may 
 ## The cost
 
 None that is known.
+
+## Attempts to break it
+
+A second reader found nothing by reading. The mark only keeps the ledger's upper bound on the kernel's size high, which costs a look.

@@ -28,3 +28,7 @@ A fencing of its own node also ends a freeze, and [a fenced node has given `ESTA
 ## The test
 
 [`rename-behind-fencing-gives-estale`](../tests/bugs/wrong/rename-behind-fencing-gives-estale.py) is expected to fail, though it may pass by chance. It starves second passes on a node whose daemon lacks `CAP_SYS_NICE`.
+
+## Attempts to break it
+
+A second reader found in the kernel's source that `do_renameat2` starts over only while `LOOKUP_REVAL` is clear, and then sets it. So there is no third pass.

@@ -58,7 +58,7 @@ use self::protections::Protections;
 use self::punches::Punches;
 pub use self::punches::{Loan, Order, Phase, Punch};
 use self::receipts::Receipts;
-use self::removed::Holds;
+use self::removed::{Holds, LateRenames};
 pub use self::retained::{Difference, FrameId, Retained};
 pub use self::sizes::{Bounds, Effect, Pending, SizeWatch};
 use self::sizes::{Readers, Sizes};
@@ -125,6 +125,7 @@ pub struct KernelCache {
     familiarity: RefCell<Familiarity>,
     receipts: Receipts,
     holds: Holds,
+    late_renames: LateRenames,
     /// By file and handle, each to be sent before the file's lock is shared or given up.
     pub unsent_claims: RefCell<BTreeMap<(InodeId, u64), SendClaim>>,
     next_number: Cell<u64>,
@@ -163,6 +164,7 @@ impl KernelCache {
             protections: RefCell::default(),
             receipts: Receipts::default(),
             holds: Holds::default(),
+            late_renames: LateRenames::default(),
             unsent_claims: RefCell::default(),
             detours: Detours::default(),
             retained: Retained::new(buffer_bytes).into(),
@@ -332,7 +334,7 @@ impl UpperCache for KernelCache {
     fn directory_removed(&self, directory: InodeId) -> LocalBoxFuture<'static, ()> {
         self.tree.borrow_mut().note_end(directory);
         let is_known = self.tree.borrow().has(directory);
-        join_all(is_known.then(|| self.discard(directory))).map(drop).boxed_local()
+        join_all(is_known.then(|| self.discard_for_good(directory))).map(drop).boxed_local()
     }
 
     fn is_in_use(&self, inode: InodeId) -> bool {

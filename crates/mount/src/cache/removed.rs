@@ -5,11 +5,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
+use futures::channel::oneshot;
+use futures::future::Shared;
 use glockworks_fs::interface::{InodeId, MovedDirectory};
 use glockworks_runtime::{Instant, now, sleep, spawn, timeout};
 use rustc_hash::FxHashMap;
 
-use super::{KernelCache, Purpose, Watch};
+use super::{Caller, KernelCache, Purpose, Watch};
 
 const LOOK_AGAIN: Duration = Duration::from_millis(1);
 /// Nearly every hold is that of a call in progress, and has ended long before this.
@@ -22,6 +24,14 @@ const USUAL_REMOVAL: Duration = Duration::from_secs(1);
 pub(super) struct Holds {
     all: RefCell<FxHashMap<InodeId, Hold>>,
     is_examining: Cell<bool>,
+}
+
+/// The directories that a call here has renamed on the volume, with that call and its reply.
+pub(super) type LateRenames = RefCell<FxHashMap<InodeId, (Caller, Reply)>>;
+type Reply = Shared<oneshot::Receiver<()>>;
+
+fn is_unsent(reply: &Reply) -> bool {
+    reply.clone().now_or_never().is_none()
 }
 
 enum Hold {
@@ -104,6 +114,27 @@ impl KernelCache {
         };
         if self.tree.borrow().is_alive(directory) {
             spawn(look);
+        }
+    }
+
+    /// Call once a rename has taken effect, and drop the result with its reply.
+    pub fn expect_late_rename(&self, directory: InodeId, caller: Caller) -> oneshot::Sender<()> {
+        let ((unsent, reply), mut all) = (oneshot::channel(), self.late_renames.borrow_mut());
+        all.retain(|_, (_, reply)| is_unsent(reply));
+        all.insert(directory, (caller, reply.shared()));
+        unsent
+    }
+
+    /// As [`Self::discard`], and again after a rename's reply, which gives it an entry once more.
+    pub(super) fn discard_for_good(&self, directory: InodeId) -> impl Future<Output = ()> + use<> {
+        let rename = self.late_renames.borrow().get(&directory).cloned();
+        let (cache, rename) = (self.shared(), rename.filter(|(_, reply)| is_unsent(reply)));
+        async move {
+            cache.discard(directory).await;
+            let Some((mover, reply)) = rename else { return };
+            let _dropped = reply.await;
+            cache.await_run(&mut Watch::new(mover, now()), Watch::is_straggler).await;
+            cache.discard(directory).await;
         }
     }
 

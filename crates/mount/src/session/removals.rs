@@ -114,6 +114,11 @@ impl<F: Operations> Session<F> {
         let survivor =
             outcome.as_ref().ok().and_then(|it| it.replaced).filter(|it| it.has_other_names);
         let _recounting = survivor.map(|_| self.cache.names_may_change(&[from, to]));
+        let moved = outcome.iter().flat_map(|it| [Some(it.moved), it.exchanged]).flatten();
+        let _unanswered: Vec<_> = moved
+            .filter(|&it| self.cache.tree.borrow().has(it))
+            .map(|it| self.cache.expect_late_rename(it, call.caller()))
+            .collect();
         if let Ok(Renamed { moved, exchanged, replaced }) = outcome {
             if let Some(survivor) = survivor {
                 Box::pin(self.keep_count_above_zero(survivor.inode)).await;
