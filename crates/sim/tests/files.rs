@@ -93,6 +93,12 @@ fn system_calls_end_in_time_however_the_kernel_queues_them() {
     }
 }
 
+/// In the first a call once gave `EIO` early, and in the others one outlasted 30 s on a slow disk.
+#[test]
+fn the_seeds_of_queues_that_once_failed_pass() {
+    common::run_seeds(Subject::Queues, [163, 583, 1310, 71232, 71635, 71794, 821966448, 821971294]);
+}
+
 #[test]
 fn system_calls_end_in_time_beside_a_hostile_user_and_through_outages() {
     let tally = common::run_seeds(Subject::Waits, 0..40);

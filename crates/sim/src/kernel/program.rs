@@ -154,6 +154,10 @@ impl Program {
         self.0.thread.kernel.dentries.shown_name(&self.0.working_directory.borrow())
     }
 
+    pub fn node_of_open_file(&self) -> u64 {
+        self.0.file.borrow().as_ref().expect("a file is open").inode.node
+    }
+
     /// As the kernel has it, however old that is.
     pub fn owner_of_working_directory(&self) -> u32 {
         self.0.working_directory.borrow().inode().expect("it is in use").stat.get().user

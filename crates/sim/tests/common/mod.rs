@@ -1,4 +1,3 @@
-use std::ops::Range;
 use std::sync::Mutex;
 
 use glockworks_sim::world::Detail;
@@ -6,9 +5,9 @@ use glockworks_sim::{Subject, Tally};
 
 const MOST_THREADS: usize = 8;
 
-pub fn run_seeds(subject: Subject, seeds: Range<u64>) -> Tally {
+pub fn run_seeds(subject: Subject, seeds: impl IntoIterator<Item = u64, IntoIter: Send>) -> Tally {
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(MOST_THREADS);
-    let (seeds, total) = (Mutex::new(seeds), Mutex::new(Tally::default()));
+    let (seeds, total) = (Mutex::new(seeds.into_iter()), Mutex::new(Tally::default()));
     let next_seed = || seeds.lock().unwrap().next();
     std::thread::scope(|scope| {
         for _ in 0..threads {

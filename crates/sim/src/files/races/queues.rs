@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use futures::future::{join_all, join3};
+use glockworks_cluster::{Kind, LockId, Mode};
 use libc::{O_CREAT, O_RDWR};
 use nix::errno::Errno;
 
@@ -50,9 +51,7 @@ pub async fn simulate() {
     };
     let spares_the_disk = !is_slow_at_first && matches!(outage, MastersDie | MastersPause);
     let bystander = stage.cast(0, 0, Temper::PROMPT);
-    // The other node may fetch any neighbour of a name that it looks up, and so share its lock.
-    must(&bystander, Call::MakeDirectory("/private".into(), 0o755)).await;
-    must(&bystander, Call::Open("/private/file".into(), O_CREAT | O_RDWR, 0o644)).await;
+    must(&bystander, Call::Open("/private".into(), O_CREAT | O_RDWR, 0o644)).await;
     must(&bystander, Call::Write(0, 1)).await;
     must(&bystander, Call::Sync).await;
 
@@ -73,7 +72,11 @@ pub async fn simulate() {
         while spares_the_disk && world.now() < end {
             for wanted in [Call::Write(0, 2), Call::Sync] {
                 let answer = call(&bystander, wanted.clone()).await;
-                assert!(answer.is_ok(), "{wanted:?} failed with no fault: {answer:?}");
+                let is_excused = answer == Err(Errno::EIO) && has_had_to_share(&stage, &bystander);
+                assert!(
+                    answer.is_ok() || is_excused,
+                    "{wanted:?} failed with no fault: {answer:?}"
+                );
             }
             world.count("syncs while the masters were away", 1);
             world.sleep(Duration::from_millis(700)).await;
@@ -86,6 +89,14 @@ pub async fn simulate() {
         join_all(actors.iter().map(has_no_error_left)).await;
     }
     clear_the_stage(stage).await;
+}
+
+/// The other node may have fetched the bystander's file ahead, as a neighbour of a name that it
+/// looked up. A write then needs a master.
+fn has_had_to_share(stage: &Stage, bystander: &Actor) -> bool {
+    let lock = LockId::new(Kind::Inode, bystander.program.node_of_open_file(), 0);
+    let member = stage.simulation.mounts.borrow()[&Host::Node(0)].life.member();
+    member.is_some_and(|member| member.cached_mode(lock) == Mode::Shared)
 }
 
 async fn work_until(stage: &Stage, actor: &Actor, end: Duration) {
