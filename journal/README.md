@@ -190,6 +190,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [A blank record in the ledger skipped a replay](blank-ledger-skips-replay.md)
 - [A blank record in the ledger spared a machine the fence agent](blank-record-spares-fence-agent.md)
 - [One person could take all the threads that read callers' memory](blocked-looks-hold-up-locks.md)
+- [A busy file's calls failed for a thread that was waiting elsewhere](busy-node-fails-returning-thread.md)
 - [The lease queued behind the node's own data](busy-store-link-fences-writers.md)
 - [Recalls queued behind waits that a user controlled](busy-threads-fence-node.md)
 - [A call gave `EIO` as the store came back from a pause of 12 s](chmod-in-outage-gives-eio.md)

@@ -14,6 +14,7 @@ If no request took 100 ms, ages were not followed at all.
 - The census reads the `wchan` of each blocked thread, and leaves out one that is frozen, is the parent of a `vfork`, or waits for NFS.
 - So the limit can give way to any run of waits without a gap of a second, however short each is. Ages are followed once such a run has lasted for 2 s.
 - If requests about one inode have followed each other for 11 s, it is treated like [a jam](outages-and-jams.md) for those requests. A call is still failed only for its own user's.
+- Short waits count in those two ways only while calls keep coming out of the kernel's queues.
 
 ## The test
 
@@ -22,4 +23,8 @@ If no request took 100 ms, ages were not followed at all.
 ## The cost
 
 Calls at the end of such a queue now get `EIO` at 25 s, where they used to succeed late. By reading: a node on which some request is always waiting takes a census every 3 s.
-And on such a node, a thread that asks us something and then sleeps uninterruptibly for 25 s, in a place that we do not know, [can lose its next call](early-eio-in-outage.md).
+And beside a real queue, a thread that asks us something and then sleeps uninterruptibly for 25 s, in a place that we do not know, [can lose its next call](early-eio-in-outage.md).
+
+## Attempts to break it
+
+At first a file that was merely busy counted as having a long queue, and [its calls failed with no fault](busy-node-fails-returning-thread.md). That is cured.

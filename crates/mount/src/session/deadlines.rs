@@ -196,6 +196,10 @@ impl Deadlines {
         };
         let waiting = parked.iter().map(|(_, it)| (it.step.inode, it.came, user(it)));
         self.jams.borrow_mut().observe(waiting, now());
+        let has_queued = |ages: &mut Ages| parked.iter().any(|(_, it)| ages.has_queued(it.step));
+        if self.follow(has_queued) == Some(true) {
+            self.jams.borrow_mut().note_queued_call(now());
+        }
     }
 
     /// Whether this user's calls may be failed on a guess about another call.

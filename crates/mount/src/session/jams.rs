@@ -18,6 +18,8 @@ const LONG_WAIT: Duration = Duration::from_secs(1);
 const RELIEF: Duration = Duration::from_secs(3);
 /// A queue in the kernel lasts only while its head waits for us, or is on its way here.
 const LULL: Duration = Duration::from_secs(1);
+/// Calls that come out of the kernel's queues for this long show that there is a real queue.
+const STEADY_ARRIVALS: Duration = Duration::from_secs(5);
 
 /// Which waits make up a run.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -27,6 +29,8 @@ enum Waits {
     /// Enough short ones make a long queue too.
     For(u64),
     All,
+    /// Of calls that were found blocked in the kernel before they came. A busy node has few of these.
+    Queued,
 }
 
 /// For each run of waits, when it began, and when it will be over unless another is seen.
@@ -49,6 +53,17 @@ impl Jams {
         }
     }
 
+    /// Call after [`Self::observe`], if a call that is waiting has come out of a queue in the kernel.
+    pub fn note_queued_call(&mut self, now: Instant) {
+        self.0.entry(Waits::Queued).or_insert((now, now)).1 = now + LULL;
+    }
+
+    /// Short waits keep a call queued for long only if many are ahead of it, and those come here first.
+    /// Without them, a thread that seems old has been waiting for something else.
+    fn has_a_moving_queue(&self, now: Instant) -> bool {
+        self.start_of(Waits::Queued, now).is_some_and(|since| now - since >= STEADY_ARRIVALS)
+    }
+
     /// Also for a wait that was cut short for an overdue call: that is no sign of relief.
     pub fn note_long_wait(&mut self, user: u32, came: Instant, now: Instant) {
         self.note([Waits::LongOf(user), Waits::Long], came, now + RELIEF);
@@ -68,9 +83,11 @@ impl Jams {
         self.0.get(&Waits::LongOf(user)).is_some_and(is_lasting)
     }
 
-    /// Whether requests about the inode have followed each other for longer than one failure takes.
+    /// Whether a queue moves, and requests about the inode have followed each other for longer than
+    /// one failure takes.
     pub fn has_long_queue(&self, inode: u64, now: Instant) -> bool {
-        self.start_of(Waits::For(inode), now).is_some_and(|since| now - since >= ONE_FAILURE)
+        self.has_a_moving_queue(now)
+            && self.start_of(Waits::For(inode), now).is_some_and(|since| now - since >= ONE_FAILURE)
     }
 
     /// Since when some request or other has been waiting, if that is still so.
@@ -81,7 +98,8 @@ impl Jams {
     /// The earliest that a call can have joined a queue which it left at `came`. Only a run of
     /// waits, whoever's they are, makes a queue last longer than one failure.
     pub fn earliest_in_a_queue(&self, came: Instant) -> Instant {
-        let runs = [Waits::Long, Waits::All].into_iter().filter_map(|it| self.start_of(it, came));
+        let short = self.start_of(Waits::All, came).filter(|_| self.has_a_moving_queue(came));
+        let runs = self.start_of(Waits::Long, came).into_iter().chain(short);
         runs.fold(came - ONE_FAILURE, Instant::min)
     }
 }
@@ -98,17 +116,18 @@ mod tests {
     }
 
     /// From 100 s to 120 s, there is always a request that has waited this long.
-    fn after_waits_of(length: Duration) -> Jams {
+    fn after_waits_of(length: Duration, were_queued: bool) -> Jams {
         let mut jams = Jams::default();
         for now in (0..=80).map(|tick| at(100) + length + Duration::from_millis(250) * tick) {
             jams.observe([(FILE, now - length, Some(USER))].into_iter(), now);
+            were_queued.then(|| jams.note_queued_call(now));
         }
         jams
     }
 
     #[test]
     fn short_waits_make_a_long_queue_for_their_inode_but_no_jam() {
-        let jams = after_waits_of(Duration::from_millis(50));
+        let jams = after_waits_of(Duration::from_millis(50), true);
         assert_eq!(jams.earliest_in_a_queue(at(121)), at(100));
         assert!(jams.has_long_queue(FILE, at(121)) && !jams.has_long_queue(FILE + 1, at(121)));
         assert!(!jams.has_caught(USER, at(121)));
@@ -116,8 +135,16 @@ mod tests {
     }
 
     #[test]
+    fn a_busy_inode_has_no_long_queue_though_one_thread_comes_back_from_a_long_sleep() {
+        let mut jams = after_waits_of(Duration::from_millis(50), false);
+        jams.note_queued_call(at(120));
+        assert!(!jams.has_long_queue(FILE, at(121)));
+        assert_eq!(jams.earliest_in_a_queue(at(121)), at(121) - ONE_FAILURE);
+    }
+
+    #[test]
     fn a_jam_lasts_while_calls_are_failed_for_an_overdue_one() {
-        let mut jams = after_waits_of(LONG_WAIT);
+        let mut jams = after_waits_of(LONG_WAIT, false);
         assert!(jams.has_caught(USER, at(123)) && !jams.has_caught(USER, at(125)));
         jams.note_long_wait(USER, at(123), at(123));
         assert!(jams.has_caught(USER, at(125)) && !jams.has_caught(USER, at(126)));

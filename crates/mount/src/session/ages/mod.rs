@@ -320,6 +320,11 @@ impl Ages {
         }
     }
 
+    /// Whether a census has found the request's thread blocked during its call.
+    pub fn has_queued(&self, step: Step) -> bool {
+        self.threads.get(&step.thread).is_some_and(|it| it.has_queued)
+    }
+
     pub fn oldest_queued(&self) -> Option<Instant> {
         self.oldest_queued
     }
