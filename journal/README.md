@@ -137,6 +137,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A user holds up a directory on all nodes, 3 s at a time by starving calls that have had to start over](starved-second-pass-holds-directory.md)
 - [A reader that is starved within a read slows a log's appends on all nodes by seconds if its user cuts its loans of a processor short, or until they give `EIO` if none reaches it](starved-reader-holds-up-appends.md)
 - [A starved program's `sched_setscheduler` gives `EPERM`, and its child can shed niceness while the node is lending it a processor](loan-refuses-scheduler-calls.md)
+- [A starved program keeps real-time priority if the daemon and its undertaker are killed or frozen together while it has a loan of a processor](loan-outlives-undertaker.md)
 - [A user slows a node for its other users with many starved threads or a flood of closes](starved-threads-slow-a-node.md)
 - [A stranger can use up a port's bandwidth, or displace a member's first handshake by flooding it](stranger-keeps-port-busy.md)
 - [A user can delay the start of a supervisor or an undertaker, or the reopening of a SAN device, by holding the lock of `/proc` itself](user-delays-supervisors-start.md)
@@ -151,6 +152,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A node stops, and gives `ENOTCONN`, if its supervisor dies while the node has no lease](busy-supervisor-is-not-replaced.md)
 - [A poor link slows the farm, and nobody is fenced, if it is under 70 ms late, drops only packets over 16 KiB, is a SAN's and takes under a second, or spoils only a data connection that is never quiet](poor-links-are-not-graded.md)
 - [One failure has cost other nodes 12.6 s, and 22.5 s on a SAN, at the farm's peak or on busy machines](failure-costs-over-ten-seconds.md)
+- [A node is fenced if a thread keeps a page locked for a minute, and no loan of a processor reaches it](long-locked-page-fences-node.md)
 - [A node can stand still, and be fenced if a program loses its processor while it frees a small inode, and no loan of a processor reaches it](event-loop-waits-for-starved-program.md)
 - [A healthy node may be fenced when faults overlap, all masters are away, or a thousand members leave together](overlapping-faults-fence-nodes.md)
 - [A healthy node is fenced if it gets no processor for 5 s, or writes on a new SAN path, or if etcd is emptied just as a master starts and a node joins](paused-node-is-fenced.md)

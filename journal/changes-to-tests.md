@@ -790,10 +790,27 @@ The users of `blocked-looks-hold-up-chown` now lie 65,536 apart. Neighbours woul
 
 `event-loop-waits-for-starved-program` had stopped showing its bug, since `read` caches nothing on a node that may not lend. It is now `freed-cache-fences-node`, fills the cache through a mapping, and must pass. The old name runs it with a small file.
 
-## The bystander of `queues` has a folder of its own
+## The bystander of `queues` may have had to share its lock
 
-Its file lay in the root, where the other node looks names up and fetches their neighbours ahead. In about one seed in 1,500, that node so took a shared lock on the file just before the masters went.
-The next write did need a master, and rightly failed when they had been silent for 25 s. The test's premise was wrong. Its check is the same: no write or sync of the bystander's may fail.
+Its file lies in the root, where the other node looks names up and fetches their neighbours ahead. In about one seed in 1,500, of which the fixed seed 29 was one, that node so took a shared lock on the file just before the masters went.
+The next write did need a master, and failed when they had been silent for 25 s. That breaks no promise: a node goes on with the locks that it has, and any `ls -l` elsewhere takes this one. The test's premise was wrong.
+
+At first the file was given a folder of its own. A second reader undid that change of the workload, and mended the judge in its place.
+A failure is now excused only if it is `EIO`, and the node's lock on the file is then shared. With the lock exclusive, or lost altogether, it fails the test as before.
+
+## A second reading of the tests of callers and deadlines
+
+Read by someone who wrote none of the changes.
+
+| Change | As strict? |
+|---|---|
+| The posers wait for a pipe's lock | Yes. If the `splice` is 100 ms late they pose in vain, which cannot fail a good run. |
+| The limit in the test of `ages` | It tests the new rule on both sides. The rule is harsher on bystanders, and helped [fail a busy file's calls](busy-node-fails-returning-thread.md). |
+| The users of `blocked-looks-hold-up-chown` lie apart | Yes. It still fills the pool, and its limit is the same. |
+| `event-loop-waits-for-starved-program` became two scripts | Stricter, since one of them must now pass. |
+| Eight seeds of `queues` left the list | No, since nothing ran them any more. `the_seeds_of_queues_that_once_failed_pass` now does, though any change of timing deals them anew. |
+| docs/security.md says that a flood's refusals are only counted | It promises less than a line for each, which was the bug. P92 now says so too. |
+| docs/failures.md excuses a starved program's page | The minute that it gives for all excuses holds for this one. What happens then [is listed again](long-locked-page-fences-node.md). |
 
 ## A second reading of the tests of rings, hosts and queues
 
@@ -803,7 +820,7 @@ Read by someone who wrote none of the changes.
 |---|---|
 | `real/transfers.rs` allows a ring `EAGAIN` in two cases only | Stricter than before. One of them, `RWF_NOAPPEND` at a log's old end, was not allowed at 5eb8357. |
 | `hostile_peers.rs` writes and skips a deadline | Yes. No check changed. |
-| The bystander of `queues` has a folder of its own | Its checks are the same, but the workload was changed after a fixed seed had failed. The old one assumed that the bystander had its lock, which no document promises once another node reads ahead. Nothing now tests a write whose lock was taken in that way. |
+| The bystander of `queues` has a folder of its own | Its checks are the same, but the workload was changed after a fixed seed had failed. The old one assumed that the bystander had its lock, which no document promises once another node reads ahead. The old workload has since been restored. |
 
 ## `fenced-writer-changes-running-program` waits for its program to run
 

@@ -20,6 +20,13 @@ Once a file has been given 16 MiB of pages, the daemon holds its inode, until it
 
 By reading: one `inotify` instance for each daemon, and a watch for each such file. Its inode stays in the kernel for as long as the node keeps its lock, though its pages can be reclaimed.
 
+## Attempts to break it
+
+A held file of 64 MiB was removed in eight ways: by `unlink` or by a rename over it, on either node, after a second name had gone, and before it was cached through an open descriptor.
+Each time its space came back within 1.1 s, and the watch had gone. A plain unmount with a held file took 43 ms.
+
+By reading: the watches count against root's `max_user_watches`, and only the number of cached locks limits them. A user who reads that many large files leaves root's other programs none until the node gives up those locks.
+
 ## What is left
 
 [A smaller file](event-loop-waits-for-starved-program.md) is not held, and nor is any once root has no watches or instances left.

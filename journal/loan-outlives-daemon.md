@@ -20,6 +20,11 @@ A loan is entered on the supervisor's board before it is given (`machine::loan_b
 
 By reading: at most 4,096 loans are out at a time, and an orphaned one lasts for up to a quarter of a second.
 
+## Attempts to break it
+
+A loan lasted for as long as the daemon was paused. The undertaker now also ends the loans of a daemon that a signal has stopped, and leaves the book open.
+[`loan-outlasts-paused-daemon`](../tests/bugs/users/loan-outlasts-paused-daemon.py) shows that.
+
 ## What is left
 
-By reading: a loan lasts for as long as the daemon is paused, and for good if the undertaker is killed with it.
+A loan lasts for good [if the undertaker is killed too](loan-outlives-undertaker.md).

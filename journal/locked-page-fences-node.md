@@ -21,3 +21,8 @@ Killing the program would not help, since it must run to let go of the page.
 ## The cost
 
 By reading: [other nodes wait for that file](starved-caller-holds-up-other-nodes.md) until the program has run, and may get `EIO`, where a fencing freed it within 10 s. A real hang of another recall is excused meanwhile.
+
+## Attempts to break it
+
+By reading, the master ends this excuse after a minute, like any other. So it hides a real hang for no longer, and only while a thread of ours waits for a page.
+A thread that was starved for longer [got its node fenced](long-locked-page-fences-node.md), which is still open. A user who lets go in time can block the file again and again.

@@ -10,14 +10,15 @@ def main():
     def judge(_, arguments, answer):
         if arguments[0] in programs and arguments[1] == os.SCHED_IDLE and not borrowers: borrowers.append(arguments[0])
         else: answer()
-    stop("node-0"), intercept(144, judge); assert gw("up", DIR).returncode == 0
+    stop("node-0"), intercept(144, judge); processes = start_traced("node-0")
     save(M[1] + "/texture", bytes(4096))
     def writer():
         while True: attempt(save, M[1] + "/texture", b"x"), time.sleep(0.01)
     programs += [fork(starved, USER) for _ in range(4)]
     others = [fork(writer)] + [fork(lambda: spin(CORE), USER) for _ in range(4)]
     is_lent = within(20, lambda: borrowers)
-    if is_lent: os.kill(pid("node-0"), signal.SIGKILL)
+    if is_lent and "all" in sys.argv: signal_all(processes, signal.SIGSTOP), signal_all(processes, signal.SIGKILL)
+    elif is_lent: os.kill(pid("node-0"), signal.SIGSTOP if "pause" in sys.argv else signal.SIGKILL)
     is_kept = is_lent and not within(10, lambda: os.sched_getscheduler(borrowers[0]) == os.SCHED_IDLE)
     signal_all(programs + others, signal.SIGKILL); print(f"a loan was given: {is_lent}; it was kept: {is_kept}")
     return is_kept

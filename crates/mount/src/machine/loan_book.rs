@@ -64,9 +64,13 @@ impl LoanBook {
         let _is_closed = self.lines()[line].fetch_update(SeqCst, SeqCst, strike);
     }
 
-    /// Returns the loans that are out. No more can be entered.
-    pub fn close(&self) -> impl Iterator<Item = Loan> {
-        let words = self.lines().iter().map(|line| line.swap(CLOSED, SeqCst));
+    /// Returns the loans that are out. Once the book is closed, no more can be entered.
+    pub fn review(&self, closes: bool) -> impl Iterator<Item = Loan> {
+        let read = move |line: &AtomicU64| match closes {
+            true => line.swap(CLOSED, SeqCst),
+            false => line.load(SeqCst),
+        };
+        let words = self.lines().iter().map(read);
         words.filter(|word| ![0, CLOSED].contains(word)).map(Loan::from_word)
     }
 

@@ -326,7 +326,14 @@ pub fn enter_loans_in(board: &File) -> io::Result<()> {
 
 /// For the undertaker, once the daemon or its mount has ended.
 pub fn end_loans(book: &LoanBook) {
-    book.close().for_each(|loan| drop(Precedence { loan, line: None }));
+    book.review(true).for_each(|loan| drop(Precedence { loan, line: None }));
+}
+
+/// For the undertaker too. A daemon that has only been stopped may lend again when it goes on.
+pub fn end_loans_if_stopped(book: &LoanBook, daemon: u32) {
+    if state_of(daemon) == Some('T') {
+        book.review(false).for_each(|loan| drop(Precedence { loan, line: None }));
+    }
 }
 
 static BOOK: OnceLock<LoanBook> = OnceLock::new();

@@ -123,6 +123,7 @@ fn end_orphaned_loans(device: &Device, loans: &LoanBook, daemon: u32) {
     if !device.is_connected() || life_of(daemon) != Life::Running {
         starvation::end_loans(loans);
     }
+    starvation::end_loans_if_stopped(loans, daemon);
 }
 
 pub fn life_of(process: u32) -> Life {
