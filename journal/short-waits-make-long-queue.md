@@ -28,3 +28,4 @@ And beside a real queue, a thread that asks us something and then sleeps uninter
 ## Attempts to break it
 
 At first a file that was merely busy counted as having a long queue, and [its calls failed with no fault](busy-node-fails-returning-thread.md). That is cured.
+The script passed seven times of seven, side by side with others. Its longest call took from 24.8 to 27.2 s.

@@ -22,11 +22,16 @@ A call that is failed for another counts as a long wait. A thread is given up on
 
 ## The test
 
-The tests in `session/jams.rs`, and `an_old_call_that_falls_silent_is_looked_for_at_once` and `an_overdue_call_suspects_the_inode_that_it_asked_about_and_later_any_slow_call` among those of `ages`. They test the new rules, and were not run on the old code. One seed in 1,600 of the harsher kind still failed, with a rename that started over in a queue of short waits. Such a queue now counts as a jam too, but that kind was not swept again.
+The tests in `session/jams.rs`, and `an_old_call_that_falls_silent_is_looked_for_at_once` and `an_overdue_call_suspects_the_inode_that_it_asked_about_and_later_any_slow_call` among those of `ages`. They test the new rules, and were not run on the old code. One seed in 1,600 of the harsher kind still failed, with a rename that started over in a queue of short waits. Such a queue now counts as a jam too.
+`the_seeds_of_queues_that_once_failed_pass` runs the seven seeds.
 
 ## The cost
 
 By reading: a slow node takes up to three times as many censuses. A thread that wrongly seems overdue can cost its own user slow calls for up to 30 s, where it was 5 s.
+
+## Attempts to break it
+
+On the code as it now is, 1,200 fresh seeds of the harsher kind all passed, where about four would have failed before. The causes were still not confirmed one at a time.
 
 ## What is left
 
