@@ -118,7 +118,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A machine shows old pages for a second, and believes an old reply when it wakes from a freeze past its lease, on a farm with no fence agent](frozen-machine-stale-mapping.md)
 - [Cached names, attributes and mappings are briefly stale after a suspend to RAM that bypasses systemd](suspend-gives-stale-reads.md)
 - [A mapping loses a store, and shows the bytes from before it again, while another thread on that node punches the range](lent-page-brings-old-bytes-back.md)
-- [A store to a pinned page is seen up to a second late, or can win over a later write of the old bytes, after a read into a mapping by AIO or `io_uring`, and rarely after a direct read that takes half a second or spans pages that others are using](late-store-is-merged-late.md)
+- [A store to a pinned page is seen a second late, can win over a later write of the old bytes, or fails a sync though it was kept, after a direct read into a mapping](late-store-is-merged-late.md)
 - [An asynchronous append whose pieces cannot be counted is torn](uncounted-append-is-torn.md)
 - [The file position is wrong after an append that overlaps another node's change of the size](racing-append-position-is-wrong.md)
 - [A cached read shows zeros in place of an append if its thread has sent no request for the file, and loses its processor at one point in the kernel](unknown-reader-sees-zeros.md)
@@ -162,7 +162,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A wait of 10.9 s, 270 broken connections, an abort of the store and a soak that did not end were each seen once under heavy load](untraced-failures.md)
 
 **False errors**
-- [A sync or a `close` gives `EIO`, mostly though nothing is lost, if another node overwrites the bytes of a read into a mapping that goes by AIO or `io_uring`, takes half a second, or spans pages that others are using](overwritten-late-store-gives-eio.md)
+- [A sync or a `close` gives `EIO`, mostly though nothing is lost, if another node overwrites bytes during or within a second of a direct read into their mapping, or a write through `/proc/PID/mem`](overwritten-late-store-gives-eio.md)
 - [A call gives `EIO` before its 25 s in an outage of over 5 s, or beside its user's other slow calls, if some thread has been blocked in the kernel for 25 s](early-eio-in-outage.md)
 - [An `exec` gives `ETXTBSY` while an open for writing on its node is being refused](refused-writer-refuses-exec.md)
 - [A healthy node's rename, create or `stat` gives `ESTALE` if it is held up in its second try, and loses again](rename-behind-fencing-gives-estale.md)
@@ -316,7 +316,6 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [A running program could be written to once its mode had changed](running-program-opened-for-writing.md)
 - [A device went back under running nodes, and nobody noticed](san-reverts-under-nodes.md)
 - [An allocation on a full volume gave `EIO` in place of `ENOSPC`](scraps-give-eio.md)
-- [Other nodes missed a direct read into a mapping for a second, or made its sync fail](short-pin-is-merged-late.md)
 - [A node without a lease kept its locks](slow-disk-path-freezes-farm.md)
 - [A late lookup brought old attributes in](slow-lookup-sees-old-attributes.md)
 - [Slow masters were excused](slow-master-kept.md)
@@ -363,5 +362,6 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [A lock was refused after a close that its holder's daemon could not wait for](unheard-close-refuses-lock.md)
 - [An unmount left a few blocks waiting to be freed](unmount-leaves-blocks-pending.md)
 - [A thread that could not be looked at was taken to have ended](unreadable-thread-taken-for-ended.md)
+- [Waiting for pinned pages let a user stall a node, and got healthy nodes fenced](waiting-for-pins-stalls-a-node.md)
 - [A fenced node's write could land, and a failed agent was ignored](weak-reservations-late-write.md)
 - [A call waited for one writeback after another](writebacks-wait-in-turn.md)

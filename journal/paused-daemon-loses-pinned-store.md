@@ -23,4 +23,11 @@ By reading, such a program gets one `EIO` after a lapse even if it had nothing p
 
 ## What is left
 
-[A read whose descriptor has been closed by then](unseen-pin-loses-store.md).
+[A read whose descriptor has been closed by then](unseen-pin-loses-store.md). So is one whose process is not among those of the last 64 threads to open the file or fault on it, or takes over half a second to look through.
+
+## Attempts to break it
+
+The look went through a process's descriptors once for each of its threads, in the pool that callers wait for. It now does so once, in the pool for searches.
+By reading, a direct file of the volume itself that was closed during the look counted as another file system's, and gave a false `EIO`. Its flags are now read again. No test shows that.
+
+By reading, no test can meet the false `EIO`. Of those that stop a daemon, only the scripts for pins have a direct file of another mount open beside a writable mapping.

@@ -16,7 +16,7 @@ Pinning makes the page dirty, so it is written back before it can be dropped.
 
 1. Before it answers a write-back, the daemon splices the page into a pipe (`machine::shelves`), and keeps the bytes that were written (`cache::retained`).
 2. The page's next fill compares the two, and writes the bytes that differ (`session::late_stores`). A sync, a close, a read, a write, a truncate and a punch cause such a fill first if
-   there is a difference, and so does a task once a second. Most stores are now [merged by the recall](short-pin-is-merged-late.md) instead.
+   there is a difference, and so does a task once a second.
 3. A byte is merged only if the file still has the one that was written back. Otherwise none of that store is merged, and the next sync gives `EIO`. So does a store from before a fencing.
 4. A page is let go when its file can no longer be mapped, or when two searches of the machine have found no call that may have it pinned (`session::intents::pins`).
    Searches run only while pages are over five seconds old, or many, or one has been dropped six times.
@@ -50,7 +50,7 @@ No format or protocol changed.
 
 ## What is left
 
-- **A late store [that no recall waits for](late-store-is-merged-late.md) can be seen late:** by other nodes for up to a second, unless it is synced, and by loads on this node if another thread has faulted the page in again.
+- **A late store can be seen late:** by other nodes for up to a second, unless it is synced, and by loads on this node if another thread has faulted the page in again.
 - **A write of the very bytes that were there before leaves no trace,** so a late store that is merged after it wins, though it may have landed up to a second earlier.
 - **[A search does not see every pin, and some pages are not retained](unseen-pin-loses-store.md).** It misses an `ioctl`, a `process_vm_writev` that sleeps, asynchronous reads from NFS, and those whose entry or descriptor has gone.
   It ignores a starved thread while room is short.

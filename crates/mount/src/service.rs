@@ -148,7 +148,6 @@ impl Service {
             std::mem::take(&mut self.walks),
         );
         session.take_size_reviews();
-        session.settle_recalls();
         let link = self.cache.link.clone();
         let silences = || membership.silences();
         let outcome = tokio::select! {

@@ -52,7 +52,7 @@ use self::metadata::Metadata;
 use self::own_calls::Detours;
 use self::own_calls::OwnCalls;
 pub use self::own_calls::Purpose;
-use self::pages::{Pages, Settler};
+use self::pages::Pages;
 pub use self::protections::History;
 use self::protections::Protections;
 use self::punches::Punches;
@@ -101,8 +101,6 @@ pub struct KernelCache {
     pub readers: RefCell<Readers>,
     pub protections: RefCell<Protections>,
     pub retained: RefCell<Retained>,
-    /// That needs the file system, which only a session has.
-    pub settler: RefCell<Option<Settler>>,
     pub backlog: Rc<Backlog>,
     detours: Detours,
     pub streams: RefCell<Streams>,
@@ -168,7 +166,6 @@ impl KernelCache {
             unsent_claims: RefCell::default(),
             detours: Detours::default(),
             retained: Retained::new(buffer_bytes).into(),
-            settler: RefCell::default(),
             backlog: Backlog::new(buffer_bytes),
             streams: Streams::new(buffer_bytes).into(),
             tree: RefCell::default(),
@@ -377,11 +374,6 @@ impl UpperCache for KernelCache {
         writable_only: bool,
     ) -> LocalBoxFuture<'static, ()> {
         let which = if writable_only { pages::Which::Writable } else { pages::Which::All };
-        let recalled = self.take_back_pages(inode, pages.clone(), which);
-        if !self.retained.borrow().has_users(inode) {
-            return recalled;
-        }
-        let (cache, taken) = (self.shared(), self.retained.borrow().taken);
-        recalled.then(async move |()| cache.settle(inode, pages, taken).await).boxed_local()
+        self.take_back_pages(inode, pages, which)
     }
 }

@@ -49,9 +49,6 @@ const MOST_SLICES: u64 = 4096;
 /// meanwhile. That could be a starved program, so a file that has been given this many gets an [`Anchor`].
 const ANCHORED_PAGES: u64 = 4096;
 
-/// Starts bringing recalled pages' late stores into the backlog, and drops the sender when that is done.
-pub type Settler = Box<dyn Fn(InodeId, Range<u64>, oneshot::Sender<()>)>;
-
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Which {
     All,
@@ -173,7 +170,6 @@ impl UnansweredRead {
         let replace =
             |cached: &mut Cached| std::mem::replace(&mut cached.last_fill, (thread, first, time));
         let (last_thread, last_first, then) = cache.record(self.inode, time, replace);
-        cache.retained.borrow_mut().take_contents(self.inode, &self.pages);
         let is_back_for_more = (last_thread, last_first) == (thread, first) && time - then < DEAR;
         cache.change_pages(self.inode, |pages| {
             pages.sleepers.retain(|(_, sleeper)| sleeper.is_worth_waiting_for());
@@ -244,10 +240,6 @@ impl KernelCache {
         let is_hampered = |pages: &Pages| pages.pieces.iter().any(|it| it.cuts >= PROMPT_CUTS);
         self.existing(inode, |cached| cached.pages.as_deref().is_some_and(is_hampered))
             == Some(true)
-    }
-
-    pub fn has_filled_since(&self, inode: InodeId, time: Instant) -> bool {
-        self.existing(inode, |cached| cached.last_fill.2 >= time) == Some(true)
     }
 
     pub fn is_being_recalled(&self, inode: InodeId, range: &Range<u64>) -> bool {
@@ -372,22 +364,6 @@ impl KernelCache {
         let inodes: Vec<_> = self.inodes.borrow().keys().copied().collect();
         for inode in inodes {
             self.change_pages(inode, Pages::clear);
-        }
-    }
-
-    /// The second half of a recall, after which its pages may change in the file.
-    pub(super) async fn settle(&self, inode: InodeId, pages: Range<u64>, taken_before: u64) {
-        let (done, settled) = oneshot::channel();
-        if self.retained.borrow().has_contents(inode, &pages)
-            && let Some(settle) = &*self.settler.borrow()
-        {
-            settle(inode, pages.clone(), done);
-        } else {
-            drop(done);
-        }
-        let _dropped = settled.await;
-        if self.retained.borrow().taken > taken_before {
-            self.backlog.landed(inode, &pages).await;
         }
     }
 

@@ -229,7 +229,6 @@ impl KernelCache {
         if punches.get(&punch.inode).is_some_and(|it| Rc::ptr_eq(it, punch)) {
             punches.remove(&punch.inode);
         }
-        self.retained.borrow_mut().take_contents(punch.inode, &punch.pages);
         punch.enter(Phase::Released);
     }
 

@@ -10,7 +10,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use bytes::Bytes;
 use glockworks_fs::interface::{InodeId, PAGE_BYTES};
 use glockworks_runtime::{Instant, now};
 use rangemap::RangeSet;
@@ -34,30 +33,22 @@ pub struct FrameId {
 
 pub struct Retained {
     frames: BTreeMap<FrameId, Entry>,
-    /// What the file has in pages that have frames, while their locks are here and nothing recalls them.
-    contents: BTreeMap<(InodeId, u64), Bytes>,
-    /// The pages whose pins have outlasted a wait, and when the first such wait began.
-    pub pinned_since: BTreeMap<(InodeId, u64), Instant>,
     next_number: u64,
     limit: usize,
     /// How many searches for pins have begun.
     searches: u64,
     /// The latest comes first.
     users: BTreeMap<InodeId, Vec<u32>>,
-    /// How many late stores recalls have taken.
-    pub taken: u64,
 }
 
 struct Entry {
     /// `None` until the write-back is answered.
     frame: Option<Box<dyn Frame>>,
-    written: Bytes,
+    written: Vec<u8>,
     /// The bytes whose changes reach the file in another way, or are not stores.
     excused: RangeSet<usize>,
     /// No fill of the page has come since. The kernel may have dropped it all the same.
     may_be_cached: bool,
-    /// No wait for its pins has ended in time since it was written.
-    is_awaited: bool,
     /// It may have stores that a fencing has lost, which must not land afterwards.
     is_fenced: bool,
     merges: u64,
@@ -91,7 +82,7 @@ impl Entry {
 /// What one dropped frame has that its file has not been given.
 pub struct LateStore {
     pub page: u64,
-    before: Bytes,
+    before: Vec<u8>,
     /// `None` if it cannot be kept.
     after: Option<Vec<u8>>,
 }
@@ -122,16 +113,11 @@ fn ids(inode: InodeId, pages: &Range<u64>) -> Range<FrameId> {
     first_of(pages.start)..first_of(pages.end.max(pages.start))
 }
 
-fn places(inode: InodeId, pages: &Range<u64>) -> Range<(InodeId, u64)> {
-    (inode, pages.start)..(inode, pages.end.max(pages.start))
-}
-
 impl Retained {
     /// It counts as full with more than about this many bytes.
     pub fn new(bytes: u64) -> Self {
         let limit = ((bytes / PAGE_BYTES) as usize).clamp(LIMITS.start, LIMITS.end);
-        let (frames, contents, pinned_since, users) = Default::default();
-        Self { frames, contents, pinned_since, next_number: 0, limit, searches: 0, users, taken: 0 }
+        Self { frames: BTreeMap::new(), next_number: 0, limit, searches: 0, users: BTreeMap::new() }
     }
 
     /// Call as a write-back comes. Returns the entries that need [`Self::attach`].
@@ -149,14 +135,11 @@ impl Retained {
             if frame.as_ref().is_none_or(|frame| frame.length() < written.len()) {
                 wanted.push(id);
             }
-            let written = Bytes::copy_from_slice(written);
-            self.contents.insert((inode, page), written.clone());
             let entry = Entry {
                 frame,
-                written,
+                written: written.to_vec(),
                 excused: RangeSet::new(),
                 may_be_cached: true,
-                is_awaited: true,
                 is_fenced,
                 merges,
                 written_at: now(),
@@ -184,7 +167,6 @@ impl Retained {
 
     pub fn note_fencing(&mut self) {
         self.frames.values_mut().for_each(|entry| entry.is_fenced = true);
-        self.contents.clear();
     }
 
     pub fn note_user(&mut self, inode: InodeId, thread: u32) {
@@ -194,45 +176,8 @@ impl Retained {
         users.truncate(MOST_USERS);
     }
 
-    /// False if the file cannot be mapped writable.
-    pub fn has_users(&self, inode: InodeId) -> bool {
-        self.users.contains_key(&inode)
-    }
-
     pub fn users(&self, inode: InodeId) -> Vec<u32> {
         self.users.get(&inode).cloned().unwrap_or_default()
-    }
-
-    /// The pages whose pins have not been seen to end.
-    pub fn awaited(&self, inode: InodeId, pages: &Range<u64>) -> BTreeSet<u64> {
-        let frames = self.frames.range(ids(inode, pages));
-        frames.filter(|(_, entry)| entry.is_awaited).map(|(id, _)| id.page).collect()
-    }
-
-    /// For a wait that began at that time, and has found no pin on the page.
-    pub fn end_wait(&mut self, inode: InodeId, page: u64, began: Instant) {
-        let frames = self.frames.range_mut(ids(inode, &(page..page + 1)));
-        frames.for_each(|(_, entry)| entry.is_awaited &= entry.written_at > began);
-        self.pinned_since.remove(&(inode, page));
-    }
-
-    /// Call with what a fill has found in the file, under a lock that lets it write.
-    pub fn note_contents(&mut self, inode: InodeId, first: u64, data: &[u8]) {
-        for (page, contents) in (first..).zip(data.chunks(PAGE)) {
-            if self.frames_among(inode, &(page..page + 1)).next().is_some() {
-                self.contents.insert((inode, page), Bytes::copy_from_slice(contents));
-            }
-        }
-    }
-
-    pub fn has_contents(&self, inode: InodeId, pages: &Range<u64>) -> bool {
-        self.contents.range(places(inode, pages)).next().is_some()
-    }
-
-    /// Call before these pages can change in the file.
-    pub fn take_contents(&mut self, inode: InodeId, pages: &Range<u64>) -> Vec<(u64, Bytes)> {
-        let taken = self.contents.extract_if(places(inode, pages), |_, _| true);
-        taken.map(|((_, page), contents)| (page, contents)).collect()
     }
 
     /// No change to these bytes of the present frames is a late store.
@@ -254,7 +199,7 @@ impl Retained {
             let after = entry.difference()?;
             let before = entry.written.clone();
             match &after {
-                Some(stored) => entry.written = Bytes::copy_from_slice(stored),
+                Some(stored) => entry.written.clone_from(stored),
                 None => entry.frame = None,
             }
             Some(LateStore { page: id.page, before, after: after.filter(|_| !entry.is_fenced) })
@@ -326,10 +271,6 @@ impl Retained {
                 && suspected_since(id.inode, id.page).is_none_or(|first| first > second_look);
             !entry.is_unpinned || entry.difference().is_some()
         });
-        let has_a_frame =
-            |inode, page| self.frames.range(ids(inode, &(page..page + 1))).next().is_some();
-        self.contents.retain(|&(inode, page), _| has_a_frame(inode, page));
-        self.pinned_since.retain(|&(inode, page), _| has_a_frame(inode, page));
     }
 
     pub fn unpinned(&self, inode: InodeId) -> Vec<FrameId> {
@@ -372,8 +313,6 @@ impl Retained {
 
     pub fn forget(&mut self, inode: InodeId) {
         self.users.remove(&inode);
-        self.pinned_since.retain(|&(file, _), _| file != inode);
-        self.take_contents(inode, &(0..u64::MAX));
         self.frames.extract_if(ids(inode, &(0..u64::MAX)), |_, _| true).for_each(drop);
     }
 }
@@ -383,8 +322,7 @@ mod tests {
     use super::*;
 
     fn merged(before: &[u8], after: &[u8], file: &[u8]) -> Option<String> {
-        let store =
-            LateStore { page: 0, before: before.to_vec().into(), after: Some(after.into()) };
+        let store = LateStore { page: 0, before: before.into(), after: Some(after.into()) };
         let mut page = file.to_vec();
         let outcome = store.merge_into(&mut page);
         assert!(outcome.is_some() || page == file, "half of a store was merged");

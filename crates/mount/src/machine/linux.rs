@@ -200,10 +200,6 @@ impl Worker for Linux {
         Box::pin(async { procfs::all_threads().collect() })
     }
 
-    fn threads_of(&self, thread: u32) -> Blocking<'_, Vec<u32>> {
-        Box::pin(async move { procfs::threads_of(thread) })
-    }
-
     fn may_have_pinned_pages(&self) -> Blocking<'_, bool> {
         // Each processor keeps a part of the counts to itself, until it is asked for that.
         let count = |name| {

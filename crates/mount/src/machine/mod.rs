@@ -182,9 +182,6 @@ pub trait Worker {
     /// The ids of all the machine's threads.
     fn threads(&self) -> Blocking<'_, Vec<u32>>;
 
-    /// The ids of the threads in this one's process.
-    fn threads_of(&self, thread: u32) -> Blocking<'_, Vec<u32>>;
-
     /// False if no page of the machine is pinned in the way that the kernel counts, as it does for
     /// direct reads from local disks.
     fn may_have_pinned_pages(&self) -> Blocking<'_, bool>;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::OptionFuture;
 use glockworks_fs::interface::{Error, InodeId, Operations, Seek};
-use glockworks_runtime::{now, timeout};
+use glockworks_runtime::timeout;
 use nix::errno::Errno;
 use zerocopy::IntoBytes;
 
@@ -30,16 +30,10 @@ impl<F: Operations> Session<F> {
         self.handles.borrow().check(handle)?;
         self.cache.readers.borrow_mut().note_use(handle, call.thread());
         let reader = (call.thread(), self.cache.number());
-        let began = now();
         // A file has a backlog only while it can be mapped, since a release waits for it.
         if self.fills_writable(inode) {
             if self.cache.own_calls.aim_of(call.thread()).is_none() {
                 self.retained().note_user(inode, call.thread());
-                // A page that nobody has asked for would hide the store that is still to come.
-                if !self.outwait_pins(inode, &pages).await.is_empty() && pages.end - pages.start > 1
-                {
-                    return Err(Error::OnePageAtATime.into());
-                }
             }
             in_time(self.cache.backlog.has_room()).await?;
             in_time(self.cache.backlog.landed(inode, &pages)).await?;
@@ -52,9 +46,6 @@ impl<F: Operations> Session<F> {
             self.pass_punches((inode, &pages), reader, &mut loan).await?;
             let (parts, writable) = self.fetch_pages(inode, &pages).await?;
             if self.cache.punch_in_the_way((inode, &pages), writable, loan.as_ref()).is_some() {
-                continue;
-            }
-            if writable && self.outwait_relocking(inode, began).await {
                 continue;
             }
             let given = (parts[0].len() + parts[1].len()).min(length as usize) as u64;
@@ -118,16 +109,9 @@ impl<F: Operations> Session<F> {
     }
 
     /// Also says whether they may be changed. They must be handed out in the same poll.
-    pub(super) async fn fetch_pages(
-        &self,
-        inode: InodeId,
-        pages: &Range<u64>,
-    ) -> Outcome<([Bytes; 2], bool)> {
+    async fn fetch_pages(&self, inode: InodeId, pages: &Range<u64>) -> Outcome<([Bytes; 2], bool)> {
         loop {
-            let (writable, taken) = (self.fills_writable(inode), self.retained().taken);
-            if writable {
-                in_time(self.cache.backlog.landed(inode, pages)).await?;
-            }
+            let writable = self.fills_writable(inode);
             let found = self.cache.streams.borrow().find(inode, pages);
             match found {
                 Found::Data(parts) if !writable && self.cache.link.has_lease() => {
@@ -143,10 +127,6 @@ impl<F: Operations> Session<F> {
                 if writable { Some(in_time(self.cache.turn_to_fill(inode)).await?) } else { None };
             // Failing a read of several pages makes the kernel ask for just the one that it needs.
             let data = self.filesystem.fill(inode, pages.clone(), writable).await?;
-            // A recall that takes no lock may have merged a late store that the data lacks.
-            if writable && self.retained().taken > taken {
-                continue;
-            }
             if writable || !self.fills_writable(inode) {
                 return Ok(([data, Bytes::new()], writable));
             }

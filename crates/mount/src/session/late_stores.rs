@@ -1,6 +1,6 @@
 //! Bringing late stores into their files, or reporting their loss. [`Retained`] says what they are.
 //!
-//! Most are merged by the recall of their page: see [`super::pin_waits`]. Any other is merged by a fill, because a fill has the page's lock and its present
+//! A store is merged by a fill of its page, because a fill has the page's lock and its present
 //! contents, and holds up any recall until it is answered. Every other call that must see the store
 //! first has a thread of ours cause such a fill.
 //!
@@ -26,7 +26,7 @@ use tokio::sync::{Mutex, Notify};
 use super::Session;
 use super::call::Outcome;
 use super::deadlines::in_time;
-use super::intents::{Pins, Scope, may_have_pinned};
+use super::intents::{Pins, may_have_pinned};
 use crate::cache::{Difference, FrameId, Purpose, Retained};
 use crate::machine::{Frame, Lane, OwnFile};
 
@@ -185,31 +185,11 @@ impl<F: Operations> Session<F> {
         if self.cache.punch_over(inode, pages).is_some() {
             return Ok(());
         }
-        if self.retained().frames_among(inode, pages).next().is_none() {
+        let stores = self.retained().take_late_stores(inode, pages);
+        if stores.is_empty() {
             return Ok(());
         }
-        let mut data = parts.concat();
-        let changed = self.merge_into(inode, pages, &mut data);
-        if self.cache.may_be_dirty(inode, pages.start) {
-            self.retained().note_contents(inode, pages.start, &data);
-        }
-        *parts = [data.into(), Bytes::new()];
-        if let Some(changed) = changed {
-            let offset = pages.start * PAGE_BYTES + changed.start as u64;
-            Box::pin(self.store_pages(inode, offset, parts[0].slice(changed))).await?;
-        }
-        Ok(())
-    }
-
-    /// For what the file has in these pages. Returns a span of the bytes that the caller must store.
-    pub(super) fn merge_into(
-        &self,
-        inode: InodeId,
-        pages: &Range<u64>,
-        data: &mut [u8],
-    ) -> Option<Range<usize>> {
-        let (stores, mut changed) =
-            (self.retained().take_late_stores(inode, pages), None::<Range<usize>>);
+        let (mut data, mut changed) = (parts.concat(), None::<Range<usize>>);
         for store in stores {
             let place = |page: u64| (((page - pages.start) * PAGE_BYTES) as usize).min(data.len());
             let (start, end) = (place(store.page), place(store.page + 1));
@@ -223,7 +203,12 @@ impl<F: Operations> Session<F> {
                 }
             }
         }
-        changed
+        *parts = [data.into(), Bytes::new()];
+        if let Some(changed) = changed {
+            let offset = pages.start * PAGE_BYTES + changed.start as u64;
+            Box::pin(self.store_pages(inode, offset, parts[0].slice(changed))).await?;
+        }
+        Ok(())
     }
 
     /// Ends when each late store that these bytes have had so far is in the file, or noted as lost.
@@ -339,8 +324,7 @@ impl<F: Operations> Session<F> {
             if wants_a_search.take() || must_let_go || self.retained().has_older_than(SEARCH_AGE) {
                 let number = self.retained().begin_search();
                 let mut unretained = self.late_stores.unretained.take();
-                pins.search(&self.cache.machine, self.cache.device.get(), number, Scope::Machine)
-                    .await;
+                pins.search(&self.cache.machine, self.cache.device.get(), number).await;
                 unretained.retain(|id| pins.transfer_since(id.inode, id.page).is_some());
                 for inode in BTreeSet::from_iter(unretained.iter().map(|id| id.inode)) {
                     self.lose_late_stores(inode, "its page could not be retained");

@@ -25,7 +25,6 @@ mod outages;
 mod outsiders;
 mod own_calls;
 mod pairs;
-mod pin_waits;
 mod placing;
 mod programs;
 mod punches;
@@ -63,7 +62,6 @@ pub use self::handles::Handles;
 use self::late_stores::LateStores;
 use self::moves::Attempts;
 use self::pairs::Trails;
-use self::pin_waits::PinWaits;
 use self::placing::Plans;
 use self::retries::Retries;
 use self::shares::Shares;
@@ -98,7 +96,6 @@ pub struct Session<F> {
     /// When the log last said that an outsider was refused.
     last_complaint: Cell<Option<Instant>>,
     late_stores: LateStores,
-    pin_waits: PinWaits,
     /// By request. Sending tells the wait of a signal, and dropping the sender just ends it.
     lock_waiters: RefCell<FxHashMap<u64, oneshot::Sender<()>>>,
     /// The calls that could not be answered at once.
@@ -140,7 +137,6 @@ impl<F: Operations> Session<F> {
             stand_ins: StandIns::default(),
             last_complaint: Cell::new(None),
             late_stores: LateStores::default(),
-            pin_waits: PinWaits::default(),
             lock_waiters: RefCell::default(),
             parked: Tasks::default(),
             parked_count: Cell::new(0),

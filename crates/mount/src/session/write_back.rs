@@ -1,12 +1,11 @@
 //! Dirty pages on their way from the kernel to the file system.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{LocalBoxFuture, OptionFuture, join_all};
+use futures::future::{OptionFuture, join_all};
 use glockworks_fs::interface::{Deadline, Error, InodeId, Operations, PAGE_BYTES};
 use glockworks_runtime::{sleep, timeout};
 use nix::errno::Errno;
@@ -15,10 +14,7 @@ use scopeguard::ScopeGuard;
 
 use super::Session;
 use super::call::{Call, Outcome};
-use crate::cache::Punch;
 use crate::kernel::abi::{LengthOut, TransferIn};
-
-type Store = LocalBoxFuture<'static, Result<(), Errno>>;
 
 impl<F: Operations> Session<F> {
     /// The kernel is never told of a failure, since its next `close` would then send no flush, and
@@ -77,54 +73,15 @@ impl<F: Operations> Session<F> {
         if !self.cache.may_be_dirty(inode, pages.start) {
             return Err(self.lose_stores(inode, &Error::Fenced));
         }
-        let session = self.guard_against_fencing(inode);
-        let punch = self.punch_to_follow(inode, &pages).await;
-        let mut store = Self::store_in_turn(session, (inode, offset), data, punch);
-        let (patience, overflows) = self.cache.backlog.patience(inode);
-        if let Ok(outcome) = timeout(patience, &mut store).await {
-            return outcome;
-        }
-        self.add_to_backlog(inode, pages, store);
-        if overflows {
-            self.cache.stop_stores();
-        }
-        Ok(())
-    }
-
-    /// For bytes of one page, whose lock is still here. They are in the backlog at once.
-    pub(super) fn store_in_the_background(
-        self: &Rc<Self>,
-        inode: InodeId,
-        offset: u64,
-        data: Bytes,
-    ) {
-        self.handles.borrow_mut().note_write_back(inode);
-        let (session, page) = (self.guard_against_fencing(inode), offset / PAGE_BYTES);
-        let store = Self::store_in_turn(session, (inode, offset), data, None);
-        self.add_to_backlog(inode, page..page + 1, store);
-    }
-
-    /// The kernel may have been told that the pages are written. So they count as lost if a fencing drops this.
-    fn guard_against_fencing(
-        self: &Rc<Self>,
-        inode: InodeId,
-    ) -> ScopeGuard<Rc<Self>, impl FnOnce(Rc<Self>) + use<F>> {
-        scopeguard::guard(Rc::clone(self), move |session| {
+        // The kernel may have been told that these are written. So they count as lost if a fencing drops this.
+        let session = scopeguard::guard(Rc::clone(self), move |session| {
             let mut handles = session.handles.borrow_mut();
             handles.note_fenced_with_changes(inode);
             handles.note_loss(inode, Errno::EIO);
-        })
-    }
-
-    fn store_in_turn(
-        session: ScopeGuard<Rc<Self>, impl FnOnce(Rc<Self>) + 'static>,
-        (inode, offset): (InodeId, u64),
-        data: Bytes,
-        punch: Option<Rc<Punch>>,
-    ) -> Store {
-        let pages = offset / PAGE_BYTES..(offset + data.len() as u64).div_ceil(PAGE_BYTES);
-        let earlier = session.cache.backlog.landed(inode, &pages);
-        Box::pin(async move {
+        });
+        let punch = self.punch_to_follow(inode, &pages).await;
+        let earlier = self.cache.backlog.landed(inode, &pages);
+        let mut store = Box::pin(async move {
             earlier.await;
             OptionFuture::from(punch.as_deref().map(|punch| punch.effect())).await;
             let stored = session.outwait_outages(inode, offset, data).await;
@@ -133,16 +90,21 @@ impl<F: Operations> Session<F> {
                 ScopeGuard::into_inner(session);
             }
             outcome
-        })
-    }
-
-    fn add_to_backlog(self: &Rc<Self>, inode: InodeId, pages: Range<u64>, store: Store) {
+        });
+        let (patience, overflows) = self.cache.backlog.patience(inode);
+        if let Ok(outcome) = timeout(patience, &mut store).await {
+            return outcome;
+        }
         let (cache, listed) = (Rc::clone(&self.cache), self.cache.backlog.add(inode, pages));
         self.start(None, async move {
             let _shows_at_the_next_sync = store.await;
             cache.attributes_changed(inode);
             drop(listed);
         });
+        if overflows {
+            self.cache.stop_stores();
+        }
+        Ok(())
     }
 
     /// Only a refusal ends this. Running out of time is none.

@@ -221,10 +221,6 @@ impl Worker for Thread {
         Box::pin(async { self.kernel.threads.borrow().keys().copied().collect() })
     }
 
-    fn threads_of(&self, thread: u32) -> Blocking<'_, Vec<u32>> {
-        Box::pin(async move { Vec::from_iter(self.kernel.activity_of(thread).map(|_| thread)) })
-    }
-
     /// The model's programs pin nothing.
     fn may_have_pinned_pages(&self) -> Blocking<'_, bool> {
         Box::pin(async { false })

@@ -34,7 +34,7 @@ use self::decode::{Arguments, Shape};
 pub use self::locks::LockIntent;
 use self::memory::Process;
 pub use self::memory::Region;
-pub use self::pins::{Pins, Scope, may_have_pinned};
+pub use self::pins::{Pins, may_have_pinned};
 use super::Session;
 use super::call::Call;
 use super::deadlines::in_time;

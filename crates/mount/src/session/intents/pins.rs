@@ -21,31 +21,18 @@ use futures::future::join_all;
 use glockworks_fs::interface::{InodeId, PAGE_BYTES};
 use glockworks_runtime::timeout;
 use rangemap::RangeSet;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::decode::{self, Arguments, Shape};
 use super::memory::{Process, Region};
 use super::{Direction, Intent, LONGEST_BATCH, MOST_QUEUES};
 use crate::kernel::mount_table::device_number;
-use crate::machine::{Lane, Machine, Worker, is_a_wait_for_a_page};
+use crate::machine::{Lane, Machine, Worker};
 
 /// A program can make a look at its memory block. It then keeps what it was last seen to have.
 const LONGEST_LOOK: Duration = Duration::from_millis(500);
 /// Where a thread waits for a FUSE server. Unlike other waits for a transfer, that is interruptible.
 const FUSE_WAIT: &str = "request_wait_answer";
-/// What a thread has for such a place while it runs.
-const AWAKE: &str = "0";
-
-/// A thread that has used this much of a processor between its sleeps is in no transfer.
-const LONG_TURN: Duration = Duration::from_millis(1);
-/// So that no program can make a search of its own threads take long.
-const MOST_THREADS: usize = 512;
-
-pub enum Scope {
-    Machine,
-    /// Those that these threads belong to, without their asynchronous reads.
-    Processes(Vec<u32>),
-}
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Subject {
@@ -53,28 +40,17 @@ enum Subject {
     Process(u32),
 }
 
-#[derive(Default)]
 struct Sighting {
-    /// It woke up just as we looked, and so showed nothing.
-    is_awake: bool,
     /// Tells one call of a thread from its next.
     call: u64,
-    /// It is waiting for a page of its buffer, which may be one that we are holding up.
-    is_faulting: bool,
     pages: FxHashMap<InodeId, RangeSet<u64>>,
-}
-
-impl Sighting {
-    fn has(&self, inode: InodeId, page: u64) -> bool {
-        self.pages.get(&inode).is_some_and(|pages| pages.contains(&page))
-    }
 }
 
 /// What the searches so far have found. Each suspect comes with the first search that saw it.
 #[derive(Default)]
 pub struct Pins {
     suspects: FxHashMap<Subject, (Sighting, u64)>,
-    /// With the processor time that each had had when it was first seen.
+    /// With the processor time that each has had.
     runnable: FxHashMap<u32, (u64, u64)>,
     /// The first search that saw a thread that is still waiting for the same turn.
     starved_since: Option<u64>,
@@ -85,15 +61,9 @@ pub struct Pins {
 }
 
 impl Pins {
-    pub async fn search(
-        &mut self,
-        machine: &Rc<dyn Machine>,
-        device: u64,
-        number: u64,
-        scope: Scope,
-    ) {
+    pub async fn search(&mut self, machine: &Rc<dyn Machine>, device: u64, number: u64) {
         let (subjects, runnable, counts_a_pin) =
-            machine.start_in(Lane::Look, async |worker| roll_call(worker, scope).await).await;
+            machine.start_in(Lane::Look, async |worker| roll_call(worker).await).await;
         self.counted_since = self.counted_since.or(Some(number)).filter(|_| counts_a_pin);
         let looks = subjects.iter().map(|&subject| self.look_at(subject, machine, device));
         let outcomes = join_all(looks).await;
@@ -102,9 +72,6 @@ impl Pins {
         for (subject, outcome) in subjects.into_iter().zip(outcomes) {
             let suspect = match (outcome, earlier.remove(&subject)) {
                 (None, earlier) => earlier,
-                (Some(Some(it)), Some((old, first))) if it.is_awake => {
-                    Some((Sighting { is_awake: true, ..old }, first))
-                }
                 (Some(Some(it)), Some((old, first))) if it.call == old.call => Some((it, first)),
                 (Some(sighting), _) => sighting.map(|it| (it, number)),
             };
@@ -116,11 +83,9 @@ impl Pins {
             self.suspects
                 .extend(earlier.remove_entry(&Subject::Sleeper(thread)).filter(|_| was_asleep));
         }
-        let since = |(thread, time): (u32, u64)| {
-            let same_wait = self.runnable.get(&thread).filter(|(before, _)| {
-                Duration::from_nanos(time.saturating_sub(*before)) < LONG_TURN
-            });
-            (thread, same_wait.copied().unwrap_or((time, number)))
+        let since = |(thread, time)| {
+            let same_wait = self.runnable.get(&thread).filter(|(before, _)| *before == time);
+            (thread, (time, same_wait.map_or(number, |&(_, first)| first)))
         };
         self.runnable = runnable.into_iter().map(since).collect();
         let firsts = self.runnable.values().map(|&(_, first)| first);
@@ -129,18 +94,8 @@ impl Pins {
 
     /// The first search that saw a transfer that may have this page.
     pub fn transfer_since(&self, inode: InodeId, page: u64) -> Option<u64> {
-        self.suspects.values().filter(|(it, _)| it.has(inode, page)).map(|&(_, first)| first).min()
-    }
-
-    /// Whether a transfer may have this page, and can end without our help.
-    pub fn goes_on_unaided(&self, inode: InodeId, page: u64) -> bool {
-        self.suspects.values().any(|(it, _)| !it.is_faulting && it.has(inode, page))
-    }
-
-    /// Whether some thread has been ready to run, and has not been seen to, since that search.
-    pub fn has_not_run_since(&self, search: u64) -> bool {
-        self.runnable.values().any(|&(_, first)| first <= search)
-            || self.suspects.values().any(|(it, _)| it.is_awake)
+        let has_it = |it: &Sighting| it.pages.get(&inode).is_some_and(|it| it.contains(&page));
+        self.suspects.values().filter(|(it, _)| has_it(it)).map(|&(_, first)| first).min()
     }
 
     pub fn starved_since(&self) -> Option<u64> {
@@ -174,28 +129,28 @@ impl Pins {
     }
 }
 
-/// Whether one of these threads has a file open for direct transfers. That mostly outlasts its reads.
+/// Whether one of these threads has a file open for direct reads. That mostly outlasts the reads.
 pub async fn may_have_pinned(machine: &Rc<dyn Machine>, device: u64, threads: Vec<u32>) -> bool {
     let look = async move |worker: &dyn Worker| {
+        let mut seen = FxHashSet::default();
         for thread in threads {
-            if has_a_direct_file(&Process { worker, thread }, device).await {
+            let process = Process { worker, thread };
+            if seen.insert(process.field("status", "Tgid:").await)
+                && has_a_direct_file(&process, device).await
+            {
                 return true;
             }
         }
         false
     };
-    timeout(LONGEST_LOOK, machine.start_in(Lane::Memory, look)).await.unwrap_or(false)
+    timeout(LONGEST_LOOK, machine.start_in(Lane::Search, look)).await.unwrap_or(false)
 }
 
 /// Who is worth a look, each runnable thread with its processor time, and whether the kernel counts
 /// any pin. No program can block this.
-async fn roll_call(worker: &dyn Worker, scope: Scope) -> (Vec<Subject>, Vec<(u32, u64)>, bool) {
+async fn roll_call(worker: &dyn Worker) -> (Vec<Subject>, Vec<(u32, u64)>, bool) {
     let (mut subjects, mut runnable) = (Vec::new(), Vec::new());
-    let threads = match &scope {
-        Scope::Machine => worker.threads().await,
-        Scope::Processes(users) => threads_beside(worker, users).await,
-    };
-    for thread in threads {
+    for thread in worker.threads().await {
         let process = Process { worker, thread };
         let place = process.about("wchan").await.unwrap_or_default();
         // Most threads are idle in one of these, which spares a second file.
@@ -208,49 +163,32 @@ async fn roll_call(worker: &dyn Worker, scope: Scope) -> (Vec<Subject>, Vec<(u32
                 let time = figures.split(' ').next().and_then(|time| time.parse().ok());
                 runnable.extend(time.map(|time: u64| (thread, time)));
             }
-            Some(state) if state == 'D' || place.contains(FUSE_WAIT) || place == AWAKE => {
+            Some(state) if state == 'D' || place.contains(FUSE_WAIT) => {
                 subjects.push(Subject::Sleeper(thread));
             }
             _ => {}
         }
     }
-    let counts_a_pin = matches!(scope, Scope::Machine) && worker.may_have_pinned_pages().await;
+    let counts_a_pin = worker.may_have_pinned_pages().await;
     if counts_a_pin {
         subjects.extend(worker.processes().await.into_iter().flatten().map(Subject::Process));
     }
     (subjects, runnable, counts_a_pin)
 }
 
-async fn threads_beside(worker: &dyn Worker, users: &[u32]) -> Vec<u32> {
-    let mut threads = Vec::new();
-    for user in users {
-        if threads.len() < MOST_THREADS && !threads.contains(user) {
-            threads.extend(worker.threads_of(*user).await);
-        }
-    }
-    threads.truncate(MOST_THREADS);
-    threads
-}
-
 async fn direct_read(process: &Process<'_>, device: u64) -> Option<Sighting> {
-    let place = process.about("wchan").await?;
-    let call = process.about("syscall").await?;
-    if call.starts_with("running") {
-        return Some(Sighting { is_awake: true, ..Sighting::default() });
-    }
-    let arguments = Arguments::parse(&call)?;
+    let waits_for_fuse = process.about("wchan").await?.contains(FUSE_WAIT);
+    let arguments = Arguments::parse(&process.about("syscall").await?)?;
     let Shape::Transfer(intent) = arguments.shape(Direction::Read) else { return None };
     let descriptor = intent.descriptor?;
     // A FUSE server can make reads direct that the program has not.
-    (place.contains(FUSE_WAIT) || is_direct(process, descriptor).await).then_some(())?;
-    // `session::reads` sees to a read from our own mount.
-    (device_of(process, descriptor).await != Some(device)).then_some(())?;
+    (waits_for_fuse || is_direct(process, descriptor).await).then_some(())?;
     let mappings = writable_mappings(process.regions().await?, device);
     let pages = pages_under(process, &mappings, &[intent]).await?;
-    let is_faulting = is_a_wait_for_a_page(place.as_bytes())
-        || process.about("stack").await.is_some_and(|stack| stack.contains("handle_mm_fault"));
+    // `session::reads` sees to a read from our own mount.
+    (device_of(process, descriptor).await != Some(device)).then_some(())?;
     let reads_ended = process.field("io", "syscr:").await.and_then(|count| count.parse().ok());
-    Some(Sighting { is_awake: false, call: reads_ended.unwrap_or(0), is_faulting, pages })
+    Some(Sighting { call: reads_ended.unwrap_or(0), pages })
 }
 
 async fn queued_reads(process: &Process<'_>, device: u64) -> Option<Sighting> {
@@ -269,12 +207,7 @@ async fn queued_reads(process: &Process<'_>, device: u64) -> Option<Sighting> {
             break;
         }
     }
-    Some(Sighting {
-        call: 0,
-        is_awake: false,
-        is_faulting: false,
-        pages: pages_under(process, &mappings, &intents).await?,
-    })
+    Some(Sighting { call: 0, pages: pages_under(process, &mappings, &intents).await? })
 }
 
 fn writable_mappings(mut regions: Vec<Region>, device: u64) -> Vec<Region> {
@@ -310,8 +243,10 @@ async fn pages_under(
 /// Only one of another file system counts.
 async fn has_a_direct_file(process: &Process<'_>, device: u64) -> bool {
     for descriptor in process.worker.descriptors(process.thread).await {
+        // One of our own that is closed meanwhile shows no device either, hence the second look.
         if is_direct(process, descriptor).await
             && device_of(process, descriptor).await != Some(device)
+            && is_direct(process, descriptor).await
         {
             return true;
         }
