@@ -258,6 +258,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [`getxattr` gave `ESTALE` and then `ENOENT`, in place of `EIO`](freed-file-gives-estale-after-fencing.md)
 - [A full or stalled log ended or froze any process](full-log-disk.md)
 - [Journals used up the store's reserve](full-store-journals-eat-reserve.md)
+- [A healthy node was fenced while its write gathered busy pages](gathering-pages-fences-writer.md)
 - [A hung node made a `chown` give `EIO` after it had taken effect](hung-node-holds-up-chown.md)
 - [Loans were too short for a program that frees a large inode](idle-lookup-fences-node.md)
 - [A key with no member was never preempted](key-outlives-its-node.md)

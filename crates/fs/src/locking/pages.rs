@@ -12,7 +12,7 @@ use futures::future::join_all;
 use glockworks_cluster::{Holder, Kind, LockError, LockId, Mode, Request, Wait};
 use glockworks_runtime::yield_now;
 
-use super::{ALL_PAGES, InodeState, patient};
+use super::{ALL_PAGES, InodeState, lock_of, patient};
 use crate::hosting::Deferred;
 use crate::interface::{InodeId, Result};
 use crate::node::Node;
@@ -88,6 +88,11 @@ impl Node {
             }
             holders.push(self.member.acquire(page_lock(state.id, next), patient(mode)).await?);
             deferred.pages.cached.borrow_mut().insert(next);
+            // Many short waits in a row keep the first pages for long, and none is itself an excuse.
+            let held = (pages.start..next).map(|page| page_lock(state.id, page));
+            for lock in held.chain([lock_of(Kind::Inode, state.id)]) {
+                self.member.note_progress(lock, next);
+            }
         }
     }
 
