@@ -14,7 +14,7 @@ Each page that a call has had to wait for counts as progress for the pages that 
 
 ## The test
 
-`gathering-pages-fences-writer` failed in three of three runs before the fix.
+`gathering-pages-fences-writer` failed in three of three runs before the fix. It has passed seven times since, with a write of 12 to 17 s.
 
 ## The cost
 

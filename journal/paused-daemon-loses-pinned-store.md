@@ -30,4 +30,4 @@ By reading, such a program gets one `EIO` after a lapse even if it had nothing p
 The look went through a process's descriptors once for each of its threads, in the pool that callers wait for. It now does so once, in the pool for searches.
 By reading, a direct file of the volume itself that was closed during the look counted as another file system's, and gave a false `EIO`. Its flags are now read again. No test shows that.
 
-By reading, no test can meet the false `EIO`. Of those that stop a daemon, only the scripts for pins have a direct file of another mount open beside a writable mapping.
+By reading, the false `EIO` fails no test. The audit's clients each keep to one mount, and the scripts that have another file system's direct file open beside a mapping either allow the error or stop no daemon.
