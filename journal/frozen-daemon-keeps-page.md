@@ -11,7 +11,7 @@ A page cannot be dropped while its write is unanswered, and the supervisor knew 
 ## The fix
 
 The daemon reads the first 80 bytes of each request straight into the memory that it shares with the supervisor (`kernel/doorstep.rs`), so the kernel itself lists it.
-The supervisor acknowledges a writeback that it finds there, and keeps a place for it among the writes that it holds. A daemon that wakes unfenced either stores those pages or passes them on to that place.
+The supervisor acknowledges a writeback that it finds there, and keeps a place for it among the writes that it holds. A daemon that wakes unfenced either stores those pages at once, or [when that place's turn comes](supervisor-dies-with-unlisted-write.md).
 
 Having the kernel send the daemon's requests again would also have freed the page. But such calls must fail, and a short pause is to give no errors.
 
@@ -25,5 +25,5 @@ By reading: each request is read with `readv`, and 80 bytes are copied once more
 
 ## Attempts to break it
 
-The order of the kept writes was read again after they moved to shared memory, and no fault was found. A blank takes its place when the write is acknowledged, and the kernel can send no later write of that page before then.
-The daemon's pages reach the supervisor ahead of its order to hand the mount back. A write that the daemon starts itself is listed before the next read clears the header.
+The order of the kept writes was read again after they moved to shared memory, and no fault was found. A write takes its place as it is acknowledged, and the kernel can send no later write of that page before then.
+A write that the daemon starts itself is listed before the next read clears the header.

@@ -23,7 +23,7 @@ By reading: emptying the cache takes three more system calls for each write that
 
 ## What is left
 
-By reading, one write is still lost if the daemon had only just read it when it froze, the supervisor answered it, and the supervisor then dies. No sync confirms it.
+A write that the daemon had only just read [needed another fix](supervisor-dies-with-unlisted-write.md).
 
 ## Attempts to break it
 

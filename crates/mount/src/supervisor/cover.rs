@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use nix::errno::Errno;
 use rustc_hash::{FxHashMap, FxHashSet};
+use zerocopy::IntoBytes;
 
 use super::board::Board;
 use super::channel::{Passed, Report};
@@ -29,8 +30,6 @@ pub struct Cover {
     held: Vec<Request>,
     fills_by_user: FxHashMap<u32, usize>,
     kept: Kept,
-    /// The places of the writes that the daemon had read. It passes on those that it has not begun to store.
-    blanks: FxHashMap<u64, u64>,
     /// What the failed requests among `held` say, so that retries do not pile up.
     unlocks: FxHashSet<(u64, Bytes)>,
     /// Once set, calls fail at once, so that those queued behind them in the kernel end too.
@@ -47,7 +46,6 @@ impl Cover {
             held: Vec::new(),
             fills_by_user: FxHashMap::default(),
             kept: board.kept.clone(),
-            blanks: FxHashMap::default(),
             unlocks: FxHashSet::default(),
             refusal: None,
         }
@@ -65,7 +63,7 @@ impl Cover {
     pub fn take(&mut self, mut request: Request) {
         let abi::InHeader { opcode, unique, node, .. } = request.header;
         if request.is_write_back() {
-            if self.keep(&request).is_err() {
+            if self.keep(&request, &request.to_message()).is_err() {
                 self.machine.fail(unique, Errno::ENOMEM);
             }
             return;
@@ -100,24 +98,16 @@ impl Cover {
     /// Lets go of the pages of a write-back that the daemon may have read just as it froze.
     pub fn acknowledge_unlisted(&mut self, board: &Board) {
         let Some(request) = board.doorstep.write_back() else { return };
-        let length = request.peek::<TransferIn>().map_or(0, |write| write.length);
-        if self.purge.acknowledge(request.header.node, request.header.unique, length) {
-            let blank = vec![0; request.to_message().len() + length as usize];
-            let place = self.kept.add(&blank).expect("no sync may succeed without these pages");
-            self.blanks.insert(request.header.unique, place);
-        }
+        self.keep(&request, request.header.as_bytes())
+            .expect("no sync may succeed without its pages");
     }
 
     /// The kernel is told last, so that it can send the pages again if this process dies.
-    fn keep(&mut self, request: &Request) -> io::Result<()> {
+    fn keep(&mut self, request: &Request, record: &[u8]) -> io::Result<()> {
         let abi::InHeader { unique, node, .. } = request.header;
-        if let Some(place) = self.blanks.remove(&unique) {
-            self.kept.fill(place, request).expect("its memory was taken with the blank");
-            return Ok(());
-        }
         let length = request.peek::<TransferIn>().map_or(0, |write| write.length);
-        let place = self.kept.add(&request.to_message())?;
-        // The daemon may have passed on a write that was also resent.
+        let place = self.kept.add(record)?;
+        // A write that the daemon had read may have been acknowledged already, or resent.
         if self.purge.acknowledge(node, unique, length) { Ok(()) } else { self.kept.set_end(place) }
     }
 

@@ -11,13 +11,11 @@ use std::rc::Rc;
 use nix::fcntl::{FallocateFlags, fallocate};
 
 use crate::kernel::Request;
-use crate::kernel::abi::InHeader;
 
 const WORD: u64 = size_of::<u64>() as u64;
-const HEADER: usize = size_of::<InHeader>();
 
-/// A word that says where the records end, and then the records. Each has a length, and a request. If the
-/// request's header is blank, its pages have not come. Places count from the first record, and only grow.
+/// A word that says where the records end, and then the records. Each has a length, and a request. One that is
+/// only a header marks the turn of a write whose pages the daemon has. Places count from the first record, and only grow.
 #[derive(Clone)]
 pub struct Kept {
     file: Rc<File>,
@@ -44,21 +42,14 @@ impl Kept {
         self.set_end(place + record.len() as u64).map(|()| place)
     }
 
-    /// For a record that was added blank.
-    pub fn fill(&self, place: u64, request: &Request) -> io::Result<()> {
-        let (message, offset) = (request.to_message(), self.start + place + WORD);
-        self.file.write_all_at(&message[HEADER..], offset + HEADER as u64)?;
-        self.file.write_all_at(&message[..HEADER], offset)
-    }
-
-    /// The request at `place`, unless that is blank, and the next place. Frees all the memory before that.
-    pub fn take(&self, place: u64) -> (Option<Request>, u64) {
+    /// The request at `place`, and the next place. Frees all the memory before that.
+    pub fn take(&self, place: u64) -> (Request, u64) {
         let mut message = vec![0; self.word_at(self.start + place) as usize];
         let next = place + WORD + message.len() as u64;
         self.file.read_exact_at(&mut message, self.start + place + WORD).expect("it is in memory");
         let punch = FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_KEEP_SIZE;
         let _stays_otherwise = fallocate(&*self.file, punch, self.start as i64, next as i64);
-        (Request::parse(message.into()).ok().filter(Request::is_write_back), next)
+        (Request::parse(message.into()).expect("each record has a header"), next)
     }
 
     /// Zero if it has never been written.

@@ -45,6 +45,8 @@ struct State {
     /// The place of the next write that has been kept, and the end of those that have been handed back.
     next_kept: Cell<u64>,
     end_of_kept: Cell<u64>,
+    /// The writes that have been passed on. The supervisor may have kept only their turns.
+    passed_writes: RefCell<Vec<Request>>,
     hidden: RefCell<Vec<(u64, u64)>>,
     refused: Cell<bool>,
     gone: Cell<bool>,
@@ -105,6 +107,7 @@ impl Link {
             held: RefCell::default(),
             next_kept: Cell::new(0),
             end_of_kept: Cell::new(0),
+            passed_writes: RefCell::default(),
             hidden: RefCell::default(),
             refused: Cell::new(false),
             gone: Cell::new(false),
@@ -229,6 +232,7 @@ impl Link {
 
     /// Passes on a request that the daemon may not answer now.
     pub fn pass_on(&self, request: &Request) {
+        self.0.passed_writes.borrow_mut().extend(request.is_write_back().then(|| request.clone()));
         self.order(Order::Take(Passed::new(request)));
     }
 
@@ -268,15 +272,20 @@ impl Link {
     }
 
     pub fn next_kept(&self) -> Option<Request> {
-        let State { board, next_kept, end_of_kept, .. } = &*self.0;
+        let State { board, next_kept, end_of_kept, passed_writes, .. } = &*self.0;
         let end = if board.is_forsaken() { board.kept.end() } else { end_of_kept.get() };
         while next_kept.get() < end {
             let (request, next) = board.kept.take(next_kept.get());
             next_kept.set(next);
-            if request.is_some() {
-                return request;
+            if request.is_write_back() {
+                return Some(request);
+            }
+            let is_meant = |write: &&Request| write.header.unique == request.header.unique;
+            if let Some(write) = passed_writes.borrow().iter().find(is_meant) {
+                return Some(write.clone());
             }
         }
+        passed_writes.take();
         None
     }
 
