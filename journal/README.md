@@ -158,6 +158,8 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A healthy node is fenced if it gets no processor for 5 s, or writes on a new SAN path, or if etcd is emptied just as a master starts and a node joins](paused-node-is-fenced.md)
 - [An overloaded machine can collapse if it runs many nodes, and all of their jobs have a niceness of 10 or more](nice-farm-collapses.md)
 - [A very fast scan can take a node past its memory budget, and a rebuild a master](scan-exceeds-memory-budget.md)
+- [One bad sector can make nodes refuse the right disk as old if it has sectors of 4 KiB and over 224 slots are in use](shared-ledger-copy-goes-back.md)
+- [Commits wait on a full store if more nodes then mount for the first time than its reserve has MiB, which is usually at least 64](many-late-nodes-eat-reserve.md)
 - [A call waits until a frozen daemon wakes before Linux 6.9](old-kernels-frozen-call.md)
 - [A wait of 10.9 s, 270 broken connections, an abort of the store and a soak that did not end were each seen once under heavy load](untraced-failures.md)
 
@@ -167,7 +169,9 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [An `exec` gives `ETXTBSY` while an open for writing on its node is being refused](refused-writer-refuses-exec.md)
 - [A healthy node's rename, create or `stat` gives `ESTALE` if it is held up in its second try, and loses again](rename-behind-fencing-gives-estale.md)
 - [Both the old and the new owner are refused during a `chown`, and the new one just after a fencing](chown-refuses-both-owners.md)
-- [A removal by a 32-bit program or through an `io_uring` gives `EACCES` in place of `ENOENT` if it stands still while another node removes the name and then protects its directory](unrecognised-removal-is-refused.md)
+- [A rename onto a directory gives `EINVAL` if another node has just moved the target out from beneath the source, and this node's kernel is slow to follow](cached-source-gives-einval.md)
+- [A rename gives `EEXIST` for two files that were never there together if another node moves both in and out several times during the call](returning-name-gives-eexist.md)
+- [A ring's `mkdir` can give `ESTALE`, a ring's or a 32-bit removal `EACCES`, and a write to a mapped loader `ETXTBSY` if the daemon cannot read kernel stacks](no-stacks-give-false-errors.md)
 - [A punch gives `EBUSY` or `EOPNOTSUPP`, and a slow punch or shrink fails a fault or the next sync, while threads of its node fault on the range](punch-beside-faults-gives-ebusy.md)
 - [An append under `RLIMIT_FSIZE` gets `SIGXFSZ` while its node has no lease](hidden-end-kills-appender.md)
 - [A full volume gives `EIO` or `SIGBUS` in place of `ENOSPC`, and writes take seconds, while other programs keep freeing a little, or on an overloaded farm](full-volume-gives-eio.md)
@@ -306,6 +310,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [A rename waited for a truncate that had landed](rename-beside-truncate-stalls.md)
 - [A rename gave `EINVAL` just after another node had moved a directory](rename-gives-einval.md)
 - [A rename gave `EINVAL` while its kernel could not follow another node's move](stuck-move-gives-einval.md)
+- [A removal that was not recognised was refused by a new mode and an old name](unrecognised-removal-is-refused.md)
 - [A rename that was judged by a directory which had moved](rename-onto-moved-directory-gives-eisdir.md)
 - [A repair put rescued files into a user's `/lost+found`](repair-into-users-lost-found.md)
 - [Masters kept inodes from before a repair](repair-undone-by-master.md)
@@ -337,6 +342,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [`statfs` was up to 3 s late, and briefly counted a deleted, open file as free](statfs-is-late.md)
 - [A node that lost its supervisor in a short outage was killed](supervisor-dies-in-short-outage.md)
 - [Unsynced stores to a mapping were lost with a supervisor](supervisor-dies-with-kept-stores.md)
+- [A write that a frozen daemon had just read was lost with its supervisor](supervisor-dies-with-unlisted-write.md)
 - [A flood of stores held up a recall, and got the node fenced](suspect-flood-fences-node.md)
 - [A daemon trusted its lease after suspend to RAM](suspended-daemon-trusts-lease.md)
 - [A `syncfs` failed once the mount point had gone](syncfs-after-lazy-umount-fails.md)

@@ -82,4 +82,4 @@ is not frozen. With 4 nodes the victim then made 78 creates a second, and waited
 
 - A caller that gets no processor for 3 s in its second pass loses the freeze, and can then get `ESTALE`.
 - By reasoning, a user who starves their own second passes, again and again, can hold up changes in a directory that they name, for up to 3 s each time. It was 1 s before. Nothing limits one user's share of turns.
-- By reasoning, a name that leaves and comes back between three of our reads can still let the kernel judge two different inodes that were never there together. That gives a wrong error at worst.
+- [A name that leaves and comes back](returning-name-gives-eexist.md) between our reads can still let the kernel judge two different inodes that were never there together. That gives a wrong error at worst.

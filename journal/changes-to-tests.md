@@ -751,7 +751,7 @@ Someone who wrote none of this has read it, and finds it less strict in one resp
 
 ## How the eased tests stand
 
-At 5eb8357, fifteen tests or groups of tests were known to be eased, to fail now and then, or never to have been run. The changes marked *new* only tighten, and have had no second reader.
+At 5eb8357, fifteen tests or groups of tests were known to be eased, to fail now and then, or never to have been run. The changes marked *new* only tighten, and [have been read by another](#a-second-reading-of-the-stricter-judges).
 
 | The test | How it stands |
 |---|---|
@@ -828,6 +828,8 @@ It went on at any result of the `exec` but `ETXTBSY`. Another error would have l
 
 ## A second reading of the scripts and statements about `getcwd`
 
+## A second reading of the stricter judges
+
 Read by someone who wrote none of the changes.
 
 | Change | As strict? |
@@ -837,3 +839,14 @@ Read by someone who wrote none of the changes.
 | The script of a crashed removal lets the farm settle, in place of waiting 2 s | It was new, and its check is the same. It no longer bounds how soon the path goes. |
 | `docs/semantics.md` says that a removal waits for a silent node | The promise is unchanged, and the wait was within the 10 s that a failure may cost. |
 | It says when `getcwd` can show an old path | Stronger than before, since the exception is narrower. It was too narrow to be true, and now names removals and the limit of 0.1 s too. |
+
+| The audit excuses no stale page after a freeze, and no untouched node's fencing while the masters are away or faults overlap | Stricter. It cannot change a verdict of `audit short`: none of its scenarios lets faults overlap, or draws `freeze-machine` or an outage of the masters, and the changed lines apply to nothing else. |
+| `mounts` fails on `ESTALE`, and excuses a sync only after an unsafe change | Stricter. The translator still tries each call twice, as it did, so it is an `ESTALE` on the second try that fails the seed. [An open bug](rename-behind-fencing-gives-estale.md) could fail a fixed seed when they are dealt anew, but then every time. |
+| The second half of a punch has 30 s in all | Stricter. It counts the same seconds, and no longer starts again. |
+| The judge of races forgets words that nobody reads again | As strict. A word is kept until the last read of its offset has ended, and the new unit test rejects a wrong value. |
+| Four corrections to the model of the kernel, and `AGREEMENT_SCRIPTS` takes a range | As strict. The same scripts are compared in the same way. |
+| The fillers of `stores_outlast_an_outage_and_no_call_waits_for_their_writebacks_in_turn` overwrite | Stricter. Its checks and limits are the same, and its workload now holds the writebacks up. |
+| `locked-proc-stops-unmount` is new | It waits for facts, with 30 s for each. It passed 6 of 6 runs, three at a time on four cores. |
+
+`a_removal_by_a_32_bit_program_is_not_judged_by_a_new_mode_and_an_old_name` must now pass, under a name that also covers rings.
+The two functions with which `frozen-daemon-keeps-page` freezes a daemon have moved to `tools.py` unchanged.

@@ -23,7 +23,7 @@ By reading: a mount makes one more request. A node with a short journal makes sm
 
 ## What is left
 
-Each such node still takes up to 1 MiB of the reserve. That is at least 64 MiB, and covers 96 of them if the volume has 8 GiB and its host 32.
+Each such node still takes up to 1 MiB of the reserve, so [many of them can use up a small one](many-late-nodes-eat-reserve.md).
 
 ## Attempts to break it
 

@@ -29,7 +29,7 @@ Each write of a record is two forced writes, side by side. The copies take space
 
 ## What is left
 
-With sectors of 4 KiB there are 224 places for copies. Slots beyond those share them, so a late writer can replace the newest copy with an older one.
+With sectors of 4 KiB there are 224 places for copies. Slots beyond those share them, so [a late writer can replace the newest copy with an older one](shared-ledger-copy-goes-back.md).
 
 ## Attempts to break it
 

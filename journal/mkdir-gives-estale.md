@@ -25,7 +25,7 @@ By reading, such a thread gets its answer up to 20 ms after it has fallen asleep
 
 ## What is left
 
-By reading, a `mkdir` through io_uring can still get `ESTALE` from a daemon that may not read kernel stacks.
+A `mkdir` through io_uring can still get `ESTALE` [from a daemon that cannot read kernel stacks](no-stacks-give-false-errors.md).
 
 ## Attempts to break it
 

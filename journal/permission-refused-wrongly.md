@@ -30,7 +30,7 @@ And one more request for each walk through a sticky directory, while the last lo
 
 ## What is left
 
-Seeds 70689, 72437 and 72523 no longer fail, and were not traced. A removal by a 32-bit program or through `io_uring` [is not recognised](unrecognised-removal-is-refused.md), and so is not made to start over.
+Seeds 70689, 72437 and 72523 no longer fail, and were not traced. A removal by a 32-bit program or through `io_uring` [needed another fix](unrecognised-removal-is-refused.md).
 
 ## Attempts to break it
 

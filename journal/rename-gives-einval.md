@@ -24,7 +24,7 @@ By reading, each lookup goes through the moves that are under way on its node. T
 
 ## What is left
 
-A kernel that cannot follow the move for 2 s [needed another fix](stuck-move-gives-einval.md). By reading, the error can still come if the source's name was cached and the rename is an exchange or its target is a directory.
+A kernel that cannot follow the move for 2 s [needed another fix](stuck-move-gives-einval.md). [The error can still come](cached-source-gives-einval.md) if the source's name was cached and the target is a directory.
 
 ## Attempts to break it
 

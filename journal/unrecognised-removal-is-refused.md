@@ -1,20 +1,26 @@
-# A removal that is not recognised is refused by a new mode and an old name
+# A removal that was not recognised was refused by a new mode and an old name
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-A 32-bit program's `unlink` has found its name, and gets no processor for a while. Another node removes the name, and then takes write permission from the directory. The call gives `EACCES`, where only `ENOENT` or success is right.
-By reading, a removal through an `io_uring` does the same.
+A 32-bit program's `unlink` had found its name, and got no processor for a while. Another node removed the name, and then took write permission from the directory. The call gave `EACCES`, where only `ENOENT` or success is right.
+A removal through an `io_uring` did the same. Both were seen in the simulator only.
 
 ## The cause
 
-[Such a call is made to start over](permission-refused-wrongly.md) only if `/proc` gives the number of a 64-bit removal or a rename. The 32-bit numbers are those of other 64-bit calls, which `ESTALE` would fail.
+[Such a call was made to start over](permission-refused-wrongly.md) only if `/proc` gave the number of a 64-bit removal or a rename. The 32-bit numbers are those of other 64-bit calls, which `ESTALE` would fail, and a ring's worker has none.
 
-## What was tried
+## The fix
 
-Two scripts with a rename through an `io_uring`, on real mounts, got right answers. No cure has been built. One is left to try: the thread's kernel stack could say what it is doing, as it does [for `mkdir`](mkdir-gives-estale.md).
+Those three numbers now count as unknown. For an unknown call, the thread's kernel stack says whether it is removing or renaming a name.
 
 ## The test
 
-`a_removal_by_a_32_bit_program_is_not_judged_by_a_new_mode_and_an_old_name` in `crates/sim/tests/scripts/refusals.rs` is expected to fail.
+`a_removal_by_a_32_bit_program_or_a_ring_is_not_judged_by_a_new_mode_and_an_old_name` in `crates/sim/tests/scripts/refusals.rs`, which gets `EACCES` without the fix.
+
+## The cost
+
+By reading: such a call's stack is read once more, if the directory's mode may refuse it and one of its names may have changed.
+
+## What is left
+
+[A kernel that shows no stacks](no-stacks-give-false-errors.md).

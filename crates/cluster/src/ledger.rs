@@ -285,4 +285,20 @@ mod tests {
         assert!(!vouches(&[(&lost, 7), (&view, 7)]), "it is of the other line");
         assert!(!vouches(&[(&ours, 7), (&lost, 7)]), "a strange mark would be written over");
     }
+
+    #[test]
+    #[should_panic(expected = "the disk looks old")]
+    fn a_late_writer_does_not_replace_the_newest_copy_on_a_disk_with_large_sectors() {
+        glockworks_runtime::block_on(async {
+            let medium = glockworks_disk::MemoryMedium::new(32 << 20, 4096);
+            let (disk, view) = (medium.open(), View::dawn(Era(1), 0).mark());
+            disk.register(glockworks_disk::Key(1)).await.unwrap();
+            for (slot, serial) in [(224, 6), (0, 5)] {
+                Record { serial, view, usage: Use::Free }.write(&*disk, slot).await.unwrap();
+            }
+            medium.decay(record_offset(&*disk, 224), &[1; 4096]);
+            let ledger = Ledger::read(&*disk, 256).await.unwrap();
+            assert_eq!(ledger.serial_or_copy(&*disk, 6).await.unwrap(), 6, "the disk looks old");
+        });
+    }
 }

@@ -167,11 +167,12 @@ pub enum SystemCall {
 
 /// Each list has the numbers for 64-bit programs, and then those for 32-bit ones. `/proc` does not
 /// say which kind a thread is, so a few other calls are taken for these, which is only slower. A mistake
-/// about `Make` or `Remove` would not be, so they have only 64-bit numbers.
+/// about `Make` or `Remove` would not be, so they have only 64-bit numbers, and a 32-bit removal is `Unknown`.
 #[cfg(target_arch = "x86_64")]
 const NUMBERS: &[(SystemCall, &[u64])] = &[
     (SystemCall::Rename, &[82, 264, 316, 38, 302, 353]),
     (SystemCall::Remove, &[84, 87, 263]),
+    (SystemCall::Unknown, &[10, 40, 301]),
     (SystemCall::Stat, &[4, 5, 6, 262, 332, 106, 107, 108, 195, 196, 197, 300, 383]),
     (SystemCall::Open, &[2, 85, 257, 437, 8, 295]),
     (SystemCall::Make, &[49, 83, 86, 88, 133, 258, 259, 265, 266]),
@@ -181,6 +182,7 @@ const NUMBERS: &[(SystemCall, &[u64])] = &[
 const NUMBERS: &[(SystemCall, &[u64])] = &[
     (SystemCall::Rename, &[38, 276, 329, 382]),
     (SystemCall::Remove, &[35]),
+    (SystemCall::Unknown, &[10, 40, 328]),
     (SystemCall::Stat, &[79, 80, 291, 106, 107, 108, 195, 196, 197, 327, 397]),
     (SystemCall::Open, &[56, 437, 5, 8, 322]),
     (SystemCall::Make, &[33, 34, 36, 37, 200]),

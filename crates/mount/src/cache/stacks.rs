@@ -1,8 +1,8 @@
 //! Telling apart requests that look the same, by the kernel's functions that their thread is in.
 //!
 //! `/proc` shows a sleeping thread's stack. That is slow to read, so it is done only while a
-//! directory is moving, for `execve`, and for a starved reader. Not knowing is always safe: it makes
-//! `getcwd` late, a call wait a little, or a dynamic loader busy.
+//! name may have changed, for `execve`, and for a starved reader. Not knowing loses no data: it makes
+//! `getcwd` late, a call wait a little or give a false error, or a dynamic loader busy.
 
 use std::time::Duration;
 
@@ -19,6 +19,8 @@ pub struct Stack {
     pub is_checking_an_entry: bool,
     /// It is looking up a name that it is about to make.
     pub is_making: bool,
+    /// Its call removes or renames a name.
+    pub is_removing: bool,
     /// It has opened its program already, so what it opens now is the dynamic loader.
     pub is_loading: bool,
 }
@@ -34,6 +36,7 @@ impl Stack {
                     is_walking: text.contains(" link_path_walk") || text.contains(" lookup_fast"),
                     is_checking_an_entry: text.contains(" fuse_dentry_revalidate"),
                     is_making: text.contains(" filename_create"),
+                    is_removing: ["unlink", "rmdir", "rename"].iter().any(|it| text.contains(it)),
                     is_loading: text.contains(" load_elf_binary"),
                 });
             }

@@ -338,10 +338,12 @@ impl<F: Operations> Session<F> {
             return Ok(false);
         }
         let system_call = call.system_call_past_walks().await;
-        if system_call
-            .as_ref()
-            .is_ok_and(|it| !matches!(it, SystemCall::Rename | SystemCall::Remove))
-        {
+        let can_start_over = match system_call {
+            Ok(SystemCall::Rename | SystemCall::Remove) | Err(_) => true,
+            Ok(SystemCall::Unknown) => call.stack().await.is_some_and(|it| it.is_removing),
+            Ok(_) => false,
+        };
+        if !can_start_over {
             return Ok(true);
         }
         for (name, child) in names {

@@ -89,7 +89,7 @@ impl Thread {
 
     pub(crate) async fn remove(&self, path: &Path, is_directory: bool) -> Result {
         let walk = async |trust| self.find_place(path, trust).await;
-        walk_and_work(walk, async |place, trust| {
+        let work = walk_and_work(walk, async |place, trust| {
             let directory = place.parent.inode()?;
             let _locked = self.lock(&directory).await;
             let dentry = self.look_up_locked(&place, trust).await?;
@@ -102,8 +102,9 @@ impl Thread {
             directory.mark_stale(part::SIZE | part::TIMES);
             self.note_removal(&dentry, &victim);
             Ok(())
-        })
-        .await
+        });
+        let function = if is_directory { "filename_rmdir" } else { "filename_unlinkat" };
+        self.within(function, Box::pin(work)).await
     }
 
     fn doubt_if_missing(&self, reply: Result<Bytes>, dentries: &[&Rc<Dentry>]) -> Result {

@@ -73,6 +73,8 @@ pub struct Activity {
     pub starved_after: Cell<Option<(u32, Duration)>>,
     /// The same for the next time that it has taken a page, and has yet to read the file's size.
     pub starved_with_a_page: Cell<Option<Duration>>,
+    /// A script has it show no stack, as on a kernel that is built without them.
+    pub hides_stack: Cell<bool>,
     state: Cell<State>,
     waker: Cell<Option<Waker>>,
     computed: Cell<Duration>,
@@ -92,6 +94,7 @@ impl Activity {
             frames,
             starved_after,
             starved_with_a_page: Cell::default(),
+            hides_stack: Cell::default(),
             state,
             waker,
             computed,
@@ -156,6 +159,7 @@ impl Activity {
                 format!("{} 0x0 0x0 0x0 0x0 0x0 0x0 0x7000 0x4000\n", self.system_call.get())
             }
             "maps" | "io" => String::new(),
+            "stack" if self.hides_stack.get() => String::new(),
             "stack" if self.state.get() == State::Runnable => {
                 let frames = self.frames.borrow();
                 let all = frames.iter().copied().chain(["entry_SYSCALL_64"]);

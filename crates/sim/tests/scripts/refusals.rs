@@ -50,11 +50,10 @@ fn a_new_mode_is_not_judged_together_with_a_name_that_had_gone_before() {
     }
 }
 
-#[test]
-#[should_panic(expected = "EACCES")]
-fn a_removal_by_a_32_bit_program_is_not_judged_by_a_new_mode_and_an_old_name() {
-    const UNLINK_OF_32_BITS: i64 = 10;
-    play(async |_, stage, [root, user]| {
+const UNLINK_OF_32_BITS: i64 = 10;
+
+fn remove_beside_a_new_mode(shown_number: i64, hides_stack: bool) {
+    play(async move |_, stage, [root, user]| {
         must(stage, &root, [make("/d/name"), Call::SetMode("/d".into(), 0o777)]).await;
         seconds(3).await;
         let remove_and_protect = async {
@@ -62,11 +61,24 @@ fn a_removal_by_a_32_bit_program_is_not_judged_by_a_new_mode_and_an_old_name() {
             let calls = [Call::Unlink("/d/name".into()), Call::SetMode("/d".into(), 0o755)];
             must(stage, &root, calls).await;
         };
-        user.show_calls_as(UNLINK_OF_32_BITS);
+        user.show_calls_as(shown_number);
+        hides_stack.then(|| user.hide_stack());
         user.starve_after(opcode::LOOKUP, Duration::from_secs(8));
         let remove = stage.call(&user, Call::Unlink("name".into()));
         assert_eq!(join!(remove, remove_and_protect).0, Err(Errno::ENOENT));
     });
+}
+
+#[test]
+fn a_removal_by_a_32_bit_program_or_a_ring_is_not_judged_by_a_new_mode_and_an_old_name() {
+    remove_beside_a_new_mode(UNLINK_OF_32_BITS, false);
+    remove_beside_a_new_mode(libc::SYS_io_uring_enter, false);
+}
+
+#[test]
+#[should_panic(expected = "EACCES")]
+fn a_removal_through_a_ring_is_recognised_without_kernel_stacks() {
+    remove_beside_a_new_mode(libc::SYS_io_uring_enter, true);
 }
 
 /// The kernel would then judge the call without asking for the mode.
