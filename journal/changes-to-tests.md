@@ -828,8 +828,6 @@ It went on at any result of the `exec` but `ETXTBSY`. Another error would have l
 
 ## A second reading of the scripts and statements about `getcwd`
 
-## A second reading of the stricter judges
-
 Read by someone who wrote none of the changes.
 
 | Change | As strict? |
@@ -840,6 +838,12 @@ Read by someone who wrote none of the changes.
 | `docs/semantics.md` says that a removal waits for a silent node | The promise is unchanged, and the wait was within the 10 s that a failure may cost. |
 | It says when `getcwd` can show an old path | Stronger than before, since the exception is narrower. It was too narrow to be true, and now names removals and the limit of 0.1 s too. |
 
+## A second reading of the stricter judges
+
+Read by someone who wrote none of the changes.
+
+| Change | As strict? |
+|---|---|
 | The audit excuses no stale page after a freeze, and no untouched node's fencing while the masters are away or faults overlap | Stricter. It cannot change a verdict of `audit short`: none of its scenarios lets faults overlap, or draws `freeze-machine` or an outage of the masters, and the changed lines apply to nothing else. |
 | `mounts` fails on `ESTALE`, and excuses a sync only after an unsafe change | Stricter. The translator still tries each call twice, as it did, so it is an `ESTALE` on the second try that fails the seed. [An open bug](rename-behind-fencing-gives-estale.md) could fail a fixed seed when they are dealt anew, but then every time. |
 | The second half of a punch has 30 s in all | Stricter. It counts the same seconds, and no longer starts again. |
