@@ -196,6 +196,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [A blank record in the ledger skipped a replay](blank-ledger-skips-replay.md)
 - [A blank record in the ledger spared a machine the fence agent](blank-record-spares-fence-agent.md)
 - [One person could take all the threads that read callers' memory](blocked-looks-hold-up-locks.md)
+- [One user's blocked searches lost another's store to a pinned page](blocked-searches-lose-pinned-store.md)
 - [A busy file's calls failed for a thread that was waiting elsewhere](busy-node-fails-returning-thread.md)
 - [The lease queued behind the node's own data](busy-store-link-fences-writers.md)
 - [Recalls queued behind waits that a user controlled](busy-threads-fence-node.md)

@@ -22,6 +22,10 @@ Unlike the owner of a user namespace, a number cannot be shed by running a setui
 
 By reading: at most 64 such reads run at a time for all ordinary users together, so eight of them in league can hold up the rest.
 
+## Attempts to break it
+
+One user could still fill the pool that searches for pinned pages, and [so lose another's store](blocked-searches-lose-pinned-store.md). That is cured.
+
 ## What is left
 
-By reading: somebody can still hold up containers whose numbers share a block with theirs, and fill the pool that searches for pinned pages.
+By reading: somebody can still hold up containers whose numbers share a block with theirs.

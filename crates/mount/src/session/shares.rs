@@ -35,9 +35,29 @@ const MOST_LOOKS_OF_A_BLOCK: usize = 64;
 #[derive(Default)]
 pub struct Shares {
     transfers: RefCell<FxHashMap<u32, Arc<Semaphore>>>,
-    looks: RefCell<FxHashMap<u32, Arc<Semaphore>>>,
-    looks_by_block: RefCell<FxHashMap<u32, Arc<Semaphore>>>,
+    looks: Turns,
     fills: RefCell<Fills>,
+}
+
+/// Turns at a pool of threads that programs can block, by user and by block of user numbers.
+#[derive(Default)]
+pub struct Turns([RefCell<FxHashMap<u32, Arc<Semaphore>>>; 2]);
+
+pub type Turn = [OwnedSemaphorePermit; 2];
+
+impl Turns {
+    pub async fn take_turn(&self, user: u32, of_a_user: usize, of_a_block: usize) -> Turn {
+        let take = async |table: usize, whose, most| {
+            let new = || Arc::new(Semaphore::new(most));
+            let turns = Arc::clone(self.0[table].borrow_mut().entry(whose).or_insert_with(new));
+            turns.acquire_owned().await.expect("it is never closed")
+        };
+        [take(0, user, of_a_user).await, take(1, user / NUMBERS_IN_A_BLOCK, of_a_block).await]
+    }
+
+    pub fn sweep(&self) {
+        self.0.iter().for_each(|it| it.borrow_mut().retain(|_, it| Arc::strong_count(it) > 1));
+    }
 }
 
 /// The unanswered reads into the page cache, oldest first.
@@ -119,23 +139,13 @@ impl Shares {
         }
     }
 
-    pub async fn admit_look(&self, user: u32) -> Result<[OwnedSemaphorePermit; 2], Errno> {
-        let take_turn = async |shares: &RefCell<FxHashMap<u32, Arc<Semaphore>>>, whose, most| {
-            let new = || Arc::new(Semaphore::new(most));
-            let turns = Arc::clone(shares.borrow_mut().entry(whose).or_insert_with(new));
-            in_time(turns.acquire_owned()).await?.or(Err(Errno::EIO))
-        };
-        Ok([
-            take_turn(&self.looks, user, MOST_LOOKS).await?,
-            take_turn(&self.looks_by_block, user / NUMBERS_IN_A_BLOCK, MOST_LOOKS_OF_A_BLOCK)
-                .await?,
-        ])
+    pub async fn admit_look(&self, user: u32) -> Result<Turn, Errno> {
+        in_time(self.looks.take_turn(user, MOST_LOOKS, MOST_LOOKS_OF_A_BLOCK)).await
     }
 
     pub fn sweep(&self) {
-        for shares in [&self.looks, &self.looks_by_block, &self.transfers] {
-            shares.borrow_mut().retain(|_, share| Arc::strong_count(share) > 1);
-        }
+        self.looks.sweep();
+        self.transfers.borrow_mut().retain(|_, room| Arc::strong_count(room) > 1);
     }
 
     fn room_of(&self, user: u32) -> Arc<Semaphore> {

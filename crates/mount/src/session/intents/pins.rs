@@ -27,10 +27,15 @@ use super::decode::{self, Arguments, Shape};
 use super::memory::{Process, Region};
 use super::{Direction, Intent, LONGEST_BATCH, MOST_QUEUES};
 use crate::kernel::mount_table::device_number;
+use crate::machine::procfs::field_of;
 use crate::machine::{Lane, Machine, Worker};
+use crate::session::shares::Turns;
 
 /// A program can make a look at its memory block. It then keeps what it was last seen to have.
 const LONGEST_LOOK: Duration = Duration::from_millis(500);
+/// Enough to keep the pool busy, and so few that it soon outgrows those that are blocked.
+const MOST_LOOKS_OF_A_USER: usize = 32;
+const MOST_LOOKS_OF_A_BLOCK: usize = 128;
 /// Where a thread waits for a FUSE server. Unlike other waits for a transfer, that is interruptible.
 const FUSE_WAIT: &str = "request_wait_answer";
 
@@ -58,6 +63,8 @@ pub struct Pins {
     counted_since: Option<u64>,
     /// Each lives as long as its look, so that one who blocks looks takes only one thread of ours.
     looks: RefCell<FxHashMap<Subject, Weak<()>>>,
+    /// A look that is late finds nothing, so one user's must not keep another's waiting.
+    turns: Turns,
 }
 
 impl Pins {
@@ -65,11 +72,13 @@ impl Pins {
         let (subjects, runnable, counts_a_pin) =
             machine.start_in(Lane::Look, async |worker| roll_call(worker).await).await;
         self.counted_since = self.counted_since.or(Some(number)).filter(|_| counts_a_pin);
-        let looks = subjects.iter().map(|&subject| self.look_at(subject, machine, device));
+        let looks =
+            subjects.iter().map(|&(subject, user)| self.look_at(subject, user, machine, device));
         let outcomes = join_all(looks).await;
         self.looks.get_mut().retain(|_, look| look.strong_count() > 0);
+        self.turns.sweep();
         let mut earlier = std::mem::take(&mut self.suspects);
-        for (subject, outcome) in subjects.into_iter().zip(outcomes) {
+        for ((subject, _), outcome) in subjects.into_iter().zip(outcomes) {
             let suspect = match (outcome, earlier.remove(&subject)) {
                 (None, earlier) => earlier,
                 (Some(Some(it)), Some((old, first))) if it.call == old.call => Some((it, first)),
@@ -110,6 +119,7 @@ impl Pins {
     async fn look_at(
         &self,
         subject: Subject,
+        user: u32,
         machine: &Rc<dyn Machine>,
         device: u64,
     ) -> Option<Option<Sighting>> {
@@ -118,14 +128,23 @@ impl Pins {
             return None;
         }
         self.looks.borrow_mut().insert(subject, Arc::downgrade(&token));
-        let look = async move |worker: &dyn Worker| {
-            let _token = token;
-            match subject {
-                Subject::Sleeper(thread) => direct_read(&Process { worker, thread }, device).await,
-                Subject::Process(thread) => queued_reads(&Process { worker, thread }, device).await,
-            }
+        let look_in_turn = async {
+            let turn =
+                self.turns.take_turn(user, MOST_LOOKS_OF_A_USER, MOST_LOOKS_OF_A_BLOCK).await;
+            let look = async move |worker: &dyn Worker| {
+                let _held = (token, turn);
+                match subject {
+                    Subject::Sleeper(thread) => {
+                        direct_read(&Process { worker, thread }, device).await
+                    }
+                    Subject::Process(thread) => {
+                        queued_reads(&Process { worker, thread }, device).await
+                    }
+                }
+            };
+            machine.start_in(Lane::Search, look).await
         };
-        timeout(LONGEST_LOOK, machine.start_in(Lane::Search, look)).await.ok()
+        timeout(LONGEST_LOOK, look_in_turn).await.ok()
     }
 }
 
@@ -146,9 +165,9 @@ pub async fn may_have_pinned(machine: &Rc<dyn Machine>, device: u64, threads: Ve
     timeout(LONGEST_LOOK, machine.start_in(Lane::Search, look)).await.unwrap_or(false)
 }
 
-/// Who is worth a look, each runnable thread with its processor time, and whether the kernel counts
-/// any pin. No program can block this.
-async fn roll_call(worker: &dyn Worker) -> (Vec<Subject>, Vec<(u32, u64)>, bool) {
+/// Who is worth a look and whose they are, each runnable thread with its processor time, and whether
+/// the kernel counts any pin. No program can block this.
+async fn roll_call(worker: &dyn Worker) -> (Vec<(Subject, u32)>, Vec<(u32, u64)>, bool) {
     let (mut subjects, mut runnable) = (Vec::new(), Vec::new());
     for thread in worker.threads().await {
         let process = Process { worker, thread };
@@ -157,23 +176,33 @@ async fn roll_call(worker: &dyn Worker) -> (Vec<Subject>, Vec<(u32, u64)>, bool)
         if ["futex", "poll", "nanosleep", "worker_thread"].iter().any(|idle| place.contains(idle)) {
             continue;
         }
-        match process.field("status", "State:").await.and_then(|it| it.chars().next()) {
+        let status = process.about("status").await.unwrap_or_default();
+        match field_of(status.as_bytes(), "State:").and_then(|it| it.chars().next()) {
             Some('R') => {
                 let figures = process.about("schedstat").await.unwrap_or_default();
                 let time = figures.split(' ').next().and_then(|time| time.parse().ok());
                 runnable.extend(time.map(|time: u64| (thread, time)));
             }
             Some(state) if state == 'D' || place.contains(FUSE_WAIT) => {
-                subjects.push(Subject::Sleeper(thread));
+                subjects.push((Subject::Sleeper(thread), real_user(&status)));
             }
             _ => {}
         }
     }
     let counts_a_pin = worker.may_have_pinned_pages().await;
     if counts_a_pin {
-        subjects.extend(worker.processes().await.into_iter().flatten().map(Subject::Process));
+        for thread in worker.processes().await.into_iter().flatten() {
+            let status = Process { worker, thread }.about("status").await.unwrap_or_default();
+            subjects.push((Subject::Process(thread), real_user(&status)));
+        }
     }
     (subjects, runnable, counts_a_pin)
+}
+
+/// Unlike the other numbers, it cannot be shed by running a setuid program.
+fn real_user(status: &str) -> u32 {
+    let numbers = field_of(status.as_bytes(), "Uid:").unwrap_or_default();
+    numbers.split_ascii_whitespace().next().and_then(|it| it.parse().ok()).unwrap_or(0)
 }
 
 async fn direct_read(process: &Process<'_>, device: u64) -> Option<Sighting> {
