@@ -31,7 +31,7 @@ By reading: a slow node takes up to three times as many censuses. A thread that 
 
 ## Attempts to break it
 
-On the code as it now is, 1,200 fresh seeds of the harsher kind all passed, where about four would have failed before. The causes were still not confirmed one at a time.
+On the code as it now is, 3,200 fresh seeds of the harsher kind all passed, where about ten would have failed before. The causes were still not confirmed one at a time.
 
 ## What is left
 
