@@ -127,7 +127,6 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [`FIONREAD` counts from an old size while another node's truncate is under way, and `sendfile` can stop at one just as a crashed host's recovery ends](fionread-beside-truncate.md)
 - [`FIONREAD` on one node misses bytes that it has counted on another, while the write that adds them is under way](fionread-beside-growth.md)
 - [`FIONREAD` misses what other nodes have written since its own node died or was fenced](dead-mount-gives-old-fionread.md)
-- [`FIONREAD` misses all growth after a node has been without its lease](end-stays-hidden-after-lapse.md)
 - [A hot file can grow after an append to it has given `EIO`, if the host had done it and was still waiting](failed-write-is-seen-late.md)
 - [`getcwd` gives `ENOENT` or tildes, and mounts beneath a directory are detached in some races with another node's move of it](getcwd-fails-beside-moves.md)
 - [`getcwd` keeps a removed or old path on a node that is fenced](getcwd-on-fenced-node.md)
@@ -361,6 +360,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [A user could hang a daemon or a supervisor that was starting a process](user-stalls-replacement.md)
 - [`down` and `umount -f` cut a long purge short](down-cuts-purge-short.md)
 - [`FIONREAD` gave zero or less on a node without a lease](dead-mount-gives-false-fionread.md)
+- [`FIONREAD` missed all growth after a node had been without its lease](end-stays-hidden-after-lapse.md)
 - [`sendfile` showed an old page if the daemon froze just as it had read its writeback](frozen-daemon-keeps-page.md)
 - [Without `fusectl`, a flood of reads ahead got a node fenced](flood-without-fusectl.md)
 - [With the store away, `umount` took longer than 80 s](umount-outlasts-its-limit.md)

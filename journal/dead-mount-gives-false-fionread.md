@@ -29,4 +29,4 @@ By reading: a few stores to shared memory for each change of an open file's size
 ## Attempts to break it
 
 Two nodes changed 150 open files at random, by writes, appends, truncates and allocations on both sides of 4 GiB, and one daemon was paused five times.
-Of the counts that were printed, none changed when its end was hidden. But 22 of 750 were wrong, since [ends stayed hidden after an earlier pause](end-stays-hidden-after-lapse.md).
+Of the counts that were printed, none changed when its end was hidden. But 22 of 750 were wrong, since [ends stayed hidden after an earlier pause](end-stays-hidden-after-lapse.md). That is fixed.

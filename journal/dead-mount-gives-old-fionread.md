@@ -5,7 +5,7 @@
 ## How it shows
 
 A file is open on a node that has died, or has been fenced and not yet rejoined. Another node changes its size. `FIONREAD` counts from the old size, where `fstat` and `read` wait or fail.
-It [can go on doing so](end-stays-hidden-after-lapse.md) once the node is back.
+It also does so just after a node has got its lease back, until [the file's end has been shown again](end-stays-hidden-after-lapse.md).
 
 ## The cause
 

@@ -17,6 +17,7 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use glockworks_fs::interface::{
     Attributes, Error, InodeId, Operations, PAGE_BYTES, SizeHold, UpperCache,
 };
@@ -36,6 +37,7 @@ use crate::machine::OwnFile;
 pub(super) const LONGEST_HOLD: Duration = Duration::from_millis(2500);
 const LOOK_INTERVAL: Duration = Duration::from_millis(1);
 const LOOKS_FOR_A_CUT: u32 = 5;
+const SHOWN_AT_ONCE: usize = 8;
 /// Steady writes can keep the ceiling above the file's size for as long as they go on.
 const ROUNDS_TO_FOLLOW: u32 = 3;
 /// How often a fill that waits for a cut makes sure that the cut does not wait for the fill.
@@ -308,14 +310,25 @@ impl<F: Operations> Session<F> {
 
     /// Call when the supervisor has handed the mount back, before any call goes on.
     pub fn note_hidden_ends(self: &Rc<Self>) {
+        let mut only_read = Vec::new();
         for (node, size) in self.cache.link.take_hidden() {
             let inode = self.cache.inode_of(node);
             self.cache.note_hidden_end(inode, size);
             if self.handles.borrow().is_writable(inode) {
                 let session = Rc::clone(self);
                 self.start(None, async move { _ = session.show_end(inode).await });
+            } else {
+                only_read.push(inode);
             }
         }
+        // We hear of no growth behind a hidden end, and `FIONREAD` would miss it. Only that call
+        // is misled, so these take turns.
+        let cache = Rc::clone(&self.cache);
+        self.parked.spawn(async move {
+            for some in only_read.chunks(SHOWN_AT_ONCE) {
+                join_all(some.iter().map(|&inode| cache.review_size(inode))).await;
+            }
+        });
     }
 
     /// Lets the file system have a watched file's size put right, as after another node's truncate.
