@@ -252,6 +252,8 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [Nodes took over a mebibyte more than a full store had room for](old-share-overfills-store.md)
 - [A write through an `io_uring` gave `EAGAIN` at an old end, and so did racing appends](ring-write-gives-eagain.md)
 - [An append of over 256 segments through an `io_uring` was torn](ring-append-of-segments-is-torn.md)
+- [A long append through an `io_uring` was torn if its file had `O_DIRECT`](direct-ring-append-is-torn.md)
+- [A longer entry of an `io_uring` was believed for a shorter write](longer-ring-entry-misplaces-write.md)
 - [A long append was torn after one that had ended early](append-after-a-fault-is-torn.md)
 - [A write to a hot file reached its host, and took effect, after it had given `EIO`](failed-write-lands-later.md)
 - [A starved thread held up appends though it was in no read](reader-outside-a-read-holds-up-appends.md)

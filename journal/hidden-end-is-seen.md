@@ -23,6 +23,8 @@ The list would have to name each thread, so that the supervisor could watch it i
 
 For `SEEK_END`, the supervisor could first [take the kernel's lock on the file](hidden-end-kills-appender.md#what-was-tried). That has been tried only for appends. A `stat` takes no lock, so it would remain.
 
+A second reader checked that `fuse_file_llseek` holds that lock from its request until it has read the size, and agrees.
+
 So two fixes are left to try, each for a part of the bug: the list of threads, and the lock.
 
 ## The test

@@ -20,9 +20,9 @@ Two kernels with the same size each start an append there, and only one of the a
 - `lseek` with `SEEK_CUR` goes to `generic_file_llseek`, and sends no request that could correct it or fail.
 
 Refusing each append that loses such a race would leave no wrong position, but most appends to a busy log would fail.
-For a call through an `io_uring`, a reply of no bytes [does not restart it either](racing-ring-write-is-in-doubt.md#what-was-tried).
+For a call through an `io_uring` without `O_DIRECT`, a reply of no bytes [does not restart it either](racing-ring-write-is-in-doubt.md#what-was-tried).
 
-So no fix is possible, and none is left to try.
+So no fix is possible, and none is left to try. A second reader checked `fuse_direct_write_iter`, `generic_write_checks`, `fuse_direct_io` and `fuse_file_llseek` against the source, and agrees.
 
 ## The test
 

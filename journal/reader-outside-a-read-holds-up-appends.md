@@ -23,3 +23,7 @@ By reading, two looks at `/proc` every 10 ms for each reader that is still await
 ## What is left
 
 [A reader that is starved within a read](starved-reader-holds-up-appends.md), and any reader on a kernel that shows no stacks.
+
+## Attempts to break it
+
+It was only read. A stack that an interrupt has cut off at the kernel's entry would be taken for one with no read, but the unwinder goes on through an interrupt's frame. A ring's workers have no such entry, and are waited for as before.

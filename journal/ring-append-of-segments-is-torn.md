@@ -23,3 +23,7 @@ Such an append is now short if it races, as one by `writev` is. By reading, each
 ## What is left
 
 [An append whose list has gone before its first piece](uncounted-append-is-torn.md).
+
+## Attempts to break it
+
+[With `O_DIRECT` it was still torn](direct-ring-append-is-torn.md), since the kernel appended the rest by itself.

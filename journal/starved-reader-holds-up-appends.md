@@ -21,6 +21,7 @@ Loans of a processor cut the longest wait from 15 s to about 1 s. Giving up on a
 
 Such a reader's call cannot be failed or redone in place of the growth. From `filemap_get_pages` to `copy_folio_to_iter` it sends no request, takes no lock, and looks at no signal and at nothing of the page's but its bytes.
 It reads only the size. So the size must stay as it is, and then either the growth waits or this node gives an old end.
+A second reader checked that against `filemap_read` in Linux 6.18 and against `filemap_splice_read`, and agrees. The signal is looked at before the page is taken.
 
 No fix is left to try but to take the page cache away from all readers. That would not cover `sendfile`, which uses it even through a direct handle.
 

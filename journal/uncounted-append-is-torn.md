@@ -6,6 +6,8 @@
 
 An append of over 256 small segments through an `io_uring` is torn by other nodes' appends, if its entry or its list has been used again before its first piece arrives. By reading, so is one to a file that is registered with the ring.
 
+By reading, so is a long one through a ring with `O_DIRECT`, if [the piece that the kernel sends again](direct-ring-append-is-torn.md) begins as the call does, or cannot be counted.
+
 By reading, a long append through `io_submit` or a ring is also torn if its thread's last one had the same length and ended early, as for a bad buffer. On a kernel without `CONFIG_TASK_IO_ACCOUNTING`, that holds for every call.
 
 ## The cause

@@ -21,6 +21,8 @@ Without the refusal all 400 answers were right. With it, 362 were `EIO`, which a
 
 No fix is left to try but to keep the truncate from taking the lock until the writer has run, and a recall may not wait for that.
 
+A second reader agrees. `fuse_direct_write_iter` raises the size in the writer's own thread, after the reply, and `filemap_read` never checks that a page which it has taken is still the file's.
+
 ## The test
 
 The simulator's `zeros::a_reader_sees_no_zeros_past_the_end_when_a_truncate_overlaps_a_write` is expected to fail. The reader must read the size just after the writer has raised it, since the truncate's review soon lowers it again.

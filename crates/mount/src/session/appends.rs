@@ -29,6 +29,7 @@ pub struct Write {
     pub offset: u64,
     pub data: Bytes,
     pub handle_appends: bool,
+    pub is_direct: bool,
     pub drop_privileges: bool,
 }
 
@@ -58,6 +59,12 @@ impl<F: Operations> Session<F> {
         let piece =
             || Piece { direction, bytes: offset..offset + length, written: written.clone() };
         let look = || Box::pin(self.intents_behind(call, piece()));
+        let was_refused = write.is_direct
+            && self.handles.borrow_mut().refused(inode).is_some_and(|it| it.take(&write.data));
+        // If no call begins with it, the kernel has sent it again, and would go on after `EAGAIN`.
+        if was_refused && look().await?.iter().all(|it| it.proof == Proof::Fits) {
+            return Err(Errno::EBUSY.into());
+        }
         // Whether this is a call's first piece can be learnt only now, though it matters only later.
         let is_counted = write.handle_appends && share.length >= SEGMENTS_IN_A_PIECE;
         let seen = if is_counted { look().await.ok() } else { None };
@@ -76,7 +83,15 @@ impl<F: Operations> Session<F> {
                 }
                 previous = previous.filter(|it| it.may_go_on_with(share));
                 let end = previous.map_or(WriteAt::End, |it| WriteAt::ExactEnd(it.end));
-                Box::pin(self.place_by_intent(inode, write, &intents, may_be_the_end, end)).await?
+                let placed = self.place_by_intent(inode, write, &intents, may_be_the_end, end);
+                Box::pin(placed).await.inspect_err(|_| {
+                    if let Some(refused) = self.handles.borrow_mut().refused(inode)
+                        && write.is_direct
+                        && previous.and_then(|it| it.done).and(share.total).is_some()
+                    {
+                        refused.note(&write.data);
+                    }
+                })?
             }
             Some(placed) => placed?,
         };

@@ -164,7 +164,8 @@ impl<F: Operations> Session<F> {
         if drop_privileges && shown.is_some_and(|(file, _)| has_idle_bit(file.mode)) {
             Box::pin(self.drop_privileges(call)).await?;
         }
-        let write = Write { offset, data, handle_appends: appends, drop_privileges };
+        let is_direct = flags & libc::O_DIRECT as u32 != 0;
+        let write = Write { offset, data, handle_appends: appends, is_direct, drop_privileges };
         let Placed { offset: placed, may_be_an_append } = self.place_write(call, &write).await?;
         let may_mend = appends && may_be_an_append && self.handles.borrow().is_astray(handle);
         if placed != offset || may_mend && Box::pin(self.append_moves_position(call)).await {

@@ -6,7 +6,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
 use super::lockers::{Locker, Lockers};
-use super::long_appends::Unfinished;
+use super::long_appends::{Refused, Unfinished};
 use super::losses::Losses;
 use super::programs::Claim;
 use crate::cache::SizeWatch;
@@ -72,6 +72,7 @@ struct OpenFile {
     lockers: Lockers,
     last_write_back: u64,
     append: Option<Unfinished>,
+    refused: Refused,
 }
 
 impl Handles {
@@ -207,6 +208,10 @@ impl Handles {
         new: Option<Unfinished>,
     ) -> Option<Unfinished> {
         std::mem::replace(&mut self.files.get_mut(&inode)?.append, new)
+    }
+
+    pub fn refused(&mut self, inode: InodeId) -> Option<&mut Refused> {
+        Some(&mut self.files.get_mut(&inode)?.refused)
     }
 
     pub fn is_open(&self, inode: InodeId) -> bool {

@@ -4,10 +4,39 @@
 //! last. So we count the pieces off against the length of the caller's intent. A later piece is written
 //! only where the one before it ended. If it is refused, the call reports the earlier ones as a short write.
 
+use std::hash::BuildHasher;
+use std::ops::Range;
+
 use glockworks_fs::interface::PAGE_BYTES;
+use rustc_hash::FxBuildHasher;
 
 /// A piece is the call's last unless it takes this many pages or segments, and so as many bytes.
 pub const SEGMENTS_IN_A_PIECE: u64 = 256;
+/// For each file. The kernel does not always try again, so some are never asked for.
+const MOST_REFUSED: usize = 256;
+
+/// Whether the kernel would end a piece after these addresses, though its call goes on.
+pub fn fill_a_piece(parts: &[Range<u64>]) -> bool {
+    let pages = parts.iter().map(|it| it.end.div_ceil(PAGE_BYTES) - it.start / PAGE_BYTES);
+    pages.sum::<u64>() >= SEGMENTS_IN_A_PIECE
+}
+
+/// Hashes of the later pieces that were refused to calls with `O_DIRECT`. An `io_uring` sends such a
+/// piece again by itself, as a new append, and would report the torn call as whole.
+#[derive(Default)]
+pub struct Refused(Vec<u64>);
+
+impl Refused {
+    pub fn note(&mut self, data: &[u8]) {
+        self.0.truncate(MOST_REFUSED - 1);
+        self.0.insert(0, FxBuildHasher.hash_one(data));
+    }
+
+    pub fn take(&mut self, data: &[u8]) -> bool {
+        let hash = (!self.0.is_empty()).then(|| FxBuildHasher.hash_one(data));
+        self.0.iter().position(|&it| Some(it) == hash).map(|at| self.0.remove(at)).is_some()
+    }
+}
 
 /// One request's share of a write.
 #[derive(Clone, Copy)]

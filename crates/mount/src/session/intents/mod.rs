@@ -38,6 +38,7 @@ pub use self::pins::{Pins, may_have_pinned};
 use super::Session;
 use super::call::Call;
 use super::deadlines::in_time;
+use super::long_appends::fill_a_piece;
 use crate::machine::{Lane, Unseen, Worker};
 
 /// A program decides how much there is to look through. Beyond these, its intents count as unknown.
@@ -77,7 +78,7 @@ pub struct Intent {
 pub enum Proof {
     /// It is such an entry.
     Fits,
-    /// It is such an entry, names the request's file, and has the request's bytes in its buffers.
+    /// It is such an entry, names the request's file, and has the request's bytes as a piece of its own.
     HasTheBytes,
     Certain,
 }
@@ -211,9 +212,11 @@ impl Look<'_> {
         let buffers = intent.buffers_in(&self.process).await?;
         let (whole, length) = (data.len() as u64, length_of(&buffers));
         let data = &data[..data.len().min(BYTES_COMPARED)];
-        'starts: for start in
-            BTreeSet::from([0, *done]).into_iter().filter(|it| it + whole <= length)
-        {
+        let could_be_a_piece = |&start: &u64| {
+            let parts = part_of(&buffers, start..start + whole);
+            parts.is_some_and(|parts| start + whole == length || fill_a_piece(&parts))
+        };
+        'starts: for start in BTreeSet::from([0, *done]).into_iter().filter(could_be_a_piece) {
             let mut rest = data;
             for part in part_of(&buffers, start..start + data.len() as u64)? {
                 let found = self.process.read(part).await?;
