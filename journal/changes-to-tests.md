@@ -673,6 +673,7 @@ A second reader checked `real/transfers.rs`. **It is less strict than it was**: 
 [since the daemon sees the same in both](racing-ring-write-is-in-doubt.md#what-was-tried). The checks of the files' bytes are unchanged.
 
 [A later fix](ring-write-gives-eagain.md) restored all the old checks but one: a ring's `RWF_NOAPPEND` write at an old end of a log may still give `EAGAIN` once.
+A second reader agrees: the file is stricter than it was before that fix, and that one allowance is no wider than it was. The open bug describes it.
 
 ## A second reading of the tests of syncs and purges
 
@@ -717,7 +718,11 @@ Someone who wrote none of this has read it, and finds it as strict. The volume s
 
 | Change | As strict? |
 |---|---|
-| `hostile_peers.rs` writes and skips a call's deadline | No check changes. The deadline is the latest possible, so every made-up call is still carried out. |
+| `hostile_peers.rs` writes and skips a call's deadline | No check changes. The deadline is the latest possible, so every made-up call is still carried out. A second reader agrees. A made-up answer now needs one more number, which its sixteen trailing zeros supply. |
+| `open.toml` has the key `stories` | A second reader accepts it. Nothing checks that a test of that name exists, but `cargo test` fails one that panics with other words, or not at all. |
+| The story of zeros past the end also checks the file's size | Stricter. The zeros of a real hole would have passed for the bug. In each of 22 seeds it showed at least 14 times in its 500 tries. |
+| The story of an append that is seen late checks that the append failed | Stricter. It showed in 600 of 600 seeds under the policy that it runs first. |
+| `a_write_that_reaches_its_host_after_it_has_failed_changes_nothing` lets a write that fails on the host itself be there or not | The test was wrong, and failed in 3 of 300 seeds. A host can do its own write in time and then wait over 50 ms for the disk, and a failed call may have taken effect. Every write that is sent to a host is checked as before, and 1,200 of 1,200 runs pass. No second reader has checked this change. |
 
 ## `getcwd-lags-behind-rename` has a second mover
 

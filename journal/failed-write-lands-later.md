@@ -27,3 +27,11 @@ A host that takes over 4 s to reach a change now leaves it to the caller, which 
 ## What is left
 
 [A write that the host has done in time can show late](failed-write-is-seen-late.md).
+
+## Attempts to break it
+
+`late_writes::a_write_that_fails_takes_no_other_write_or_mapped_page_with_it` has a write fail among two patient ones and a mapped page, with the way to the host cut. Those were all kept.
+By reading, only a call that has failed closes its place in the outbox, and pages that are written back have no deadline.
+
+Clocks were only read. Both count from their machine's start, so setting the time does nothing. One that leaps ahead, or a caller's that stands still, costs a second round trip.
+If a host's clock stands still, as in a virtual machine that is paused, a request that was on its way can take effect that much later. A slow host gives no error, since its caller takes over after 6 s as before.

@@ -17,11 +17,10 @@ use crate::late_replies::must;
 const MOMENT: Duration = Duration::from_millis(100);
 const ONES: u64 = u64::MAX;
 
-/// Reads across the end of the first word. No file here ever holds a zero.
-async fn read_slowly(stage: &Stage, reader: &Actor, delay: Duration) {
+/// Reads across the end of the first word, and returns whether zeros followed it.
+async fn sees_zeros(stage: &Stage, reader: &Actor, delay: Duration) -> bool {
     reader.starve_with_a_page(delay);
-    let answer = stage.call(reader, Call::Send(4)).await;
-    assert_ne!(answer, Ok(Answer::Number(ONES >> 32)), "the reader saw zeros");
+    stage.call(reader, Call::Send(4)).await == Ok(Answer::Number(ONES >> 32))
 }
 
 #[test]
@@ -39,7 +38,8 @@ fn a_reader_that_64_others_have_followed_sees_no_zeros_in_place_of_an_append() {
             world().sleep(MOMENT).await;
             must(stage, &writer, [Call::Write(8, ONES)]).await;
         };
-        join!(read_slowly(stage, &readers[0], 10 * MOMENT), append);
+        let (saw_zeros, ()) = join!(sees_zeros(stage, &readers[0], 10 * MOMENT), append);
+        assert!(!saw_zeros, "the reader saw zeros");
         for actor in readers.iter().chain([&writer]) {
             must(stage, actor, [Call::Close]).await;
         }
@@ -63,10 +63,13 @@ fn a_reader_sees_no_zeros_past_the_end_when_a_truncate_overlaps_a_write() {
             };
             let read = async {
                 world().sleep(2 * MOMENT).await;
-                read_slowly(stage, &reader, world().dice.duration(Duration::ZERO..MOMENT / 100))
-                    .await;
+                let delay = world().dice.duration(Duration::ZERO..MOMENT / 100);
+                sees_zeros(stage, &reader, delay).await
             };
-            join!(must(stage, &writer, [Call::Write(16, ONES)]), cut, read);
+            let (.., saw_zeros) = join!(must(stage, &writer, [Call::Write(16, ONES)]), cut, read);
+            // A write that comes after the truncate leaves a hole, whose zeros are right.
+            let is_cut = stage.call(&cutter, Call::SeekEnd).await == Ok(Answer::Number(8));
+            assert!(!(saw_zeros && is_cut), "the reader saw zeros");
         }
         for actor in [cutter, reader, writer] {
             must(stage, &actor, [Call::Close]).await;
