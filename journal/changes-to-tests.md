@@ -722,7 +722,7 @@ Someone who wrote none of this has read it, and finds it as strict. The volume s
 | `open.toml` has the key `stories` | A second reader accepts it. Nothing checks that a test of that name exists, but `cargo test` fails one that panics with other words, or not at all. |
 | The story of zeros past the end also checks the file's size | Stricter. The zeros of a real hole would have passed for the bug. In each of 22 seeds it showed at least 14 times in its 500 tries. |
 | The story of an append that is seen late checks that the append failed | Stricter. It showed in 600 of 600 seeds under the policy that it runs first. |
-| `a_write_that_reaches_its_host_after_it_has_failed_changes_nothing` lets a write that fails on the host itself be there or not | The test was wrong, and failed in 3 of 300 seeds. A host can do its own write in time and then wait over 50 ms for the disk, and a failed call may have taken effect. Every write that is sent to a host is checked as before, and 1,200 of 1,200 runs pass. No second reader has checked this change. |
+| `a_write_that_reaches_its_host_after_it_has_failed_changes_nothing` lets a write that fails on the host itself be there or not | The test was wrong, and failed in 3 of 300 seeds. A host can do its own write in time and then wait over 50 ms for the disk, and a failed call may have taken effect. Every write that is sent to a host is checked as before, and 1,200 of 1,200 runs pass. It has [had a second reading](#a-second-reading-of-what-the-second-readers-changed). |
 
 ## `getcwd-lags-behind-rename` has a second mover
 
@@ -859,3 +859,22 @@ Read by someone who wrote none of the changes.
 
 `a_removal_by_a_32_bit_program_is_not_judged_by_a_new_mode_and_an_old_name` must now pass, under a name that also covers rings.
 The two functions with which `frozen-daemon-keeps-page` freezes a daemon have moved to `tools.py` unchanged.
+
+## A second reading of what the second readers changed
+
+Read by someone who wrote none of the changes. Nothing was run.
+
+| Change | As strict? |
+|---|---|
+| `stopped-node-gives-old-end` hides `/proc` while a supervisor dies | Stricter, since that node stops again. Its times and its check are the same. It does not assert that the node stopped, so a daemon that is a second late makes that trial prove less, but cannot fail it. |
+| `user-delays-supervisors-start` uses `proc_lock.py` | Yes. The same steps come in the same order, with the same waits. |
+| `short-pin-is-merged-late` is removed | No, and rightly so. It had to pass, and tested the waits for pins, which [were taken out](waiting-for-pins-stalls-a-node.md). Its stale read and its false `EIO` are listed as open, and `late-store-is-merged-late` and `overwritten-late-store-gives-eio` show them. Its third case, a stale load on the same node, has no script now. |
+| `queued-read-is-merged-late` is removed | It was expected to fail, so it guarded nothing. The same two scripts show its symptoms, with a plain read in place of AIO. |
+| The bystander of `queues` has its old workload, and `EIO` is excused while its lock is shared | Less strict than at b241d8f in that one case, where the test asked for more than P88 promises. The judge does not check that another node asked for the lock, so it would excuse a node that made it shared for no reason. Nothing counts how often the excuse is taken. |
+| `late_writes` lets a write that failed on its own host be there or not | The old check was wrong for that case: `docs/semantics.md` says that a call which gives `EIO` may have taken effect. Only a host holds the lock that the excuse asks for, so writes that are sent to a host are judged as before. That a host's own failed write does not show later is left to the story of [the open bug](failed-write-is-seen-late.md). |
+| The two stories about zeros past the end and about an append that is seen late | Stricter. Each must now panic for its own bug's reason. The other test in `zeros.rs` has the same assertion as before. |
+| `fenced-writer-changes-running-program` waits until its `exec` succeeds | Yes. It could only have shown the bug falsely before, and it must now pass. |
+| The story of a 32-bit removal must pass | Stricter. Its steps and its assertion are the same, and it covers a ring too. |
+| The unit tests of `jams` say whether their calls were queued | Their assertions are the same. Short waits now make a long queue only with queued calls, and a new test pins the other side. |
+| `loan-outlives-daemon` and `locked-page-fences-node` take an argument | Yes. Without one, their workloads, limits and verdicts are the same. |
+| `freeze_at_writeback`, `store_and_freeze` and `kernels_size` have moved to `tools.py` | Yes. They are unchanged. |
