@@ -6,6 +6,8 @@
 
 A user slows a node for its other users with many starved threads or a flood of closes. Limit each user's threads.
 
+By reading, a user can also [use up root's `inotify` watches](freed-cache-fences-node.md). No test shows that.
+
 ## The cause
 
 Each starved thread can hold a directory's lock in the kernel for half a second before it is noticed, and closes are not made to wait for room in the kernel's queue.

@@ -6,6 +6,8 @@
 
 A store to a pinned page of a mapping is lost, though `msync` returns 0, if a pin that the daemon cannot see, such as an `ioctl`'s, meets a flood of stores, or the page could not be retained, as when the node's lease lapses. Read into a private buffer.
 
+By reading, users can also [hide a pin by blocking the searches](blocked-searches-lose-pinned-store.md#what-is-left). No test shows that.
+
 ## The cause
 
 The daemon retains written-back pages until a search finds no call that may have them pinned.

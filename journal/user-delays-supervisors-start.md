@@ -6,6 +6,8 @@
 
 A user can delay the start of a supervisor or an undertaker, or the reopening of a SAN device, by holding the lock of `/proc` itself. No way round is known.
 
+By reading, [nobody empties the cache](user-stalls-replacement.md#what-is-left) if both die meanwhile. No test shows that.
+
 ## The cause
 
 Those go through `/proc/self` of the shared `/proc`. So does the start of any Rust program, whose runtime has the C library read `/proc/self/maps` before `main`.
