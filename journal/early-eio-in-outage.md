@@ -4,7 +4,7 @@
 
 ## How it shows
 
-A call gives `EIO` before its 25 s in an outage of over 5 s, or beside its user's other slow calls, if some thread has been blocked in the kernel for 25 s. Try again.
+A call gives `EIO` before its 25 s in an outage of over 5 s, or beside its user's other slow calls, if some thread has been blocked in the kernel for 25 s, or if its daemon is paused just after another outage. Try again.
 
 ## The cause
 
@@ -12,6 +12,14 @@ FUSE does not say when a call began or what a thread is queued for. So a call ma
 Once a master has been given up, a request that waits for half a second for anything but the disk fails, since it may be waiting for that master at second hand.
 
 The background is in [Outages and jams](outages-and-jams.md).
+
+### A second outage soon after the first
+
+[An outside recorder](promise-checks.md) met this case with the seed 56848333, in which no thread can have been blocked for 25 s. The store was out of reach from 2.9 to 7.9 s, and all of one node's slow calls had returned by 9.1 s.
+Its daemon was paused at 10.9 s, and could not be fenced, since etcd was down. At 25.9 s its supervisor failed calls that were 15.0 s old. It had held them for 13.75 s, so it took the oldest to have begun at 0.9 s.
+
+By reading, the daemon's guess from the first outage was still published, and `Supervisor::cover` reads it once. The record does not say which thread the guess was about.
+This case has no test, and nothing has been tried for it.
 
 ## What was tried
 

@@ -15,8 +15,29 @@ Known bugs are not excused. *Kept* means only that these runs did not show other
 | 591b74a | 113 | 60 | 422 | 12.2 million | 18 | 48 | 82 |
 | b241d8f | 58 | 24 | 204 | 5.1 million | 7 | 59 | 82 |
 | 73c1b25 | 22 | 18 | 74 | 1.5 million | 3 | 62 | 83 |
+| 9349bc0 | 51 | 37 | 197 | 5.0 million | 9 | 57 | 82 |
 
 The rows do not compare directly, since they have different shares of runs that were aimed at one kind of call or fault.
+
+## At 9349bc0
+
+Every run drew everything from a fresh seed, and no call was left out. Six ran at once on 16 cores, for six minutes, with a build of the dev profile. A build of the whole project shared the machine for the first minutes.
+The longest call took 1.2 s with no fault, 5.6 s on a bystander of one fault, and 27.8 s in all. Every kind of violation was read. No run filled the store on purpose, so P53 was not checked.
+
+| Bug | Promises that it broke | Runs | A seed |
+|---|---|---|---|
+| **A new case:** [a paused node gives `EIO` after 15 s](early-eio-in-outage.md#a-second-outage-soon-after-the-first), just after another outage | P14 | 1 | 56848333 |
+| **New:** [`status` says that all is well while the store counts as full](full-store-refuses-allocated-space.md#status-can-warn-too-late) | P37 and P81, as explained below | 1 | 56848373 |
+| [A store to a pinned page is seen late](late-store-is-merged-late.md), though within 0.13 s | P3, P25 | 1 | 56848339 |
+| [An old page 3 ms after a frozen machine wakes](frozen-machine-stale-mapping.md) | P3, P6 | 1 | 56848344 |
+| [A lock on a directory](directory-lock-two-holders.md) | P30 | 8 | 56848328 |
+| [A refused writer refuses an `exec`](refused-writer-refuses-exec.md) | P34, P37 | 4 | 56848334 |
+| [`FIONREAD` during a truncate](fionread-beside-truncate.md) | P19, P37 | 1 | 56848348 |
+
+With the seed 56848373, the load itself filled the store's small host, up to the room that nodes keep for their journals. The recorder did not expect that, so it counted each `ENOSPC` as impossible, and the cluster as not recovered.
+The errors are as [documented](../docs/block-store.md#when-its-own-disk-fills), but nothing told the operator their cause. That run is the only violation of P81, and it ended without its read-backs and `fsck`.
+
+No run showed conflicting modes, a synced `write` lost, a healthy node fenced, a call of over 30 s, a panic or an unclean `fsck`.
 
 ## At 73c1b25
 
