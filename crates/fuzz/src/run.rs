@@ -18,7 +18,7 @@ const SEED_VARIABLE: &str = "FUZZ_SEED";
 /// Far beyond what any case needs, on however busy a machine.
 const HANG: Duration = Duration::from_secs(120);
 
-/// On threads that run no cases, and so may be working for any that does.
+/// On threads that run no test, and so may be working for any case.
 static OTHER_PANICS: AtomicU64 = AtomicU64::new(0);
 
 thread_local! {
@@ -48,7 +48,7 @@ pub fn run(cases: u64, memory_bytes: u64, mut case: impl FnMut(&mut Fuzzer)) {
             _ = panic::catch_unwind(AssertUnwindSafe(|| case(&mut Fuzzer::new(seed))));
         });
         let replay = format_args!("repeat it with {SEED_VARIABLE}={seed}");
-        assert!(panics() == before, "a case, or another test, panicked; {replay}");
+        assert!(panics() == before, "a case, or a thread beside it, panicked; {replay}");
         assert!(
             memory.bytes_max <= memory_bytes,
             "a case took {} bytes; {replay}",
@@ -73,11 +73,17 @@ fn count_panics() {
         panic::set_hook(Box::new(move |panic| {
             match OWN_PANICS.get() {
                 Some(count) => OWN_PANICS.set(Some(count + 1)),
+                None if is_another_test() => {}
                 None => _ = OTHER_PANICS.fetch_add(1, Ordering::SeqCst),
             }
             print(panic);
         }));
     });
+}
+
+/// A test's thread has the test's path for a name. It works for no case, and may be meant to panic.
+fn is_another_test() -> bool {
+    thread::current().name().is_some_and(|name| name.contains("::"))
 }
 
 fn panics() -> (Option<u64>, u64) {
