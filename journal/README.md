@@ -68,6 +68,7 @@ After them come the bugs, [open](#open-bugs) and [fixed](#fixed-bugs).
 - [Looking into a stuck farm](looking-into-a-stuck-farm.md)
 
 **Speed**
+- [What the fixes cost](what-the-fixes-cost.md), and [earlier measurements](earlier-measurements.md)
 - [The baseline](baseline.md)
 - [Where the main job's time goes](where-the-main-jobs-time-goes.md)
 - [Carrying the peak](carrying-the-peak.md)

@@ -6,21 +6,17 @@ It already has both policies, `bounce` and `defer`, and neither had been tuned.
 ## How it was measured
 
 One otherwise idle virtual machine with 32 AMD EPYC cores ran everything: store, etcd, masters, nodes
-and load. The load is the yardstick, an outside program that makes only POSIX calls and checks every
+and load. The load is an outside program that makes only POSIX calls and checks every
 answer from other mounts. Each policy ran three times, alternately, each time on fresh volumes:
 
-```
-make
-glockworks up DIR --nodes 8 --hot-policy POLICY
-yardstick WORKLOAD --procs 32 --seconds 2 --textures 256 DIR/mnt/{0..7}   # render hotdir append texture counter
+| Nodes | Workloads | Processes | Seconds |
+|---|---|---|---|
+| 8, with 256 textures | `render`, `hotdir`, `append`, `texture`, `counter` | 32 | 2 |
+| 96 | The peak: `render` at 2,000 tasks a second | 4,000 | 10 |
+| 96 | `render`, `hotdir`, `append`, `texture` | 384 | 3 |
+| 96 | `counter` | 96 | 3 |
 
-glockworks up DIR --nodes 96 --hot-policy POLICY
-yardstick render --procs 4000 --rate 2000 --seconds 10 DIR/mnt/{0..95}    # "the peak"
-yardstick WORKLOAD --procs 384 --seconds 3 DIR/mnt/{0..95}                # render hotdir append texture
-yardstick counter --procs 96 --seconds 3 DIR/mnt/{0..95}
-```
-
-Every call also had `--check-seconds 8`. At 96 nodes the peak was killed after 40 s, `counter` after
+Each check had 8 s. At 96 nodes the peak was killed after 40 s, `counter` after
 15 s and the others after 22 s, preparation included. The 8-node half of a run had 28 s, and the whole
 run 116 s. `make` failed on the fresh machine until `libprotobuf-dev` was installed by hand.
 

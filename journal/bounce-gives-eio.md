@@ -22,4 +22,4 @@ Deleting the policy would have cured it too, but many tests need it to make lock
 
 ## The cost
 
-On a large farm the policy no longer shows what pure bouncing costs. The figures for it in [performance.md](../docs/performance.md) are from before this change.
+On a large farm the policy no longer shows what pure bouncing costs. The figures for it among the [earlier measurements](earlier-measurements.md#on-separate-machines-at-820beb8) are from before this change.

@@ -9,7 +9,7 @@ thing cost much, so this is a list of small steps. The event loop and the kernel
 One after another, runs of one build differed by 8% even on an idle machine, which hid every step here. So the builds
 ran *at the same time*, each on a cluster of its own, and processor time for a task was compared within one run.
 Waits can only be judged at full size, and were. Those runs were 10 to 12 s long, so the cold start is more than 1% of
-them, and they were not checked; [docs/performance.md](../docs/performance.md) has the checked ones.
+them, and they were not checked; the [earlier measurements](earlier-measurements.md#against-the-targets-at-7c17cbc) are the checked ones.
 
 Timing each task against when it was due showed two things.
 

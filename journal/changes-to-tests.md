@@ -108,7 +108,7 @@ changes what the `repair` seeds deal.
 
 ## From 54da856 on
 
-Read by the person who ran the third round of soaks, and wrote none of these. The last three rows above are theirs too.
+Read by the person who ran the soaks up to 9d15bf5, and wrote none of these. The last three rows above are theirs too.
 
 | Change | Was the test wrong? | As strict? |
 |---|---|---|

@@ -68,7 +68,7 @@ was marked dead only after about 7 s, and one survivor's longest wait was 17 s, 
 
 ## Against GFS2 and OCFS2
 
-[The figures](../docs/performance.md#against-gfs2-and-ocfs2) miss most targets. During `append` the hosting node's one thread had 83% of an emulated processor, about 3.4 ms
+[The figures](earlier-measurements.md#against-gfs2-and-ocfs2-at-118dbb6) miss most targets. During `append` the hosting node's one thread had 83% of an emulated processor, about 3.4 ms
 for each line, while the other machines were mostly idle and the device's threads took about 1% each. Profiles of two of the other nodes were flat, with no function
 above 8% of the node's time; the host's own was not caught. So the disk is not the limit there. The likely one is that an emulator makes system calls and
 switches between processes very dear, and FUSE with a remote host makes many more of them than a kernel file system does. That is a guess, and only real machines can test it.

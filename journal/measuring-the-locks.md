@@ -51,4 +51,4 @@ clients. At a tenth of the rate the p99 was still 6.6 ms. So these runs mostly m
 of a full machine, and the target can be judged only on an idle one.
 
 **It misses on an idle one too.** At 96fb1bd the p99 was 1.05, 2.49 and 0.67 ms: 17 to 24 times the bare
-round trip's median, and 2.0 to 3.4 times its p99. [docs/performance.md](../docs/performance.md) has those runs.
+round trip's median, and 2.0 to 3.4 times its p99. The [earlier measurements](earlier-measurements.md#the-lock-service-at-96fb1bd-and-28623f9) have those runs.

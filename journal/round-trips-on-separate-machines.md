@@ -6,7 +6,7 @@ costs 1 to 2 ms of waiting, and a task makes its round trips one after another. 
 ## Counting
 
 The store, three masters, three members of etcd and 16 nodes each had a machine. The round trip between all of them was
-raised to 20 ms, so that nothing else mattered, and a copy of the yardstick timed every system call of `render`. A call's time
+raised to 20 ms, so that nothing else mattered, and a copy of the load timed every system call of `render`. A call's time
 over 20 ms is its count, queues included. Each run was 20 s at 32 tasks a second on a new library of 1,024 textures, so most
 reads were a node's first. `54da856` and `0c6827b` took turns, three times.
 
@@ -80,7 +80,7 @@ Reasoned about, and not built:
 
 ## At 48 and 96 nodes
 
-[docs/performance.md](../docs/performance.md#on-separate-machines) has the figures. The job stops at about 730 tasks a second at both sizes.
+The [earlier measurements](earlier-measurements.md#on-separate-machines-at-820beb8) have the figures. The job stopped at about 730 tasks a second at both sizes.
 
 With one core for each node, and before the output directory lost its two commits, 48 nodes did 474 at saturation, and 646 of an offered 1,000. The busiest node was over 80% busy, so
 I blamed the directory's host, and gave the nodes two cores. In the runs of `render` no node then passed 71%, and it got little further. What had grown was the time of anything

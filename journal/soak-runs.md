@@ -1,17 +1,17 @@
 # The soak runs
 
-## The fifth round
+## At 18e4d50
 
-At 18e4d50, six machines each ran the soak for about 21 minutes, with a debug build and 3 to 8 nodes. **Of 42 runs with 557 faults, one failed.** None lost data or showed old data.
+Six machines each ran the soak for about 21 minutes, with a debug build and 3 to 8 nodes. **Of 42 runs with 557 faults, one failed.** None lost data or showed old data.
 
 In `any` with seed 2302862438, under `bounce` on 4 nodes, a master's packets were delayed by 80 ms. It was not replaced in the 27 s that this lasted, and calls waited up to 5.1 s
 throughout. A round trip of 70 ms should make a link bad. Why this one did not is not traced.
 
-There has still been no run of an hour, and none on 96 nodes with this code.
+That commit had no run of an hour, and none on 96 nodes.
 
-## The fourth round
+## Up to 5e50f21
 
-**There is still no clean soak, and no run has lasted an hour.** No run lost synced data, read stale data or left an unclean volume.
+**No soak of these commits was clean, and none lasted an hour.** No run lost synced data, read stale data or left an unclean volume.
 These were development builds, on machines of 8 cores with whole clusters on each, and with fresh seeds unless a row says otherwise.
 
 | Commit | What | Runs | Faults | Failed |
@@ -35,7 +35,7 @@ In the last row, the longest wait on another node was 7.4 s for a failure, and 9
 | 1867489747, 4089016609 | A truncate on a node that was cut off gave `EBUSY` after the node had rejoined. | [A truncate can no longer give `EBUSY`](notice-of-a-truncate.md). These seeds were not run again. |
 | 669491699 | An `fsync` gave `EIO` 4.7 s after its node had rejoined. | Taken to be a true [report of a loss](what-a-sync-answers-for.md#a-late-report). The judge now allows exactly those. The record was not kept, so this one call is not proved. |
 
-## The third round, up to 9d15bf5
+## Up to 9d15bf5
 
 Run by someone who wrote none of the file system, on separate machines of 8 cores (Linux 7.3), each with one to three whole
 clusters. Builds had no link-time optimisation. Seeds were fresh, except where a row says otherwise. From 13ba9b8 on, the audit
@@ -82,10 +82,10 @@ Both are seed 1050396809 (`any --nodes 96`, `defer`), which failed all three tim
 | cc8efb1: 1050396809 | A healthy node was fenced for keeping a host lock, while another was cut off from the store | 9d15bf5, by reading. The seed fenced nobody wrongly with that fix, but nor did it on 7c17cbc without it |
 
 **What this does not show.** The only hour with 500 faults, on cc8efb1, was not clean. 7c17cbc had 703 faults, but in 22 minutes on seven machines; 9d15bf5,
-which differs by one line, had 7 minutes. `lock-races` has not had its 30 minutes in this round. A seed fixes the faults and not the timing,
+which differs by one line, had 7 minutes. `lock-races` did not have its 30 minutes on these commits. A seed fixes the faults and not the timing,
 so one that passes again is weak evidence.
 
-## The second round, up to 0356c1c
+## Up to 0356c1c
 
 Run by someone who wrote none of the file system, on separate machines of 8 cores (Linux 7.3), each with one whole cluster.
 Builds had no link-time optimisation. Seeds were fresh, except where a row says otherwise. From af1400b on, the audit
@@ -121,7 +121,7 @@ apply, except 11.6 s under `defer` in a run whose calls waited up to 6.6 s with 
 these bugs. The last code, 0356c1c, has had 11 minutes on seven machines, and not every scenario. The call of 35 s in
 [bugs-found-by-the-audit.md](bugs-found-by-the-audit.md) did not come up here, and is not fixed.
 
-## The first round
+## Up to 79a56b0
 
 Run on separate machines of 8 cores, each with one to three whole clusters of its own. Seeds were fresh, and
 no failed seed was run again. Builds after da14009 were made without link-time optimisation, to save time.

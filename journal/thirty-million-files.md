@@ -1,7 +1,7 @@
 # Thirty million files
 
 The volume was really built: 30 million files on 40 TiB, in 37 minutes through 16 nodes and in 23 GB of the host's disk. The figures are in
-[performance.md](../docs/performance.md#the-full-volume). The main job, recovery and fsck did not notice its size. What did was a node that had *seen* many files.
+the [earlier measurements](earlier-measurements.md#the-full-volume-at-4aadbd8-and-d1d24f3). The main job, recovery and fsck did not notice its size. What did was a node that had *seen* many files.
 
 ## A mount that has cached millions of inodes
 

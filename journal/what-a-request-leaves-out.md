@@ -49,7 +49,7 @@ true size, so that the next try is not in doubt.
 
 **`RWF_NOAPPEND` has a price.** It matters at an old end too, and on a hot log every append is at one. So each now costs a look.
 
-| `yardstick append`, 4 nodes and 8 writers, on a busy machine | Appends/s | The daemons' time for each, µs |
+| The `append` workload, 4 nodes and 8 writers, on a busy machine | Appends/s | The daemons' time for each, µs |
 |---|---|---|
 | Without the look | 3,569 and 3,949 | 282 and 222 |
 | With it | 3,153 and 3,467 | 415 and 337 |

@@ -70,7 +70,7 @@ A forced unmount does not change that. The survivor would have to kill the progr
 ### An inode that the disk puts back: this is not FUSE's doing
 
 It is no difference from a local file system, since it needs a disk that undoes a confirmed write, and ext4† and XFS† believe such an inode too. So does GFS2: `gfs2_dinode_in` checks its address
-and its shape, and no version. A way exists, which is [a witness for each inode](a-witness-for-each-group.md#not-caught), and only its cost speaks against it.
+and its shape, and no version. A way exists, which is [a witness for each inode](a-witness-for-each-group.md#inodes). It has since been [built for inodes that have given up blocks](old-inode-shows-other-file.md).
 
 ## One rule for callers that we cannot see
 

@@ -28,7 +28,7 @@ up across nodes; that has not been measured.
 ## What was tried
 
 The development machine was shared and busy, so small differences there mean nothing. The clean comparisons
-are in [docs/performance.md](../docs/performance.md).
+are summed up among the [earlier measurements](earlier-measurements.md#against-the-targets-at-7c17cbc).
 
 | Change | Result | Kept |
 |---|---|---|
