@@ -64,7 +64,7 @@ A thread that waits for a page in `fuse_notify_store` or `fuse_reverse_inval_ino
 `fuse_check_timeout` would abort by itself, but counts waits for record locks too. So [the authors are right](the-supervisor.md#a-second-look). The survivor can be the
 service manager, with a command that forces the mount off after the service has stopped. GFS2 serves its pages in the kernel, and has no such case.
 
-The README's entry leaves something out. `fuse_chan_abort` drops no pages, so with nobody left to purge them, **existing mappings go on showing old data** after the node has been fenced.
+It has a second effect. `fuse_chan_abort` drops no pages, so with nobody left to purge them, **existing mappings go on showing old data** after the node has been fenced.
 A forced unmount does not change that. The survivor would have to kill the programs that map the volume.
 
 ### An inode that the disk puts back: this is not FUSE's doing
