@@ -3,6 +3,9 @@
 One entry for each decision that mattered: the problem, what was tried, and what failed.
 After them come the bugs, [open](#open-bugs) and [fixed](#fixed-bugs).
 
+An entry tells how things stood when it was written, and its figures are of the code of that time. [ARCHITECTURE.md](../ARCHITECTURE.md) and
+[docs/](../docs/) describe the present, and [performance.md](../docs/performance.md) has the present figures.
+
 ## Decisions
 
 **Locks**
@@ -189,6 +192,27 @@ They are in the order of the [known issues](../README.md#known-issues).
 
 Earlier ones have no file of their own, and are told in the entries above: see first those found by [the simulator](bugs-found-by-the-simulator.md),
 [the audit](bugs-found-by-the-audit.md) and [the races](racing-every-pair-of-calls.md), and [what FUSE only seemed to forbid](what-fuse-leaves-no-way-to-do.md#since-mended).
+These have scripts, in `tests/bugs/answers` and `tests/bugs/hangs`:
+
+| Earlier bugs | Told in | Scripts |
+|---|---|---|
+| Synced appends turned to zeros, stores to mappings were lost, and sizes were old | [One gate for sizes](one-gate-for-sizes.md) | `zeroed-appends`, `lookup-eats-mapped-stores`, `stat-loses-store`, `growth-eats-mapped-stores`, `otrunc-stale-size`, `sigbus-inside-file`, `mtime-undone` |
+| `fsync` confirmed what a fencing had undone | [What a sync answers for](what-a-sync-answers-for.md) | `fsync-after-fence`, `fsync-after-slow-flush` |
+| Nodes disagreed about a store that a full volume had refused | [Changes to tests](changes-to-tests.md#stores-that-a-full-volume-refused) | `full-volume-store` |
+| `syncfs` confirmed nothing | [Hearing of `syncfs`](hearing-of-syncfs.md) | `syncfs-confirms-nothing` |
+| An `fcntl` lock vanished, a split lock hung the farm, and a waiter got errno 512 | [Bounding record locks](bounding-record-locks.md) | `lost-write-lock`, `split-lock-hangs-farm`, `errno-512` |
+| Two nodes won one rename, a live directory was dead, and a link count was wrong | [Names that change during a call](names-that-change-during-a-call.md) | `rename-two-winners`, `live-directory-dead`, `stale-link-count` |
+| A moved directory gave `ESTALE`, and kept its old `..` | [Directories that move](directories-that-move.md) | `moved-directory-estale`, `stale-dot-dot` |
+| Users got past modes, owners and the sticky bit | [Checking permissions again](checking-permissions-again.md) | `open-after-chmod`, `chmod-by-old-owner`, `sticky-directory` |
+| A link that dropped large packets stopped the farm | [A link's health is its progress](health-is-progress.md) | `mtu-black-hole` |
+| A stranger on the store's port left every mount dead | [Errors that outlasted their cause](errors-that-outlasted-their-cause.md) | `store-port-squatter` |
+| A full disk under the store ended a daemon, and stuck its fencing | [A store that fills](a-store-that-fills.md) | `store-disk-full` |
+| Killing a daemon with its supervisor left programs that could not be killed | [The supervisor](the-supervisor.md) | `killed-node-hangs` |
+| `grep`, `listxattr` and a deep rename got their node fenced | [Scans in stretches](scans-in-stretches.md) | `grep-fences-node`, `listxattr-fences-node`, `deep-rename-fences-node` |
+| A user made other users' calls give `EIO` | [One deadline](one-deadline.md) | `eio-for-everyone` |
+| A starved page fault got its node fenced | [A hostile user](a-hostile-user.md) | `starved-fault-fences-node` |
+
+Each later one has a file:
 
 - [A node that was killed whole could not be started again](abandoned-mount-blocks-restart.md)
 - [A bad sector in a free slot kept nodes from working](bad-free-slot-blocks-mounts.md)
@@ -210,6 +234,7 @@ Earlier ones have no file of their own, and are told in the entries above: see f
 - [A user could swap the configuration, which names a command that root runs](configuration-under-users-folder.md)
 - [A pin that no search could find lost its store after five seconds](counted-pin-loses-store.md)
 - [After a crash, young files needed a search of their whole directory](crash-in-big-directory.md)
+- [After a crash, a synced young file had times from before it was made](young-file-has-early-times.md)
 - [A damaged journal header kept a dead member from being recovered](damaged-header-stops-replay.md)
 - [An open file description's lock gave `EDEADLK`](description-lock-gives-edeadlk.md)
 - [A wait that had been interrupted gave another process `EDEADLK`](interrupted-wait-gives-edeadlk.md)

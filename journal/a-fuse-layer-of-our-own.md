@@ -24,7 +24,7 @@ whose attributes it may not keep. Doing those checks ourselves would leave cache
 **Savings that we gave up**, because each costs exactness:
 
 - *No FLUSH at all.* It is the only news that a process has closed a descriptor, and so lost its `fcntl`
-  locks. Writable handles keep it. Read-only ones do not, which `docs/semantics.md` owns up to.
+  locks. At first only writable handles kept it. [That lost a lock](bounding-record-locks.md#a-lock-that-vanished), so now all do.
 - *No OPENDIR.* The kernel then keeps a listing while the directory's time is unchanged, and `tar` and
   `rsync` set that time.
 - *Asynchronous direct I/O.* Its reply can lock one of the caller's pages, on our one thread.
@@ -35,5 +35,5 @@ gave 437, 523 and 526. The store's own disk gave 1,800 to 3,300 in the same minu
 load of 80 to 100, so the target of one half is missed. What is left in the profile is copying and TLS.
 
 **Deadlines added up** (1cea5c6). With all masters away, the audit saw one `stat` wait 38.7 s: a system
-call is several requests, and others queue behind it in the kernel. Now, for 3 s after a call fails from
-a long wait, calls get 20 ms each. The same seed then passed with that fault alone.
+call is several requests, and others queue behind it in the kernel. The first cure gave calls 20 ms each,
+for 3 s after one had failed from a long wait. The same seed then passed with that fault alone. [One deadline](one-deadline.md) has since replaced it.

@@ -94,8 +94,8 @@ So the queue did also move too slowly, and the first four tries had failed becau
 ## What is left
 
 - A loan reaches any starved thread that is in the kernel's code for files, even one that never uses the mount. That thread's own `sched_setscheduler` then gives `EPERM`:
-  82,654 of 86,201 such calls did, in a program that made them in a loop beside an attacker. By reading, a daemon that is killed during a loan leaves the borrower in real time.
-- Limits are for each user number. Somebody who may use a range of them, in a user namespace, has the limits that many times over.
+  82,654 of 86,201 such calls did, in a program that made them in a loop beside an attacker. If the daemon is killed during a loan, [the undertaker now ends it](loan-outlives-daemon.md).
+- Limits are for each user number. A range that `/etc/subuid` lists [now counts as one user](many-user-numbers-deny-locks.md) for locks and open files, but [other ranges](unknown-user-numbers-deny-locks.md) multiply the limits.
 - A user can slow the node for others. Each new starved thread can hold a directory's kernel lock for about half a second before it is noticed.
 - **Helping every starved thread for 10 s made an overloaded machine collapse.** At the main job's peak, with 96 nodes on one machine, one run in three fell to
   150 tasks/s and gave six `EIO`s (d0324bb). Each daemon found the same thousands of honest threads, and watched them all at real-time priority. So lasting help now goes only

@@ -76,7 +76,7 @@ Seven of the first 4,000 scripts went on differing for a long time. One of them 
 - A cached reader in the model kept its page while it waited for it, and so read zeros from one that had been dropped. Linux looks
   the page up again. The comparison cannot see this, since its scripts make one call at a time.
 
-## What still fails
+## What failed at first
 
 At `2e6a541`. `make test` runs the first 20 seeds of `sizes`, `names`, `moves` and `permissions`, and the first 12 of `mounts`.
 The `EPERM` and the `ENOENT` below have [since been mended](names-that-change-during-a-call.md#later-repairs). None of these loses data or lets a user in.
@@ -114,7 +114,8 @@ An `ESTALE` from the mount fails the seed at any time.
 
 ## Fresh seeds at 18e4d50
 
-These are the seeds from 70000 on.
+These are the seeds from 70000 on. The failures have since been taken up as bugs: [wrong refusals](permission-refused-wrongly.md), [a slow disk](slow-disk-outlasts-deadline.md),
+[early errors](early-eio-in-outage.md) and [a punch that failed late](punch-undone-by-outage.md).
 
 | Subject | Fail | Seeds | What |
 |---|---|---|---|
@@ -131,5 +132,4 @@ These are the seeds from 70000 on.
   second call runs.
 - The stand-in remains, for `files`, `repair`, `decay`, `scale` and the scripts. They cut calls of the file system short, and need to
   know where an append went, which no kernel allows. `mounts` runs the same workloads and faults through the real mount.
-- A reader is not preempted between finding a page and checking the size, though in Linux it can be.
 - The races have no faults, and `mounts` has only one user.

@@ -31,6 +31,6 @@ queue behind them.
 
 ## What is left
 
-- The limit is set through `fusectl`. Where that cannot be mounted it stays at 65,535, and the log says so.
+- The limit is set through `fusectl`. Where that cannot be mounted, the node [refuses to start](flood-without-fusectl.md).
 - Raising the limit does not itself start a request that was held back, so the daemon [causes a release](held-writeback-may-wait.md). The supervisor does not.
 - Closes are not made to wait for room, and a user with thousands of threads can still queue one request for each.

@@ -13,8 +13,8 @@ Only the last was built.
 - **A plain timeout** fences the whole chain of waiters behind one bad node, and everyone when the store pauses.
 - **A graph of waits** across the masters would find the end of the chain exactly. But masters do not talk
   to each other, and waits for the disk or a peer are not theirs to see.
-- **Excuses.** A holder that is itself waiting says so each second, and its master's 12 s of patience start
-  again. The one at the end of the chain has nothing to say.
+- **Excuses.** A holder that is itself waiting says so each second, and its master's patience starts
+  again. That was 12 s, and is [now 5](shortening-the-stall.md#less-patience-and-more-to-say). The one at the end of the chain has nothing to say.
 
 The lock client knows about waits for locks. The member adds the rest (`explain_delays`): a lapsed lease, a silent
 disk, a call over a second old, or any fencing in progress.

@@ -15,7 +15,7 @@ Only the last was built.
 - **A fixed table in each group, never initialised.** An id is a sector number and a generation, and that sector
   can only ever hold an inode. Only ids that were once handed out are read, and the volume id in each header
   disowns whatever an earlier volume left. It sets aside 3.1% of the disk, and limits a volume to an inode for each
-  16 KiB: 2.7 billion on 40 TiB.
+  16 KiB. Groups of the largest size have since been given half as many, which makes 1.3 billion on 40 TiB.
 
 Group headers are written on first use too. "All zeros means unused" would have been simplest, but then a wiped
 header would hand out its group's blocks a second time. So a small map says which headers exist.

@@ -61,5 +61,5 @@ The daemon now lists such replies in the memory that it shares with its supervis
   now waits, for up to 3 s, until the kernel has the new owner. For two nodes I know no way.
 - A node that has been fenced catches up just after it serves again, and not before. It does not catch up on `O_PATH` descriptors until they are used for a `stat`.
   Either can only refuse a new owner, and never lets an old one through.
-- A node that hangs, but keeps its lease and holds up no lock, is never fenced. A `chown` of an inode that its kernel has then takes effect, and gives `EIO` after 25 s.
+- A node that hung, but kept its lease and held up no lock, made a `chown` take effect and give `EIO`. Such a node [now gives up](hung-node-holds-up-chown.md).
 - If a whole machine is frozen past its lease, supervisor included, a reply that was on its way is still believed when the machine wakes.

@@ -72,7 +72,7 @@ call, which one failure does not cause and a user cannot feign. Then they can fa
 
 ## What is left
 
-- In seed 1230 of that last run, a healthy node gave up during the outage, because a dirty page could not be written back.
-- None of this has been run with 96 nodes.
-- A loop of lookups or `stat`s that each take over 3 s can still be taken for one call, and then one of them fails.
+- In seed 1230 of that last run, a healthy node gave up during the outage, because a dirty page could not be written back. Such pages are [now kept](stores-lost-while-masters-away.md).
+- None of this had been run with 96 nodes when it was built.
+- A loop of lookups or `stat`s that each take over 3 s can still be taken for one call, and then one of them fails. That has since been [narrowed](slow-loop-taken-for-overdue-call.md).
 - A node without a lease fails all its calls together. They do all wait for the same thing.

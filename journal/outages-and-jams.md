@@ -62,6 +62,7 @@ After other work on names had been merged, 2 of 2,500 new seeds failed.
 
 - On a farm that is slow with no outage, the 30 s still rest on ages. In the last 2,500 seeds there was one miss (31496, with the disk 195 ms away).
   A fault was given its page seven times and lost it each time before it could use it. After four alike, `ages` takes such reads for a loop, and starts the call afresh.
+  [Later seeds were traced](slow-disk-outlasts-deadline.md) to other causes, which are mended.
 - A user who is in a jam can lose a slow call that was not really in the way, since FUSE does not tell what a thread is queued for.
 - `docs/semantics.md` was at first reworded to allow these errors. A second reader objected, and the promise is as it was. They are known bugs.
 - Writeback is never hurried, since it would lose data. One that is held up is answered, and goes on [in a backlog](writebacks-wait-in-turn.md).

@@ -6,7 +6,7 @@
 could not reach the machine. xfstests treats FUSE as a file system that cannot be made, checked or crashed, so a few of its shell
 functions were replaced: `mkfs` makes a volume, the check is `fsck`, and both its shutdown and its device that drops writes became a
 `kill -9` of the node and of a store that loses unflushed writes. That let 64 crash tests run and pass. In them the suite's `syncfs`
-became an `fsync` of every file, since FUSE passes no `syncfs` on. Our documents had not said so.
+became an `fsync` of every file, since the mount did not yet [hear of `syncfs`](hearing-of-syncfs.md).
 
 ## What was ours
 
@@ -17,14 +17,14 @@ became an `fsync` of every file, since FUSE passes no `syncfs` on. Our documents
 | generic/371 | `ENOSPC` with a third of the volume free. A search waited for the reaper once, and another caller took what that freed. | It goes on for 2 s while the reaper is freeing |
 | fsx on four nodes | Lost stores, and a wrong `SEEK_END` | [sizes-that-come-late.md](sizes-that-come-late.md) |
 
-generic/274 is ours too, and **not fixed**. On a full volume it writes to every other piece of an allocated range, and the 56th write
+generic/274 was ours too, and has [since been fixed](writing-into-space-set-aside.md). On a full volume it writes to every other piece of an allocated range, and the 56th write
 needs a block for the file's tree. Taking that from the reserve for deletes would pass the test, but by arithmetic such writes can
-use up the whole reserve, and then nothing could be deleted. It needs a second reserve, and was found too late to try that.
+use up the whole reserve, and then nothing could be deleted.
 
 generic/015 wants `df` to show a deleted file's space at once. `statfs` could wait for the reaper, but then it would wait for other
 nodes' groups too. It now [counts that space in advance](cutting-whole-branches.md#what-statfs-shows). generic/683 to 685 want a set-group-id bit cleared on a file that its group cannot execute, if the
 writer is not in that group. We could do that for `fallocate`, which is all that they try, but not for a write without looking up the
-writer's groups each time, so it was left.
+writer's groups each time, so it was left at first. It came with [checking permissions again](checking-permissions-again.md).
 
 ## Two wrong answers, looked at again
 

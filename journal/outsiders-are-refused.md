@@ -27,7 +27,7 @@ Any call whose answer needs `/proc` now fails with `EIO` if that cannot be read.
 
 ## The test
 
-`tests/bugs/lost/outsiders-are-refused.py` tries the refusals, the log, an insider's path, and a container. `unreadable-proc-fails-calls.py` takes all of a
+`outsider-chmod-hangs-directory.py` is the case that first showed it. `tests/bugs/lost/outsiders-are-refused.py` tries the refusals, the log, an insider's path, and a container. `unreadable-proc-fails-calls.py` takes all of a
 daemon's descriptors away, and `outsiders-syncfs-hears-of-loss.py` tries the syncs. The simulator has `a_program_outside_the_process_namespace_of_the_daemon_can_change_nothing`.
 
 ## The cost

@@ -109,9 +109,9 @@ another node's `rmdir`, and 25 a `getcwd` just after another node's `rename`. Th
 None of the six is traced. The excuse for `getcwd` was narrowed between the last two rows, so those four may have been excused before. None showed lost data or two winners.
 The next section is about the code before these fixes.
 
-## The longest run so far
+## A long run at 5e50f21
 
-At 5e50f21, each policy ran for 22 minutes on a machine of its own. Under `defer` 85 of 23,876 races failed, and under `bounce` 73 of 35,343.
+Each policy ran for 22 minutes on a machine of its own. Under `defer` 85 of 23,876 races failed, and under `bounce` 73 of 35,343.
 The old end of a grown file showed in 583 more, and `getcwd` after another node's `rmdir` in 361.
 
 | Wrong answer | `defer` | `bounce` | A seed |
@@ -126,5 +126,5 @@ The old end of a grown file showed in 583 more, and `getcwd` after another node'
 | **A `fallocate` took 25 s** | 0 | 1 | 3358514272 |
 
 Both renames raced another node that was moving one file between the same two names. By their stories they changed nothing, which is what
-the kernel does when its two lookups find one inode. So `session::pairs` still misses some such pairs. The one `fstat` whose story was read was of a
+the kernel does when its two lookups find one inode. So `session::pairs` still missed some such pairs. The one `fstat` whose story was read was of a
 directory that another node had removed, and the one listing was beside such a removal. None of these had been traced then. The renames [have been since](a-second-pass-that-cannot-lose.md).

@@ -20,7 +20,7 @@ blocks and the inode switches to it, and all else can be derived again.
 It rests on one fact of the format: a sector that passes for a live inode is one. A creation reaches the table
 only once it is durable, and a freed inode is written before its bit is cleared. So a lost bitmap loses nothing.
 
-A damaged journal is discarded whole, which loses up to 30 s of one node's changes. Replaying the records
+A journal that is damaged in [both its halves](rot-in-last-record.md) is discarded whole, which loses up to 30 s of one node's changes. Replaying the records
 before the bad one looked kinder, but a lost *forget* would lay an old tree node over a file's data. Salvage
 block by block was not tried.
 
@@ -38,4 +38,4 @@ block by block was not tried.
 - A node that dies before it is admitted leaves its key on the disk, so "no keys" is too strict a test for
   "unmounted". Hence `--fence-crashed`, which first watches the leases stand still.
 
-Still refused: a volume with no free block at all, whose mended trees need more nodes than the old ones had.
+A volume with no free block at all could still be refused. That has since been [mended](repair-of-full-volume.md), apart from [very large repairs](repair-outgrows-reserve.md).

@@ -59,7 +59,9 @@ Requests that reach a master are counted from outside, as grants plus refusals t
 Requests that end as cancelled are left out, so the count is a lower bound. Those answered from the
 node's cache are counted apart, and are about 8% of all.
 
-## Seen, and left
+## Seen, and left at the time
+
+Both have since been mended, by [less patience](shortening-the-stall.md) and by [notice of a truncate](notice-of-a-truncate.md).
 
 - A holder that hangs while still sending heartbeats costs its waiters about 14 s: 12 s of patience and
   then the fencing. That is within the 30 s, and over the 10 s that a crash may cost. No other lone failure

@@ -45,6 +45,6 @@ The same 16 runs then passed, with 170,000 operations.
 ## Left as it is
 
 - A punched range is zeroed in the kernel's cache just as late. That was found by reading, needs another node to write those very
-  bytes during the call, and is in `docs/semantics.md`.
+  bytes during the call, and has since been [dealt with](punching-beside-stores.md).
 - In those 16 runs one `link` failed with `ENOENT`. The likely cause, by reading: after an `unlink` the kernel takes one off its own
   count of links, which a `stat` has just brought up to date, and it will not link a file that has none.

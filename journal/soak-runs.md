@@ -119,7 +119,7 @@ apply, except 11.6 s under `defer` in a run whose calls waited up to 6.6 s with 
 
 **What this does not show.** The clean hour was on 470b464, with the older audit, which could not see the first two of
 these bugs. The last code, 0356c1c, has had 11 minutes on seven machines, and not every scenario. The call of 35 s in
-[bugs-found-by-the-audit.md](bugs-found-by-the-audit.md) did not come up here, and is not fixed.
+[bugs-found-by-the-audit.md](bugs-found-by-the-audit.md) did not come up here, and had not been fixed yet.
 
 ## Up to 79a56b0
 

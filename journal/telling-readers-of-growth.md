@@ -92,7 +92,7 @@ A review starved one reader of a log beside four busy threads, with twelve appen
 | With loans | 350 | 0.95 s |
 | With loans, and one watch for each thread | 290 | 0.56 s |
 
-A loan comes only after 20 ms, so that much is still added to each growth. A daemon that may not lend should behave as in the second row.
+A loan comes only after 20 ms, so that much is still added to each growth. A daemon that may not lend [now opens files past the page cache](starved-reader-fails-appends.md).
 
 Each such wait also kept one of the threads that we have for blocking calls. One starved thread with 2,000 growing files open took them all, and stalled other users'
 calls on unrelated files. Loans only hid that. Now a growth takes one look at its readers, and all that must wait for a thread share one watch of it, which pauses on a timer.

@@ -38,10 +38,10 @@ A node that scanned for 43 minutes reached 245 MiB early on and stayed there, so
 part that grows with the *rate* of lookups, and not with the budget, is the mount's record of what the kernel caches, which lasts 4 to 8 s. Its entries are now boxed (d1d24f3), so that the
 table's spare room is small. That gain was not measured by itself, and a node several times as fast could still pass its limit. Empty records [now go with their locks](scan-exceeds-memory-budget.md).
 
-## Found and not fixed
+## A key that was left behind
 
-A node that is stopped while it waits to be admitted leaves its key on the disk, and a running cluster did not remove it. Two did so here, having the wrong protocol
-version. fsck then says that the volume is in use by that many nodes, and a repair needs `--fence-crashed`.
+A node that was stopped while it waited to be admitted left its key on the disk, and a running cluster did not remove it. Two did so here, having the wrong protocol
+version. fsck then said that the volume was in use by that many nodes. Such a node [now withdraws its key](errors-that-outlasted-their-cause.md), and if it is killed, [`--fence-crashed` removes it](key-outlives-its-node.md).
 
 ## What did not help
 

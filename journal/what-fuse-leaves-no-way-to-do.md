@@ -1,13 +1,16 @@
 # What FUSE leaves no way to do
 
+This is a reading of the bugs that were open at the time. Many of its cures have since been tried, and some of its verdicts proved wrong.
+For how a bug stands now, see its own file in [the index](README.md#open-bugs).
+
 **Conclusion.** Most of what a first reading found has been mended. Of the grave bugs that are left, only two have no cure: a direct read from another
 file system into a shared mapping, and the killing of all of a node's processes at once. The first loses data, so it stays a bug although GFS2 has it too.
-**Locks on directories and locks counted from the end of a file can both be put right.** One rule would end parts of five more entries: serve no caller that the daemon cannot see.
+**Locks on directories and locks counted from the end of a file both seemed curable.** The second has been cured, and [the first has not](directory-lock-two-holders.md). One rule would end parts of five more entries: serve no caller that the daemon cannot see.
 
 A difference from a local file system may stay only if FUSE leaves no way round it, or if GFS2 differs in the same way. Even then it may
 never be lost data, a way past permissions, or two winners. "It would be slow" does not count as having no way.
 
-These verdicts are by a reader who wrote none of the code. Nothing was run for them, and **none of the cures has been tried**.
+These verdicts are by a reader who wrote none of the code. Nothing was run for them, and **none of the cures had been tried**.
 A function marked † was not read, and the last section says [what was](#what-was-read).
 
 ## Since mended
