@@ -208,7 +208,7 @@ The sections from here on are the authors' own accounts. [The second reader's ve
 |---|---|
 | The crowd's log, and the tenants' model, accept an append that does not say where it went. | Only the new subject `mounts` gives such an answer. Its lines are held to the same order when a reader finds them. Under the stand-in, every check is as before. |
 | In `mounts`, an inode's first sync after its node has been fenced may fail with no fault to excuse it. | It is how a loss is reported. Nothing is taken as synced, and a second failure needs an excuse. |
-| `mounts` raises a drawn lock cache of 4 to 64, after 7 of 120 seeds had failed with it and before it was a test. | Less strict. 64 is the least that a real node can have. The failure is [listed](a-model-of-the-kernel.md#what-still-fails), and `files` keeps the 4. |
+| `mounts` raises a drawn lock cache of 4 to 64, after 7 of 120 seeds had failed with it and before it was a test. | Less strict. 64 is the least that a real node can have. The failure is [listed](a-model-of-the-kernel.md#what-failed-at-first), and `files` keeps the 4. |
 | The judge of simulated races no longer takes a change at once because it would do nothing now. | It had rejected right histories. It still accepts only those for which it finds an order. |
 
 The simulated `a_store_that_was_refused_is_gone_on_its_own_node_too` was removed minutes after it was added, because it passed without its fix: it had

@@ -83,7 +83,7 @@ one setting, so it takes many passes to say that a rare bug is gone.
 
 **No pass has been clean, so the races are not part of `make test`, and the clean hour has not been run.** But since the fixes for
 sizes, names and permissions, no race has shown lost data or let a user change what they may not. The first 27,000 showed no second winner either,
-but [a longer run](#the-longest-run-so-far) did.
+but [a longer run](#a-long-run-at-5e50f21) did.
 
 | Commit | Races | Failed | How |
 |---|---|---|---|
