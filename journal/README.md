@@ -116,6 +116,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A file is run and open for writing at once if a master has no room for its user's claims](full-master-loses-etxtbsy.md)
 
 **Stale or wrong data**
+- [`sendfile` stops at a file's old end while its node's daemon is frozen and fenced, if it froze just as it took a read of any file](stuck-purge-leaves-old-ends.md)
 - [Mappings and `sendfile` show old data for seconds if a node with gigabytes mapped is cut off from the node that fences it, on a farm with no fence agent](big-cache-stale-mapping.md)
 - [Mappings and `sendfile` show old data for good, and `fstat` can give an old size, if a node's daemon, supervisor and undertaker are killed together, on a farm with no fence agent](killed-node-stale-mapping.md)
 - [Mappings show old data for good if root aborts a mount's connection by hand](aborted-connection-stale-mapping.md)

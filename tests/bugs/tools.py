@@ -72,15 +72,15 @@ def stall_flushes():
     return lambda: libc.ptrace(17, writer, None, None)
 
 
-def freeze_at_writeback(daemon):
-    """Steps the daemon from one system call to the next, until a `read` or `readv` has given it a FUSE_WRITE (x86-64)."""
+def freeze_at_request(daemon, opcode):
+    """Steps the daemon from one system call to the next, until a `read` or `readv` has given it such a request (x86-64)."""
     memory, end = os.open(f"/proc/{daemon}/mem", os.O_RDONLY), time.time() + 10
     while os.waitpid(daemon, 0x40000000):
-        assert time.time() < end, "the page was not written back"
+        assert time.time() < end, "the request did not come"
         call = open(f"/proc/{daemon}/syscall").read().split()
         if call[0] in ("0", "19") and attempt(os.readlink, f"/proc/{daemon}/fd/{int(call[1], 16)}") == "/dev/fuse":
             buffer = int(call[2], 16) if call[0] == "0" else struct.unpack("Q", os.pread(memory, 8, int(call[2], 16)))[0]
-            if struct.unpack("II", os.pread(memory, 8, buffer))[1] == 16: return os.kill(daemon, signal.SIGSTOP)
+            if struct.unpack("II", os.pread(memory, 8, buffer))[1] == opcode: return os.kill(daemon, signal.SIGSTOP)
         libc.ptrace(24, daemon, None, None)
 
 
@@ -90,7 +90,7 @@ def store_and_freeze(node, name):
     reader, view = os.open(M[node] + name, os.O_RDONLY), mmap.mmap(os.open(M[node] + name, os.O_RDWR), 4096); view[:3] = b"old"
     assert libc.ptrace(0x4206, daemon, None, None) == 0 and libc.ptrace(0x4207, daemon, None, None) == 0
     writer = threading.Thread(target=attempt, args=(libc.sync_file_range, reader, ctypes.c_long(0), ctypes.c_long(0), 6), daemon=True)
-    writer.start(), freeze_at_writeback(daemon)
+    writer.start(), freeze_at_request(daemon, 16)   # FUSE_WRITE
     return daemon, reader, view, writer
 
 
