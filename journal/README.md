@@ -105,7 +105,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 **Lost data**
 - [A store to a pinned page of a mapping is lost, though `msync` returns 0, if a pin that the daemon cannot see, such as an `ioctl`'s, meets a flood of stores, or the page could not be retained, as when the node's lease lapses](unseen-pin-loses-store.md)
 - [A punch that starts or ends within a page can wipe a store that another thread makes during the call after that thread has seen its zeros, or show it old bytes after zeros](punch-edge-is-not-atomic.md)
-- [An old copy of the disk is believed if all processes stop at once and the copy is under 5 s older, or over 32 nodes left together](recent-copy-of-disk-believed.md)
+- [An old copy of the disk is believed if all processes stop at once and the copy is under 5 s older, or is from the moments in which over 256 nodes left together](recent-copy-of-disk-believed.md)
 - [A SAN device that has gone back by less than half a second is believed until a node misses its last renewal, and for good if none does](device-goes-back-unnoticed.md)
 - [SQLite in WAL mode loses sight of a committed transaction when its node crashes while another has the database open](sqlite-wal-hides-commit.md)
 - [Damage that the disk does not report is believed if it changes a file's data, or puts an inode back to an older copy](silent-damage-is-believed.md)
@@ -233,6 +233,7 @@ Each later one has a file:
 - [A `close` that failed and kept its locks](close-that-fails-keeps-lock.md)
 - [Many closes of a mapped file got the node fenced](closes-of-mapped-file-fence-node.md)
 - [A user could swap the configuration, which names a command that root runs](configuration-under-users-folder.md)
+- [A copy of the disk from the middle of a clean stop was believed](copy-from-clean-stop-believed.md)
 - [A pin that no search could find lost its store after five seconds](counted-pin-loses-store.md)
 - [After a crash, young files needed a search of their whole directory](crash-in-big-directory.md)
 - [After a crash, a synced young file had times from before it was made](young-file-has-early-times.md)

@@ -4,7 +4,7 @@
 
 ## How it shows
 
-An old copy of the disk is believed if all processes stop at once and the copy is under 5 s older, or over 32 nodes left together. Keep copies where the store cannot be started on them by mistake.
+An old copy of the disk is believed if all processes stop at once and the copy is under 5 s older, or is from the moments in which over 256 nodes left together. Keep copies where the store cannot be started on them by mistake.
 
 ## The cause
 
@@ -20,7 +20,8 @@ have etcd write twenty times a second for ever, and only narrows the gap, so it 
 No period can close it. Once every process has died, only the disk and etcd remain. If etcd has heard nothing since the copy was taken, the copy and etcd together are just what a power cut at that moment
 would have left, and that must be accepted. So a cure must have each `fsync` wait for a durable write to something other than the disk. That is either etcd, though the farm is promised to work without it, or a disk in each node, which none needs so far.
 
-Recording the serial at the last leave would cover a clean stop of over 32 nodes, and is left to try. For a crash, no fix is left that keeps the other promises.
+[A clean stop of up to 256 nodes is now covered](copy-from-clean-stop-believed.md). For more, a fix is left to try: the view could name the last slot to be vacated, which a joining node would then require to be free.
+For a crash, no fix is left that keeps the other promises.
 
 ## The test
 

@@ -31,6 +31,9 @@ use crate::view::Mark;
 
 /// Up to this many members each read the whole ledger, which is quicker than waiting for the elder.
 const FEW_MEMBERS: usize = 32;
+/// Up to this many members each raise the serial as they leave. That takes a reading of the whole
+/// ledger, which is too much for more to do at once.
+const MOST_DATED_LEAVES: usize = 256;
 
 #[derive(Default)]
 pub struct Anchor {
@@ -134,13 +137,13 @@ impl Core {
         if *written == Some(Use::Free) {
             return Err(AnchorError::Ending);
         }
-        let decided = match usage {
-            Use::Taken { .. } => self.view.borrow().quiet_since(),
-            // A leave may be forgotten, and anchors only the last move of shards. That is as well:
-            // when all leave at once, so does the elder.
-            Use::Free => self.view.borrow().shard_epoch(),
+        let checked = match usage {
+            Use::Taken { .. } => {
+                let decided = self.view.borrow().quiet_since();
+                self.check_ledger(slot, decided).await?
+            }
+            Use::Free => self.check_before_leaving(slot).await?,
         };
-        let checked = self.check_ledger(slot, decided).await?;
         if written.is_none() && checked.ledger.usage(slot) != Use::Free {
             // The view has given this slot out as clean, and a bad sector does not contradict it.
             if !checked.ledger.is_damaged(slot) {
@@ -163,8 +166,23 @@ impl Core {
         slot: u32,
         decided: u64,
     ) -> Result<Checked, AnchorError> {
-        match self.await_elders_check(slot, decided).await? {
+        let expected = self.view.borrow().disk_serial;
+        match self.await_elders_check(slot, decided, expected).await? {
             Some(checked) => Ok(checked),
+            None => self.check_whole_ledger().await,
+        }
+    }
+
+    /// A leave may be forgotten, and anchors only the last move of shards. That is as well: when
+    /// all leave at once, so does the elder. But then its serial is from before this member's last
+    /// writes, and would let a copy of the disk pass that lacks them.
+    async fn check_before_leaving(&self, slot: u32) -> Result<Checked, AnchorError> {
+        let decided = self.view().shard_epoch();
+        if self.view().members.len() > MOST_DATED_LEAVES {
+            return self.check_ledger(slot, decided).await;
+        }
+        match self.await_elders_check(slot, decided, 0).await? {
+            Some(checked) => Ok(Checked { serial: self.read_whole_ledger().await?.1, ..checked }),
             None => self.check_whole_ledger().await,
         }
     }
@@ -173,8 +191,8 @@ impl Core {
         &self,
         slot: u32,
         decided: u64,
+        expected: u64,
     ) -> Result<Option<Checked>, DiskError> {
-        let expected = self.view.borrow().disk_serial;
         let (deadline, mut backoff) = (now() + ELDERS_CHECK, Backoff::new());
         let elders_slot = || {
             let view = self.view.borrow();
@@ -191,15 +209,22 @@ impl Core {
         Ok(None)
     }
 
-    /// Step 1.
-    pub(super) async fn check_whole_ledger(&self) -> Result<Checked, AnchorError> {
-        let (mark, expected) = (self.view.borrow().mark(), self.view.borrow().disk_serial);
+    /// Also gives the next serial, unless the disk is an old one.
+    async fn read_whole_ledger(&self) -> Result<(Ledger, u64), AnchorError> {
+        let expected = self.view.borrow().disk_serial;
         let ledger = Ledger::read(&*self.disk, self.candidate.volume_slots).await?;
         let found = ledger.serial_or_copy(&*self.disk, expected).await?;
         if found < expected {
             self.give_up(&JoinError::StaleDisk { found, expected }.to_string());
             return Err(AnchorError::Ending);
         }
+        Ok((ledger, found.max(self.anchor.serial.get()) + 1))
+    }
+
+    /// Step 1.
+    pub(super) async fn check_whole_ledger(&self) -> Result<Checked, AnchorError> {
+        let mark = self.view.borrow().mark();
+        let (ledger, serial) = self.read_whole_ledger().await?;
         if !ledger.is_explained_by(&self.view()) {
             // Usually this member is just a little behind.
             self.confirm_view().await;
@@ -207,7 +232,7 @@ impl Core {
                 return Err(self.report_fork());
             }
         }
-        Ok(Checked { serial: found.max(self.anchor.serial.get()) + 1, mark, ledger })
+        Ok(Checked { serial, mark, ledger })
     }
 
     fn report_fork(&self) -> AnchorError {

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::{LocalBoxFuture, join_all};
-use glockworks_cluster::Environment;
+use glockworks_cluster::{Environment, JoinError, slots_taken};
 use glockworks_net::{Connection, FrameSink, Listener, NetError, Network, Sender, Service};
 use glockworks_runtime::{Tasks, sleep};
 use serde::ser::{Serialize, SerializeTuple, Serializer};
@@ -107,5 +107,30 @@ fn leaves_cleanly_at(frames_in_a_step: usize) {
         frames.set(frames_in_a_step);
         member.leave().await;
         assert!(!rig.view().await.unwrap().members.contains_key(&member.incarnation()));
+    });
+}
+
+#[test]
+fn a_copy_of_the_disk_from_the_middle_of_a_crowds_leaving_is_refused() {
+    run(async |mut rig| {
+        let frames = Rc::new(Cell::new(usize::MAX));
+        let network = Rc::new(Narrow { network: rig.network.clone(), frames: frames.clone() });
+        let elder = rig.join_with(Environment { network, ..rig.environment() }).await.unwrap();
+        let crowd = rig.join_all(40).await;
+
+        // The masters have yet to hear that it has left, so nobody advances the ledger in its place.
+        frames.set(0);
+        let process = Tasks::default();
+        process.spawn(async move { elder.leave().await });
+        while slots_taken(&*rig.medium.open(), rig.slots).await.unwrap() > crowd.len() {
+            sleep(STEP).await;
+        }
+        let copy = rig.medium.fork();
+        crowd[0].leave().await;
+        rig.until_view(|view| !view.members.contains_key(&crowd[0].incarnation())).await;
+
+        rig.medium = copy;
+        let refusal = rig.join_with(rig.environment()).await.err();
+        assert!(matches!(refusal, Some(JoinError::StaleDisk { .. })), "{refusal:?}");
     });
 }
