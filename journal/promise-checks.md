@@ -27,7 +27,7 @@ The longest call took 1.2 s with no fault, 5.6 s on a bystander of one fault, an
 | Bug | Promises that it broke | Runs | A seed |
 |---|---|---|---|
 | **A new case:** [a paused node gives `EIO` after 15 s](early-eio-in-outage.md#a-second-outage-soon-after-the-first), just after another outage | P14 | 1 | 56848333 |
-| **New:** [`status` says that all is well while the store counts as full](full-store-refuses-allocated-space.md#status-can-warn-too-late) | P37 and P81, as explained below | 1 | 56848373 |
+| **New:** [`status` says that all is well while the store counts as full](status-misses-full-store.md) | P37 and P81, as explained below | 1 | 56848373 |
 | [A store to a pinned page is seen late](late-store-is-merged-late.md), though within 0.13 s | P3, P25 | 1 | 56848339 |
 | [An old page 3 ms after a frozen machine wakes](frozen-machine-stale-mapping.md) | P3, P6 | 1 | 56848344 |
 | [A lock on a directory](directory-lock-two-holders.md) | P30 | 8 | 56848328 |

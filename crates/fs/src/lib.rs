@@ -32,4 +32,4 @@ mod storage;
 
 pub use filesystem::{Filesystem, JournalRecovery, StartError};
 pub use settings::Settings;
-pub use space::read_usage;
+pub use space::{read_usage, usable_headroom};

@@ -9,7 +9,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use glockworks_cluster::Member;
+use glockworks_cluster::{Member, View};
 use glockworks_disk::Headroom;
 use glockworks_format::Geometry;
 use glockworks_runtime::{Instant, now};
@@ -55,8 +55,14 @@ impl Backing {
 }
 
 /// A journal takes storage all through its first lap, and no commit can be refused for that.
-fn room_for_journals(member: &Member, geometry: &Geometry) -> u64 {
-    member.view().members.len().max(1) as u64 * 2 * geometry.journal_half_bytes()
+fn room_for_journals(view: &View, geometry: &Geometry) -> u64 {
+    view.members.len().max(1) as u64 * 2 * geometry.journal_half_bytes()
+}
+
+/// The part of a disk's `headroom` that the nodes in `view` will use for new data.
+pub fn usable_headroom(headroom: Headroom, view: &View, geometry: &Geometry) -> Headroom {
+    let free_bytes = headroom.free_bytes.saturating_sub(room_for_journals(view, geometry));
+    Headroom { free_bytes, ..headroom }
 }
 
 /// Nobody has left room for the journal of a node that mounts after the storage has filled. It is
@@ -66,7 +72,7 @@ pub(crate) async fn fit_journal_to_backing(
     geometry: Geometry,
 ) -> Result<Geometry> {
     let headroom = member.disk().headroom().await?;
-    if headroom.is_none_or(|it| it.free_bytes >= room_for_journals(member, &geometry)) {
+    if headroom.is_none_or(|it| it.free_bytes >= room_for_journals(&member.view(), &geometry)) {
         return Ok(geometry);
     }
     tracing::warn!(
@@ -92,11 +98,7 @@ impl Node {
         backing.asked.set((now(), spent));
         let headroom = self.member.disk().headroom().await?;
         let members = self.member.view().members.len().max(1) as u64;
-        let journals = room_for_journals(&self.member, &self.geometry);
-        let headroom = headroom.map(|headroom| Headroom {
-            free_bytes: headroom.free_bytes.saturating_sub(journals),
-            ..headroom
-        });
+        let headroom = headroom.map(|it| usable_headroom(it, &self.member.view(), &self.geometry));
         let share = headroom.map_or(u64::MAX, |Headroom { free_bytes, .. }| {
             // Most is left over, since every node may ask again before the others have written,
             // and a slow one may spend its share after the others have used up the rest.

@@ -21,6 +21,7 @@ use glockworks_format::{BlockKind, Blocks, BlocksMut, Geometry, GroupHeader, Pla
 
 use self::backing::Backing;
 pub(crate) use self::backing::fit_journal_to_backing;
+pub use self::backing::usable_headroom;
 use self::census::Census;
 use self::inode_pool::InodePool;
 use self::reaper::Reaper;

@@ -53,7 +53,7 @@ struct Status {
     shards: Shards,
     fencings: Vec<Fencing>,
     space: Option<Space>,
-    /// Of the store's own disk, which may fill before the volume does.
+    /// Of the store's own disk, which may fill before the volume does. Less the journals' room.
     headroom: Option<Headroom>,
 }
 
@@ -110,7 +110,7 @@ async fn gather(config: &Config) -> Result<Status> {
         glockworks_format::check_cluster(&*disk, config.cluster_id).await?;
         let volume = glockworks_format::read_geometry(&*disk).await?;
         space = glockworks_fs::read_usage(&*disk).await.ok().map(Space::from);
-        headroom = disk.headroom().await.ok().flatten();
+        headroom = disk.headroom().await.ok().flatten().zip(Some(volume));
         Ok(format!("a volume of {}", HumanBytes(volume.volume_bytes())))
     });
     let summaries = async {
@@ -121,6 +121,10 @@ async fn gather(config: &Config) -> Result<Status> {
         join4(store, join_all(etcd), wiring.survey(0), summaries).await;
     let survey = survey?;
     let (summaries, asked) = asked.map_or_else(Default::default, |(all, view)| (all, Some(view)));
+    let headroom = headroom.map(|(headroom, volume)| match &survey.view {
+        Some(view) => glockworks_fs::usable_headroom(headroom, view, &volume),
+        None => headroom,
+    });
     Ok(Status {
         healthy: false,
         problems: Vec::new(),
