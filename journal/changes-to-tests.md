@@ -878,3 +878,7 @@ Read by someone who wrote none of the changes. Nothing was run.
 | The unit tests of `jams` say whether their calls were queued | Their assertions are the same. Short waits now make a long queue only with queued calls, and a new test pins the other side. |
 | `loan-outlives-daemon` and `locked-page-fences-node` take an argument | Yes. Without one, their workloads, limits and verdicts are the same. |
 | `freeze_at_writeback`, `store_and_freeze` and `kernels_size` have moved to `tools.py` | Yes. They are unchanged. |
+
+## A repair that must be insisted on
+
+`repair-outgrows-reserve` ran `fsck --repair --yes` once. It now asserts that a repair which is unsafe to interrupt is refused, and then runs it with `--risk-interruption`. Its volume, its damage and its verdict are the same.

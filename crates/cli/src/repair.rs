@@ -23,6 +23,9 @@ pub struct Arguments {
     /// disk cannot fence, power them off first
     #[arg(long, requires = "repair")]
     fence_crashed: bool,
+    /// Make a repair even if an interruption of it would do more damage
+    #[arg(long, requires = "repair")]
+    risk_interruption: bool,
 }
 
 #[derive(Serialize)]
@@ -48,6 +51,12 @@ pub async fn run(arguments: &Arguments, json: bool, disk: &dyn Disk, users: usiz
         println!("{}", repair.found);
         repair.actions.iter().for_each(|action| println!("{action}"));
     }
+
+    ensure!(
+        repair.can_be_interrupted() || arguments.risk_interruption,
+        "the volume is too full for this repair to be safe against an interruption, so nothing was \
+         changed; take a copy of the disk, and add --risk-interruption"
+    );
 
     let is_needed = !repair.actions.is_empty();
     // A node that was killed while it joined leaves a key that no member will ever preempt.

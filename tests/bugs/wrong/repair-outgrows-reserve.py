@@ -17,6 +17,9 @@ def main():
     assert attempt(os.posix_fallocate, filler, 0, 1 << 30) == "ENOSPC"; os.close(filler)
     leave_only_the_store(), rot([MARK % number for number in range(FILES)])
     repair = gw("fsck", "--config", DIR, "--repair", "--yes"); said = repair.stdout + repair.stderr
+    if "DO NOT INTERRUPT" in said:
+        assert repair.returncode and "add --risk-interruption" in said, "an unsafe repair was not refused"
+        repair = gw("fsck", "--config", DIR, "--repair", "--yes", "--risk-interruption"); said = repair.stdout + repair.stderr
     assert "Repaired." in said, said[-600:]
     return "DO NOT INTERRUPT" in said
 del M[1:]

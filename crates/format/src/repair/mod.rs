@@ -106,6 +106,8 @@ struct Writes {
     journal: Vec<Write>,
     nodes: Vec<(u64, Bytes)>,
     inodes: Vec<(u64, Bytes)>,
+    /// They overwrite old trees, and are too large for the journals.
+    are_unprotected: bool,
 }
 
 /// The state that the passes share.
@@ -174,6 +176,11 @@ impl Repair {
             work_out(volume, &meter, &found).await?
         };
         Ok(Self { found, actions, geometry, condition, cluster_area, journaled, writes })
+    }
+
+    /// If not, an interruption damages the trees that it rebuilds.
+    pub fn can_be_interrupted(&self) -> bool {
+        !self.writes.are_unprotected
     }
 
     /// False if any node has been alive on the disk since the plan was begun.

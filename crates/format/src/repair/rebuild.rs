@@ -85,6 +85,7 @@ impl Mender<'_> {
             }
         }
         self.writes.journal.clear();
+        self.writes.are_unprotected = true;
         self.mend("write new trees over old ones, for lack of room: DO NOT INTERRUPT this repair");
     }
 
