@@ -46,6 +46,13 @@ about: expiring a file's names whenever its lock goes would add a notification t
 `chown` outwait the names would cost 2 s for each file of a `chown -R`; and without the kernel's permission checks a cached name would
 be checked by nobody.
 
+## A failed `umount` on a full volume
+
+generic/269 fills a volume under fsstress, and fails because `umount` then reports `ENOSPC`. The error is true. fsstress stores into shared mappings and never calls `msync`,
+and in one run the node logged 301 times that such stores were lost for lack of space, and nothing else. With fsstress's `mwrite` turned off, the test passed and the log had no warning. `fsck` was clean after both.
+
+A local file system refuses such a store at the page fault, with `SIGBUS`, which fsstress catches. FUSE does not tell the daemon when a page becomes dirty, so the refusal can come only at writeback.
+
 ## A flaky test
 
 `nothing_succeeds_after_leaving` on a loop device failed once in 212 runs on two crowded processors: the next handle's write got
