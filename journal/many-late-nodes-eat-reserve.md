@@ -13,7 +13,11 @@ and covers 96 nodes if the volume has 8 GiB and its host 32.
 
 ## What was tried
 
-No cure has been built. One is left to try: a node could refuse to mount, or mount only to read and delete, if the store said that its reserve was nearly gone. The store does not report that yet.
+**A build that refused such mounts was dropped.** A node that needed a short journal gave `ENOSPC` at its start if a MiB for each lower slot came to half of the reserve. The script's 32 nodes then could not all mount, as intended.
+But nor could 12 on the same small store when it was new and empty. Without the change those 12 work, and one that is fenced after the store has filled rejoins, reads and deletes. By reading, the build would have ended that node too.
+So it turned a wait that ends when room is made into nodes that stay down, whether or not they would have written.
+
+One fix is left to try: a node could mount only to read and delete, if the store said that its reserve was nearly gone. The store does not report that yet.
 
 ## The test
 

@@ -13,7 +13,11 @@ and damage to the newer record before the next is written, which is within 5 s w
 
 ## What was tried
 
-No cure has been built. A disk has no compare-and-swap, so each slot needs a copy of its own, and the cluster's area has no room for that. That is left to try, with a new layout of the area.
+**A build that placed each copy by its serial, and not by its slot, was dropped.** The test's case then passed: slot 224 writes serial 6, and slot 0 writes 5. But when slot 1 wrote 229 and slot 0 then wrote 5, the disk looked old again.
+So it made the bug rarer in large farms, and brought it to small ones, which cannot meet it now.
+
+A disk has no compare-and-swap, so each slot needs a copy of its own. The cluster's area has 4,080 such sectors, which is too few for four tables of the usual 1,024 slots.
+Refusing to use more than 224 slots would stop those farms for certain, to spare them a rare stop that loses nothing. A larger area is left to try, and needs a new disk format.
 
 ## The test
 
