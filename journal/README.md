@@ -369,6 +369,7 @@ Each later one has a file:
 - [A disk that had been put to another use was still taken for the volume](reused-disk-is-written-over.md)
 - [A repair of a full volume could be refused, or be unsafe to interrupt](repair-of-full-volume.md)
 - [Somebody with a range of user numbers could deny everybody record locks](many-user-numbers-deny-locks.md)
+- [A range of user numbers that was given out after the mount could deny everybody record locks](late-user-numbers-deny-locks.md)
 - [Calls gave `EIO` under `--hot-policy bounce` on 96 nodes](bounce-gives-eio.md)
 - [`statfs` was up to 3 s late, and briefly counted a deleted, open file as free](statfs-is-late.md)
 - [A node that lost its supervisor in a short outage was killed](supervisor-dies-in-short-outage.md)

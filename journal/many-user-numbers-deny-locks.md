@@ -10,7 +10,7 @@ Every allowance was for one user number. The background is in [Bounding record l
 
 ## The fix
 
-A node reads `/etc/subuid` when it mounts (`mount::machine::subordinates`). All the numbers that it gives to one person share one allowance of record locks, and one of open files, beside those of that person's own number.
+A node reads `/etc/subuid` when it mounts, and [every second afterwards](late-user-numbers-deny-locks.md) (`mount::machine::subordinates`). All the numbers that it gives to one person share one allowance of record locks, and one of open files, beside those of that person's own number.
 Charging the owner of the caller's user namespace would not do, since a set-user-ID program takes a subordinate id out of its namespace.
 
 ## The test
@@ -23,8 +23,8 @@ The containers of one person, or of one daemon that remaps users, now share thos
 
 ## Attempts to break it
 
-By reading, the file is read once, before the mount serves any request, and a handle keeps the account that it was charged to. Nothing was found.
+By reading, the file is first read before the mount serves any request, and a handle keeps the account that it was charged to. Nothing was found.
 
 ## What is left
 
-[This is an open bug](unknown-user-numbers-deny-locks.md). A range that is given out after the mount, or by a directory service, is not known to the node. Its numbers count as separate users, for whom the shares only shrink.
+[This is an open bug](unknown-user-numbers-deny-locks.md). A range that is given out by a directory service is not known to the node. Its numbers count as separate users, for whom the shares only shrink.

@@ -4,16 +4,16 @@
 
 ## How it shows
 
-Somebody is given subordinate ids after the node has mounted, or by a directory service. Under one after another, that person uses up the masters' memory, and everybody else gets `ENOLCK`.
+Somebody is given subordinate ids by a directory service. Under one after another, that person uses up the masters' memory, and everybody else gets `ENOLCK`.
 
 ## The cause
 
-A node reads `/etc/subuid` only when it mounts. Any other number counts as a user of its own.
+A node knows only the ranges in `/etc/subuid`. Any other number counts as a user of its own.
 
 ## What was tried
 
-[The ranges in that file now share an allowance](many-user-numbers-deny-locks.md).
-A fix is left to try: a thread could read the file again when it changes, and ask the directory service. The event loop must not, since either can block.
+[The ranges in that file now share an allowance](many-user-numbers-deny-locks.md), and [so do those that are added while the node runs](late-user-numbers-deny-locks.md).
+A fix is left to try: a thread could ask the directory service who owns each number that it has not seen. The event loop must not, since that can block.
 
 ## The test
 

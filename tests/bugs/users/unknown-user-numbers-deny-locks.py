@@ -1,4 +1,4 @@
-"""Somebody has a range of user numbers that `/etc/subuid` did not list when the node mounted. Each number gets an allowance of record locks, which uses up
+"""Somebody has a range of user numbers that `/etc/subuid` does not list, as when a directory service gives it. Each number gets an allowance of record locks, which uses up
 the masters' memory, and another user's first lock is refused. Right: other users are not affected."""
 from tools import *
 FIRST = 2_000_000_000    # far above the ranges that a machine gives out by itself

@@ -46,7 +46,7 @@ impl Linux {
     }
 
     pub fn of_a_daemon(device: Device, doorstep: Doorstep) -> Self {
-        let (may_lend, subordinates) = (starvation::may_lend(), Subordinates::read());
+        let (may_lend, subordinates) = (starvation::may_lend(), Subordinates::follow());
         Self { doorstep: Some(doorstep), may_lend, subordinates, ..Self::new(device) }
     }
 

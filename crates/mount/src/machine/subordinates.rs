@@ -4,18 +4,50 @@
 //! can take that number out of the namespace.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::io::ErrorKind;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+const READ_INTERVAL: Duration = Duration::from_secs(1);
 
 /// By each range's first number: its length, and the first number of its owner's first range.
+type Ranges = BTreeMap<u32, (u32, u32)>;
+
 #[derive(Clone, Default)]
-pub struct Subordinates(Arc<BTreeMap<u32, (u32, u32)>>);
+pub struct Subordinates(Arc<Mutex<Ranges>>);
 
 impl Subordinates {
-    pub fn read() -> Self {
-        Self::parse(&String::from_utf8_lossy(&std::fs::read("/etc/subuid").unwrap_or_default()))
+    /// A thread keeps them up to date, since a read of the file can block.
+    pub fn follow() -> Self {
+        let all = Self::default();
+        all.read();
+        let shared = Arc::downgrade(&all.0);
+        let follow = move || {
+            while let Some(ranges) = shared.upgrade() {
+                std::thread::sleep(READ_INTERVAL);
+                Self(ranges).read();
+            }
+        };
+        if let Err(error) = std::thread::Builder::new().name("subordinates".into()).spawn(follow) {
+            tracing::error!(%error, "cannot start a thread, so /etc/subuid will not be read again");
+        }
+        all
     }
 
-    fn parse(text: &str) -> Self {
+    fn read(&self) {
+        match std::fs::read("/etc/subuid") {
+            Ok(text) => self.set(&String::from_utf8_lossy(&text)),
+            Err(error) if error.kind() == ErrorKind::NotFound => self.set(""),
+            // We may only lack a descriptor.
+            Err(_) => {}
+        }
+    }
+
+    fn ranges(&self) -> MutexGuard<'_, Ranges> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn set(&self, text: &str) {
         let mut accounts = BTreeMap::new();
         let ranges = text.lines().filter_map(|line| {
             let [owner, first, length] = Vec::from_iter(line.trim().split(':'))[..] else {
@@ -26,11 +58,14 @@ impl Subordinates {
             (first > 0 && length > 1)
                 .then(|| (first, (length, *accounts.entry(owner).or_insert(first))))
         });
-        Self(Arc::new(ranges.collect()))
+        // The event loop takes this lock, so they are built and freed outside it.
+        let mut ranges = ranges.collect();
+        std::mem::swap(&mut *self.ranges(), &mut ranges);
     }
 
     pub fn account_of(&self, user: u32) -> u32 {
-        let mut below = self.0.range(..=user).rev();
+        let ranges = self.ranges();
+        let mut below = ranges.range(..=user).rev();
         below.find(|&(first, &(length, _))| user - first < length).map_or(user, |(_, it)| it.1)
     }
 }
@@ -41,8 +76,8 @@ mod tests {
 
     #[test]
     fn all_of_one_persons_ranges_share_an_account() {
-        let all =
-            Subordinates::parse("ann:100:10\nbob:110:10\nnonsense\nann:200:10\nbob:5:1\neve:0:9\n");
+        let all = Subordinates::default();
+        all.set("ann:100:10\nbob:110:10\nnonsense\nann:200:10\nbob:5:1\neve:0:9\n");
         let users = [0, 5, 99, 100, 109, 110, 119, 120, 209];
         assert_eq!(
             users.map(|user| all.account_of(user)),
