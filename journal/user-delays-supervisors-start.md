@@ -6,7 +6,7 @@
 
 A user can delay the start of a supervisor or an undertaker, or the reopening of a SAN device, by holding the lock of `/proc` itself. No way round is known.
 
-By reading, [nobody empties the cache](user-stalls-replacement.md#what-is-left) if both die meanwhile. No test shows that.
+If both die meanwhile, [nobody empties the cache](user-stalls-replacement.md#what-is-left) of a node that loses its lease, and its mappings show old data.
 
 ## The cause
 
@@ -24,4 +24,5 @@ It has not been built into `glockworks`. Every role would lose the runtime's rep
 
 ## The test
 
-[`user-delays-supervisors-start`](../tests/bugs/users/user-delays-supervisors-start.py) is expected to fail, though it may pass by chance. No undertaker is replaced while a user holds the lock. The other two cases have no script.
+[`user-delays-supervisors-start`](../tests/bugs/users/user-delays-supervisors-start.py) is expected to fail, though it may pass by chance. No undertaker is replaced while a user holds the lock.
+So is [`user-leaves-node-unwatched`](../tests/bugs/users/user-leaves-node-unwatched.py), in which both are killed and a mapping keeps its old page. Each script locks a `/proc` of its own. The reopening of a SAN device has no script.
