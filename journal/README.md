@@ -390,6 +390,7 @@ Each later one has a file:
 - [systemd could suspend a machine that had a volume mounted](systemd-suspends-a-node.md)
 - [A node stopped whenever its supervisor died](supervisor-is-not-replaced.md)
 - [A user could hang a daemon or a supervisor that was starting a process](user-stalls-replacement.md)
+- [A supervisor that could not read `/proc` missed its daemon's death](blind-supervisor-misses-death.md)
 - [`down` and `umount -f` cut a long purge short](down-cuts-purge-short.md)
 - [`FIONREAD` gave zero or less on a node without a lease](dead-mount-gives-false-fionread.md)
 - [`FIONREAD` missed all growth after a node had been without its lease](end-stays-hidden-after-lapse.md)

@@ -47,7 +47,7 @@ use self::cover::Cover;
 pub use self::ends::HIDDEN_END;
 pub use self::forcing::{abort_if_abandoned, empty_and_abort};
 pub use self::link::{Link, Listing};
-use self::undertaker::{Life, life_of};
+use self::undertaker::{Life, certain_life_of, life_of};
 use crate::MountError;
 use crate::kernel::abort_switch::AbortSwitch;
 use crate::kernel::{BackgroundLimit, Device, Request, mount_table};
@@ -125,8 +125,9 @@ async fn supervise_over(
     if life_of(daemon) != Life::Running {
         return Ok(());
     }
-    let died =
-        async { while orphaned.recv().await.is_some() && life_of(daemon) == Life::Running {} };
+    let died = async {
+        while orphaned.recv().await.is_some() && certain_life_of(daemon).await == Life::Running {}
+    };
     charge.processes[1] = std::process::id();
     let Charge { ref mount_point, connection, sentry, number, .. } = charge;
     let (descriptors, file) = ([&device, &board, &post].map(AsRawFd::as_raw_fd), board.into());

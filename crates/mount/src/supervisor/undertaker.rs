@@ -126,15 +126,30 @@ fn end_orphaned_loans(device: &Device, loans: &LoanBook, daemon: u32) {
     starvation::end_loans_if_stopped(loans, daemon);
 }
 
+/// A process that cannot be looked at counts as running, so the caller must look again.
 pub fn life_of(process: u32) -> Life {
-    match status_of(process, ["VmSize:", "State:", "Threads:"]) {
+    look_at(process).unwrap_or(Life::Running)
+}
+
+/// Waits until the process can be looked at.
+pub async fn certain_life_of(process: u32) -> Life {
+    loop {
+        match look_at(process) {
+            Some(life) => return life,
+            None => sleep(SHORTEST_LOOK_INTERVAL).await,
+        }
+    }
+}
+
+fn look_at(process: u32) -> Option<Life> {
+    Some(match status_of(process, ["VmSize:", "State:", "Threads:"]) {
         // A thread gives up its memory as soon as it begins to exit.
         Ok([memory, ..]) if !memory.is_empty() => Life::Running,
         Ok([_, state, _]) if !state.starts_with(['Z', 'X']) => Life::Stuck,
         Ok([.., threads]) if threads.parse().is_ok_and(|threads: u32| threads > 1) => Life::Stuck,
         Ok(_) | Err(Unseen::Ended) => Life::Gone,
-        Err(Unseen::Unreadable) => Life::Running,
-    }
+        Err(Unseen::Unreadable) => return None,
+    })
 }
 
 /// Moves to the nearest group above that takes processes. Only groups of the second version can be
