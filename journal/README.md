@@ -116,7 +116,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A file is run and open for writing at once if a master has no room for its user's claims](full-master-loses-etxtbsy.md)
 
 **Stale or wrong data**
-- [`sendfile` stops at a file's old end while its node's daemon is frozen and fenced, if it froze just as it took a read of any file](stuck-purge-leaves-old-ends.md)
+- [`sendfile` stops at a file's old end on a node that is fenced, while one of that file's pages is locked](locked-page-keeps-old-end.md)
 - [Mappings and `sendfile` show old data for seconds if a node with gigabytes mapped is cut off from the node that fences it, on a farm with no fence agent](big-cache-stale-mapping.md)
 - [Mappings and `sendfile` show old data for good, and `fstat` can give an old size, if a node's daemon, supervisor and undertaker are killed together, on a farm with no fence agent](killed-node-stale-mapping.md)
 - [Mappings show old data for good if root aborts a mount's connection by hand](aborted-connection-stale-mapping.md)
@@ -384,6 +384,7 @@ Each later one has a file:
 - [`umount` succeeded after changes had been lost](umount-hides-lost-changes.md)
 - [A `syncfs` waited for a punch that could be waiting for it](own-calls-wait-for-syncfs.md)
 - [A fenced node's locks moved while its kernel was still dropping pages](slow-purge-stale-mapping.md)
+- [`sendfile` stopped at an old end while a frozen daemon's purge was stuck](stuck-purge-leaves-old-ends.md)
 - [The wait for a dead node's purge could keep its locks for good](user-holds-up-fencing.md)
 - [A user could make a fencing skip the wait for a purge](user-skips-wait-for-purge.md)
 - [A flood could silence a node's sentry](flood-silences-sentry.md)

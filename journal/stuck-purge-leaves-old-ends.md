@@ -1,25 +1,34 @@
-# `sendfile` stops at an old end while a frozen daemon's purge is stuck
+# `sendfile` stopped at an old end while a frozen daemon's purge was stuck
 
-**This bug is open.**
-
-## How it shows
+## How it showed
 
 In [a check of the promises](promise-checks.md), with the seed 10759713, a node's daemon was paused for 4.8 s and fenced. Throughout, `sendfile` at the end of a log on that node gave zero bytes at once,
-and it still did after another node's append had returned. It should have waited or failed. The script shows the same at 5eb8357.
+and it still did after another node's append had returned. It should have waited or failed. The script showed the same at 5eb8357.
 
 ## The cause
 
-The supervisor [hides the ends](stopped-node-gives-old-end.md) of open files only when its purge of the whole cache is done. The purge goes around the pages whose reads the daemon has listed.
-But a daemon can freeze between taking a read from the kernel and listing it. That page stays locked, so the purge never ends, and no file's end is hidden.
-The fencing does not wait for a purge that has stood still for 1.5 s, since a locked page shows nothing. That overlooks the ends.
+The supervisor [hid the ends](stopped-node-gives-old-end.md) of open files only when its purge of the whole cache was done. The purge goes around the pages whose reads the daemon has listed.
+But a daemon can freeze between taking a read from the kernel and listing it. That page stayed locked, so the purge never ended, and no file's end was hidden.
+The fencing does not wait for a purge that has stood still for 1.5 s, since a locked page shows nothing. That overlooked the ends.
 
 That the recorded run froze at this point is inferred: three programs on the node were reading through mappings as the pause began.
 
-## What was tried
+## The fix
 
-Nothing yet. Two fixes are left to try. The supervisor can see that read's header, as it [sees a writeback's](frozen-daemon-keeps-page.md), and could go around its pages.
-And a stuck purge could hide the ends of the files that it has finished with, which would also cover pages that are locked for other reasons.
+- Once a purge has stood still for 250 ms, the supervisor hides the ends of the files that it has finished with.
+- The supervisor sees the daemon's latest request, as it does for [a writeback](frozen-daemon-keeps-page.md). If that is a read into the cache, and its file's purge has been stuck for half a second, the supervisor fails it, which unlocks its pages.
+  Going around those pages would be wrong, since the daemon may have answered just before it froze. Failing a request that has been answered does nothing.
 
 ## The test
 
-[`stuck-purge-leaves-old-ends`](../tests/bugs/lost/stuck-purge-leaves-old-ends.py) is expected to fail. It steps the daemon until it has taken a read of one file, and follows another.
+[`stuck-purge-leaves-old-ends`](../tests/bugs/lost/stuck-purge-leaves-old-ends.py) freezes the daemon at a read of another file, and [`frozen-read-keeps-old-end`](../tests/bugs/lost/frozen-read-keeps-old-end.py) at one of the log itself.
+[`locked-page-leaves-old-ends`](../tests/bugs/lost/locked-page-leaves-old-ends.py) holds up the purge of another file in a way that no request explains.
+
+## The cost
+
+The kernel asks again for a page that it was reading ahead, as it is in any ordinary read or fault, so the script's read succeeded. By reading, a page that it reads by itself, as under `MADV_RANDOM`, gives that one call `EIO` or `SIGBUS`,
+if the daemon freezes at that very request and stays frozen for half a second past its lease.
+
+## What is left
+
+[A file whose own page stays locked](locked-page-keeps-old-end.md) for another reason keeps its end.

@@ -39,10 +39,10 @@ impl Doorstep {
         std::array::from_fn(|word| self.words()[word].load(SeqCst))
     }
 
-    /// The daemon's latest request, without its pages, if that is a write-back.
-    pub fn write_back(&self) -> Option<Request> {
+    /// The daemon's latest request, without its pages. It is whole only if it has a length.
+    pub fn request(&self) -> Option<Request> {
         let head = Some(self.head()).filter(|&head| head == self.head())?;
-        Request::parse(Bytes::copy_from_slice(head.as_bytes())).ok().filter(Request::is_write_back)
+        Request::parse(Bytes::copy_from_slice(head.as_bytes())).ok()
     }
 
     #[expect(unsafe_code, reason = "shared memory has no safe interface")]

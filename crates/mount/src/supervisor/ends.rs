@@ -31,7 +31,7 @@ pub fn watched_files(board: &Board) -> Vec<(u64, u64)> {
     board.rows().filter_map(hidden).collect()
 }
 
-/// Call when the kernel has no pages, or their ends would show as zeros.
+/// Call when the kernel has no pages of these files, or their ends would show as zeros.
 pub fn hide(machine: &Rc<dyn Machine>, files: Vec<(u64, u64)>) -> impl Future<Output = ()> + use<> {
     machine.start(async move |worker| {
         for (node, size) in files {

@@ -38,6 +38,7 @@ use glockworks_runtime::{block_on, now, sleep, sleep_until};
 use nix::errno::Errno;
 use nix::sys::signal::Signal;
 use nix::unistd::Pid;
+use rustc_hash::FxHashSet;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
@@ -247,7 +248,7 @@ impl Supervisor {
         let mut refuse_at = now() + time_left.max(SHORTEST_HOLD);
         let (mut purges_owed, mut is_handing_back, mut is_aborting) = (0, false, false);
         let mut hide_at = Some(now() + ends::TIME_FOR_STATS);
-        let mut hiding = Fuse::terminated();
+        let (mut hiding, mut hidden_early) = (Fuse::terminated(), FxHashSet::default());
         self.report(Report::Covering);
         loop {
             match order.take() {
@@ -256,6 +257,7 @@ impl Supervisor {
                 Some(Order::Purge) => {
                     cover.purge_afresh(&self.board);
                     purges_owed += 1;
+                    hidden_early.clear();
                     // A node can learn that it is fenced just after it has served a `stat`.
                     hide_at = hide_at.or(Some(now()));
                 }
@@ -279,7 +281,9 @@ impl Supervisor {
                 self.report(Report::HandedBack);
                 return Ok(());
             }
-            let may_hide = hide_at.is_some() && cover.purge.is_done() && hiding.is_terminated();
+            // One locked page must not leave all the other files their ends.
+            let is_at_rest = cover.purge.is_done() || cover.purge.standstill() >= LEASE_MARGIN;
+            let may_hide = hide_at.is_some() && is_at_rest && hiding.is_terminated();
             if cover.purge.is_done() && hide_at.is_none() {
                 (0..std::mem::take(&mut purges_owed)).for_each(|_| self.report(Report::Purged));
             }
@@ -296,14 +300,21 @@ impl Supervisor {
                     self.report(Report::Refused);
                 }
                 () = sleep_until(hide_at.unwrap_or(refuse_at)), if may_hide => {
-                    let files = ends::watched_files(&self.board);
+                    let mut files = ends::watched_files(&self.board);
+                    let unfinished = cover.purge.unfinished_files();
+                    hide_at = None;
+                    if !unfinished.is_empty() {
+                        files.retain(|&(node, _)| !unfinished.contains(&node) && hidden_early.insert(node));
+                        hide_at = Some(now() + ends::TIME_FOR_STATS);
+                    }
                     files.iter().for_each(|&file| self.report(Report::Hidden(file)));
-                    (hide_at, hiding) = (None, ends::hide(&self.machine, files).boxed_local().fuse());
+                    hiding = ends::hide(&self.machine, files).boxed_local().fuse();
                 }
                 () = &mut hiding, if !hiding.is_terminated() => {}
                 () = cover.purge.advance(), if !cover.purge.is_done() => {
                     cover.fail_truncates_in_the_way();
                     cover.acknowledge_unlisted(&self.board);
+                    cover.fail_unlisted_read(&self.board);
                 }
                 request = next_request(&mut reader) => cover.take(request),
             }

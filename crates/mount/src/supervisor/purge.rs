@@ -13,7 +13,7 @@ use futures::future::LocalBoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use glockworks_runtime::{Instant, now, timeout};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use zerocopy::IntoBytes;
 
 use super::board::{Board, Row};
@@ -78,6 +78,11 @@ impl Purge {
 
     pub fn is_done(&self) -> bool {
         self.waiting.is_empty() && self.running.is_empty()
+    }
+
+    pub fn unfinished_files(&self) -> FxHashSet<u64> {
+        let waiting = self.waiting.iter().map(|&(node, _)| node);
+        waiting.chain(self.running.iter().map(|piece| piece.node)).collect()
     }
 
     /// How long it is since a notification returned, or dirty pages were written back.

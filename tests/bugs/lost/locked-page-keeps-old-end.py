@@ -1,0 +1,4 @@
+"""As locked-page-leaves-old-ends, but the page that cannot be dropped is the log's own."""
+import pathlib, runpy, sys
+sys.argv.append("own")
+runpy.run_path(pathlib.Path(__file__).with_name("locked-page-leaves-old-ends.py"))
