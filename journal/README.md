@@ -222,6 +222,7 @@ Each later one has a file:
 - [A blank record in the ledger spared a machine the fence agent](blank-record-spares-fence-agent.md)
 - [One person could take all the threads that read callers' memory](blocked-looks-hold-up-locks.md)
 - [One user's blocked searches lost another's store to a pinned page](blocked-searches-lose-pinned-store.md)
+- [Users who blocked the search for pins together lost a store in silence](users-in-league-lose-pinned-store.md)
 - [A busy file's calls failed for a thread that was waiting elsewhere](busy-node-fails-returning-thread.md)
 - [The lease queued behind the node's own data](busy-store-link-fences-writers.md)
 - [Recalls queued behind waits that a user controlled](busy-threads-fence-node.md)

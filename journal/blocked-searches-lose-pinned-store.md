@@ -22,4 +22,4 @@ By reading: while the kernel counts any pin, a search reads one more file for ea
 
 ## What is left
 
-By reading: a look can still be late behind 32 blocked ones of the same user, or those of four others in league. Its pin is then [one that the daemon cannot see](unseen-pin-loses-store.md).
+A look can still be late behind 32 blocked ones of the same user, or those of four others in league. [The pages are then kept, or the sync fails](users-in-league-lose-pinned-store.md).

@@ -6,14 +6,13 @@
 
 A store to a pinned page of a mapping is lost, though `msync` returns 0, if a pin that the daemon cannot see, such as an `ioctl`'s, meets a flood of stores, or the page could not be retained, as when the node's lease lapses. Read into a private buffer.
 
-By reading, users can also [hide a pin by blocking the searches](blocked-searches-lose-pinned-store.md#what-is-left). No test shows that.
-
 ## The cause
 
 The daemon retains written-back pages until a search finds no call that may have them pinned.
 
 - The search misses some calls. While the kernel counts any pin, their pages are kept all the same, but only until half of the room is taken, or one page has been dropped 128 times.
   The kernel does not count an asynchronous read from NFS, whose page goes after five seconds, or after it has been dropped six times.
+- A search that users have blocked [counts against the files of those whom it passed over](users-in-league-lose-pinned-store.md#what-is-left), but not against a file that another user opened for them.
 - Some pages cannot be retained: those that the supervisor acknowledges, those under a program's write lease, and those that a `syncfs` writes once the mount point has gone. A pin on one is reported only if it lasts until the next search,
   or, after a lapse, [if its descriptor is still open](paused-daemon-loses-pinned-store.md).
 - Nothing is kept of a file that has been unmapped and closed, or of a page's part past the file's end.

@@ -135,6 +135,14 @@ impl Handles {
         handles.into_iter().filter_map(|handle| self.remove(handle)).collect()
     }
 
+    pub fn mappable_by(&self, accounts: &FxHashSet<u32>) -> FxHashSet<InodeId> {
+        if accounts.is_empty() {
+            return FxHashSet::default();
+        }
+        let theirs = self.handles.values().filter(|handle| accounts.contains(&handle.user));
+        theirs.filter(|handle| handle.access == Access::Both).map(|handle| handle.inode).collect()
+    }
+
     pub fn set_astray(&mut self, handle: u64, is_astray: bool) {
         self.handles.entry(handle).and_modify(|handle| handle.is_astray = is_astray);
     }

@@ -42,6 +42,9 @@ const MANY_FRAMES_OF_A_PAGE: Range<usize> = 6..16;
 const MOST_FRAMES_OF_A_PAGE: usize = 128;
 /// How long write-backs wait for suspects to end.
 const ROOM_PATIENCE: Duration = Duration::from_secs(1);
+/// So many searches in a row must be incomplete before a sync fails for it. One pause of the machine
+/// can spoil a search.
+const INCOMPLETE_SEARCHES: u64 = 3;
 /// A fill of ours can be refused, or meet a punch.
 const MERGE_TRIES: usize = 3;
 /// Each takes some microseconds of the thread that must also renew the lease.
@@ -321,6 +324,7 @@ impl<F: Operations> Session<F> {
             }
             let is_crowded = self.retained().is_filling_up();
             let must_let_go = self.late_stores.has_a_crowded_page.take() || is_crowded;
+            let mut may_give_up = true;
             if wants_a_search.take() || must_let_go || self.retained().has_older_than(SEARCH_AGE) {
                 let number = self.retained().begin_search();
                 let mut unretained = self.late_stores.unretained.take();
@@ -333,11 +337,17 @@ impl<F: Operations> Session<F> {
                 let starved = pins.starved_since().filter(|_| !is_crowded);
                 // A graphics card keeps pins of its own for good.
                 let counted = pins.counted_since().filter(|_| !must_let_go);
+                let unsearched = self.handles.borrow().mappable_by(pins.passed_over());
+                let incomplete = pins.incomplete_since();
+                may_give_up = incomplete.is_none_or(|it| number - it + 1 >= INCOMPLETE_SEARCHES);
                 self.retained().end_search(|inode, page| {
-                    [pins.transfer_since(inode, page), starved, counted].into_iter().flatten().min()
+                    let unknown = incomplete.filter(|_| unsearched.contains(&inode));
+                    let suspicions = [pins.transfer_since(inode, page), starved, counted, unknown];
+                    suspicions.into_iter().flatten().min()
                 });
             }
-            if self.retained().is_full()
+            if may_give_up
+                && self.retained().is_full()
                 && (full_since.get_or_insert(now()).elapsed() > ROOM_PATIENCE
                     || self.retained().is_overflowing())
             {

@@ -8,13 +8,16 @@
 //! | A thread that sleeps in a direct read from another file system | Those under its buffers |
 //! | A process with an `io_uring`, while the kernel counts any pin | Those under the reads in its queue |
 //! | A process with a context for AIO and a file open for direct transfers, while the kernel counts any pin | All that it maps writable |
+//! | A user one of whose looks could not begin, behind others that are blocked | All of the files that this user can have mapped writable |
 //! | A thread that has waited for a processor since the last search | Any |
 //! | A call that none of these rows finds, such as an `ioctl`, while the kernel counts any pin | Any |
 
 use std::cell::RefCell;
 use std::ops::Range;
 use std::rc::Rc;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -62,7 +65,13 @@ pub struct Pins {
     /// The first of the searches in a row during which the kernel has counted some pin.
     counted_since: Option<u64>,
     /// Each lives as long as its look, so that one who blocks looks takes only one thread of ours.
-    looks: RefCell<FxHashMap<Subject, Weak<()>>>,
+    /// It says whether the look has begun.
+    looks: RefCell<FxHashMap<Subject, Arc<AtomicBool>>>,
+    /// The accounts that had a look which never began. One that has begun and is late does not count,
+    /// since it may be waiting for a program that waits for the very room that this search would make.
+    passed_over: FxHashSet<u32>,
+    /// The first of the searches in a row that have passed somebody over.
+    incomplete_since: Option<u64>,
     /// A look that is late finds nothing, so one user's must not keep another's waiting.
     turns: Turns,
 }
@@ -75,7 +84,12 @@ impl Pins {
         let looks =
             subjects.iter().map(|&(subject, user)| self.look_at(subject, user, machine, device));
         let outcomes = join_all(looks).await;
-        self.looks.get_mut().retain(|_, look| look.strong_count() > 0);
+        let looks = self.looks.get_mut();
+        let passed_over = subjects.iter().filter(|(subject, _)| !looks[subject].load(Relaxed));
+        self.passed_over = passed_over.map(|&(_, user)| machine.account_of(user)).collect();
+        self.incomplete_since =
+            self.incomplete_since.or(Some(number)).filter(|_| !self.passed_over.is_empty());
+        looks.retain(|_, look| Arc::strong_count(look) > 1);
         self.turns.sweep();
         let mut earlier = std::mem::take(&mut self.suspects);
         for ((subject, _), outcome) in subjects.into_iter().zip(outcomes) {
@@ -115,6 +129,14 @@ impl Pins {
         self.counted_since
     }
 
+    pub fn incomplete_since(&self) -> Option<u64> {
+        self.incomplete_since
+    }
+
+    pub fn passed_over(&self) -> &FxHashSet<u32> {
+        &self.passed_over
+    }
+
     /// `None` if the look does not end.
     async fn look_at(
         &self,
@@ -123,16 +145,17 @@ impl Pins {
         machine: &Rc<dyn Machine>,
         device: u64,
     ) -> Option<Option<Sighting>> {
-        let token = Arc::new(());
+        let has_begun = Arc::new(AtomicBool::new(false));
         if self.looks.borrow().contains_key(&subject) {
             return None;
         }
-        self.looks.borrow_mut().insert(subject, Arc::downgrade(&token));
+        self.looks.borrow_mut().insert(subject, Arc::clone(&has_begun));
         let look_in_turn = async {
             let turn =
                 self.turns.take_turn(user, MOST_LOOKS_OF_A_USER, MOST_LOOKS_OF_A_BLOCK).await;
             let look = async move |worker: &dyn Worker| {
-                let _held = (token, turn);
+                has_begun.store(true, Relaxed);
+                let _held = (has_begun, turn);
                 match subject {
                     Subject::Sleeper(thread) => {
                         direct_read(&Process { worker, thread }, device).await
