@@ -13,6 +13,10 @@ A node knows only the ranges in `/etc/subuid`. Any other number counts as a user
 ## What was tried
 
 [The ranges in that file now share an allowance](many-user-numbers-deny-locks.md), and [so do those that are added while the node runs](late-user-numbers-deny-locks.md).
+
+A trial build gave each block of 65,536 unlisted numbers, past the first block, one allowance. The script then did not show, with 1,378 numbers. But once one user had taken 579 locks, the user with the next number was refused a first one.
+A directory service numbers people in just that way, so that is the same bug for more sites, and the build was thrown away.
+
 A fix is left to try: a thread could ask the directory service who owns each number that it has not seen. The event loop must not, since that can block.
 
 ## The test
