@@ -16,8 +16,26 @@ Known bugs are not excused. *Kept* means only that these runs did not show other
 | b241d8f | 58 | 24 | 204 | 5.1 million | 7 | 59 | 82 |
 | 73c1b25 | 22 | 18 | 74 | 1.5 million | 3 | 62 | 83 |
 | 9349bc0 | 51 | 37 | 197 | 5.0 million | 9 | 57 | 82 |
+| b8222f7 | 63 | 55 | 187 | 6.0 million | 18 | 47 | 83 |
 
 The rows do not compare directly, since they have different shares of runs that were aimed at one kind of call or fault.
+
+## At b8222f7
+
+Thirty-five runs drew everything from a fresh seed. Fourteen were aimed at files, punches and logs under fencings, crashes, absent masters and a full volume, eight at names, rights and locks, and six at a full store.
+Two ran at once, on four cores, with a release build.
+The longest call took 0.9 s with no fault, 7.7 s on a bystander of one fault, and 25.1 s in all. Four of 91,621 histories were too tangled to decide. Every violation was read, but for repeats of the lock on a directory.
+
+| Bug | Promises that it broke | Runs | A seed |
+|---|---|---|---|
+| **New:** [`sendfile` stops at an old end on a paused node](stuck-purge-leaves-old-ends.md) | P3, P20 | 1 | 10759713 |
+| [A store to a pinned page is merged late](late-store-is-merged-late.md), and so outlives a truncate | P2, P3; and P6, P16, P38, P40 to P42, P45 and P48, since a fault had come before | 1 | 6575811 |
+| [A late store that is overwritten gives `EIO`](overwritten-late-store-gives-eio.md) | P14; and P52, by the fault that happened to be under way | 1 | 6575811 |
+| [A punch's edge is not zeroed at one instant](punch-edge-is-not-atomic.md) | P25, P37 | 2 | 10759726 |
+| [A lock on a directory](directory-lock-two-holders.md) | P30 | 4 | 10759714 |
+| [A node whose three processes are killed cannot exit](killed-node-leaves-unkillable-programs.md) | P13, P49 | 1 | 10759735 |
+
+No run showed conflicting modes, a synced `write` lost, a healthy node fenced, a call of over 30 s, a panic or an unclean `fsck`.
 
 ## At 9349bc0
 
