@@ -113,7 +113,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 **Two holders of one lock**
 - [A `flock` on a directory holds only within one node](directory-lock-two-holders.md)
 - [A lease (`F_SETLEASE`) can have a holder on each node](lease-two-holders.md)
-- [A file is run and open for writing at once if a master has no room for its user's claims](full-master-loses-etxtbsy.md)
+- [A file is run and open for writing at once if a master is full, or the node that runs it is fenced](full-master-loses-etxtbsy.md)
 
 **Stale or wrong data**
 - [`sendfile` stops at a file's old end on a node that is fenced, while one of that file's pages is locked](locked-page-keeps-old-end.md)
@@ -323,6 +323,7 @@ Each later one has a file:
 - [One slow write at the store got half of the nodes fenced](one-slow-write-fences-nodes.md)
 - [An open for writing gave `EIO` while the masters were away](open-for-writing-needs-master.md)
 - [Claims piled up while the masters were away](claims-pile-up.md)
+- [A running program could be changed if a master had no room for its user's claims](full-master-lets-program-change.md)
 - [The daemon guessed for callers that it could not see](outsiders-are-refused.md)
 - [A `chown` waited behind another node's blocked reads of memory](blocked-looks-hold-up-chown.md)
 - [Any sleep in state D was taken for an old call](own-thread-taken-for-overdue-call.md)

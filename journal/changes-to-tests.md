@@ -882,3 +882,8 @@ Read by someone who wrote none of the changes. Nothing was run.
 ## A repair that must be insisted on
 
 `repair-outgrows-reserve` ran `fsck --repair --yes` once. It now asserts that a repair which is unsafe to interrupt is refused, and then runs it with `--risk-interruption`. Its volume, its damage and its verdict are the same.
+
+## `full-master-loses-etxtbsy` makes its file executable later
+
+It is expected to fail, and the case that it showed, a file that is created executable, has been cured. That case is now in `full-master-lets-program-change`, which must pass.
+The old script writes its file with no execute bit and then sets one, which still shows the bug. And `intercept` in `tools.py` can spare calls by their first argument; without that, its filter is the same.

@@ -14,7 +14,7 @@ And a user who had about 87,000 files open for writing on one node could open a 
 A node that rejoins takes each writer's claim as an `open` would, before it serves any request. If that fails, the handle gives `EIO` from then on.
 
 Claims no longer count against a node's allowance of record locks, since the limit on open files bounds them. If a master has no room for one, an open for writing of a file that may be running gives `ENFILE`.
-An `exec` then only looks for writers, so that nobody can stop all programs by filling a master.
+An `exec` has [room of its own](full-master-lets-program-change.md).
 
 ## The test
 

@@ -31,6 +31,12 @@ pub(super) fn cost_of(holding: &Holding) -> usize {
     if holding.is_empty() { 0 } else { COST_OF_AN_OWNER + holding.len() * COST_OF_A_RANGE }
 }
 
+/// A program that is refused its claim cannot start. Half of this is more than the two thirds at which
+/// all other locks stop, so only running programs can use up the room for programs.
+pub(super) fn budget_for_programs(budget: usize) -> usize {
+    (budget / 5).saturating_mul(7)
+}
+
 impl Accounts {
     pub fn spent(&self) -> usize {
         self.spent

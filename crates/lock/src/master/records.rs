@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use glockworks_runtime::Instant;
 
-use super::accounts::{Accounts, COST_OF_A_WAITER, cost_of};
+use super::accounts::{Accounts, COST_OF_A_WAITER, budget_for_programs, cost_of};
 use super::holdings::{Holdings, Party};
 use super::peers::Scope;
 use super::waiters::{Waiters, Waits};
 use super::{RecordClaim, RecordDump};
 use crate::records::{
-    Answer, Conflict, FromOwner, HeldRecord, Holding, Owner, Range, RecordMode, Since, Target,
-    Waiting,
+    Answer, Conflict, Family, FromOwner, HeldRecord, Holding, Owner, Range, RecordMode, Since,
+    Target, Waiting,
 };
 use crate::{Incarnation, RequestId, ToClient};
 
@@ -76,6 +76,8 @@ impl RecordTable {
                 let (since, user) = (Since(scope.context.now), payer(owner.id).unwrap_or(user));
                 let raise = Raise { member, id, owner, user, mode, range, wait, since };
                 let must_queue = wait != Waiting::No && self.unserved.contains(&target);
+                let is_to_run = (target.family, mode) == (Family::Execution, RecordMode::Read);
+                let budget = if is_to_run { budget_for_programs(budget) } else { budget };
                 let answer = match accounts.has_room_for(user, budget) {
                     true => self.request(target, raise, must_queue, accounts),
                     false => Answer::TooMany,

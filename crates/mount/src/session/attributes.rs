@@ -244,6 +244,7 @@ impl<F: Operations> Session<F> {
         };
         if has(change::HANDLE) {
             self.handles.borrow().check(wanted.handle)?;
+            self.settle_claim(wanted.handle).await?;
         } else if has(change::SIZE) {
             self.check_not_running(call.inode).await?;
         }

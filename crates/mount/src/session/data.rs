@@ -153,6 +153,7 @@ impl<F: Operations> Session<F> {
         let (user, data) = (call.request.header.user, std::mem::take(&mut call.request.body));
         let (data, _room) = self.shares.admit_write(user, data, appends)?;
         let length = data.len() as u32;
+        self.settle_claim(handle).await?;
         self.merge_late_stores(call.inode, offset..offset + u64::from(length)).await?;
         let drop_privileges = transfer_flags & abi::WRITE_DROPS_PRIVILEGES != 0;
         if let Some(install) = self.cache.install_under_way(call.inode) {

@@ -51,6 +51,8 @@ struct Handle {
     inode: InodeId,
     access: Access,
     claim: Option<Claim>,
+    /// Its claim was not waited for, and may have been refused.
+    is_doubted: bool,
     user: u32,
     _watch: SizeWatch,
     /// Not open in this incarnation, and never will be.
@@ -94,6 +96,7 @@ impl Handles {
             inode,
             access,
             claim,
+            is_doubted: false,
             user,
             _watch: watch,
             broken: false,
@@ -241,6 +244,14 @@ impl Handles {
     pub fn claim_of(&self, handle: u64) -> Option<(InodeId, Claim, u32)> {
         let handle = self.handles.get(&handle)?;
         Some((handle.inode, handle.claim?, handle.user))
+    }
+
+    pub fn doubt_claim(&mut self, handle: u64) {
+        self.handles.entry(handle).and_modify(|handle| handle.is_doubted = true);
+    }
+
+    pub fn doubted_claim(&self, handle: u64) -> Option<(InodeId, Claim, u32)> {
+        self.claim_of(handle).filter(|_| self.handles[&handle].is_doubted)
     }
 
     pub fn is_writable(&self, inode: InodeId) -> bool {

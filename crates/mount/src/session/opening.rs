@@ -85,6 +85,9 @@ impl<F: Operations> Session<F> {
             self.make_handle(call, InodeId(entry.stat.inode), flags, opened, watch).await?;
         // The entry must not wait, and a file that is still empty cannot be run.
         self.claim_in_background(handle.handle);
+        if entry.stat.mode & 0o111 != 0 {
+            self.handles.borrow_mut().doubt_claim(handle.handle);
+        }
         if !call.deliver(entry.as_bytes(), handle.as_bytes()) {
             self.drop_handle(handle.handle);
         }

@@ -94,9 +94,22 @@ impl<F: Operations> Session<F> {
                 let has_failed = session.claim(inode, claim, user).await.is_err();
                 if has_failed && Deadline::current().has_passed() && !session.closing.get() {
                     session.claim_in_background(handle);
+                } else if has_failed {
+                    session.handles.borrow_mut().doubt_claim(handle);
                 }
             });
         }
+    }
+
+    /// Call before a handle changes its file. If its open could not be refused, the change is.
+    pub(super) async fn settle_claim(&self, handle: u64) -> Outcome {
+        let doubted = self.handles.borrow().doubted_claim(handle);
+        if let Some((inode, claim, user)) = doubted.filter(|it| !self.holds_claim(it.0, it.1))
+            && Box::pin(self.filesystem.may_be_running(inode)).await?
+        {
+            Box::pin(self.claim(inode, claim, user)).await?;
+        }
+        Ok(())
     }
 
     /// Does nothing unless some handle stands behind the claim.
@@ -110,8 +123,6 @@ impl<F: Operations> Session<F> {
         self.drop_unused_claim(inode, claim);
         match taken {
             Ok(_) => Ok(()),
-            // Others can use up a master's room, and must not keep all programs from starting.
-            Err(RecordError::TooMany) if claim == Claim::Run => self.check_free(inode, claim).await,
             Err(RecordError::TooMany) => Err(Errno::ENFILE),
             Err(RecordError::WouldBlock) => Err(Errno::ETXTBSY),
             Err(_) => Err(Errno::EIO),
@@ -123,13 +134,9 @@ impl<F: Operations> Session<F> {
         if !self.filesystem.may_be_running(inode).await? {
             return Ok(());
         }
-        Ok(self.check_free(inode, Claim::Write).await?)
-    }
-
-    async fn check_free(&self, inode: InodeId, claim: Claim) -> Result<(), Errno> {
-        match in_time(Box::pin(self.find_conflict(&claim.lock(inode)))).await? {
-            Ok(conflict) => conflict.map_or(Ok(()), |_| Err(Errno::ETXTBSY)),
-            Err(_) => Err(Errno::EIO),
+        match in_time(Box::pin(self.find_conflict(&Claim::Write.lock(inode)))).await? {
+            Ok(conflict) => conflict.map_or(Ok(()), |_| Err(Errno::ETXTBSY.into())),
+            Err(_) => Err(Errno::EIO.into()),
         }
     }
 
