@@ -14,8 +14,14 @@ If the old parent's name was cached, it gets `EINVAL`, as for a directory that i
 
 ## What was tried
 
-No cure has been built. The kernel gives `EINVAL` straight after that lookup, so there is no later request to refuse. One is left to try: fail that lookup too, where the target is empty.
-That would not help an exchange, and would trade the error for a wrong `getcwd`.
+The kernel gives `EINVAL` straight after that lookup, so there is no later request to refuse. Two cures were built that fail the lookup on the guess. With each the script's rename succeeded, and each was worse than the bug.
+
+| The lookup is failed | An unrelated rename beneath the moved directory |
+|---|---|
+| For any directory | Detached a mount beneath the directory that it renamed |
+| Only for an empty directory | Detached the mount on an empty mount point, and renamed that, where `EBUSY` is right |
+
+Without either, the mounts stayed. One fix is left to try: read the source's path from the caller's memory, and act on the guess only if its last name is the cached one. It would not help a rename through an `io_uring`.
 
 ## The test
 

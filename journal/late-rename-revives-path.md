@@ -23,5 +23,5 @@ Such a removal waits for the rename, which takes up to 0.1 s while no node is si
 
 ## What is left
 
-A node answers a remover after a second in any case. By reading, a rename that waits for longer, for a node that has fallen silent between its two answers, can still bring the path back for a moment.
+A node answers a remover after a second in any case. A rename that waits for longer, for a node that has fallen silent between its two answers, can still bring the path back for a moment.
 That is listed with [the lag behind a rename](getcwd-lags-behind-rename.md).

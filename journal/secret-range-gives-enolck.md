@@ -10,6 +10,11 @@ An `fcntl` lock or test gives `ENOLCK` if the program keeps its `struct flock` i
 
 The daemon [reads that structure](lock-from-end-two-holders.md) to learn whether the range was counted from the file's end, by a size that may be old. It cannot read such memory, and refuses to guess.
 
+## What was tried
+
+A child mapped a page of secret memory, and root tried to read it in three ways. `/proc/PID/mem`, which the daemon uses, and `PTRACE_PEEKDATA` gave `EIO`, and `process_vm_readv` gave `EFAULT`. All three read an ordinary page.
+No cure was built, for the reason below.
+
 ## Why no fix is possible
 
 `flock64_to_posix_lock` turns the range into offsets, and `fuse_lk_fill` sends only those. Every way to read another process's memory pins its pages, which `check_vma_flags` refuses for secret memory.

@@ -114,10 +114,11 @@ def port_of_lease(node, store):
     return max(after, key=lambda port: after[port] - before.get(port, 0))
 
 
-def intercept(system_call, judge):
+def intercept(system_call, judge, spared=None):
     """Has a thread call `judge(thread, arguments, answer)` at each such call of the processes that this one starts from now on (x86-64).
-    The call waits until `answer()` lets it go on, or `answer(error)` fails it."""
-    steps = [(0x20, 0, 0, 0), (0x15, 0, 1, system_call), (6, 0, 0, 0x7fc00000), (6, 0, 0, 0x7fff0000)]
+    The call waits until `answer()` lets it go on, or `answer(error)` fails it. One whose first argument is `spared` is let through."""
+    sparing = [] if spared is None else [(0x20, 0, 0, 16), (0x15, 1, 0, spared % 2**32)]
+    steps = [(0x20, 0, 0, 0), (0x15, 0, 1 + len(sparing), system_call), *sparing, (6, 0, 0, 0x7fc00000), (6, 0, 0, 0x7fff0000)]
     program = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *step) for step in steps))
     listener = libc.syscall(317, 1, 8, struct.pack("HP", len(steps), ctypes.addressof(program)))
     if listener < 0: print("this machine allows no such filter"), verdict(False)
