@@ -768,7 +768,7 @@ At 5eb8357, fifteen tests or groups of tests were known to be eased, to fail now
 | `queues` excused its bystander in a long outage | The excuse has gone. |
 | Three checks of `ages` were dropped | They are back, for a victim who is not the poser. |
 | A slight delay could slow 1 call in 6 | It stays, since 1 in 20 was wrong. With a delay of zero, up to 13% of the calls in a run are slow too, and 2.7% on average, against 1.9 to 2.6% under the faults. |
-| The starved grower's test starves one reply | Not mended. Its random form meets [an open bug](locked-page-fences-node.md). |
+| The starved grower's test starves one reply | Mended in part. It is unchanged, and `a_caller_that_is_starved_anywhere_causes_no_early_end` adds a random form, with up to 4 s at every other waking. That passed 3,000 seeds, and runs 8. The first random form was never committed, and starved for longer. With 5.5 s or more, the waits of one `chmod` add up to more than the 30 s that the simulator allows a call. By reading, a page that is locked for that long would also still get a simulated node fenced: [its excuse](locked-page-fences-node.md) comes from a thread that only the real daemon has, and `locked-page-fences-node` tests that. |
 | The audit's excuses | *New:* it no longer excuses a stale page after a freeze, nor the fencing of an untouched node while the masters are away or faults overlap. Two freezes then failed a run, on [the known bug](frozen-machine-stale-mapping.md). `audit short` has none of these faults. The excuses for the age of a safe change, saturated processors, `bounce` and a daemon that ends went earlier. |
 | `audit races` is not in `make test` | It stays out. Its schedules are the machine's, and it can meet open bugs, so it could fail by chance. It keeps its excuse for `getcwd`, which `--strict` takes away. The simulator's races are in, and replay exactly. |
 | `mounts` accepted `ESTALE`, and misjudged calls that outlive a fencing | *New:* any `ESTALE` from the mount fails the seed. A late call is excused only if it succeeds, or the workload finds no path to its inode. |

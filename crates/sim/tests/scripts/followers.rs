@@ -296,6 +296,40 @@ fn a_starved_caller_holds_growth_up_for_seconds_and_causes_no_early_end() {
     });
 }
 
+/// The caller may have a page locked, so it is starved for less than the 5 s that a recall is allowed.
+/// What excuses a longer wait is a thread of the real daemon, which the simulator does not run.
+#[test]
+fn a_caller_that_is_starved_anywhere_causes_no_early_end() {
+    play(8, async |stage, _| {
+        let writer = open(stage, 1, O_CREAT | O_WRONLY, Temper::PROMPT).await;
+        let mapper = open_mapped(stage, 0, O_RDWR, Temper::PROMPT).await;
+        let starved = Temper { starved: Some((2, Duration::from_secs(4))), computes: true };
+        let (owner, last) = (stage.cast(0, 0, starved), 9 * PAGE_BYTES);
+        let change_modes = async {
+            for _ in 0..5 {
+                stage.call(&owner, Call::SetMode("/log".into(), 0o666)).await.unwrap();
+            }
+        };
+        let grow = async {
+            for offset in (0..=last).step_by(PAGE_BYTES as usize) {
+                pause(2000).await;
+                let began = world().now();
+                stage.call(&writer, Call::Write(offset, 7)).await.unwrap();
+                let waited = world().now() - began;
+                assert!(waited < Duration::from_secs(6), "it took {waited:?}");
+                let sent = stage.call(&mapper, Call::Send(offset)).await;
+                assert!(sent.is_err() || sent == Ok(Answer::Number(7)), "{sent:?}");
+            }
+        };
+        join(change_modes, grow).await;
+        world().sleep(Duration::from_millis(100)).await;
+        assert_eq!(stage.call(&mapper, Call::Load(last)).await, Ok(Answer::Number(7)));
+        for actor in [writer, mapper] {
+            stage.call(&actor, Call::Close).await.unwrap();
+        }
+    });
+}
+
 /// Some calls, such as `FIONREAD`, go by the kernel's size alone. So it is kept true, and not hidden.
 #[test]
 fn an_idle_reader_is_told_of_every_append_and_finds_the_end() {
