@@ -263,6 +263,7 @@ Each later one has a file:
 - [A slow data connection, a slow path and a slightly slow master were all kept](slow-data-connection-is-kept.md)
 - [A rename, write or truncate outlasted 30 s on a slow disk](slow-disk-outlasts-deadline.md)
 - [A master that started on an empty etcd got every node fenced](starting-master-begins-an-era.md)
+- [A starved thread that was handed a directory's lock went unnoticed](starved-thread-is-handed-a-directory.md)
 - [A starved reader made other nodes' appends fail](starved-reader-fails-appends.md)
 - [A reader that was starved for 3 s saw zeros in place of an append](starved-reader-sees-zeros.md)
 - [`sendfile` and mappings missed a log's last appends after its host had crashed](crashed-host-leaves-old-end.md)

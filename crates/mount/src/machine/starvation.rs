@@ -44,6 +44,8 @@ const LENGTH_OF_HELP: Duration = Duration::from_secs(10);
 const HUMBLE_NICENESS: i32 = 10;
 /// An event loop that has made no report for this long may be waiting for a starved thread itself.
 const SILENCE_OF_THE_LOOP: Duration = Duration::from_millis(500);
+/// A busy node always has queued callers, so they have the machine's threads listed only this often.
+const BETWEEN_LISTINGS: Duration = Duration::from_secs(1);
 const MOST_REPORTS: usize = 16;
 
 /// Parts of the names of the kernel's functions that lock pages, mappings or inodes, or free them.
@@ -107,6 +109,10 @@ fn is_file_work(stack: &str) -> bool {
     has_any(&CERTAIN_WORK) || has_any(&FILE_WORK) && !has_any(&OTHER_WORK)
 }
 
+fn may_be_at_file_work(thread: u32) -> bool {
+    stack_of(thread).is_none_or(|stack| is_file_work(&stack))
+}
+
 /// Whether its own priority can starve it, on a machine that serves others well.
 fn has_low_priority(thread: u32) -> bool {
     policy_of(thread) & !libc::SCHED_RESET_ON_FORK == libc::SCHED_IDLE
@@ -155,8 +161,10 @@ impl Reliever {
 
 #[derive(Default)]
 struct Relief {
-    /// Callers that may not have run since our reply, with their progress if they could run last time.
+    /// Callers that may not have run since our reply, and threads that they may be queued behind,
+    /// with their progress if they could run last time.
     watched: FxHashMap<u32, Progress>,
+    last_listing: Option<Instant>,
     /// The threads that were starved or queued behind such a one, and when. They soon will be again.
     needy: FxHashMap<u32, Instant>,
     /// As of the latest report.
@@ -195,9 +203,8 @@ impl Relief {
         if !(self.needy.is_empty() && others.is_empty()) {
             self.lend(&others, ROUND);
         }
-        let may_have_a_page = |&thread: &u32| {
-            state_of(thread) == Some('R') && stack_of(thread).is_none_or(|it| is_file_work(&it))
-        };
+        let may_have_a_page =
+            |&thread: &u32| state_of(thread) == Some('R') && may_be_at_file_work(thread);
         let is_cause = is_held_up
             && threads_of(std::process::id()).into_iter().any(waits_for_a_page)
             && self.needy.keys().chain(&others).any(may_have_a_page);
@@ -205,7 +212,7 @@ impl Relief {
     }
 
     fn find_starved_callers(&mut self) -> bool {
-        let known = self.needy.len();
+        let (known, mut is_any_queued) = (self.needy.len(), false);
         self.watched.retain(|&thread, before| match state_of(thread) {
             Some('R') if before.is_none() => {
                 *before = progress_of(thread);
@@ -219,12 +226,30 @@ impl Relief {
             }
             // It is queued for a lock, and may be starved once it has that.
             Some('D') => {
-                *before = None;
+                (*before, is_any_queued) = (None, true);
                 true
             }
             _ => false,
         });
+        if is_any_queued && self.last_listing.is_none_or(|it| it.elapsed() >= BETWEEN_LISTINGS) {
+            self.watch_possible_holders();
+            self.last_listing = Some(Instant::now());
+        }
         self.needy.len() > known
+    }
+
+    /// The kernel hands a lock to the next thread in its queue, which may be starved before it has
+    /// made any request. This lends nothing, and reads no file about a thread of ordinary priority.
+    fn watch_possible_holders(&mut self) {
+        for thread in all_threads().filter(|&thread| has_low_priority(thread)) {
+            let progress = match state_of(thread) {
+                Some('R') if may_be_at_file_work(thread) => progress_of(thread),
+                // Its stack is not read, since that would wait for an `exec` that is blocked.
+                Some('D') => None,
+                _ => continue,
+            };
+            self.watched.insert(thread, progress);
+        }
     }
 
     /// We cannot tell who holds a lock, and it need not have made a request. So this finds every

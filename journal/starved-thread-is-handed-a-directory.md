@@ -1,0 +1,30 @@
+# A starved thread that was handed a directory's lock went unnoticed
+
+## How it showed
+
+`lookups_that_get_no_processor_do_not_keep_others_out_of_a_directory` failed once at 9349bc0, with 64 of its 100 directories made in 20 s, and then passed 178 repeats.
+With the same workload, a `mkdir` waited over 5 s in 1 of 103 trials at 9349bc0, and in 2 of 102 at b241d8f. In a wait of 8 s at b8222f7, one thread had the directory's lock and no processor, and 14 were queued behind it.
+The failed run left no stacks, so that it had this cause is likely and not proved.
+
+## The cause
+
+The machine was searched for starved threads only when a recall was late, or a caller that had just been answered was seen to starve. The kernel hands a directory's lock to the next thread in its queue,
+which may have made no request yet, or may have run a little since its last. Nobody watched such a thread, so it kept the lock until its own turn came.
+
+## The fix
+
+While a silent caller is blocked in the kernel, the node lists the machine's threads, at most once a second. It watches those of low priority that are blocked, or could run and are in the kernel's code for files,
+just as it watches callers (`Relief::watch_possible_holders`). So it still lends nothing, and searches no further, until it has seen one of them starve.
+
+## The test
+
+[`starved-thread-is-handed-a-directory`](../tests/bugs/users/starved-thread-is-handed-a-directory.py) builds that queue step by step. Without the fix, root had not got its directory after 10 s in eight runs of nine. With it, root waited under a second.
+
+## The cost
+
+By reading: on a node with queued callers, one listing of the threads each second, with two system calls for each thread of ordinary priority. It is not made on the event loop.
+A thread of low priority that starves in another file system's code may then get loans too, as it already did during a late recall.
+
+## What is left
+
+A waiter that has made no request lately is not known to the node, so it starts no listing. That, and the time that it takes to notice a thread, are part of [an open bug](starved-threads-slow-a-node.md).
