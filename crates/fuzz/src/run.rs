@@ -115,12 +115,18 @@ fn watchdog() -> mpsc::Sender<u64> {
 mod tests {
     use super::*;
 
+    fn panic_in_a_thread_called(name: &str) {
+        _ = thread::Builder::new().name(name.into()).spawn(|| panic!("planted")).unwrap().join();
+    }
+
     #[test]
     fn a_run_fails_on_a_panic_that_is_caught_or_in_another_thread_and_on_too_much_memory() {
         let fails = |case: fn(&mut Fuzzer)| panic::catch_unwind(|| run(1, 1 << 20, case)).is_err();
         assert!(!fails(|_| {}));
         assert!(fails(|_| _ = panic::catch_unwind(|| panic!("planted"))));
         assert!(fails(|_| _ = thread::spawn(|| panic!("planted")).join()));
+        assert!(fails(|_| panic_in_a_thread_called("store-log")));
+        assert!(!fails(|_| panic_in_a_thread_called("tests::another")));
         assert!(fails(|_| _ = std::hint::black_box(vec![1_u8; 2 << 20])));
     }
 }
