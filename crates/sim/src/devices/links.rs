@@ -74,7 +74,7 @@ pub struct Links {
     pub traffic: RefCell<Traffic>,
     usual_delay: Duration,
     /// A straggler may take as long as in a congestion, and so is overtaken by whole exchanges.
-    odds_of_straggling: u64,
+    odds_of_straggling: Cell<u64>,
     /// While this is above zero, a packet may take up to `CONGESTED_DELAY`.
     congestions: Cell<u32>,
     cuts: RefCell<BTreeMap<Route, Cut>>,
@@ -90,7 +90,7 @@ impl Links {
         Rc::new(Self {
             traffic: RefCell::default(),
             usual_delay,
-            odds_of_straggling,
+            odds_of_straggling: Cell::new(odds_of_straggling),
             congestions: Cell::new(0),
             cuts: RefCell::default(),
             flaws: RefCell::default(),
@@ -98,12 +98,17 @@ impl Links {
         })
     }
 
+    /// For a script that must tell a slight flaw from bad luck.
+    pub fn stop_straggling(&self) {
+        self.odds_of_straggling.set(u64::MAX);
+    }
+
     /// Calls `arrive` after the route's delay, or else soon after the route has been mended.
     /// Packets may overtake each other.
     pub fn carry(self: &Rc<Self>, route: Route, arrive: impl FnOnce() + 'static) {
         let world = world();
         let extra = match self.congestions.get() {
-            0 if !world.dice.one_in(self.odds_of_straggling) => self.usual_delay,
+            0 if !world.dice.one_in(self.odds_of_straggling.get()) => self.usual_delay,
             _ => CONGESTED_DELAY,
         };
         let links = Rc::clone(self);

@@ -19,11 +19,25 @@ const ONE_FAILURE: Duration = Duration::from_secs(10);
 const RECOVERY: Duration = Duration::from_secs(5);
 const SLIGHT_DELAY: Flaw = Flaw::Delay(80);
 
+/// A packet may straggle by as much as a slight delay, which slows some calls with no fault at all.
+#[derive(Clone, Copy, PartialEq)]
+enum Packets {
+    MayStraggle,
+    Punctual,
+}
+
+fn costs_once(fault: Fault) {
+    costs_once_with(Packets::MayStraggle, fault);
+}
+
 /// All three nodes work on the same files, in messages both short and long, while `fault` lasts.
 /// The two that it spares must see no error, and no slow call once its cost has been paid.
-fn costs_once(fault: Fault) {
+fn costs_once_with(packets: Packets, fault: Fault) {
     tell(ROOMY, async move |simulation, [a, b, c]| {
         let farm = &simulation.farm;
+        if packets == Packets::Punctual {
+            farm.links.stop_straggling();
+        }
         let mut files = Vec::new();
         for name in 0..8 {
             files.push(a.make_file(name, bytes(1, 100)).await);
@@ -83,12 +97,12 @@ fn costs_once(fault: Fault) {
             reconnect,
             recovery
         );
-        // A slight delay never costs a whole second, and any packet may straggle by as much. What
-        // shows it is how many calls it touches.
+        // A slight delay never costs a whole second. What shows it is how many calls it touches.
         if let Some(Flaw::Delay(..100)) = fault.flaw() {
             let calls = later_calls.take();
             let slow = calls.iter().filter(|took| took.as_millis() >= 80).count();
-            assert!(slow * 6 < calls.len(), "{fault:?}: {slow} of {} were slow", calls.len());
+            let one_in = if packets == Packets::Punctual { 20 } else { 6 };
+            assert!(slow * one_in < calls.len(), "{fault:?}: {slow} of {} were slow", calls.len());
         }
         println!("{fault:?}: the longest wait was {:.1?}", longest.get());
     });
@@ -111,12 +125,21 @@ fn so_is_one_that_loses_only_what_the_disk_sends() {
     costs_once(Fault::SpoilAnswers(VICTIM, Flaw::Loss(25)));
 }
 
+const SLIGHT_DELAYS: [Fault; 4] = [
+    Fault::Spoil(VICTIM, Direction::Out, SLIGHT_DELAY),
+    Fault::SpoilAnswers(VICTIM, SLIGHT_DELAY),
+    Fault::Spoil(Host::Master(1), Direction::In, SLIGHT_DELAY),
+    Fault::SpoilLink(Host::Node(1), VICTIM, Flaw::Delay(40)),
+];
+
 #[test]
 fn a_slight_delay_is_a_flaw_like_any_other() {
-    costs_once(Fault::Spoil(VICTIM, Direction::Out, SLIGHT_DELAY));
-    costs_once(Fault::SpoilAnswers(VICTIM, SLIGHT_DELAY));
-    costs_once(Fault::Spoil(Host::Master(1), Direction::In, SLIGHT_DELAY));
-    costs_once(Fault::SpoilLink(Host::Node(1), VICTIM, Flaw::Delay(40)));
+    SLIGHT_DELAYS.into_iter().for_each(costs_once);
+}
+
+#[test]
+fn a_slight_delay_leaves_hardly_a_call_slow_where_nothing_else_is_late() {
+    SLIGHT_DELAYS.into_iter().for_each(|it| costs_once_with(Packets::Punctual, it));
 }
 
 /// Its own traffic may be what fills the queues, and using the volume must get no node fenced.
