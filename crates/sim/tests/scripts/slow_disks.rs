@@ -154,7 +154,7 @@ fn nobody_is_when_all_flushes_stall_again_and_again() {
 #[test]
 #[should_panic(expected = "the hung node was excused")]
 fn a_disk_that_is_slow_for_all_does_not_excuse_a_hung_recall() {
-    tell_once(ROOMY, async |simulation, [a, b, _]| {
+    tell(ROOMY, async |simulation, [a, b, _]| {
         let farm = &simulation.farm;
         let file = a.make_file("file", bytes(1, 100)).await;
         let slow = farm.nodes().map(|host| Fault::SlowPath(host, 1_300));
