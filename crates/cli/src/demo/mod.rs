@@ -107,6 +107,11 @@ fn night(
 
     let rate = (trial.per_s * OFFERED_SHARE).clamp(least_rate, MOST_TASKS_PER_S).ceil();
     heading(&format!("Offering {rate} tasks a second, and killing a node and a master meanwhile"));
+    println!(
+        "That is {:.0}% of what it carried, but at least {least_rate} and at most {MOST_TASKS_PER_S}.",
+        OFFERED_SHARE * 100.0
+    );
+    println!("A slower cluster is given less work, so a pass is no evidence for any promise.");
     let mut faults = Ok(Vec::new());
     let report = render::perform(&job(seconds, Some(rate)), |start_ns| {
         faults = block_on(faults::inflict(&config, start_ns, seconds));
