@@ -2,6 +2,7 @@
 its own kernel by that path, which now leads elsewhere. In the container, a file that another node rewrites gives EIO, `..` and
 getcwd are wrong, and another node's fsynced appends turn to zeros. A mount that is still served must be as right as before."""
 from rig import *
+from appends_beside_stores import zeroed
 
 HOST, HERE, THERE, USER = "/dev/shm/farm", "/dev/shm/container", M[1], 54321
 
@@ -48,31 +49,6 @@ def synced():  # a cure that mounts the file system again can deadlock here
     return failed
 
 
-def zeroed(name):
-    theirs, ours = (os.open(f"{top}/{name}", os.O_CREAT | os.O_RDWR | os.O_APPEND) for top in (THERE, HERE))
-    for file in (theirs, ours) * 4:
-        os.write(file, b"x")
-
-    def count():
-        header = mmap.mmap(ours, 8)
-        for n in range(1 << 40):
-            header[:] = struct.pack("Q", n)
-
-    def touch():
-        while True:
-            with contextlib.suppress(OSError):
-                os.utime(ours)
-
-    others = [fork(count), fork(touch)]
-    for _ in range(400):
-        os.write(theirs, b"xx"), os.fsync(theirs)
-    for child in others:
-        os.kill(child, signal.SIGKILL), wait(child)
-    with contextlib.suppress(OSError):
-        os.close(ours)
-    return os.pread(theirs, 5000, 8).count(0)
-
-
 def main():
     subprocess.run(["mount", "-t", "tmpfs", "none", "/run"], check=True)
     os.mkdir(HOST), os.mkdir(HERE)
@@ -82,7 +58,7 @@ def main():
         return print("the unmount was refused, which loses nothing")
     wrong, end, zeros = [rewritten(), moved(), given(), synced()], time.time() + 60, []
     while time.time() < end and len(zeros) < 30:
-        zeros.append(zeroed(f"index-{len(zeros)}"))
+        zeros.append(zeroed(THERE, HERE, f"index-{len(zeros)}"))
     print("zeros among each file's 800 appended and synced bytes:", zeros)
     return any(wrong + zeros)
 

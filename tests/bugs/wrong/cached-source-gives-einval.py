@@ -2,12 +2,12 @@
 then renames that old parent, whose name is cached, onto a directory in its working directory. It gets EINVAL. Right: success."""
 from tools import *
 def main():
-    os.makedirs(M[1] + "/outer/inner/work/empty"), os.mkdir(M[1] + "/elsewhere")
-    work, _ = [os.open(M[0] + "/outer/inner/" + path, os.O_RDONLY) for path in ("work", "work/empty")]
+    os.makedirs(M[1] + "/outer/inner/shot/empty"), os.mkdir(M[1] + "/elsewhere")
+    shot, _ = [os.open(M[0] + "/outer/inner/" + path, os.O_RDONLY) for path in ("shot", "shot/empty")]
     time.sleep(2.5)   # until the names have run out, so that no recall needs the lock
     threading.Timer(2, lock_folders([M[0] + "/outer"])).start()
     os.rename(M[1] + "/outer/inner", M[1] + "/elsewhere/inner")
-    answer = attempt(lambda: os.rename(M[0] + "/outer", "empty", dst_dir_fd=work)); print("the rename gave", answer or "success")
+    answer = attempt(lambda: os.rename(M[0] + "/outer", "empty", dst_dir_fd=shot)); print("the rename gave", answer or "success")
     return answer == "EINVAL"
 del M[2:]
 run(main)

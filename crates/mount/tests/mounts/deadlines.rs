@@ -5,6 +5,7 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::os::unix::net::UnixStream;
+use std::path::Path;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -100,15 +101,7 @@ fn a_thread_that_poses_as_an_old_call_fails_nobody(farm: &Farm) {
             nix::unistd::setfsuid(SLOW_USER.into());
             (0..3).for_each(|_| assert!(File::open(&slow).is_ok()));
         }
-        1 => {
-            sleep(seconds(1));
-            for (name, time) in [("first", seconds(21)), ("second", seconds(7))] {
-                assert!(!folder.join(name).exists());
-                // The other cases' nodes see this thread too, and must not take it for one call.
-                (0..40).for_each(|_| sleep(Duration::from_micros(100)));
-                sleep_uninterruptibly(time);
-            }
-        }
+        1 => pose_as_an_old_call(&folder),
         _ => {
             sleep(seconds(21));
             let error = fs::metadata(folder.join("contested")).unwrap_err();
@@ -131,12 +124,7 @@ fn a_poser_fails_no_call_of_another_user_who_is_in_a_jam(farm: &Farm) {
         }
         1 => {
             nix::unistd::setfsuid((VICTIM + 1).into());
-            sleep(seconds(1));
-            for (name, time) in [("first", seconds(21)), ("second", seconds(7))] {
-                assert!(!folder.join(name).exists());
-                (0..40).for_each(|_| sleep(Duration::from_micros(100)));
-                sleep_uninterruptibly(time);
-            }
+            pose_as_an_old_call(&folder);
         }
         _ => {
             nix::unistd::setfsuid(VICTIM.into());
@@ -145,6 +133,16 @@ fn a_poser_fails_no_call_of_another_user_who_is_in_a_jam(farm: &Farm) {
             assert_eq!(error.kind(), io::ErrorKind::NotFound);
         }
     });
+}
+
+fn pose_as_an_old_call(folder: &Path) {
+    sleep(seconds(1));
+    for (name, time) in [("first", seconds(21)), ("second", seconds(7))] {
+        assert!(!folder.join(name).exists());
+        // The other cases' nodes see this thread too, and must not take it for one call.
+        (0..40).for_each(|_| sleep(Duration::from_micros(100)));
+        sleep_uninterruptibly(time);
+    }
 }
 
 /// In a real queue for one of the kernel's locks: that of a pipe, which a `splice` keeps while it waits.
