@@ -226,6 +226,19 @@ pub fn restrictions_at(path: &Path) -> io::Result<Option<Restrictions>> {
     }))
 }
 
+/// How many nodes are mounted here. Any user can make a mount of the same type, but not in root's name.
+pub fn count_of_nodes() -> io::Result<usize> {
+    let table = procfs::read("self/mountinfo")?;
+    let table = String::from_utf8_lossy(&table);
+    let devices = table.lines().filter_map(|line| {
+        let (mount, filesystem) = line.split_once(" - ")?;
+        let [kind, .., options] = Vec::from_iter(filesystem.split(' '))[..] else { return None };
+        let is_ours = TYPES.contains(&kind) && options.split(',').any(|it| it == "user_id=0");
+        mount.split(' ').nth(2).filter(|_| is_ours)
+    });
+    Ok(std::collections::BTreeSet::from_iter(devices).len())
+}
+
 /// A field of each mount at `path`, from the top down to the first that is not ours.
 fn fields_at(path: &Path, position: usize) -> io::Result<Vec<String>> {
     // A command that is run without root's rights must make do with the shared one.

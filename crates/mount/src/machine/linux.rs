@@ -24,7 +24,7 @@ use super::procfs::{self, Unseen, read_about_thread, status_of};
 use super::subordinates::Subordinates;
 use super::{
     Anchor, BlockedThread, Blocking, Frame, Job, Lane, Machine, OwnFile, Requests, Worker, anchors,
-    shelves, starvation,
+    crowding, shelves, starvation,
 };
 use crate::kernel::abi::Stat;
 use crate::kernel::{Device, Doorstep, OwnMount, Reader, handshake};
@@ -110,6 +110,10 @@ impl Machine for Linux {
         ClockId::CLOCK_BOOTTIME.now().expect("Linux always has this clock").into()
     }
 
+    fn rest_between_searches(&self) -> Duration {
+        crowding::rest()
+    }
+
     fn release(&self) -> Option<(u32, u32)> {
         handshake::release()
     }
@@ -192,12 +196,13 @@ impl Worker for Linux {
                 .unwrap_or_default()
                 .into_iter()
                 .filter(|&it| it != std::process::id());
-            others.flat_map(procfs::threads_of).filter_map(sight).collect()
+            let threads = crowding::note_search(others.flat_map(procfs::threads_of));
+            threads.into_iter().filter_map(sight).collect()
         })
     }
 
     fn threads(&self) -> Blocking<'_, Vec<u32>> {
-        Box::pin(async { procfs::all_threads().collect() })
+        Box::pin(async { crowding::note_search(procfs::all_threads()) })
     }
 
     fn may_have_pinned_pages(&self) -> Blocking<'_, bool> {

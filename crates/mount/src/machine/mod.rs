@@ -17,6 +17,7 @@
 
 mod anchors;
 pub mod blocking;
+mod crowding;
 mod linux;
 pub mod loan_book;
 pub mod procfs;
@@ -95,6 +96,9 @@ pub trait Machine {
 
     /// The first two numbers of the kernel's version.
     fn release(&self) -> Option<(u32, u32)>;
+
+    /// How long to put off a search of all the machine's threads, if it can wait, after the last one.
+    fn rest_between_searches(&self) -> Duration;
 
     /// Runs `job` to its end on another thread. Callers use `start`.
     fn start_job(&self, lane: Lane, job: Job);

@@ -23,9 +23,9 @@ use std::time::{Duration, Instant};
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::is_a_wait_for_a_page;
 use super::loan_book::{Loan, LoanBook};
 use super::procfs::{all_threads, read_about_thread, status_of, threads_of};
+use super::{crowding, is_a_wait_for_a_page};
 
 /// A caller that can run, and has not from one round to the next, is starved.
 pub const ROUND: Duration = Duration::from_millis(200);
@@ -46,6 +46,8 @@ const HUMBLE_NICENESS: i32 = 10;
 const SILENCE_OF_THE_LOOP: Duration = Duration::from_millis(500);
 /// A busy node always has queued callers, so they have the machine's threads listed only this often.
 const BETWEEN_LISTINGS: Duration = Duration::from_secs(1);
+/// A node is fenced for a recall that has stood still for 5 s, so a search must come well before.
+const LONGEST_REST: Duration = Duration::from_secs(2);
 const MOST_REPORTS: usize = 16;
 
 /// Parts of the names of the kernel's functions that lock pages, mappings or inodes, or free them.
@@ -167,6 +169,7 @@ struct Relief {
     last_listing: Option<Instant>,
     /// The threads that were starved or queued behind such a one, and when. They soon will be again.
     needy: FxHashMap<u32, Instant>,
+    last_search: Option<Instant>,
     /// As of the latest report.
     late: FxHashSet<u32>,
     has_found_a_cause: Arc<AtomicBool>,
@@ -199,7 +202,10 @@ impl Relief {
     fn round(&mut self, is_held_up: bool) {
         self.needy.retain(|_, since| since.elapsed() < LENGTH_OF_HELP);
         let has_found_more = self.find_starved_callers();
-        let others = if is_held_up || has_found_more { self.search_machine() } else { Vec::new() };
+        let rest = crowding::rest().min(LONGEST_REST);
+        let has_rested = self.last_search.is_none_or(|it| it.elapsed() >= rest);
+        let must_search = has_found_more || is_held_up && has_rested;
+        let others = if must_search { self.search_machine() } else { Vec::new() };
         if !(self.needy.is_empty() && others.is_empty()) {
             self.lend(&others, ROUND);
         }
@@ -231,7 +237,8 @@ impl Relief {
             }
             _ => false,
         });
-        if is_any_queued && self.last_listing.is_none_or(|it| it.elapsed() >= BETWEEN_LISTINGS) {
+        let interval = BETWEEN_LISTINGS.max(crowding::rest());
+        if is_any_queued && self.last_listing.is_none_or(|it| it.elapsed() >= interval) {
             self.watch_possible_holders();
             self.last_listing = Some(Instant::now());
         }
@@ -241,7 +248,8 @@ impl Relief {
     /// The kernel hands a lock to the next thread in its queue, which may be starved before it has
     /// made any request. This lends nothing, and reads no file about a thread of ordinary priority.
     fn watch_possible_holders(&mut self) {
-        for thread in all_threads().filter(|&thread| has_low_priority(thread)) {
+        let threads = crowding::note_search(all_threads());
+        for thread in threads.into_iter().filter(|&thread| has_low_priority(thread)) {
             let progress = match state_of(thread) {
                 Some('R') if may_be_at_file_work(thread) => progress_of(thread),
                 // Its stack is not read, since that would wait for an `exec` that is blocked.
@@ -257,7 +265,9 @@ impl Relief {
     /// keeps those of low priority and those that wait for pages behind them, and returns the others.
     fn search_machine(&mut self) -> Vec<u32> {
         let (mut runnable, mut blocked) = (Vec::new(), Vec::new());
-        for thread in all_threads().filter(|thread| !self.needy.contains_key(thread)) {
+        self.last_search = Some(Instant::now());
+        let threads = crowding::note_search(all_threads());
+        for thread in threads.into_iter().filter(|thread| !self.needy.contains_key(thread)) {
             match state_of(thread) {
                 Some('R') => runnable.push((thread, progress_of(thread))),
                 Some('D') => blocked.push(thread),

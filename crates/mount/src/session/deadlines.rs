@@ -38,6 +38,8 @@ const CALM: Duration = Duration::from_secs(2);
 /// the queue has taken less than `OVERTIME` to empty.
 const LAST_CHANCE: Duration = Duration::from_millis(20);
 const OVERTIME: Duration = Duration::from_secs(3);
+/// A call can be taken for as old as the last census, and so be failed this much too early.
+const LONGEST_REST: Duration = Duration::from_secs(5);
 
 /// Bounds a wait in a handler by the deadline of its call.
 pub async fn in_time<T>(work: impl Future<Output = T>) -> Result<T, Errno> {
@@ -178,6 +180,10 @@ impl Deadlines {
                 let blocked =
                     cache.machine.start(async |worker| worker.blocked_threads().await).await;
                 self.follow(|ages| ages.count(blocked, taken));
+                let rest = cache.machine.rest_between_searches().min(LONGEST_REST);
+                if rest > TICK {
+                    sleep(rest - TICK).await;
+                }
             }
         }
     }

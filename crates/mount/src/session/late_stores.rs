@@ -36,6 +36,8 @@ pub const WHOLE_FILE: Range<u64> = 0..u64::MAX;
 const MERGE_INTERVAL: Duration = Duration::from_secs(1);
 /// Most files are closed sooner, and so cost no search.
 const SEARCH_AGE: Duration = Duration::from_secs(5);
+/// A search for pins reads this many files about a busy thread, so it rests as much longer than others.
+const LOOKS_AT_A_THREAD: u32 = 4;
 /// Each fill, read and write compares all of its pages' frames, so a page that has this many is
 /// worth searches. If those do not help, it may go on to have [`MOST_FRAMES_OF_A_PAGE`].
 const MANY_FRAMES_OF_A_PAGE: Range<usize> = 6..16;
@@ -318,6 +320,7 @@ impl<F: Operations> Session<F> {
         let LateStores { wants_a_search, search_wanted, room_made, search_ended, turns, .. } =
             &self.late_stores;
         let (mut pins, mut merged, mut full_since) = (Pins::default(), now(), None);
+        let mut searched = now();
         loop {
             if full_since.is_none() {
                 let _or_it_is_time = timeout(MERGE_INTERVAL, search_wanted.notified()).await;
@@ -325,10 +328,16 @@ impl<F: Operations> Session<F> {
             let is_crowded = self.retained().is_filling_up();
             let must_let_go = self.late_stores.has_a_crowded_page.take() || is_crowded;
             let mut may_give_up = true;
-            if wants_a_search.take() || must_let_go || self.retained().has_older_than(SEARCH_AGE) {
+            let is_urgent = must_let_go || !self.late_stores.unretained.borrow().is_empty();
+            let is_wanted = wants_a_search.get() || self.retained().has_older_than(SEARCH_AGE);
+            // Until a search lets go of them, frames only take memory.
+            let rest = LOOKS_AT_A_THREAD * self.cache.machine.rest_between_searches();
+            if is_urgent || is_wanted && searched.elapsed() >= rest {
+                wants_a_search.set(false);
                 let number = self.retained().begin_search();
                 let mut unretained = self.late_stores.unretained.take();
                 pins.search(&self.cache.machine, self.cache.device.get(), number).await;
+                searched = now();
                 unretained.retain(|id| pins.transfer_since(id.inode, id.page).is_some());
                 for inode in BTreeSet::from_iter(unretained.iter().map(|id| id.inode)) {
                     self.lose_late_stores(inode, "its page could not be retained");

@@ -110,6 +110,10 @@ impl Machine for Access {
         self.kernel.now() - Instant::ORIGIN
     }
 
+    fn rest_between_searches(&self) -> Duration {
+        Duration::ZERO
+    }
+
     fn release(&self) -> Option<(u32, u32)> {
         Some(self.kernel.release)
     }
