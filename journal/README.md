@@ -362,6 +362,7 @@ Each later one has a file:
 - [Slow masters were excused](slow-master-kept.md)
 - [A small punch that wiped a later store](small-punch-wipes-later-store.md)
 - [A disk that completed no flush for ten minutes got a holder fenced](stalled-flushes-fence-holder.md)
+- [`statfs` was late just after one that was abandoned](statfs-after-abandoned-one.md)
 - [`status` said that all was well on a full store](status-misses-full-store.md)
 - [A rename was refused by a new sticky bit and an old name](sticky-bit-judges-an-old-name.md)
 - [The ends of open files were hidden late, or never](stopped-node-gives-old-end.md)

@@ -31,7 +31,8 @@ pub(super) struct Census {
     /// With this node's number from when it began.
     latest: Option<(u64, Usage)>,
     /// A node is not asked again until it has answered, or questions would pile up for a silent one.
-    unanswered: BTreeMap<Incarnation, oneshot::Receiver<Bytes>>,
+    /// With the time from which it counts as silent.
+    unanswered: BTreeMap<Incarnation, (oneshot::Receiver<Bytes>, Instant)>,
 }
 
 /// One node's answer.
@@ -74,13 +75,19 @@ impl Node {
     async fn ask_around(self: &Rc<Self>, census: &mut Census, orphans: Vec<InodeId>) -> Vec<Bytes> {
         let (question, unanswered) =
             (Message::<()>::Count(orphans).encode(), &mut census.unanswered);
-        unanswered.retain(|_, answer| answer.try_recv() == Ok(None));
+        // A census that was abandoned leaves questions with nodes that are not silent at all.
+        for (answer, end) in unanswered.values_mut() {
+            if now() < *end && answer.try_recv() == Ok(None) {
+                let _too_old_to_use = timeout_at(*end, answer).await;
+            }
+        }
+        unanswered.retain(|_, (answer, _)| answer.try_recv() == Ok(None));
         let mut asked = self.listeners();
         asked.retain(|peer| !unanswered.contains_key(peer));
-        let ask = |&peer| (peer, self.tell_until_heard(peer, question.clone(), None));
-        unanswered.extend(asked.iter().map(ask));
         let (end, mut answers) = (now() + PATIENCE, Vec::new());
-        for (_, answer) in unanswered.iter_mut().filter(|(peer, _)| asked.contains(peer)) {
+        let ask = |&peer| (peer, (self.tell_until_heard(peer, question.clone(), None), end));
+        unanswered.extend(asked.iter().map(ask));
+        for (_, (answer, _)) in unanswered.iter_mut().filter(|(peer, _)| asked.contains(peer)) {
             answers.extend(timeout_at(end, answer).await.ok().and_then(Result::ok));
         }
         answers

@@ -6,6 +6,7 @@ use futures::join;
 use glockworks_disk::{Disk, Key};
 use glockworks_format::{BLOCK_BYTES, read_geometry};
 use glockworks_fs::interface::ExtendedAttributeMode::Set;
+use glockworks_sim::devices::Flaw;
 use glockworks_sim::farm::Fault;
 use glockworks_sim::files::Simulation;
 use glockworks_sim::files::call::{Call, Data};
@@ -140,6 +141,24 @@ fn statfs_shows_at_once_what_other_nodes_have_written_or_still_have_open() {
         a.unlink("plain").await;
         assert_eq!(in_use().await, (1, 1));
         b.does(Call::Close(open)).await;
+    });
+}
+
+#[test]
+fn statfs_is_up_to_date_just_after_one_that_was_abandoned() {
+    tell(ROOMY, async |simulation, [a, b, _]| {
+        let file = b.create(b.root, "frame").await;
+        let free_bytes = async || a.does(Call::Usage).await.usage().free_bytes;
+        let ask = async {
+            seconds(1).await;
+            let before = free_bytes().await;
+            world().sleep(Duration::from_millis(10)).await;
+            a.mount.cut_short(Call::Usage, Duration::from_millis(20)).await;
+            b.write(file, 0, bytes(1, 1 << 20)).await;
+            assert_eq!((before - free_bytes().await) >> 20, 1);
+        };
+        let lag = Fault::SpoilLink(a.host, b.host, Flaw::Delay(100));
+        join!(simulation.farm.suffer(lag, Duration::from_secs(3)), ask);
     });
 }
 
