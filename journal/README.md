@@ -132,7 +132,6 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [`FIONREAD` counts from an old size while another node's truncate is under way, and `sendfile` can stop at one just as a crashed host's recovery ends](fionread-beside-truncate.md)
 - [`FIONREAD` on one node misses bytes that it has counted on another, while the write that adds them is under way](fionread-beside-growth.md)
 - [`FIONREAD` misses what other nodes have written since its own node died or was fenced](dead-mount-gives-old-fionread.md)
-- [A name gives `ENOENT` just after another node has put it back, if this node had just removed it from the same file](restored-name-gives-enoent.md)
 - [A hot file can grow after an append to it has given `EIO`, if the host had done it and was still waiting](failed-write-is-seen-late.md)
 - [`getcwd` gives `ENOENT` or tildes, and mounts beneath a directory are detached in some races with another node's move of it](getcwd-fails-beside-moves.md)
 - [`getcwd` keeps a removed or old path on a node that is fenced](getcwd-on-fenced-node.md)
@@ -325,6 +324,7 @@ Each later one has a file:
 - [One slow write at the store got half of the nodes fenced](one-slow-write-fences-nodes.md)
 - [An open for writing gave `EIO` while the masters were away](open-for-writing-needs-master.md)
 - [Claims piled up while the masters were away](claims-pile-up.md)
+- [A name gave `ENOENT` after another node had put it back](restored-name-gives-enoent.md)
 - [A running program could be changed if a master had no room for its user's claims](full-master-lets-program-change.md)
 - [The daemon guessed for callers that it could not see](outsiders-are-refused.md)
 - [A `chown` waited behind another node's blocked reads of memory](blocked-looks-hold-up-chown.md)

@@ -161,7 +161,10 @@ impl KernelCache {
     /// Records an answer as if it were being given now.
     pub(super) fn renew(&self, answer: &Answer) {
         if let Some((directory, name, given)) = &answer.name {
-            self.note_name(*directory, name, given.again(now()));
+            // A later answer may have said what the name stands for, and the kernel then has that.
+            let latest = self.existing(*directory, |it| it.metadata.names.get(name).copied());
+            let child = latest.flatten().filter(|_| !given.is_lasting).unwrap_or(*given).child;
+            self.note_name(*directory, name, Given { child, ..given.again(now()) });
         }
         if let Some((inode, given)) = answer.attributes {
             self.note_attributes(inode, given.again(now()));
