@@ -762,21 +762,21 @@ At 5eb8357, fifteen tests or groups of tests were known to be eased, to fail now
 |---|---|
 | `no_size_that_comes_late_costs_a_byte` failed now and then | It met [a real loss](pinned-page-loses-store.md), which was fixed. The test is unchanged. |
 | Fixed seeds are dealt anew by any change of timing | That is still so. But `mounts` failed 5 of 300 fresh seeds then, and has now failed none of over 2,100. |
-| Two of the mount's tests of deadlines failed once under overload | Never explained. No limit was changed. |
-| `audit short` fails if a wait without a fault passes 3 s | It keeps that limit. The one failure of its bad links was never explained. |
+| Two of the mount's tests of deadlines failed once under overload | Unchanged. At b8222f7 each passed 18 of 18 runs, six at a time on four cores beside 8, 100 and 400 spinning programs. Stopping all of a test's processes does fail them, and is the likely cause, though the old log is gone. `a_call_ends_in_time_though…` needs three lookups of 8 s to fit into 25 s, so a stop of 2 s across the end of one failed it, and one of 1 s did not. The mount was right then, but a judge that allowed for it would also pass a mount that wastes a second. `each_call_ends_in_time…` passed with stops of up to 4 s, and a call took 30.3 s with one of 7 s. |
+| `audit short` fails if a wait without a fault passes 3 s | It keeps that limit, since a slow machine must not be a way to pass. At b8222f7 it passed on four cores that it shared with two more clusters and four spinning programs. Those two ran its bad links six times, and passed. No wait without a fault took over 0.4 s, and the audit noted no stall of the machine. The one old failure is still unexplained, and its record is gone. |
 | A late `EIO` from a sync needed no loss | *New:* in `mounts` it needs a change of that inode through that kernel, not synced, and under 5 s old when the trouble began unless it is a store. The audit has the same rule. Neither can tell whether that change was really lost, and in `mounts` such a removal or rename excuses any inode's first sync. |
 | `queues` excused its bystander in a long outage | The excuse has gone. |
 | Three checks of `ages` were dropped | They are back, for a victim who is not the poser. |
-| A slight delay could slow 1 call in 6 | It stays, since 1 in 20 was wrong. With a delay of zero, up to 13% of the calls in a run are slow too, and 2.7% on average, against 1.9 to 2.6% under the faults. |
+| A slight delay could slow 1 call in 6 | `a_slight_delay_leaves_hardly_a_call_slow_where_nothing_else_is_late` is added, and allows 1 in 20. It has the same faults and load on a network where no packet straggles, and in 432 runs no call was slow. The old test is unchanged, since only it counts slow calls among stragglers. Its limit is within their noise: with a delay of zero up to 22% of the calls in a run are slow, just as under the faults, and it failed on 2 of 8 fresh sets of seeds. It replays exactly, but a change of timing can fail it with no bug. |
 | The starved grower's test starves one reply | Mended in part. It is unchanged, and `a_caller_that_is_starved_anywhere_causes_no_early_end` adds a random form, with up to 4 s at every other waking. That passed 3,000 seeds, and runs 8. The first random form was never committed, and starved for longer. With 5.5 s or more, the waits of one `chmod` add up to more than the 30 s that the simulator allows a call. By reading, a page that is locked for that long would also still get a simulated node fenced: [its excuse](locked-page-fences-node.md) comes from a thread that only the real daemon has, and `locked-page-fences-node` tests that. |
 | The audit's excuses | *New:* it no longer excuses a stale page after a freeze, nor the fencing of an untouched node while the masters are away or faults overlap. Two freezes then failed a run, on [the known bug](frozen-machine-stale-mapping.md). `audit short` has none of these faults. The excuses for the age of a safe change, saturated processors, `bounce` and a daemon that ends went earlier. |
-| `audit races` is not in `make test` | It stays out. Its schedules are the machine's, and it can meet open bugs, so it could fail by chance. It keeps its excuse for `getcwd`, which `--strict` takes away. The simulator's races are in, and replay exactly. |
+| `audit races` is not in `make test` | It stays out. At b8222f7, none of 2,303 races failed in five minutes. But its schedules are the machine's, and open bugs lie in plain renames, links, appends, stores and `chown`, so no choice of pairs is sure never to meet one. It keeps its excuse for `getcwd`, which [does lag](getcwd-lags-behind-rename.md), and which `--strict` takes away. The simulator's races are in, and replay exactly. |
 | `mounts` accepted `ESTALE`, and misjudged calls that outlive a fencing | *New:* any `ESTALE` from the mount fails the seed. A late call is excused only if it succeeds, or the workload finds no path to its inode. |
 | The judge of races did not end on one seed | *New:* it forgets words that nobody reads again, and a unit test has 60 such races. That this was the seed's trouble is a guess, since it has been dealt anew, and over 5,000 others all ended. |
 | The kernel's model differed from Linux in 7 of 4,000 scripts | *New:* [corrected](a-model-of-the-kernel.md#checking-the-model). All 4,000 agreed at the first try. A script still gets five, since Linux may reclaim or write back at any time. |
 | The second half of a punch had its 30 s anew after each outage | *New:* it has 30 s in all, and only the seconds of an outage are not counted. No limit can count those, since the punch must not be lost. Its callers are held to 30 s under the real mount. |
-| The test of `getcwd` beside renames, and the lock simulation's second of quiet | Unchanged. Neither has been run under load for this. The second can only fail a good run, and a seed replays exactly. |
-| `glockworks demo` lowered its load | It has a least load, and is still no evidence for any promise. |
+| The test of `getcwd` beside renames, and the lock simulation's second of quiet | Both are unchanged, and were run under load at b8222f7. The first failed 1 of 336 runs, with 8 or 12 copies and four spinning programs on four cores: it met [an open bug](getcwd-fails-beside-moves.md). With three copies and nothing else, it failed none of 135, some of them on later code. The second passed over 200 fresh seeds. Its second is simulated, so load cannot change its verdict. |
+| `glockworks demo` lowered its load | It has a least load. It prints how it chose its load, and that a pass is no evidence for any promise. The README says so too. |
 | Runs that had never been made | The two attacks are scripts, `starved-second-pass-holds-directory` and `starved-reader-holds-up-appends`. [Soaks](soak-runs.md) and [outside suites](outside-suites.md) have their own records. |
 
 ## Deadlines in long queues
@@ -887,3 +887,47 @@ Read by someone who wrote none of the changes. Nothing was run.
 
 It is expected to fail, and the case that it showed, a file that is created executable, has been cured. That case is now in `full-master-lets-program-change`, which must pass.
 The old script writes its file with no execute bit and then sets one, which still shows the bug. And `intercept` in `tools.py` can spare calls by their first argument; without that, its filter is the same.
+
+## A second reading of the fuzz tests' count of panics
+
+Read by someone who did not write it. Since 007feea, a panic on a thread with `::` in its name fails no fuzz case. **That is as strict.** Only the test harness gives such names,
+a new thread does not inherit one, and a panic on the case's own thread is counted first. Another test's panic fails that test, unless it is meant to.
+The change had no test, so the harness's own test now plants a panic under each kind of name.
+
+## Tests that might fail by chance
+
+All were run at b8222f7. No limit, workload or verdict was changed.
+
+| Test | What was found |
+|---|---|
+| The two stories in `bad_links` that must panic | They are simulated, so they replay exactly. Each also panicked for its own reason on 100 of 100 other sets of seeds. |
+| `a_disk_that_is_slow_for_all_does_not_excuse_a_hung_recall`, which must panic too | It had one seed, and 5 of 61 miss the bug, so a change of timing could have failed it. It now has the usual twelve runs, and showed the bug on 100 of 100 sets. A fix must pass all twelve. |
+| `end-stays-hidden-after-lapse` | It passed 20 of 20 runs, four at a time on four overloaded cores. It waits for facts. |
+| `mapped-files-stall-appends` | It passed 13 of 13, nine of them three at a time. Its longest call took 0.4 s of the 5 s, but for one of 1.9 s at a load average of 2,000. |
+| `long-queue-outlasts-deadline` | It passed 6 of 6, three at a time, with 25.1 to 27.1 s. By reading, that is no drift towards 30 s: each late call in the queue gets 20 ms for a last chance, and those end at 28 s. |
+| `late-journals-eat-reserve` | `struct.pack_into` stores zeros first, so the script could read a time of zero, and stop watching early. It now stores the time in one step. It passed 6 of 6, and shows the bug at 5eb8357. |
+
+Code that several tests repeated has moved to `slow_link.py`, `proc_lock.py`, `user_numbers.py`, `appends_beside_stores.py` and `pose_as_an_old_call`, with the same steps and times.
+Two scripts call a folder `shot` in place of `work`.
+
+## What became of the fifteen
+
+[How the eased tests stand](#how-the-eased-tests-stand) has the details.
+
+| The trouble | Outcome |
+|---|---|
+| The test of late sizes failed now and then | Its cause, a real loss, is fixed |
+| New timing could deal `mounts` a failing seed | The bugs that they met are fixed. Seeds are still dealt anew |
+| Two tests of deadlines failed under overload | Unchanged. A machine that stands still for seconds fails them; load alone did not |
+| `audit short` needs calm waits under 3 s, and its bad links failed once | Unchanged. It passes under load, and that failure is unexplained |
+| A late `EIO` from a sync needed no loss | Stricter. It needs a change that could have been lost |
+| `queues` excused its bystander in a long outage | That excuse has gone. It has a narrower one, for a shared lock |
+| Three checks of `ages` were dropped | Restored |
+| The tests of a slight delay and of a starved grower were eased | Each has a stricter test beside it. The grower's starves for up to 4 s only |
+| The audit had wide excuses | Removed |
+| `audit races` is not in `make test` | It stays out, since it could meet an open bug by chance. `make races` runs it |
+| `mounts` misjudged late calls and accepted `ESTALE`, and one seed had no verdict | Stricter, and every seed since has ended |
+| The kernel's model differed from Linux | Corrected. A script still gets five tries |
+| The test of `getcwd` beside renames, and the lock simulation's second of quiet | Run under load. The first can still meet an open bug on an overloaded machine; the second is sound |
+| The demo lowered its load | It has a least load, and says that it proves no promise |
+| Some runs had never been made | The two attacks are scripts. [Soaks](soak-runs.md) and [outside suites](outside-suites.md) record what was run. No real SAN has been tried |

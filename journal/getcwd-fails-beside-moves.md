@@ -24,6 +24,9 @@ One fix is left to try for rings: to replay every announced move in its order, t
 
 [`getcwd-fails-beside-moves`](../tests/bugs/wrong/getcwd-fails-beside-moves.py) is expected to fail, though it may pass by chance. It pauses its node during each round of moves.
 
+`the_kernel_follows_what_other_nodes_do_to_directories` must pass, but can meet this bug on an overloaded machine. At b8222f7, with 8 or 12 copies and four spinning programs on four cores, 1 of 336 runs failed:
+a directory that two nodes renamed in turn, beside a walker, showed as deleted. The logs did not say which case that was.
+
 ## Attempts to break it
 
 A second reader read `lookup_fast` and `fuse_dentry_revalidate` in the kernel's source, and agrees. Only the errors `ENOMEM` and `EINTR` spare the entry, and those fail the caller's walk.
