@@ -20,6 +20,8 @@ just as it watches callers (`Relief::watch_possible_holders`). So it still lends
 
 [`starved-thread-is-handed-a-directory`](../tests/bugs/users/starved-thread-is-handed-a-directory.py) builds that queue step by step. Without the fix, root had not got its directory after 10 s in eight runs of nine. With it, root waited under a second.
 
+In 85 trials of the first test's workload with the fix, 44 of them beside 12 more busy programs, no `mkdir` took over 1.2 s, and no hundred took over 7.6 s.
+
 ## The cost
 
 By reading: on a node with queued callers, one listing of the threads each second, with two system calls for each thread of ordinary priority. It is not made on the event loop.
@@ -28,3 +30,6 @@ A thread of low priority that starves in another file system's code may then get
 ## What is left
 
 A waiter that has made no request lately is not known to the node, so it starts no listing. That, and the time that it takes to notice a thread, are part of [an open bug](starved-threads-slow-a-node.md).
+
+**The first test still failed once in 61 runs with the fix, and that was not explained.** Compilers were running on its processors, and the machine's load average was in the hundreds. The run left no stacks and no logs.
+The test's 20 s include every wait for the disk. The only long wait that was caught in trials of a hundred with a first form of the fix, 2.1 s, had all 16 threads waiting for the daemon's reply, and none starved. The test is unchanged.
