@@ -350,6 +350,7 @@ Each later one has a file:
 - [A repair put rescued files into a user's `/lost+found`](repair-into-users-lost-found.md)
 - [Masters kept inodes from before a repair](repair-undone-by-master.md)
 - [Replay took a bad record header for the end of the journal](replay-stops-at-bad-header.md)
+- [A node was fenced because most masters' links dropped large packets](reset-meets-small-packets.md)
 - [Any reader could condemn the right disk](right-disk-condemned.md)
 - [Rot in a journal's last record lost fsynced changes silently](rot-in-last-record.md)
 - [One rotten record kept a crashed node's locks until a repair](rotten-journal-holds-locks.md)
