@@ -4,7 +4,7 @@
 
 ## How it shows
 
-A call gives `EIO` before its 25 s in an outage of over 5 s, or beside its user's other slow calls, if some thread has been blocked in the kernel for 25 s, or if its daemon is paused just after another outage. Try again.
+A call gives `EIO` before its 25 s in an outage of over 5 s, or beside its user's other slow calls, if some thread has been blocked in the kernel for 25 s, or if its daemon is paused within about a second of another outage. Try again.
 
 ## The cause
 
@@ -18,8 +18,11 @@ The background is in [Outages and jams](outages-and-jams.md).
 [An outside recorder](promise-checks.md) met this case with the seed 56848333, in which no thread can have been blocked for 25 s. The store was out of reach from 2.9 to 7.9 s, and all of one node's slow calls had returned by 9.1 s.
 Its daemon was paused at 10.9 s, and could not be fenced, since etcd was down. At 25.9 s its supervisor failed calls that were 15.0 s old. It had held them for 13.75 s, so it took the oldest to have begun at 0.9 s.
 
-By reading, the daemon's guess from the first outage was still published, and `Supervisor::cover` reads it once. The record does not say which thread the guess was about.
-This case has no test, and nothing has been tried for it.
+Two more runs of that seed, with the daemon's guesses logged, showed the cause. The first census after the outage comes at once, and finds threads that are just about to leave their queues.
+One that then sends this daemon no request, such as a client of another mount, was taken to be queued until the next census, up to 3 s later. `Supervisor::cover` reads the guess once, and a paused daemon cannot correct it.
+
+A census is now also taken half a second after the last old call has been answered, if any thread still seems queued. In one run, a guess of 8.5 s on two nodes was gone about a second after the outage.
+By reading, that costs one more census after each spell of calls that took over 3 s. A pause within that second still meets the old guess. The fix that is left to try for it is a census by the supervisor.
 
 ## What was tried
 
@@ -38,4 +41,4 @@ One partial fix is left to try: counting only threads whose whole stack shows wo
 
 ## The test
 
-[`early-eio-in-outage`](../tests/bugs/wrong/early-eio-in-outage.py) is expected to fail.
+[`early-eio-in-outage`](../tests/bugs/wrong/early-eio-in-outage.py) is expected to fail. In `session::ages`, `a_queue_is_looked_at_again_once_the_old_call_ahead_of_it_has_ended` fails without the extra census. No test pauses a daemon within the second that is left.

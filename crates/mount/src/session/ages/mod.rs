@@ -48,6 +48,8 @@ pub struct Ages {
     threads: FxHashMap<u32, Thread>,
     /// When the latest request ended that a queue may have formed behind, and when its call began.
     departed: Option<(Instant, Instant)>,
+    /// When the latest request of a call ended that was old enough for a census to have found its queue.
+    old_call_departed: Option<Instant>,
     last_census: Instant,
     /// The threads that it found in an uninterruptible sleep, as in a queue for a kernel lock.
     blocked: FxHashMap<u32, Blocked>,
@@ -233,6 +235,9 @@ impl Ages {
         let is_older =
             |&(ended, other): &(Instant, Instant)| now - ended <= HANDOVER / 2 && other < began;
         self.departed = self.departed.filter(is_older).or(Some((now, began)));
+        if now - began >= CENSUS_INTERVAL {
+            self.old_call_departed = Some(now);
+        }
     }
 
     /// Takes in a census that began at `taken`.
@@ -276,8 +281,11 @@ impl Ages {
     /// It is needed even while no request is old. A new call can be taken for as old as the last
     /// census, and any user can keep the ages followed with requests that are only a little slow.
     pub fn needs_a_census(&self, now: Instant) -> bool {
-        let mut ends = self.oldest_overtaken.keys().filter_map(|&user| self.end_of_doubt(user));
+        let doubts = self.oldest_overtaken.keys().filter_map(|&user| self.end_of_doubt(user));
         // The supervisor asks only once how old the oldest call is, and may do so at any moment.
+        // So it must soon be known who has left a queue without a word to us, and who has joined one.
+        let emptied = self.oldest_queued.and(self.old_call_departed).map(|at| at + HANDOVER);
+        let mut ends = doubts.chain(emptied);
         let may_have_queued = |it: &Thread| {
             it.unseen_call().is_some_and(|(_, began)| now - began >= CENSUS_INTERVAL)
                 && it.last_heard > self.last_census - HANDOVER

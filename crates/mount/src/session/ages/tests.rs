@@ -201,3 +201,21 @@ fn an_old_call_that_falls_silent_is_looked_for_at_once() {
         assert_eq!(ages.needs_a_census(at(110)), is_needed);
     }
 }
+
+/// Thread 2 waited for a page that thread 1 was reading, and so has no request of its own to make.
+#[test]
+fn a_queue_is_looked_at_again_once_the_old_call_ahead_of_it_has_ended() {
+    let mut ages = Ages::new(at(100));
+    ages.asked(1, at(100));
+    ages.count([blocked(2, 0)], at(103));
+    ages.count([blocked(2, 0)], at(106));
+    ages.answered(step(1, opcode::READ, ELSEWHERE), at(106), false);
+    ages.review_queues(at(106));
+    assert_eq!((ages.oldest_queued(), ages.needs_a_census(at(106))), (Some(at(100)), false));
+
+    let emptied = at(106) + HANDOVER;
+    assert!(ages.needs_a_census(emptied));
+    ages.count([], emptied);
+    ages.review_queues(emptied);
+    assert_eq!(ages.oldest_queued(), None);
+}
