@@ -67,10 +67,14 @@ impl Farm {
         self.supervisors().into_iter().map(threads).sum()
     }
 
+    /// Each is the child of the thread that started it until that has ended, and then of the first
+    /// thread. So that one is read last.
     pub fn supervisors(&self) -> Vec<i32> {
-        let children = format!("/proc/{0}/task/{0}/children", self.daemons.id());
-        let children = std::fs::read_to_string(children).unwrap();
-        children.split_whitespace().map(|child| child.parse().unwrap()).collect()
+        let threads = std::fs::read_dir(format!("/proc/{}/task", self.daemons.id())).unwrap();
+        let lists = Vec::from_iter(threads.flatten().map(|thread| thread.path().join("children")));
+        let children: String = lists.iter().rev().flat_map(std::fs::read_to_string).collect();
+        let children = children.split_whitespace().map(|child| child.parse().unwrap());
+        std::collections::BTreeSet::from_iter(children).into_iter().collect()
     }
 
     /// A copy of the first daemon's `/dev/fuse`.
