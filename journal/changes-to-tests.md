@@ -931,3 +931,10 @@ Two scripts call a folder `shot` in place of `work`.
 | The test of `getcwd` beside renames, and the lock simulation's second of quiet | Run under load. The first can still meet an open bug on an overloaded machine; the second is sound |
 | The demo lowered its load | It has a least load, and says that it proves no promise |
 | Some runs had never been made | The two attacks are scripts. [Soaks](soak-runs.md) and [outside suites](outside-suites.md) record what was run. No real SAN has been tried |
+
+## Finding a supervisor, and large packets
+
+`purging_many_dirty_pages_takes_few_threads` once counted no threads, on a busy machine. It looked only at the children of the daemon's first thread, and by reading a supervisor is the child of the thread that started it until that has ended.
+The tests of mounts now look at the children of every thread. Their limits are the same.
+
+`a_reset_gets_no_node_fenced_while_two_masters_pass_only_small_packets` must now pass, with the same steps. A story in which all three masters have the flaw takes its place as an expected failure.

@@ -16,7 +16,8 @@ The background is in [A thousand nodes](a-thousand-nodes.md).
 ## What was tried
 
 The audit now fails a run in which a node is fenced that no fault has touched. Three runs of `overlapping`, with 59 faults, and four outages of all masters showed none. That is too few to close those cases.
-Leaving members now wait longer, which has not been tried under that load.
+Leaving members now wait longer. [Two runs with a thousand](a-thousand-nodes.md) then fenced nobody, but they had less load.
+Two more, with the whole cluster on four cores of a busy machine, never came to the leaving: the benchmark ran out of descriptors and timed out taking its locks, and its starved clients were fenced.
 
 A trial made every episode of the simulator a storm, and let it fence only the nodes that its faults had struck. It left out partitions, power cuts, deaths of a replayer, and an etcd that goes back.
 Of about 650 seeds of `files` and 110 of `locks`, three failed, all for [one cause, which is mended](leaving-node-is-fenced.md).

@@ -19,10 +19,10 @@ For a node, a lower limit trades a slow farm for lost work: TCP holds an acknowl
 A busy connection's delay cannot be told from the node's own queue, and grading that [got all writers fenced](busy-store-link-fences-writers.md).
 
 Large probes go to the masters only after some other trouble. In a soak (`audit run any --seed 2183777905`), a master that could send only small packets so served for 23 s, and then cost one wait of 3.6 s. The audit fails a wait that comes so late.
-Nothing has been built for that.
+A trial had each node send the masters a large probe every 2 s. The story below then passed, and so did the simulator's other stories about bad links. It was not kept, since it had no other testing, and only brings the wait forward.
+The probe blocks the connection as any large message does, so by reading it would stop an idle farm at once if all masters had that flaw.
 
-Two fixes are left to try. A busy node could stop its transfers for a moment when its round trips are long, and measure then.
-And each node could send the masters a large probe every few seconds. That would bring the wait forward without shortening it, since the probe blocks the connection as any large message does.
+Two fixes are left to try. A busy node could stop its transfers for a moment when its round trips are long, and measure then. And the large probe could have a connection of its own.
 
 ## The test
 

@@ -18,7 +18,17 @@ The excuses that only one node has now end: [stalled flushes](own-flushes-stall.
 
 A trial also dropped the excuses of the disk and of long jobs once a recall had stood still for 3 s. It fenced nobody wrongly in 23 scripts of the simulator, 300 seeds of `queues`, and three runs with a reader on a link of 250 KB a second or less.
 It was not kept, because none of those is known to have held a recall up for long, and a recall can honestly wait for a read.
-That fix is left to try: count the reads of a file among the hindrances of its recalls (`fs::locking::recalls`), and then drop those excuses.
+
+A second trial counted a file's reads from the disk among the hindrances of its recalls (`fs::locking::recalls`), and then dropped those excuses. It came in two forms.
+
+| The excuses are dropped | Result |
+|---|---|
+| Only while the node has its lease | The story below still failed. By reading, a disk that slow also makes the lease lapse, and each lapse excuses the node again. |
+| Always | The story passed, and so did 167 other scripts of the simulator, the fixed seeds of `files` and `mounts`, and four scripts about held writebacks on real mounts. Nobody was fenced while two nodes fought over 24 mapped files, with the store paused twice for 15 s, or with all data 1.3 s late. |
+
+So the second form works, but it is too wide to trust on so little testing, and was not kept. In those last two runs no recall stood still for 3 s, so they did not try the new rule.
+By reading, a recall can still wait honestly with no hindrance counted: for a request that the supervisor holds during an outage, or for a read ahead that is queued behind those of other files.
+A node that was fenced for that would lose its unsynced work, where today others get an error. What is left to try is to count those two waits as well, and to soak the result.
 
 ## The test
 
