@@ -104,6 +104,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 
 **Lost data**
 - [A store to a pinned page of a mapping is lost, though `msync` returns 0, if a pin that the daemon cannot see, such as an `ioctl`'s, meets a flood of stores, or the page could not be retained, as when the node's lease lapses](unseen-pin-loses-store.md)
+- [A store to a pinned page reaches the file late, and can undo a later truncate, or a later write of the old bytes](late-store-is-merged-late.md)
 - [A punch that starts or ends within a page can wipe a store that another thread makes during the call after that thread has seen its zeros, or show it old bytes after zeros](punch-edge-is-not-atomic.md)
 - [An old copy of the disk is believed if all processes stop at once and the copy is under 5 s older, or is from the moments in which over 256 nodes left together](recent-copy-of-disk-believed.md)
 - [A SAN device that has gone back by less than half a second is believed until a node misses its last renewal, and for good if none does](device-goes-back-unnoticed.md)
@@ -123,7 +124,6 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A machine shows old pages for a second, and believes an old reply when it wakes from a freeze past its lease, on a farm with no fence agent](frozen-machine-stale-mapping.md)
 - [Cached names, attributes and mappings are briefly stale after a suspend to RAM that bypasses systemd](suspend-gives-stale-reads.md)
 - [A mapping loses a store, and shows the bytes from before it again, while another thread on that node punches the range](lent-page-brings-old-bytes-back.md)
-- [A store to a pinned page is seen a second late, can win over a later write of the old bytes, or fails a sync though it was kept, after a direct read into a mapping](late-store-is-merged-late.md)
 - [An asynchronous append whose pieces cannot be counted is torn](uncounted-append-is-torn.md)
 - [The file position is wrong after an append that overlaps another node's change of the size](racing-append-position-is-wrong.md)
 - [A cached read shows zeros in place of an append if its thread has sent no request for the file, and loses its processor at one point in the kernel](unknown-reader-sees-zeros.md)

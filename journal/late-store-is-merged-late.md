@@ -1,17 +1,19 @@
-# A store to a pinned page is seen a second late, can win over a later write of the old bytes, or fails a sync though it was kept
+# A store to a pinned page reaches the file late, and can undo a later change
 
 **This bug is open.**
 
 ## How it shows
 
-A store to a pinned page is seen a second late, can win over a later write of the old bytes, or fails a sync though it was kept, after a direct read into a mapping. Read into a private buffer.
+After a direct read into a mapping, a store to a pinned page is seen a second late, can win over a later write of the old bytes, or fails a sync though it was kept. Read into a private buffer.
 
 [An outside recorder](promise-checks.md) has shown two further cases, once each. With the seed 6575811, such a store outlived another node's truncate, and was in the file once that had grown again.
 With the seed 56848333, the node's daemon was paused before it had merged the store, and was not fenced. Other nodes read the old bytes until it woke, 36 s later.
 
 ## The cause
 
-Such a store is found by comparing a retained page with what was written back, at a sync or once a second. Past a limit of 4 to 64 MiB, the pages are given up and the next sync fails. All but the stale read is by reading.
+Such a store is found by comparing a retained page with what was written back, at a sync or once a second. Past a limit of 4 to 64 MiB, the pages are given up and the next sync fails.
+The store is merged if the file still has the bytes that it replaced. So a later write or truncate that puts those very bytes back goes unnoticed, and is undone even if it was synced.
+The undone write and the failed sync are by reading.
 
 The background is in [A store to a pinned page was lost](pinned-page-loses-store.md).
 
