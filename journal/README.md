@@ -392,6 +392,7 @@ Each later one has a file:
 - [A `syncfs` waited for a punch that could be waiting for it](own-calls-wait-for-syncfs.md)
 - [A fenced node's locks moved while its kernel was still dropping pages](slow-purge-stale-mapping.md)
 - [`sendfile` stopped at an old end while a frozen daemon's purge was stuck](stuck-purge-leaves-old-ends.md)
+- [A pause that fenced nobody failed a read](frozen-read-is-failed.md)
 - [The wait for a dead node's purge could keep its locks for good](user-holds-up-fencing.md)
 - [A user could make a fencing skip the wait for a purge](user-skips-wait-for-purge.md)
 - [A flood could silence a node's sentry](flood-silences-sentry.md)

@@ -16,8 +16,8 @@ That the recorded run froze at this point is inferred: three programs on the nod
 ## The fix
 
 - Once a purge has stood still for 250 ms, the supervisor hides the ends of the files that it has finished with.
-- The supervisor sees the daemon's latest request, as it does for [a writeback](frozen-daemon-keeps-page.md). If that is a read into the cache, and its file's purge has been stuck for half a second, the supervisor fails it, which unlocks its pages.
-  Going around those pages would be wrong, since the daemon may have answered just before it froze. Failing a request that has been answered does nothing.
+- The supervisor sees the daemon's latest request, as it does for [a writeback](frozen-daemon-keeps-page.md). If that is a read into the cache, the purge goes around its pages.
+  The daemon erases it as soon as it has listed any read, and lists each before it answers. So a read that the supervisor sees there has been given no data.
 
 ## The test
 
@@ -26,9 +26,13 @@ That the recorded run froze at this point is inferred: three programs on the nod
 
 ## The cost
 
-The kernel asks again for a page that it was reading ahead, as it is in any ordinary read or fault, so the script's read succeeded. By reading, a page that it reads by itself, as under `MADV_RANDOM`, gives that one call `EIO` or `SIGBUS`,
-if the daemon freezes at that very request and stays frozen for half a second past its lease.
+By reading, the daemon parses 80 bytes once more for each read into the cache. That was not measured.
 
 ## What is left
 
 [A file whose own page stays locked](locked-page-keeps-old-end.md) for another reason keeps its end.
+
+## Attempts to break it
+
+The first fix failed that read, and so [a pause gave a program an error](frozen-read-is-failed.md).
+A hand-back after an early hiding was only read: each hidden end is reported before it is hidden, and the hand-back waits for the hiding, so the daemon shows them all again.

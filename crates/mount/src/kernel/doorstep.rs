@@ -5,6 +5,7 @@
 
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
@@ -43,6 +44,21 @@ impl Doorstep {
     pub fn request(&self) -> Option<Request> {
         let head = Some(self.head()).filter(|&head| head == self.head())?;
         Request::parse(Bytes::copy_from_slice(head.as_bytes())).ok()
+    }
+
+    /// The node and pages of the latest request, if that is a read into the cache and none has been
+    /// listed since. The daemon lists a read before it answers, so the kernel has no data in them.
+    pub fn unlisted_read(&self) -> Option<(u64, Range<u64>)> {
+        let request = self.request()?;
+        let is_whole = request.peek::<TransferIn>().ok()?.length > 0;
+        Some((request.header.node, request.pages_to_fill().filter(|_| is_whole)?))
+    }
+
+    /// Call after listing any read.
+    pub fn forget_read(&self) {
+        if self.unlisted_read().is_some() {
+            self.clear();
+        }
     }
 
     #[expect(unsafe_code, reason = "shared memory has no safe interface")]

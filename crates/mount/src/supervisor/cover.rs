@@ -20,8 +20,6 @@ use crate::machine::Machine;
 
 /// How long a truncate may hold up the writeback, and so the purge, of its file.
 const TRUNCATE_PATIENCE: Duration = Duration::from_millis(100);
-/// How long a read that a frozen daemon has taken may hold up the purge of its file.
-const READ_PATIENCE: Duration = Duration::from_millis(500);
 
 /// For each user. The kernel has room for 65,535 requests in the background, and a purge needs some.
 const MOST_FILLS: usize = 8192;
@@ -102,18 +100,6 @@ impl Cover {
         let Some(request) = board.doorstep.request().filter(Request::is_write_back) else { return };
         self.keep(&request, request.header.as_bytes())
             .expect("no sync may succeed without its pages");
-    }
-
-    /// Unlocks the pages of a read that the daemon may have taken just as it froze. We cannot go around
-    /// them, since it may have answered. The kernel asks again for those that it was reading ahead.
-    pub fn fail_unlisted_read(&self, board: &Board) {
-        if let Some(request) = board.doorstep.request()
-            && request.pages_to_fill().is_some()
-            && request.peek::<TransferIn>().is_ok_and(|read| read.length > 0)
-            && self.purge.is_stuck_on(request.header.node, READ_PATIENCE)
-        {
-            self.machine.fail(request.header.unique, Errno::EIO);
-        }
     }
 
     /// The kernel is told last, so that it can send the pages again if this process dies.

@@ -214,7 +214,9 @@ impl Link {
     }
 
     pub fn list_read(&self, node: u64, pages: &Range<u64>) -> Listing {
-        self.list(node, &Row::Read(pages.clone()))
+        let listing = self.list(node, &Row::Read(pages.clone()));
+        self.0.board.doorstep.forget_read();
+        listing
     }
 
     pub fn list_write_back(&self, node: u64, unique: u64, length: u32) -> Listing {

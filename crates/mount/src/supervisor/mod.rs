@@ -314,7 +314,7 @@ impl Supervisor {
                 () = cover.purge.advance(), if !cover.purge.is_done() => {
                     cover.fail_truncates_in_the_way();
                     cover.acknowledge_unlisted(&self.board);
-                    cover.fail_unlisted_read(&self.board);
+                    cover.purge.go_around_unlisted_read(&self.board);
                 }
                 request = next_request(&mut reader) => cover.take(request),
             }

@@ -109,6 +109,15 @@ impl Purge {
         self.reads.entry(node).or_default().push(read);
     }
 
+    /// The daemon may have taken a read just as it froze.
+    pub fn go_around_unlisted_read(&mut self, board: &Board) {
+        if let Some((node, read)) = board.doorstep.unlisted_read()
+            && !self.reads.get(&node).is_some_and(|known| known.contains(&read))
+        {
+            self.read_arrived(node, read);
+        }
+    }
+
     /// Tells the kernel that its dirty pages are written. Returns false if it had been told.
     pub fn acknowledge(&mut self, node: u64, unique: u64, length: u32) -> bool {
         let is_news =
