@@ -5,13 +5,14 @@
 //! still. So they rest between searches, for long enough to leave most of the machine to others.
 //! Nodes that have a processor each never rest, so this changes nothing on a real farm.
 
-use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::time::Duration;
 
 use nix::sched::{CpuSet, sched_getaffinity};
 use nix::unistd::Pid;
 
+use super::blocking;
 use crate::kernel::mount_table;
 
 /// About what the kernel takes to open and fill one of a thread's files in `/proc`.
@@ -21,6 +22,7 @@ const SHARE: u32 = 32;
 const LONGEST_REST: Duration = Duration::from_secs(10);
 
 static REST_MILLISECONDS: AtomicU32 = AtomicU32::new(0);
+static IS_COUNTING: AtomicBool = AtomicBool::new(false);
 
 /// How long to put off a search that can wait, after one of the same kind.
 pub fn rest() -> Duration {
@@ -30,12 +32,23 @@ pub fn rest() -> Duration {
 /// Call with the threads that a search is about to look at, and never on the event loop.
 pub fn note_search(threads: impl Iterator<Item = u32>) -> Vec<u32> {
     let threads = Vec::from_iter(threads);
+    let count = threads.len();
+    // The table of mounts has one lock for the whole machine, which a starved program can hold.
+    if !IS_COUNTING.swap(true, Relaxed) {
+        drop(blocking::start(move || {
+            reckon_rest(count);
+            IS_COUNTING.store(false, Relaxed);
+        }));
+    }
+    threads
+}
+
+fn reckon_rest(threads: usize) {
     let allowed = sched_getaffinity(Pid::from_raw(0)).unwrap_or_default();
     let processors = (0..CpuSet::count()).filter(|&it| allowed.is_set(it) == Ok(true)).count();
     let nodes = mount_table::count_of_nodes().unwrap_or(0);
-    let rest = rest_for(nodes, threads.len(), processors.max(1));
+    let rest = rest_for(nodes, threads, processors.max(1));
     REST_MILLISECONDS.store(rest.as_millis() as u32, Relaxed);
-    threads
 }
 
 fn rest_for(nodes: usize, threads: usize, processors: usize) -> Duration {
