@@ -239,6 +239,7 @@ Each later one has a file:
 - [After a crash, young files needed a search of their whole directory](crash-in-big-directory.md)
 - [Many nodes on one machine spent it on searching its threads](crowded-machine-collapses.md)
 - [Searches of the machine's threads waited for the table of mounts](searches-wait-for-mount-table.md)
+- [The search for starved threads spent its rests in a busy loop](resting-reliever-spins.md)
 - [After a crash, a synced young file had times from before it was made](young-file-has-early-times.md)
 - [A damaged journal header kept a dead member from being recovered](damaged-header-stops-replay.md)
 - [An open file description's lock gave `EDEADLK`](description-lock-gives-edeadlk.md)

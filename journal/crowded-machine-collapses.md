@@ -26,3 +26,9 @@ It covers the search for pins, and the other two have only the audit's run above
 ## The cost
 
 By reading, and only on such a crowded machine: a starved thread can be found up to 2 or 10 s later, a call in a jam can be taken for up to 5 s older than it is, and pages that were written back are kept for longer.
+
+## Attempts to break it
+
+Two bugs were found: [every search waited for the table of mounts](searches-wait-for-mount-table.md), and [one thread spent its rests in a busy loop](resting-reliever-spins.md).
+By reading, a rest loses no store, since only a search lets go of a page. A user's mounts are not counted, so a user can lengthen a rest only by starting threads on a machine that is already crowded, and only up to the limits above.
+There, a thread that is starved at an ordinary priority gets loans for 200 ms after each search, and so for as little as a tenth of the time. Whether that can get its node fenced was not tried.

@@ -208,6 +208,9 @@ impl Relief {
         let others = if must_search { self.search_machine() } else { Vec::new() };
         if !(self.needy.is_empty() && others.is_empty()) {
             self.lend(&others, ROUND);
+        } else if is_held_up && !must_search {
+            // While the event loop is silent, the next round follows at once.
+            sleep(STARVED_AFTER);
         }
         let may_have_a_page =
             |&thread: &u32| state_of(thread) == Some('R') && may_be_at_file_work(thread);
