@@ -22,3 +22,7 @@ After each signal, the supervisor looks every 50 ms until it gets an answer. It 
 ## The cost
 
 None.
+
+## Attempts to break it
+
+It was only read, and no fault was found. A signal that comes while the supervisor is looking is kept for the next look.

@@ -10,7 +10,7 @@ The kernel asks a second time for the pages of an ordinary read or fault. By rea
 ## The cause
 
 The supervisor could not tell whether the daemon had answered its latest read, so it failed that read to unlock its pages.
-By reading, that could also have left a stale page. The daemon woke with a request whose pages were no longer locked, and recalls go around the pages of an unanswered read.
+By reading, that could also have left a stale page. The daemon woke with a request whose pages were no longer locked, and recalls go around the pages of an unanswered read. Thirteen such pauses under load did not show that.
 
 ## The fix
 

@@ -23,3 +23,7 @@ By reading: one thread, and a lock that is taken at each open and each request f
 ## What is left
 
 What a number took before the node knew of its range stays on that number's own allowance. [Ranges from a directory service](unknown-user-numbers-deny-locks.md) are still unknown.
+
+## Attempts to break it
+
+It was only read. A lock or an open file is given back to the account that was charged for it, so a change of the ranges meanwhile upsets no count.

@@ -35,4 +35,5 @@ By reading, the daemon parses 80 bytes once more for each read into the cache. T
 ## Attempts to break it
 
 The first fix failed that read, and so [a pause gave a program an error](frozen-read-is-failed.md).
-A hand-back after an early hiding was only read: each hidden end is reported before it is hidden, and the hand-back waits for the hiding, so the daemon shows them all again.
+A daemon was woken six times after an early hiding, three of them with the purge still stuck. Each time an append landed at the true end, and the kernel had the true sizes half a second later.
+Another was frozen at a read 13 times, for 3 s each, while four programs read pages that a second node kept changing. None got an error or old data.

@@ -28,3 +28,8 @@ Measured on four crowded cores: 8, 48 and 100 programs of one user mapped, store
 ## What is left
 
 By reading, a pin is still [one that the daemon cannot see](unseen-pin-loses-store.md) if its program blocks the look at its own memory, or if the search passes its user over and another user opened the file.
+
+## Attempts to break it
+
+To get a false `EIO`, a program stored and synced 15 MiB again and again on four cores, beside a lasting pin, 3,000 idle processes of its own user and 32 spinning ones, and then 8,000 and 128. None of its 34 syncs failed.
+By reading, memory stays bounded while nothing is given up, since write-backs wait for room.
