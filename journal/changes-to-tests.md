@@ -938,3 +938,15 @@ Two scripts call a folder `shot` in place of `work`.
 The tests of mounts now look at the children of every thread. Their limits are the same.
 
 `a_reset_gets_no_node_fenced_while_two_masters_pass_only_small_packets` must now pass, with the same steps. A story in which all three masters have the flaw takes its place as an expected failure.
+
+## Dated leaves and starved callers: a second reading
+
+Read and run by someone who wrote none of the changes.
+
+| Change | Is it as strict? |
+|---|---|
+| `repair-outgrows-reserve` insists after a refusal | Yes, and stricter. The second run must still find the damage, repair it and warn, so the first cannot have made the repair. |
+| `a_caller_that_is_starved_anywhere_causes_no_early_end` was added | Yes, since the older test is unchanged. Its seeds are fixed, so it cannot fail by chance. |
+| The simulator's test of scale was not changed by [dated leaves](copy-from-clean-stop-believed.md) | No. It allowed each of 300 nodes half as many bytes again as each of 75, and those now read the whole ledger. So the limit had risen from 28 kB to 120 kB. |
+
+The reader therefore replaced that ratio by the former limit of 28 kB, and holds the 75 nodes to it too, apart from one reading of the ledger.

@@ -17,6 +17,7 @@ A repair is safe to interrupt because new trees go to free blocks, or through th
 
 The plan used only to warn of the first, and with `--yes` the repair went ahead before anybody had read that. It now stops with nothing written, and says to copy the disk and insist.
 So nobody takes the risk unawares, at the cost that a script which repairs such a volume fails. The repair itself is no safer.
+The refusal comes before `--json` prints its plan, so that needs `--risk-interruption` too, which changes nothing without `--yes`.
 
 A fix is left to try for the first: to replace the trees in several passes, each of which frees room for the next. For the second there is no room to find.
 

@@ -27,6 +27,18 @@ In 85 trials of the first test's workload with the fix, 44 of them beside 12 mor
 By reading: on a node with queued callers, one listing of the threads each second, with two system calls for each thread of ordinary priority. It is not made on the event loop.
 A thread of low priority that starves in another file system's code may then get loans too, as it already did during a late recall.
 
+## Attempts to break it
+
+A user cannot make the list of watched threads grow without limit. It has one entry for a thread, which goes in the first round that finds it asleep, ended or running.
+
+A user can keep the helping thread busy, though, while any caller is queued. It took 40% of a processor with 3,000 blocked threads of low priority, and 47% with 200 starved programs that called `exec` over and over and never used the volume.
+Both figures were 0.1% without the fix, and fell back when the threads had gone. By reading, a user could do as much before, with threads that had each just made a request.
+
+Those 200 programs never held the helping thread in its reading of a stack, in 100 looks over 20 s. Nor does an `exec` that is stuck in a `close` on the user's own FUSE mount block such a reading, on Linux 7.3.
+Older kernels keep their lock for longer there, and were not tried. If it does block there, a runnable thread of low priority no longer has to starve before its stack is read.
+
+The script passed 15 runs of 15, three at a time on four cores, and root waited 0.5 s at most.
+
 ## What is left
 
 A waiter that has made no request lately is not known to the node, so it starts no listing. That, and the time that it takes to notice a thread, are part of [an open bug](starved-threads-slow-a-node.md).

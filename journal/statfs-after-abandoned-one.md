@@ -19,3 +19,7 @@ Each question keeps its deadline. A census first waits for the answers that are 
 ## The cost
 
 By reading: the `statfs` after an abandoned one takes up to a round trip more, or up to a second if a node has just gone silent.
+
+## Attempts to break it
+
+It was read for longer waits. All the old questions share a deadline that has at most a second left, so a census waits for 2 s at most, and a node that stays silent delays no later one. Nothing was found.

@@ -19,3 +19,9 @@ Nodes keep one journal's room for each node, which was 288 MiB. `status` counted
 ## The cost
 
 By reading: the room that `status` shows, in its JSON too, is up to 32 MiB less for each node. So with 96 nodes it warns 3 GiB sooner.
+
+## Attempts to break it
+
+The seed was run twice more, once with `status` asked every few seconds. It warned from 222 MiB down, and so 20 s before the room ran out. The workload still fills that host, so the recorder still reports `ENOSPC` in a run of that seed.
+
+By reading, the warning comes only as much sooner as the nodes really keep back. So the demo, which fails unless all is well, needs 256 MiB more on its host with eight nodes. No test that expects all to be well has a small store.
