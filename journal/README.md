@@ -352,7 +352,6 @@ Each later one has a file:
 - [A repair put rescued files into a user's `/lost+found`](repair-into-users-lost-found.md)
 - [Masters kept inodes from before a repair](repair-undone-by-master.md)
 - [Replay took a bad record header for the end of the journal](replay-stops-at-bad-header.md)
-- [A node was fenced because most masters' links dropped large packets](reset-meets-small-packets.md)
 - [Any reader could condemn the right disk](right-disk-condemned.md)
 - [Rot in a journal's last record lost fsynced changes silently](rot-in-last-record.md)
 - [One rotten record kept a crashed node's locks until a repair](rotten-journal-holds-locks.md)
@@ -378,6 +377,7 @@ Each later one has a file:
 - [A disk that had been put to another use was still taken for the volume](reused-disk-is-written-over.md)
 - [A repair of a full volume could be refused, or be unsafe to interrupt](repair-of-full-volume.md)
 - [Somebody with a range of user numbers could deny everybody record locks](many-user-numbers-deny-locks.md)
+- [A cure for one node's fencing stopped the whole farm](large-probes-stopped-the-farm.md)
 - [A range of user numbers that was given out after the mount could deny everybody record locks](late-user-numbers-deny-locks.md)
 - [Calls gave `EIO` under `--hot-policy bounce` on 96 nodes](bounce-gives-eio.md)
 - [`statfs` was up to 3 s late, and briefly counted a deleted, open file as free](statfs-is-late.md)

@@ -937,7 +937,7 @@ Two scripts call a folder `shot` in place of `work`.
 `purging_many_dirty_pages_takes_few_threads` once counted no threads, on a busy machine. It looked only at the children of the daemon's first thread, and by reading a supervisor is the child of the thread that started it until that has ended.
 The tests of mounts now look at the children of every thread. Their limits are the same.
 
-`a_reset_gets_no_node_fenced_while_two_masters_pass_only_small_packets` must now pass, with the same steps. A story in which all three masters have the flaw takes its place as an expected failure.
+`a_reset_gets_no_node_fenced_while_two_masters_pass_only_small_packets` had to pass for a while, with the same steps. That [cure was undone](large-probes-stopped-the-farm.md), and the two stories that came with it have gone. The story is expected to fail again, exactly as before.
 
 ## Dated leaves and starved callers: a second reading
 

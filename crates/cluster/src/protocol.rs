@@ -87,8 +87,6 @@ pub struct Echo {
     pub grade: Grade,
     /// Another member's link to the disk is bad. Find out whether this one's is too.
     pub wants_comparison: bool,
-    /// Another member has lost most masters. Find out whether they can take large packets.
-    pub wants_size_test: bool,
     /// Some member's flush has stalled. Find out whether this one's do too.
     pub wants_flush: bool,
     /// The master must have a member fenced, and cannot change the view. Ask another to take over.
@@ -133,19 +131,10 @@ impl Pulse {
     /// Whether its links to most serving masters are in trouble or silent, which puts the fault at
     /// its own end.
     pub fn has_trouble_with_most(&self, view: &View) -> bool {
-        let troubled =
-            view.serving().filter(|&it| self.grade_of(it) != Grade::Good || self.has_lost(it));
+        let is_lost = |master| self.lost_masters.iter().any(|loss| loss.master == master);
+        let troubled = view.serving().filter(|&it| self.grade_of(it) != Grade::Good || is_lost(it));
         let is_all_well = self.troubled_links.is_empty() && self.lost_masters.is_empty();
         !is_all_well && troubled.count() * 2 > view.serving().count()
-    }
-
-    pub fn has_lost(&self, master: MasterId) -> bool {
-        self.lost_masters.iter().any(|loss| loss.master == master)
-    }
-
-    pub fn has_lost_most(&self, view: &View) -> bool {
-        let lost = self.lost_masters.iter().filter(|loss| view.is_serving(loss.master)).count();
-        lost > 0 && lost * 2 > view.serving().count()
     }
 
     /// False for what no member sends, and would be slow to judge.

@@ -156,9 +156,6 @@ pub struct Evidence {
     last_served_at: Option<Instant>,
     /// A live member's link to the disk has just gone bad.
     pub wants_comparison: bool,
-    /// A live member that this master hears has lost most of the others, which will soon fence it.
-    /// Their links may be dropping large packets, and it may be the only one to have sent any.
-    pub wants_size_test: bool,
     /// A live member's flush has stalled.
     pub wants_flush: bool,
     /// A blame has lapsed with its member still live, so this master cannot be writing the view.
@@ -174,7 +171,6 @@ impl Evidence {
             sign_of_life: (view.disk_serial, now),
             last_served_at: None,
             wants_comparison: false,
-            wants_size_test: false,
             wants_flush: false,
             wants_relief: false,
         };
@@ -215,7 +211,7 @@ impl Evidence {
     pub fn pulse(&mut self, member: Incarnation, pulse: Pulse, now: Instant) -> bool {
         let Some(witness) = self.witnesses.get_mut(&member) else { return false };
         let was_heard = witness.is_heard(now);
-        if !pulse.has_lost(self.me) {
+        if pulse.lost_masters.iter().all(|loss| loss.master != self.me) {
             let since = witness.contact.filter(|_| was_heard).map_or(now, |(since, _)| since);
             witness.contact = Some((since, now));
             witness.silence = Duration::ZERO;
@@ -256,7 +252,7 @@ impl Evidence {
     /// It is not silent, though its pulses may be too far behind to say anything else of it.
     pub fn flooded_by(&mut self, member: Incarnation) {
         if let Some(witness) = self.witnesses.get_mut(&member)
-            && !witness.pulse.has_lost(self.me)
+            && witness.pulse.lost_masters.iter().all(|loss| loss.master != self.me)
         {
             witness.silence = Duration::ZERO;
         }
@@ -300,13 +296,10 @@ impl Evidence {
         }
         let live = || self.witnesses.iter().filter(|(id, _)| view.is_live(**id)).map(|(_, it)| it);
         let heard = live().filter(|witness| witness.is_heard(now)).count();
-        // One that says it has lost this master is about to count as unheard, and may do so too late.
-        let is_silent = |it: &&Witness| !it.is_heard(now) || it.pulse.has_lost(self.me);
-        let silent = live().filter(is_silent).filter(|witness| !witness.refused).count();
+        let silent = live().filter(|witness| !witness.is_heard(now) && !witness.refused).count();
         let with_disk = self.heard(now).filter(|(_, witness)| witness.has_disk(now)).count();
         self.wants_comparison =
             live().any(|it| it.disk_link_bad_since.is_some_and(|since| now - since < COMPARISON));
-        self.wants_size_test = live().any(|it| it.is_heard(now) && it.pulse.has_lost_most(view));
         self.wants_flush = live().any(|it| it.is_heard(now) && it.pulse.has_stalled_flush);
         let has_lapsed = |(_, at): (Cause, Instant)| (LATE..2 * LATE).contains(&(now - at));
         self.wants_relief = live().any(|it| it.is_heard(now) && it.blamed.is_some_and(has_lapsed));

@@ -170,9 +170,8 @@ fn handle(server: &Server, state: &mut State, member: Incarnation, message: ToMa
 fn echo(state: &mut State, member: Incarnation) {
     let State { view, links, evidence, .. } = state;
     let grade = evidence.gauge(member).grade();
-    let Evidence { wants_comparison, wants_size_test, wants_flush, wants_relief, .. } = *evidence;
-    let epoch = view.epoch;
-    let echo = Echo { epoch, grade, wants_comparison, wants_size_test, wants_flush, wants_relief };
+    let Evidence { wants_comparison, wants_flush, wants_relief, .. } = *evidence;
+    let echo = Echo { epoch: view.epoch, grade, wants_comparison, wants_flush, wants_relief };
     links[&member].send(&ToMember::Echo(echo));
 }
 

@@ -171,7 +171,7 @@ impl Core {
     }
 
     /// Each master answers in kind. A link that cannot carry either packet falls silent.
-    pub(super) fn test_large_packets(&self, now: Instant) {
+    fn test_large_packets(&self, now: Instant) {
         if now >= self.health.next_size_test.get() {
             self.health.next_size_test.set(now + LASTING_TROUBLE);
             self.masters.broadcast(&ToMaster::Probe(full_size_padding()));

@@ -358,9 +358,6 @@ impl Core {
         if echo.wants_comparison {
             self.probe_all_links();
         }
-        if echo.wants_size_test {
-            self.test_large_packets(now);
-        }
         self.flushes.is_one_wanted.update(|is_wanted| is_wanted || echo.wants_flush);
         self.gossip();
     }
