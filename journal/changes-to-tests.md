@@ -949,4 +949,4 @@ Read and run by someone who wrote none of the changes.
 | `a_caller_that_is_starved_anywhere_causes_no_early_end` was added | Yes, since the older test is unchanged. Its seeds are fixed, so it cannot fail by chance. |
 | The simulator's test of scale was not changed by [dated leaves](copy-from-clean-stop-believed.md) | No. It allowed each of 300 nodes half as many bytes again as each of 75, and those now read the whole ledger. So the limit had risen from 28 kB to 120 kB. |
 
-The reader therefore replaced that ratio by the former limit of 28 kB, and holds the 75 nodes to it too, apart from one reading of the ledger.
+The reader therefore replaced that ratio by the former limit of 28 kB, and holds the 75 nodes to it too, apart from one reading of the ledger. A further reader agrees that this is as strict as the test was before.
