@@ -888,6 +888,8 @@ Read by someone who wrote none of the changes. Nothing was run.
 It is expected to fail, and the case that it showed, a file that is created executable, has been cured. That case is now in `full-master-lets-program-change`, which must pass.
 The old script writes its file with no execute bit and then sets one, which still shows the bug. And `intercept` in `tools.py` can spare calls by their first argument; without that, its filter is the same.
 
+A second reader found both as strict. The old case now has to pass, the changed script has the same verdict and showed its bug in 9 of 9 runs, and the filter's jumps are right with and without `spared`.
+
 ## A second reading of the fuzz tests' count of panics
 
 Read by someone who did not write it. Since 007feea, a panic on a thread with `::` in its name fails no fuzz case. **That is as strict.** Only the test harness gives such names,

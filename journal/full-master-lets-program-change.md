@@ -19,15 +19,26 @@ That call then fails as an open would have, with `ENFILE` or `ETXTBSY`. Files th
 
 ## The test
 
-[`full-master-lets-program-change`](../tests/bugs/wrong/full-master-lets-program-change.py), which shows both cases without the fix. No test fills the room that is kept for programs.
+[`full-master-lets-program-change`](../tests/bugs/wrong/full-master-lets-program-change.py), which shows both cases without the fix. `a_full_master_has_room_for_programs_to_run_but_not_without_end`, among the lock protocol's tests, fills the room that is kept for programs.
 
 ## The cost
 
-All by reading. The first write to a file that was created executable can wait for a master's answer, and so gives `EIO` if the masters have just gone away.
+The first write to a file that was created executable can wait for a master's answer. With all masters stopped it gave `EIO` after 25 s, where it used to succeed at once.
+Creating, writing and closing 2,000 such files took 0.47 ms each in a development build, and 0.27 ms in a release build without the fix; that is one run of each. The rest is by reading.
 
 An `exec` can now fail. With the default 2 GiB, that takes 180,000 claims of one user at one master, of which at least 50,000 are for running programs. If other locks have filled the master, it takes 26,000 such claims in all.
 A node needs one claim for each program, however many processes run it. Record locks and claims could take two thirds of a master's memory, and with some 200,000 running programs can now take 93%.
+Glocks keep their third all the same, so such a master can pass its budget by about a quarter. That takes several users, since one user's claims stop at 23%.
 
 ## What is left
 
 [A file that is made executable while it is open, stores through a mapping, and a fenced node's programs](full-master-loses-etxtbsy.md).
+
+## Attempts to break it
+
+Nothing broke.
+
+- Eight workers on four nodes made about 3,200 programs with `cp`, `install`, `tar`, `git`, `strip` and two linkers, while one master was killed and another paused. Each was at once run on two nodes, opened for writing on the second, and run again. No call failed, and no such round took much over 3 s.
+- Two other nodes tried without pause to run each of 2,400 programs while it was being created. No write was refused. By reading one can be, with `ETXTBSY`; on a local file system the same race fails the `open`.
+- With all masters stopped, a first write, truncate and allocation each gave `EIO` and changed nothing. Afterwards the write succeeded when tried again, and no claim was left behind, even by a writer that had been killed. A handle kept its claim through a fencing.
+- Sixty appends of 5 MiB to new programs, half of them through an io_uring, arrived whole. The kernel sends a call's pieces one at a time, so none can pass another that waits for the claim.

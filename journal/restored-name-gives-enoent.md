@@ -26,3 +26,10 @@ An answer that is recorded afresh prolongs the name's record, but no longer chan
 ## The cost
 
 None is known.
+
+## Attempts to break it
+
+Nothing broke. By reading: a rename forgets the records of both its names and carries the newest one across, which an old answer now leaves alone. After a recall has taken the record,
+an old answer can still make a new one with its old inode, but that recall's lapse has the newest, and a straggler's guard expires the name whatever it stands for.
+
+The simulator passed 1,700 fresh seeds each of `names`, `moves` and `growth`, and 1,200 of `permissions`. The script passed nine more runs, three at a time on four cores.

@@ -299,6 +299,35 @@ fn a_user_has_one_share_of_a_master_for_all_nodes_and_keeps_it_through_a_rebuild
 }
 
 #[test]
+fn a_full_master_has_room_for_programs_to_run_but_not_without_end() {
+    let mut rig = rig_with_a_small_master(1);
+    let mut ids = 2..;
+    let mut fill = |rig: &mut Rig, family, mode| {
+        let mut granted = 0;
+        for user in 1000..1030 {
+            for id in ids.by_ref().take(1000) {
+                let operation =
+                    Operation::Set { mode, range: bytes(id, id), wait: Waiting::No, user };
+                let target = Target { family, ..FCNTL };
+                rig.on_node(A, |node| node.record(target, Owner { id, pid: 100 }, operation));
+                match rig.outcome(A) {
+                    DONE => granted += 1,
+                    TOO_MANY => break,
+                    other => panic!("{other:?}"),
+                }
+            }
+        }
+        granted
+    };
+    // A lock of one range with an owner of its own costs 9.
+    let locks = fill(&mut rig, Family::Fcntl, Read);
+    assert_eq!(locks, (SMALL_BUDGET / 3 * 2).div_ceil(9));
+    assert_eq!(fill(&mut rig, Family::Execution, Write), 0);
+    let programs = fill(&mut rig, Family::Execution, Read);
+    assert!(programs > 300 && 9 * (locks + programs) < SMALL_BUDGET, "{programs}");
+}
+
+#[test]
 fn splits_that_are_all_asked_for_at_once_stay_within_the_share() {
     for downgrades in [false, true] {
         let mut rig = rig_with_a_small_master(1);
