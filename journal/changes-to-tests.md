@@ -952,3 +952,20 @@ Read and run by someone who wrote none of the changes.
 | The simulator's test of scale was not changed by [dated leaves](copy-from-clean-stop-believed.md) | No. It allowed each of 300 nodes half as many bytes again as each of 75, and those now read the whole ledger. So the limit had risen from 28 kB to 120 kB. |
 
 The reader therefore replaced that ratio by the former limit of 28 kB, and holds the 75 nodes to it too, apart from one reading of the ledger. A further reader agrees that this is as strict as the test was before.
+
+## Supervisors, large packets and shared code: a second reading
+
+Read and run by someone who wrote none of the changes.
+
+| Change | Is it as strict? |
+|---|---|
+| `Farm::supervisors` reads the children of every thread | Yes. It can only find more, the daemons start nothing but supervisors, and both of its users have one node. A count of zero still fails. Its cause remains a reading. |
+| The story of two masters that pass only small packets had to pass | It was stricter. The reader [undid its cure](large-probes-stopped-the-farm.md), and with that the story is again word for word what it was. |
+| `a_disk_that_is_slow_for_all_does_not_excuse_a_hung_recall` has twelve runs | Yes. Its first seed is the same, and it must still panic with the same words. The bug now needs to show in only one run, and a fix must pass in all. |
+| `late-journals-eat-reserve` stores its time in one step | Yes, and stricter. A time of zero ended the watch early, which could hide the bug. Its load, limits and verdict are the same. |
+| Five pieces of repeated code are shared, and two scripts call a folder `shot` | Yes. Each piece was compared with the copies that it replaced, and the ranges of user numbers are the same. All ten scripts and the tests of mounts gave an allowed verdict. |
+| `a_slight_delay_leaves_hardly_a_call_slow_where_nothing_else_is_late` was added | Yes, and the older test has the same four faults and limit as before. The new one can fail: with the limits on a slight delay raised to 100 ms, 128 of its 128 calls were slow. |
+| `a_caller_that_is_starved_anywhere_causes_no_early_end` was added | Yes. Like the older test it accepts an error from the read, but it does not rest on that: all 80 reads gave the right value, and 7 writes waited a second or more for the starved caller. The reader did not try to make it fail. |
+| The fuzz harness's test plants two more panics | Yes, by reading. It only adds. |
+
+The two tables that say what became of the eased tests change no test. Their counts of runs were not repeated.

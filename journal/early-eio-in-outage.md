@@ -22,7 +22,7 @@ Two more runs of that seed, with the daemon's guesses logged, showed the cause. 
 One that then sends this daemon no request, such as a client of another mount, was taken to be queued until the next census, up to 3 s later. `Supervisor::cover` reads the guess once, and a paused daemon cannot correct it.
 
 A census is now also taken half a second after the last old call has been answered, if any thread still seems queued. In one run, a guess of 8.5 s on two nodes was gone about a second after the outage.
-By reading, that costs one more census after each spell of calls that took over 3 s. A pause within that second still meets the old guess. The fix that is left to try for it is a census by the supervisor.
+By reading, that costs one more census after each spell of calls that took over 3 s, which is two a second at worst. A pause within that second still meets the old guess. The fix that is left to try for it is a census by the supervisor.
 
 ## What was tried
 
@@ -38,6 +38,12 @@ A build that gave an outage up early only for a call in the kernel, and not for 
 
 What is left needs the object that a thread waits for, and `/proc` gives only the function. Giving up on the census was [tried, and let calls outlast 30 s](outages-and-jams.md).
 One partial fix is left to try: counting only threads whose whole stack shows work on files. That would cure the script, but not a thread that is queued on another mount, and a program can block a read of its stack.
+
+## Attempts to break the extra census
+
+The simulator's `waits` and `queues` passed 2,150 fresh seeds each, and the tests of mounts and `long-queue-outlasts-deadline` passed. The rest between censuses still applies to it.
+By reading, it leaves two gaps. It is put off for as long as old calls keep ending less than half a second apart, and the regular census then does the work.
+And it can come a quarter of a second after a regular one, which halves the time for which a thread that has just left its queue is remembered. Neither was seen to do harm.
 
 ## The test
 

@@ -14,7 +14,8 @@ The links of all three masters dropped large packets, as they would behind one s
 
 With no flaw at all, two nodes of three that went deaf together were fenced after 14.9 s in place of 12.9 s, where about 12 s is promised.
 
-The cure made no difference to a partial partition with 0, 15 or 25% of the masters' packets lost, or to a node that died just after masters had paused. Each had eight runs.
+The cure made no clear difference to a partial partition with 0, 15 or 25% of the masters' packets lost, or to a node that died just after masters had paused. Each had eight runs.
+On a real network it passed `audit run bad-links` (seed 2827876433) and `audit run cuts` (seed 3227030053), whose faults come one at a time.
 
 ## The cause
 
