@@ -12,6 +12,8 @@ The budget counts the mount's record of an inode with the inode's lock. But a re
 
 A master must take in every lock that the nodes report, or it could grant one twice. It then asks them to shed, but record locks cannot be shed.
 
+By reading, the [room that a master keeps for running programs](full-master-loses-etxtbsy.md) can also take it past its budget, by about a quarter. That needs several users and some 200,000 running programs, and no test shows it.
+
 The background is in [Thirty million files](thirty-million-files.md).
 
 ## What was tried
