@@ -1,7 +1,32 @@
 # What the fixes cost
 
-Every run of the comparisons that [performance.md](../docs/performance.md#what-the-fixes-cost) sums up, newest first. That page also describes the workloads.
+Every run of each comparison, newest first. [performance.md](../docs/performance.md#what-the-fixes-cost) sums up the newest, and describes the workloads.
 **Each figure is true only of the commit that it names.**
+
+## From 5eb8357 to c03de01
+
+**By the medians, all the fixes from 5eb8357 to c03de01 cost 53% of the tasks a second at the peak, 34% of `render`'s, 43% of `hotdir`'s creates and 69% of `append`'s lines.
+c03de01 missed 41 to 45% of the peak's tasks in all three runs, where 5eb8357 missed 20% in one.**
+The builds took turns three times, with 96 nodes on 32 cores and no warm-up. No run had a wrong answer, an error, a hang or a member marked dead, and no node logged an error.
+The host was busiest in each build's first turn. Of the four rates, only `hotdir`'s ranges overlap: 5eb8357's worst run was just below c03de01's best.
+
+| | 5eb8357 | c03de01 | Ratio of medians |
+|---|---|---|---|
+| The peak, for 20 s: tasks/s | 1,348, 1,980, 1,963 | 861, 952, 927 | 0.47 |
+| The peak: tasks missed | 7,864, 0, 0 | 17,929, 16,210, 16,724 | |
+| The peak: p50, ms | 4,097, 287, 115 | 7,850, 6,975, 7,184 | 25.1 |
+| The peak: p99, ms | 12,976, 2,709, 549 | 18,500, 16,930, 17,438 | 6.44 |
+| The peak: longest task, ms | 17,438, 6,383, 1,500 | 22,753, 20,822, 21,447 | 3.36 |
+| `render`: tasks/s | 1,288, 1,710, 1,704 | 1,137, 1,120, 1,097 | 0.66 |
+| `render`: p99, ms | 675, 549, 488 | 806, 760, 806 | 1.47 |
+| `hotdir`: creates/s | 14,608, 23,921, 23,355 | 6,674, 14,768, 13,367 | 0.57 |
+| `hotdir`: p99, ms | 58, 38, 46 | 233, 102, 99 | 2.22 |
+| `append`: lines/s | 19,078, 22,097, 31,376 | 5,221, 7,001, 6,938 | 0.31 |
+| `append`: p99, ms | 58, 53, 41 | 385, 295, 270 | 5.55 |
+| Seconds that the cores waited for the host, in a turn of about 85 s | 143, 56, 24 | 94, 13, 9 | 0.23 |
+
+This has not been profiled. The peak's rate is higher than 9349bc0's below, perhaps because [crowded nodes now rest between searches](crowded-machine-collapses.md), but those two builds were not run in turn.
+The loss in `append` looks smaller than ae57eeb's below mostly because 5eb8357 was slower this time, so it is no sign of a gain.
 
 ## From b241d8f to 9349bc0
 
