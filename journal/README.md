@@ -104,7 +104,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 
 **Lost data**
 - [A store to a pinned page of a mapping is lost, though `msync` returns 0, if a pin that the daemon cannot see, such as an `ioctl`'s, meets a flood of stores, or the page could not be retained, as when the node's lease lapses](unseen-pin-loses-store.md)
-- [A store to a pinned page reaches the file late, and can undo a later truncate, or a later write of the old bytes](late-store-is-merged-late.md)
+- [A store to a pinned page reaches the file late, and can undo a later truncate, or all or part of a later write](late-store-is-merged-late.md)
 - [A punch that starts or ends within a page can wipe a store that another thread makes during the call after that thread has seen its zeros, or show it old bytes after zeros](punch-edge-is-not-atomic.md)
 - [A mapping loses a store, and shows the bytes from before it again, while another thread on that node punches the range](lent-page-brings-old-bytes-back.md)
 - [An old copy of the disk is believed if all processes stop at once and the copy is under 5 s older, or is from the moments in which over 256 nodes left together](recent-copy-of-disk-believed.md)

@@ -969,3 +969,7 @@ Read and run by someone who wrote none of the changes.
 | The fuzz harness's test plants two more panics | Yes, by reading. It only adds. |
 
 The two tables that say what became of the eased tests change no test. Their counts of runs were not repeated.
+
+## `late-store-is-merged-late` has a second case
+
+It now also shows [a later write that is mixed with the store](late-store-is-merged-late.md). The first case has the same steps and the same assertion as before, and the bug shows if either case does. Nobody else has read this change.

@@ -1,8 +1,11 @@
 """Another node reads old bytes after a direct read into a shared mapping has returned, if the mapped page left the cache during that read.
-The other disk is a second mount, paused for a moment. Right: every node sees the bytes at once."""
+And if that node then writes a record there and syncs it, the file can end up with a mixture of the two, with no error.
+The other disk is a second mount, paused for a moment. Right: every node sees the bytes at once, and the later write wins."""
 from tools import *
 
 OLD, NEW = b"old." * 1024, b"new!" * 1024
+# Each of the two changes only bytes that the other has as they were.
+BLANK, EARLIER, LATER = b"...." * 1024, b"ab.." * 1024, b"..yz" * 1024
 
 
 def seen_elsewhere(name):
@@ -10,25 +13,38 @@ def seen_elsewhere(name):
         return file.read()
 
 
-def is_stale(name):
-    save(f"{M[0]}/{name}", OLD)
-    mapping = mmap.mmap(os.open(f"{M[0]}/{name}", os.O_RDWR), len(OLD))
-    source = os.open(f"{M[2]}/source", os.O_RDONLY | os.O_DIRECT)
+def read_into_dropped_page(name, old, source_name):
+    save(f"{M[0]}/{name}", old)
+    mapping = mmap.mmap(os.open(f"{M[0]}/{name}", os.O_RDWR), len(old))
+    source = os.open(f"{M[2]}/{source_name}", os.O_RDONLY | os.O_DIRECT)
     reader = threading.Thread(target=lambda: os.preadv(source, [mapping], 0))
     os.kill(pid("node-2"), signal.SIGSTOP), reader.start(), time.sleep(0.15)
     seen_elsewhere(name)                                         # takes the pinned page out of the cache
     os.kill(pid("node-2"), signal.SIGCONT), reader.join()
+    return mapping
+
+
+def is_stale(name):
+    mapping = read_into_dropped_page(name, OLD, "source")
     at_once = seen_elsewhere(name)
     mapping.flush()
     assert at_once in (OLD, NEW) and seen_elsewhere(name) == NEW
     return at_once == OLD
 
 
+def after_later_write(name):
+    mapping = read_into_dropped_page(name, BLANK, "record")
+    elsewhere = os.open(f"{M[1]}/{name}", os.O_WRONLY)
+    os.pwrite(elsewhere, LATER, 0), os.fsync(elsewhere), os.close(elsewhere)
+    return attempt(mapping.flush), seen_elsewhere(name)[:4]
+
+
 def main():
-    save(f"{M[2]}/source", NEW)
+    save(f"{M[2]}/source", NEW), save(f"{M[2]}/record", EARLIER)
     stale = [is_stale(f"file-{number}") for number in range(5)]
-    print("stale:", stale)
-    return any(stale)
+    outcomes = [after_later_write(f"table-{number}") for number in range(5)]
+    print("stale:", stale, "\nmsync's error, and the file, after a later write:", outcomes)
+    return any(stale) or (None, b"abyz") in outcomes
 
 
 run(main)
