@@ -17,8 +17,106 @@ Known bugs are not excused. *Kept* means only that these runs did not show other
 | 73c1b25 | 22 | 18 | 74 | 1.5 million | 3 | 62 | 83 |
 | 9349bc0 | 51 | 37 | 197 | 5.0 million | 9 | 57 | 82 |
 | b8222f7 | 63 | 55 | 187 | 6.0 million | 18 | 47 | 83 |
+| c03de01 | 88 | 70 | 309 | 7.7 million | 17 | 50 | 81 |
 
 The rows do not compare directly, since they have different shares of runs that were aimed at one kind of call or fault.
+
+## At c03de01
+
+This is the code after the last fix. Fifty-eight runs drew everything from a fresh seed, and 46 of those were clean. Thirty more fresh seeds were aimed at paused daemons, pinned pages, programs, names, full stores and leaving nodes, and 24 were clean.
+Two ran at once, on four cores of a busy machine, for 34 minutes, with a release build. For about five of those minutes a third cluster shared the cores.
+The longest call took 3.0 s with no fault, 6.1 s on a bystander of one fault, and 28.3 s in all. None of the 138,583 histories was too tangled to decide.
+
+The violations of every run were read, up to three of each kind, and all belong to six open bugs. Two of those proved worse than had been written:
+a late store [can be mixed with a later write that was synced](late-store-is-merged-late.md), and a refused `exec` [can refuse an open for writing](refused-writer-refuses-exec.md). Earlier code shows both.
+
+| Bug | Runs | The evidence | A seed |
+|---|---|---|---|
+| [A store to a pinned page is merged late](late-store-is-merged-late.md) | 4 | In three, a read that came within 50 ms after such a store missed it. In one, the store replaced a later one | 78254551 |
+| [A late store that is overwritten gives `EIO`](overwritten-late-store-gives-eio.md) | 5 | Each node whose error was read had logged such a store | 78254553 |
+| [A frozen machine shows old pages](frozen-machine-stale-mapping.md) | 3 | `sendfile` or a load, within about 10 ms of waking | 99392905 |
+| [A lock on a directory](directory-lock-two-holders.md) | 6 | The holders were on different nodes | 78254556 |
+| [A refused writer refuses an `exec`](refused-writer-refuses-exec.md) | 4 | Each refusal overlapped a call of the other kind that was refused too | 96571474 |
+| [`FIONREAD` during a truncate](fionread-beside-truncate.md) | 1 | One node gave the old size 1 ms after another had given the new | 78254554 |
+
+No run showed conflicting modes, a synced `write` lost, a healthy node fenced, a call of over 30 s, a panic or an unclean `fsck`.
+The recorder allows two errors that Linux would not give. Four writes through an `io_uring` [gave `EAGAIN`](racing-ring-write-is-in-doubt.md), which breaks P60.
+And two opens gave `ETXTBSY` just after a program had ended on a node that was being fenced, and so could not give up its claim.
+
+### The promises that were broken
+
+| Promise | Broken in | Of the runs that exercised it | By |
+|---|---|---|---|
+| P2, synced data survives | 4 | 45 | [The late store](late-store-is-merged-late.md) |
+| P3, no read is stale | 7 | 59 | The late store in 4, and [the frozen machine](frozen-machine-stale-mapping.md) in 3 |
+| P6, no stale data on a cut-off node | 4 | 27 | The frozen machine in 3, and the late store in 1\* |
+| P14, no early `EIO` | 5 | 82 | [The overwritten late store](overwritten-late-store-gives-eio.md) |
+| P16, late writes never land | 1 | 24 | The late store\* |
+| P19, like one Linux machine | 4 | 88 | The overwritten late store in all, and [`FIONREAD`](fionread-beside-truncate.md) in 1 of them |
+| P25, mappings are coherent | 3 | 50 | The late store |
+| P30, file locks | 6 | 56 | [The lock on a directory](directory-lock-two-holders.md) |
+| P34, `ETXTBSY` | 4 | 16 | [The refused writer](refused-writer-refuses-exec.md) |
+| P37, only answers that Linux could give | 5 | 88 | The refused writer in 4, and `FIONREAD` in 1 |
+| P38, what `fsync` covers | 1 | 42 | The late store\* |
+| P40, what `syncfs` covers | 1 | 40 | The late store\* |
+| P41, only five seconds are lost | 1 | 46 | The late store\* |
+| P42, what was seen is not undone | 1 | 46 | The late store\* |
+| P45, a node without a lease | 1 | 32 | The late store\* |
+| P48, a loss is reported | 1 | 32 | The late store\* |
+| P112, unmounting | 1 | 11 | The overwritten late store, on other nodes while one was leaving |
+
+\* These are all one late store, with the seed 28906420. It was missed after a fault, so the recorder counts it against every promise about a loss. The store was not lost: three nodes read it within 0.6 s.
+
+- **Kept, 50:** P1, P4, P5, P13, P17, P20 to P24, P26 to P29, P32, P33, P35, P39, P43, P44, P46, P47, P49 to P53, P55, P59, P62 to P64, P70, P73, P74, P76, P78 to P82, P84 to P89, P104, P115 and P121.
+  P85 and P86 were exercised by only one run each, and P50, P82, P104 and P115 by three or four.
+- **Not exercised:** none.
+- **Not checked by the recorder, 81:** P7 to P12, P15, P18, P31, P36, P54, P56 to P58, P60, P61, P65 to P69, P71, P72, P75, P77, P83, P90 to P103, P105 to P111, P113, P114, P116 to P120, and P122 to P148.
+  Open bugs and the missed targets for speed break some of these too.
+
+### Kept here, but broken by an open bug
+
+This table comes from reading the open bugs against the promises and their exceptions. It does not name every bug that breaks each.
+
+| Promise | Open bugs |
+|---|---|
+| P4, 30 s for a lock request | [A frozen daemon before Linux 6.9](old-kernels-frozen-call.md) |
+| P13, 30 s for every call | The same, [a queue behind another user](long-queue-outlasts-deadline.md), and [a node whose three processes are killed](killed-node-leaves-unkillable-programs.md) |
+| P17, one failure costs 10 s | [Longer waits](failure-costs-over-ten-seconds.md) |
+| P20, changes are seen everywhere | [An old end behind a locked page](locked-page-keeps-old-end.md), [a killed node's mappings](killed-node-stale-mapping.md), and [zeros in place of an append](unknown-reader-sees-zeros.md) |
+| P21, renames are atomic | [A false `EEXIST`](returning-name-gives-eexist.md), and [a false `EINVAL`](cached-source-gives-einval.md) |
+| P27, deleted files stay usable | [`ESTALE` for a removed inode](removed-inode-gives-estale.md) |
+| P29 and P62, `getcwd` | [On a fenced node](getcwd-on-fenced-node.md), [after a rename](getcwd-lags-behind-rename.md), and [beside moves](getcwd-fails-beside-moves.md) |
+| P35, permissions | [Both owners are refused](chown-refuses-both-owners.md) |
+| P43, no other file's bytes | [An inode that goes back to an older copy](silent-damage-is-believed.md) |
+| P49, a daemon dies | [Programs that cannot be killed](killed-node-leaves-unkillable-programs.md), and [old mappings](killed-node-stale-mapping.md) |
+| P52, a full volume | [`EIO` in place of `ENOSPC`](full-volume-gives-eio.md) |
+| P53, a full store | [Late nodes use up the reserve](many-late-nodes-eat-reserve.md) |
+| P59, `SEEK_END` | [A hidden end is seen](hidden-end-is-seen.md) |
+| P63, a frozen machine | [A large cache stays old for as long as its purge takes](frozen-machine-stale-mapping.md) |
+| P64, a starved program | [It holds up other nodes](starved-caller-holds-up-other-nodes.md), and [their appends](starved-reader-holds-up-appends.md) |
+| P73, no healthy node is fenced | [A page that stays locked](long-locked-page-fences-node.md), [a starved program](event-loop-waits-for-starved-program.md), and [many members that leave](overlapping-faults-fence-nodes.md) |
+| P79, a bad link is one failure | [Links that are not graded](poor-links-are-not-graded.md) |
+| P82, the disk is away | [An append gets `SIGXFSZ`](hidden-end-kills-appender.md) |
+| P89, no daemon ends by itself | [One abort of the store, not traced](untraced-failures.md) |
+
+Three more are not in that table only because their saved exceptions cover an open bug: P24 ([torn long appends](uncounted-append-is-torn.md)), P44 ([a failed append that shows late](failed-write-is-seen-late.md)),
+and P84 ([a master's death without etcd](dead-master-stays-without-etcd.md)).
+
+The record agrees with what the [README](../README.md#the-promises) says of its four promises. The first (P1) was kept in 52 runs with a trace of lock modes, and the fourth (P5) in 20. The second (P2 and P3) was broken
+only in ways that it names. The third (P4 and P13) was kept in 82 runs, but has the exceptions above.
+
+### Seeds that had shown bugs
+
+These are not in the totals. A seed does not fix the scheduling, so a clean run says less than a bug's own script does.
+
+| Seed | What it had shown | Now |
+|---|---|---|
+| 10759713 | [An old end on a paused node](stuck-purge-leaves-old-ends.md) | Clean |
+| 56848333 | [`EIO` after 15 s](early-eio-in-outage.md#a-second-outage-soon-after-the-first) | Clean, and so were three more runs |
+| 56848373 | [A full store that `status` missed](status-misses-full-store.md) | The load still fills the store's host, so the recorder still reports `ENOSPC`. This time the cluster recovered, and the read-backs and `fsck` were clean. The recorder does not judge that warning |
+
+In the first run of 56848333, something took 34.6 s while a paused node could not be fenced, which the recorder excuses. A clean run's record is not kept, so the three more were made to find it.
+One of them had a step of 35.9 s, and that was two calls: a page fault that failed after 25 s, and the read with which the recorder then tests its handle. That the first was the same is a guess.
 
 ## At b8222f7
 
