@@ -11,6 +11,16 @@ functions were replaced: `mkfs` makes a volume, the check is `fsck`, and both it
 `kill -9` of the node and of a store that loses unflushed writes. That let 64 crash tests run and pass. In them the suite's `syncfs`
 became an `fsync` of every file, since the mount did not yet [hear of `syncfs`](hearing-of-syncfs.md).
 
+## At c03de01
+
+pjdfstest passed its 8,798 checks on one node, and again through three. Of xfstests, 269 passed within 400 s each, with seven at a time on eight cores of a busy machine. The crash tests used the real `syncfs`.
+At 5eb8357, 273 had passed and 11 had failed. The same 11 fail now, and four more. Three of those, 192, 477 and 705, ask for features that the volume lacks, and had not run to an end then.
+The fourth is [269](#a-failed-umount-on-a-full-volume).
+
+Eight ran out of time, and six of them were run again with 720 s. 074, 127 and 363 then passed, in 435 to 556 s, and count among the passes. 027, 204 and 707 still had not ended.
+They were then watched for a minute beside 5eb8357, with 416. The counts of files in 027, 204 and 416 grew at the same rate on both builds, so those are slow and not stuck. The watch told nothing about 707, which keeps its count steady.
+438 had run out of time at 5eb8357 too.
+
 ## What was ours
 
 | Found by | What | Now |

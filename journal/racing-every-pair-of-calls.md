@@ -79,7 +79,12 @@ one setting, so it takes many passes to say that a rare bug is gone.
 - `mknod` giving `ESTALE` after one lost race, `link` giving `ENOENT` for a live file, and `getcwd` giving `ENOENT` after two renames on one node.
 - `getcwd` giving the path of a directory that another node had removed 2 s before.
 
-## Where it stands
+## At c03de01
+
+In ten minutes on four cores, **1 of 5,078 races failed**. With the seed 897316070, `getcwd` gave the old path while its own node's rename was still running, though another node had seen that rename.
+That is [an open bug](getcwd-lags-behind-rename.md). The races made 1.4 million calls, and the longest took 3.0 s. The sections below are about earlier commits.
+
+## Where it stood at 6de2d30
 
 **No pass has been clean, so the races are not part of `make test`, and the clean hour has not been run.** But since the fixes for
 sizes, names and permissions, no race has shown lost data or let a user change what they may not. The first 27,000 showed no second winner either,
