@@ -148,6 +148,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A user can delay the start of a supervisor or an undertaker, or the reopening of a SAN device, by holding the lock of `/proc` itself](user-delays-supervisors-start.md)
 
 **Hangs, crashes and healthy nodes that are fenced**
+- [A saturated farm of 96 nodes went on giving `EIO` after a fault had ended](crowded-farm-stays-jammed.md)
 - [Every node empties its cache, which stalled a busy farm for 16 s, if the store is away for over a second](store-restart-empties-caches.md)
 - [Programs cannot be killed if a node's daemon, supervisor and undertaker are killed together](killed-node-leaves-unkillable-programs.md)
 - [Calls give `EIO` if a master dies, or a holder is stuck, while etcd has no quorum](dead-master-stays-without-etcd.md)

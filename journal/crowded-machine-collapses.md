@@ -23,6 +23,8 @@ A node that has a processor to itself never rests.
 [`crowded-machine-collapses`](../tests/bugs/stuck/crowded-machine-collapses.py) counts the daemons' reads while they keep pages. Each made 11.6 for each thread of the machine in 8 s, and now makes 0.2.
 It covers the search for pins, and the other two have only the audit's run above. With the fix, no call of that run failed, and its longest wait was 6.4 s, in a debug build on a machine that was also compiling.
 
+With 96 nodes on 32 cores the audit's load now runs, but [errors outlast a fault](crowded-farm-stays-jammed.md) there.
+
 ## The cost
 
 By reading, and only on such a crowded machine: a starved thread can be found up to 2 or 10 s later, a call in a jam can be taken for up to 5 s older than it is, and pages that were written back are kept for longer.

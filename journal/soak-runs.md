@@ -1,5 +1,20 @@
 # The soak runs
 
+## At c03de01
+
+An hour in all, with a release build and fresh seeds. **Three of 16 runs failed.** No run lost synced data or left an unclean volume.
+
+| What | Minutes | Runs | Faults | Calls | Failed |
+|---|---|---|---|---|---|
+| `soak` with 3, 4 or 8 nodes, on four cores of a busy machine | 47 | 15 | 192 | 19 million | **2** |
+| `any` for 600 s with 96 nodes, on 32 cores | 13 | 1 | 12 | 13 million | **1** |
+
+| Seed | What was seen | Open bug |
+|---|---|---|
+| 1582926143 | One stale load from a mapping, just as a frozen machine woke | [A frozen machine shows old pages](frozen-machine-stale-mapping.md) |
+| 1819845242 | 82 violations. The 17 that the timeline prints are all of such loads, within 4 ms of the waking. The judge files most under the fourth promise, since a write was missed and then seen | The same |
+| 817691798 | Errors on healthy nodes for eleven minutes, slow recoveries, and a healthy node fenced | [A saturated farm stays jammed](crowded-farm-stays-jammed.md) |
+
 ## At 18e4d50
 
 Six machines each ran the soak for about 21 minutes, with a debug build and 3 to 8 nodes. **Of 42 runs with 557 faults, one failed.** None lost data or showed old data.
