@@ -26,6 +26,9 @@ pub struct Campaign {
     /// Where runs keep their clusters and records [default: $TMPDIR, or /var/tmp]
     #[arg(long, global = true)]
     out: Option<PathBuf>,
+    // This leaves a passing run's record to be read or judged again. No gain was measured. It is
+    // off because a soak's records would pile up on the disk. Turn it on to study a run that
+    // passes. No journal entry covers it, and only its `--help` describes it.
     /// Keep the records of runs that pass, too
     #[arg(long, global = true)]
     keep: bool,

@@ -54,6 +54,10 @@ enum Command {
         /// How long to draw faults for; 0 injects each once
         #[arg(long)]
         seconds: Option<u64>,
+        // `bounce` keeps hot locks moving, and so tests their handoffs: it failed two scenarios
+        // before it was mended (journal/bounce-against-defer.md). What more it finds was not
+        // measured. It is off because clusters use `defer`. Choose it after a change to how locks
+        // move. A soak draws both.
         #[arg(long, default_value = "defer", value_parser = HOT_POLICIES)]
         hot_policy: String,
         /// Draw from these instead of the scenario's own faults

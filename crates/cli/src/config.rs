@@ -46,6 +46,7 @@ pub struct Config {
     pub folder: PathBuf,
     #[serde(deserialize_with = "from_hexadecimal")]
     pub cluster_id: u128,
+    // This is on by default. `no_tls` in init.rs says what doing without it gains, and when to.
     pub tls: bool,
     pub etcd: Etcd,
     /// There is either this or a device.
@@ -73,6 +74,10 @@ pub struct Store {
     #[serde(default = "beside_the_file")]
     pub folder: PathBuf,
     pub size: Size,
+    // This lets a test on one machine find a missing flush, by making a kill of the store a power
+    // cut. Its gain was not measured, but 64 crash tests of xfstests ran with such a store
+    // (journal/outside-suites.md). It is off because it throws writes away on purpose. Turn it on
+    // only in tests of crashes, as the audit does. docs/block-store.md describes it.
     pub lose_unflushed: bool,
 }
 
@@ -80,6 +85,11 @@ pub struct Store {
 #[serde(deny_unknown_fields)]
 pub struct Device {
     pub path: PathBuf,
+    // `init` writes "reservations". "weak-reservations" and "agent" let a cluster use a device
+    // whose reservations fall short, or that has none. They were not measured against it for speed.
+    // They are off, and never detected, because then only a fence agent is sure to stop a dead
+    // node's writes. Choose one only for such a device. See journal/fencing-on-a-san.md and
+    // journal/weak-reservations-late-write.md.
     pub fencing: Fencing,
 }
 
@@ -103,13 +113,30 @@ pub struct Masters {
 #[serde(deny_unknown_fields)]
 pub struct Nodes {
     pub memory: Size,
+    // An agent powers a fenced machine off, so that its programs cannot go on reading old pages.
+    // Without one, a machine that woke from a freeze showed one old page for up to 9 ms in three
+    // runs, and a large cache takes longer (journal/frozen-machine-stale-mapping.md). That gain was
+    // not measured with a real power controller. It is off because only the operator knows the
+    // command, and a broken agent holds the node's locks until an operator acts
+    // (journal/weak-reservations-late-write.md). Set it wherever machines can be powered off from
+    // afar. A device that fences weakly, or not at all, needs it.
     pub fence_agent: String,
+    // The trace lets something outside check that no two nodes held conflicting modes: it showed a
+    // planted double grant in the same millisecond (journal/planting-bugs-for-the-audit.md). It is
+    // off because it costs a `write` for each change of mode, and its files keep growing. What that
+    // costs in speed was not measured. Turn it on for an audit, or to see why a lock moves slowly.
+    // docs/trace.md describes it.
     pub trace: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Metrics {
+    // This gives Prometheus the figures for the alerts and the dashboard in monitoring/. Neither
+    // its gain nor its cost was measured. It is off because it opens ports without TLS, which
+    // anyone who reaches them can read. Turn it on when a Prometheus is to watch the cluster. No
+    // journal entry covers the switch: journal/looking-into-a-stuck-farm.md says only how far the
+    // dashboard was checked. See docs/watching.md.
     pub enabled: bool,
     pub store_port: u16,
     pub master_port: u16,
@@ -133,6 +160,12 @@ pub struct Local {
 #[serde(rename_all = "lowercase")]
 pub enum HotPolicy {
     Defer,
+    // `bounce` is faster when few nodes share a file: 2 nodes made 5,410 appends a second with it,
+    // and 884 with `defer`. It is off because it does not grow with the farm: 96 nodes did 161
+    // render tasks a second with it, and 797 with `defer`. Those are single runs on a busy machine
+    // (journal/bounce-against-defer.md), from before `bounce` too deferred a lock with a long line
+    // (journal/bounce-gives-eio.md). Turn it on for a farm of up to about 8 nodes that mostly
+    // append to shared files, or for a test that needs locks to move.
     Bounce,
 }
 

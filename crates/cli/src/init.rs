@@ -35,6 +35,11 @@ pub struct Arguments {
     /// The volume's size
     #[arg(long, default_value = "1T")]
     size: Size,
+    // This saves the cipher's work, but one run of the main job without TLS showed no difference
+    // (journal/where-the-main-jobs-time-goes.md). In a profile of the store, the cipher was 6% of
+    // the event loops' time (journal/tls-provider.md). It is off because without TLS anyone who can
+    // reach a port is a member, including every local user. Turn it on only to measure or debug a
+    // throwaway cluster.
     /// Neither encrypt nor authenticate connections
     #[arg(long)]
     no_tls: bool,

@@ -21,6 +21,10 @@ const LAST_WAIT: Duration = Duration::from_secs(1);
 static IS_STARTED: AtomicBool = AtomicBool::new(false);
 static LOG: Log = Log::new(|line| io::stderr().write_all(line));
 
+// `GLOCKWORKS_LOG=debug` logs more. Neither its gain nor its cost was measured. It is off because
+// it fills the log sooner, and lines that overflow the queue are dropped. Set it while looking into
+// a fault. No journal entry covers it, apart from a bug in reading it
+// (journal/what-an-ordinary-user-could-do.md). See docs/deployment.md.
 /// `GLOCKWORKS_LOG` overrides `level`.
 pub fn start(level: &str) {
     // On top of `level`, or a word such as "verbose" would name a module and silence all others.

@@ -30,6 +30,9 @@ pub struct DrainArguments {
     config: ConfigArgument,
     /// Its name, as `status` shows it
     master: String,
+    // This brings a drained master back without restarting it. The gain was not measured. It is off
+    // because it reverses the command. Turn it on once the reason for the drain has passed. No
+    // journal entry covers it; docs/runbook.md does.
     /// Let it take its share again, as restarting it also does
     #[arg(long)]
     undo: bool,

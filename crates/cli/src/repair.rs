@@ -13,16 +13,31 @@ use crate::progress::Stages;
 
 #[derive(clap::Args)]
 pub struct Arguments {
+    // This makes a damaged volume usable without a backup. The gain was not measured. It is off
+    // because a repair writes to the volume and can discard data: a journal that is beyond mending
+    // takes up to 30 s of one node's changes with it. Turn it on when `fsck` has found damage, and
+    // the volume is unmounted everywhere. See journal/repairing-a-volume.md.
     /// Mend an unmounted volume: show what that takes, then ask
     #[arg(long)]
     pub repair: bool,
+    // This lets a repair run with no terminal. No gain was measured. It is off so that somebody
+    // reads what would be lost first. Turn it on in a script, or after reading the plan.
+    // journal/repair-outgrows-reserve.md tells of a warning that it once let pass unread.
     /// Make the repair without asking
     #[arg(long, requires = "repair")]
     yes: bool,
+    // This lets a repair go ahead although crashed nodes have left their keys on the disk. No gain
+    // was measured. It is off because a key may belong to a node that is only paused, which would
+    // lose what it had not synced. Turn it on when the nodes are known to be dead. See
+    // journal/repairing-a-volume.md and journal/key-outlives-its-node.md.
     /// Fence the nodes that crashed with the volume mounted, instead of refusing to repair. If the
     /// disk cannot fence, power them off first
     #[arg(long, requires = "repair")]
     fence_crashed: bool,
+    // This allows a repair whose new trees fit neither in a full volume's reserve nor in its
+    // journals. No gain was measured. It is off because an interruption would damage those trees.
+    // Turn it on only when a repair has been refused for that, and the disk has been copied. See
+    // journal/repair-outgrows-reserve.md.
     /// Make a repair even if an interruption of it would do more damage
     #[arg(long, requires = "repair")]
     risk_interruption: bool,

@@ -45,11 +45,17 @@ struct Options {
     /// Commits per second: a journal record, often with data, all forced and sent together.
     #[arg(long, default_value_t = 8_000.0)]
     commits: f64,
+    // This shows what a stream does to other clients: a commit's p50 rose to 36 to 49 ms beside one
+    // (journal/making-the-stores-writes-durable.md). It is off because it would hide the figures
+    // for the farm's own mix. Set it after changing how the store handles long transfers.
     /// Meanwhile, one more client writes this many MiB as fast as it can, and reads them back.
     #[arg(long, default_value_t = 0)]
     stream: u64,
     #[arg(long, default_value_t = 5.0)]
     seconds: f64,
+    // This leaves the cipher out, which was 6% of the event loops' time in a profile of the store
+    // (journal/tls-provider.md). No run of this program without TLS is recorded. It is off because
+    // clusters use TLS. Turn it on to see what TLS costs the store.
     #[arg(long)]
     no_tls: bool,
     /// Be the store's process.

@@ -19,6 +19,10 @@ struct Shared(Vec<DeviceClient>);
 
 impl Shared {
     async fn cleared() -> Self {
+        // `GLOCKWORKS_TEST_WEAK` lets these tests run on a device that cannot abort commands or
+        // keep its reservations. No gain was measured. It is off so that such a device fails them.
+        // Set it for one that is to be used with "weak-reservations". journal/fencing-on-a-san.md
+        // covers that mode, and docs/san.md lists what was tried.
         let is_weak = env::var_os("GLOCKWORKS_TEST_WEAK").is_some();
         let fencing = if is_weak { Fencing::WeakReservations } else { Fencing::Reservations };
         let paths = env::var("GLOCKWORKS_TEST_DEVICES").expect("set GLOCKWORKS_TEST_DEVICES");

@@ -16,6 +16,9 @@ use crate::{
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct MkfsOptions {
+    // This lets a disk that holds something be used again. No gain was measured. It is off because
+    // what the disk held is lost for good. Turn it on only when none of that is wanted. No journal
+    // entry covers the switch itself; P141 in docs/numbered-promises.md does.
     /// Destroy what the disk holds.
     pub force: bool,
     pub layout: Layout,

@@ -11,8 +11,14 @@ use std::time::{Duration, Instant};
 
 use crate::Fuzzer;
 
+// This tries cases that the fixed seeds never reach. A minute of each target at 9183bbf found
+// nothing more (journal/fuzzing-without-coverage.md). It is off so that `make test` is short and
+// has the same cases each time. Set it, as `make fuzz` does, after changing a decoder or server.
 /// Run this long instead, from a fresh seed.
 const SECONDS_VARIABLE: &str = "FUZZ_SECONDS";
+// This goes straight to one case. The time that saves was not measured. It is off because it skips
+// all the others. Set it to the seed that a failure names. No journal entry covers it;
+// docs/fuzzing.md does.
 /// Run only the case with this seed.
 const SEED_VARIABLE: &str = "FUZZ_SEED";
 /// Far beyond what any case needs, on however busy a machine.

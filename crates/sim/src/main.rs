@@ -37,6 +37,9 @@ enum Arguments {
     Replay {
         subject: Subject,
         seed: u64,
+        // This shows a seed's whole history. Neither its gain nor its cost was measured. It is off
+        // because the output is long. Turn it on when a failure's last moments do not explain it.
+        // No journal entry covers it; docs/simulator.md does.
         /// Print every request, call and write.
         #[arg(long)]
         verbose: bool,

@@ -54,6 +54,8 @@ def main():
     os.mkdir(HOST), os.mkdir(HERE)
     assert helper("mount.glockworks", DIR, HOST, "-o", "log=/run/node.log")
     subprocess.run(["mount", "--bind", HOST, HERE], check=True)
+    # The argument `control` leaves the folder mounted, to check the script itself. No gain was measured. It is off because the bug cannot
+    # then show. Give it if a failure looks like the script's own fault. journal/old-node-renames-for-real.md covers the bug.
     if "control" not in sys.argv and not helper("umount.glockworks", HOST):
         return print("the unmount was refused, which loses nothing")
     wrong, end, zeros = [rewritten(), moved(), given(), synced()], time.time() + 60, []

@@ -18,6 +18,9 @@ def main():
         signal_all(daemon(turn), signal.SIGSTOP); signal_all(daemon(turn - 1), signal.SIGCONT); end = time.monotonic() + PAUSE
         if turn == 0: fork(old_call, USER)
         for name in files if turn == files.start else []:
+            # The argument `one-user` makes all the calls as one user, to check the script itself. No gain was measured. It is off because
+            # the bug cannot then show. Give it if a failure looks like the script's own fault. journal/long-queue-outlasts-deadline.md
+            # covers the bug.
             fork(lambda: print("a younger call gave", attempt(os.mkdir, f"{M[0]}/folder/{name}")), USER + ("one-user" not in sys.argv)); time.sleep(0.1)
         time.sleep(max(0, end - time.monotonic()))
     signal_all(daemon(turn), signal.SIGCONT); within(5, lambda: took[0]); print(*logged("marked dead"), sep="\n")

@@ -10,6 +10,9 @@ def rival(n):
         began = time.monotonic(); exchange(f"{M[1]}/{n}"); longest[n] = max(longest[n], time.monotonic() - began); time.sleep(0.001)
 def starved(n):
     os.sched_setaffinity(0, CORE), os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+    # The argument `control` makes calls that never start over, to check the script itself. No gain was measured. It is off because the bug
+    # cannot then show. Give it if a failure looks like the script's own fault. journal/starved-second-pass-holds-directory.md covers the
+    # bug.
     while True: attempt(os.stat, f"{M[0]}/{n}/a") if "control" in sys.argv else exchange(f"{M[0]}/{n}")
 def main():
     for n in range(FOLDERS + 1): os.mkdir(f"{M[1]}/{n}"), save(f"{M[1]}/{n}/a", b""), save(f"{M[1]}/{n}/b", b"")

@@ -9,6 +9,8 @@ def make_names(directory):
     name = f"{M[0]}/{directory}/{os.getpid()}"; attempt(os.mkdir, name), attempt(os.rmdir, name)
 def starved():
     os.sched_setaffinity(0, CORE)
+    # The argument `control` keeps the usual priority, to check the script itself. No gain was measured. It is off because the bug cannot
+    # then show. Give it if a failure looks like the script's own fault. journal/starved-threads-slow-a-node.md covers the bug.
     if "control" not in sys.argv: os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
     while True: make_names(0)
 def victim(directory):

@@ -16,4 +16,6 @@ def main():
     print(f"{failed[0]:.0f} calls gave EIO, and the longest that ended took {longest[0]:.1f} s", *logged("marked dead")[:1], sep="\n")
     return failed[0] and not logged("marked dead")
 use_nodes(NODES)
+# The argument `defer` uses the usual policy, to check the script itself. No gain was measured. It is off because the bug cannot then show.
+# Give it if a failure looks like the script's own fault. journal/bounce-gives-eio.md covers the bug.
 run(main, "--hot-policy", "defer" if "defer" in sys.argv else "bounce")

@@ -58,9 +58,17 @@ pub enum Command {
         victims: Vec<Node>,
         #[arg(long, default_value = "unnoticed")]
         reach: Reach,
+        // This excuses other nodes' waits for a victim that cannot be fenced meanwhile. No gain was
+        // measured. It is off because an excuse weakens the check. Turn it on for a fault that
+        // takes away the disk, etcd's quorum or every master. No journal entry covers the flag;
+        // docs/separate-machines.md does, and journal/auditing-separate-machines.md has the runs.
         /// Nobody can be fenced while it lasts
         #[arg(long)]
         prevents_fencing: bool,
+        // This excuses a victim's own calls for the time that it stood still. No gain was measured.
+        // It is off because an excuse weakens the check. Turn it on for a fault that freezes a
+        // whole machine. No journal entry covers the flag; docs/separate-machines.md does, and
+        // journal/auditing-separate-machines.md has the runs.
         /// A victim's whole machine stands still
         #[arg(long)]
         freezes: bool,
@@ -71,6 +79,9 @@ pub enum Command {
     Note {
         folder: PathBuf,
         text: String,
+        // This brings a failure that the clients cannot see into the verdict. No gain was measured.
+        // It is off because most notes only inform. Turn it on when a check by hand, such as
+        // `fsck`, has failed. No journal entry covers the flag; docs/separate-machines.md does.
         /// It fails the run, as a failed `fsck` must
         #[arg(long)]
         trouble: bool,

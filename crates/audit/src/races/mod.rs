@@ -53,6 +53,9 @@ pub struct Options {
     /// Run races for this long
     #[arg(long)]
     minutes: Option<f64>,
+    // This brings back a failure that depends on timing: one seed failed 41 of 150 races with it
+    // (journal/a-second-pass-that-cannot-lose.md). It is off because it tries nothing new. Turn it
+    // on to reproduce a failure, or to check its fix.
     /// Give every race the same seed, to see one failure again
     #[arg(long, requires = "seed")]
     repeat: bool,
@@ -65,11 +68,21 @@ pub struct Options {
     /// How many races run side by side [default: one for each processor, from 4 to 12]
     #[arg(long)]
     lanes: Option<usize>,
+    // `bounce` keeps hot locks moving, so that calls race with their handoffs. What more it finds
+    // was not measured. It is off because clusters use `defer`. Choose it after a change to how
+    // locks move. journal/bounce-against-defer.md compares the two.
     #[arg(long, default_value = "defer", value_parser = HOT_POLICIES)]
     hot_policy: String,
+    // This shows the judge's false alarms: 2 of 1,519 races on ext4 with the first model, and none
+    // of 5,209 in the end (journal/racing-every-pair-of-calls.md). It is off because it tests no
+    // cluster. Set it after a change to the model or the moves.
     /// Race in this local directory and not on a cluster, which checks the judge itself
     #[arg(long)]
     local: Option<PathBuf>,
+    // This shows what the excuses hide: 8 of about 650 races failed with it at d1a19aa, all from
+    // `getcwd` (journal/changes-to-tests.md). It is off because that bug is open
+    // (journal/getcwd-lags-behind-rename.md), and would bury new failures. Turn it on to try a fix
+    // for an excused bug.
     /// Treat known bugs and documented differences like any other wrong answer
     #[arg(long)]
     strict: bool,

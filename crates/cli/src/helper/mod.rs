@@ -56,9 +56,15 @@ pub struct MountArguments {
     /// Separated by commas
     #[arg(short, value_delimiter = ',', long_help = options::HELP)]
     options: Vec<String>,
+    // This lets a mount go ahead with options that it does not know or support. No gain was
+    // measured. It is off so that a misspelt option is refused. Turn it on for options that are
+    // shared with other file systems. No journal entry covers it; `man mount.glockworks` does.
     /// Ignore unknown options
     #[arg(short)]
     sloppy: bool,
+    // This finds a mistake without starting a node. No gain was measured. It is off because nothing
+    // is then mounted. Turn it on to try a new line of fstab. No journal entry covers it; `man
+    // mount.glockworks` does.
     /// Check the options and the configuration, but do not mount
     #[arg(short)]
     fake: bool,
@@ -76,12 +82,23 @@ pub struct UnmountArguments {
     /// Where the volume is mounted
     #[arg(value_name = "FOLDER")]
     mount_point: PathBuf,
+    // This frees a busy mount point at once. The gain was not measured; a plain unmount of an idle
+    // node waited 0.1 s (journal/mounting-from-fstab.md). It is off because it cannot report lost
+    // changes (journal/umount-hides-lost-changes.md). Turn it on when the folder is needed before
+    // the programs that use it can end.
     /// Detach it now, and do not wait; the node leaves when the last file is closed
     #[arg(short)]
     lazy: bool,
+    // This frees programs that are stuck on a mount. The gain was not measured. It is off because
+    // it can lose changes, and does not report that (journal/umount-hides-lost-changes.md). Turn it
+    // on when a plain unmount cannot finish. See also journal/down-cuts-purge-short.md.
     /// Fail every call on it, and detach it even if it is busy; stores to mappings may be lost
     #[arg(short)]
     force: bool,
+    // This stops further changes through a mount that is too busy to unmount. No gain was measured.
+    // It is off because it succeeds with the volume still mounted. Turn it on where that is better
+    // than failing, as at a shutdown. No journal entry covers the flag;
+    // journal/mounting-from-fstab.md covers the remount that it makes.
     /// If it is busy, make it read-only
     #[arg(short)]
     read_only: bool,

@@ -22,7 +22,13 @@ log=FILE: where the node logs. The default for /mnt/farm is /var/log/glockworks/
 
 #[derive(Debug)]
 pub struct Options {
+    // `ro` and `noexec` keep this machine's programs from changing the volume, and from being run
+    // from it. No gain in speed was measured. They are off, as on any file system. Give them where
+    // a machine should only read, or find only data there. See journal/mounting-from-fstab.md.
     pub restrictions: Restrictions,
+    // This changes `ro` and `noexec` without stopping the node. The time that saves was not
+    // measured. It is off because it needs a mount that is already there. Give it to change such a
+    // mount. See journal/mounting-from-fstab.md.
     pub remount: bool,
     pub name: Option<String>,
     pub address: Option<IpAddr>,

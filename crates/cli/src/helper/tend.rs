@@ -25,6 +25,8 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 #[derive(clap::Args)]
 pub struct Arguments {
     mount_point: PathBuf,
+    // These two pass `ro` and `noexec` on from the mount helper, which turns them on only if it was
+    // given those. `Restrictions` says what each gains. See journal/mounting-from-fstab.md.
     #[arg(long)]
     read_only: bool,
     #[arg(long)]

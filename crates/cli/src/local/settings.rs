@@ -33,18 +33,40 @@ pub struct Settings {
     /// For each master's locks [default: 2G]
     #[arg(long, value_name = "SIZE")]
     master_memory: Option<Size>,
+    // `bounce` gave 2 nodes six times the appends of `defer`, and is off because it gave 96 nodes a
+    // fifth of the render tasks. Turn it on for a few nodes that share a log, or to make locks move
+    // in a test. See `HotPolicy` in config.rs, and journal/bounce-against-defer.md.
     /// What to do with an inode that many nodes write at once [default: defer]
     #[arg(long)]
     hot_policy: Option<HotPolicy>,
+    // This saves the cipher's work, but one run of the main job without TLS showed no difference
+    // (journal/where-the-main-jobs-time-goes.md). In a profile of the store, the cipher was 6% of
+    // the event loops' time (journal/tls-provider.md). It is off because without TLS anyone who can
+    // reach a port is a member, including every local user. Turn it on only to measure or debug a
+    // throwaway cluster.
     /// Neither encrypt nor authenticate connections
     #[arg(long)]
     no_tls: bool,
+    // This lets a test on one machine find a missing flush, by making a kill of the store a power
+    // cut. Its gain was not measured, but 64 crash tests of xfstests ran with such a store
+    // (journal/outside-suites.md). It is off because it throws writes away on purpose. Turn it on
+    // only in tests of crashes, as the audit does. docs/block-store.md describes it.
     /// For tests: killing the store loses unflushed writes, as a power cut would
     #[arg(long)]
     lose_unflushed: bool,
+    // The trace lets something outside check that no two nodes held conflicting modes: it showed a
+    // planted double grant in the same millisecond (journal/planting-bugs-for-the-audit.md). It is
+    // off because it costs a `write` for each change of mode, and its files keep growing. What that
+    // costs in speed was not measured. Turn it on for an audit, or to see why a lock moves slowly.
+    // docs/trace.md describes it.
     /// Record every change of a lock's mode in DIR/trace
     #[arg(long)]
     trace: bool,
+    // This gives Prometheus the figures for the alerts and the dashboard in monitoring/. Neither
+    // its gain nor its cost was measured. It is off because it opens ports without TLS, which
+    // anyone who reaches them can read. Turn it on when a Prometheus is to watch the cluster. No
+    // journal entry covers the switch: journal/looking-into-a-stuck-farm.md says only how far the
+    // dashboard was checked. See docs/watching.md.
     /// Serve metrics for Prometheus, on the ports that DIR/cluster.toml gives
     #[arg(long)]
     metrics: bool,

@@ -27,9 +27,16 @@ pub struct Arguments {
     /// Where it connects from, and other nodes reach it [default: the one that reaches the servers]
     #[arg(long, value_name = "IP", value_parser = crate::config::ip_address)]
     address: Option<IpAddr>,
+    // This keeps a machine's programs from changing the volume. It is only the kernel's flag: the
+    // node still writes to the disk, and no gain in speed was measured. It is off because most
+    // machines must write. Turn it on for one that should only read. See
+    // journal/mounting-from-fstab.md.
     /// Let no program on this machine change the volume
     #[arg(long)]
     read_only: bool,
+    // This keeps programs on the volume from being run on this machine. No gain was measured. It is
+    // off, as on any file system, so that programs can be kept there. Turn it on where the volume
+    // should hold only data. journal/mounting-from-fstab.md says how it outlasts a crash.
     /// Let no program be run from the volume
     #[arg(long)]
     no_exec: bool,

@@ -14,6 +14,11 @@ use crate::wiring::Wiring;
 pub struct Arguments {
     #[command(flatten)]
     config: ConfigArgument,
+    // This lets a store start before `format` has made its disk. No gain was measured. It is off so
+    // that a store whose disk is missing says so, and does not serve a blank one. Turn it on only
+    // for a new cluster's first start. No journal entry covers the flag, but
+    // journal/auditing-separate-machines.md records the refusal. See P141 in
+    // docs/numbered-promises.md.
     /// Make a blank disk if the store's folder holds none
     #[arg(long)]
     create: bool,

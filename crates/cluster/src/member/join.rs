@@ -43,9 +43,21 @@ pub struct Environment {
     pub store: Rc<dyn ViewStore>,
     pub open_disk: OpenDisk,
     pub recovery: Rc<dyn Recovery>,
+    // `fence_agent` under `[nodes]` sets this, so that a fenced machine shows no old pages
+    // (journal/frozen-machine-stale-mapping.md). The gain was not measured with a real power
+    // controller. It is off because only the operator knows the command. Set it wherever machines
+    // can be powered off from afar.
     pub fence_agent: Option<Rc<dyn FenceAgent>>,
+    // This notices a device that has gone back to an old copy, whose data nodes would otherwise
+    // believe. The gain was not measured. It is off because it makes a renewal two round trips, and
+    // the block store's client has a check of its own. It is turned on for every `[device]`. See
+    // journal/san-reverts-under-nodes.md.
     /// For a disk whose every write is durable, and that can go back without a sign.
     pub hindsight: Option<Rc<Hindsight>>,
+    // `trace` under `[nodes]` sets this, so that an audit can check who held each lock
+    // (journal/planting-bugs-for-the-audit.md). It is off because it costs a `write` for each
+    // change of mode, which was not measured. Set it for an audit, or to see why a lock moves
+    // slowly.
     pub trace: Option<Rc<dyn ModeTrace>>,
     pub observer: Rc<Observer>,
     /// When the last incarnation ended. If so, the next is not admitted until they have proved

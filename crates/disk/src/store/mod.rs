@@ -41,10 +41,20 @@ pub struct StoreSettings {
     /// Port 0 picks a free port; see [`Store::address`].
     pub address: SocketAddr,
     pub transport: Transport,
+    // This lets a store start on a new disk. No gain was measured. It is off so that a missing disk
+    // is noticed (journal/auditing-separate-machines.md). Set it only to make a new volume, as
+    // `format` and `store --create` do.
     /// The size of the disk to create if the directory holds none. With `None` that is an error.
     pub create_bytes: Option<u64>,
+    // This lets a test on one machine find a missing flush, by making a kill of the store a power
+    // cut. Its gain was not measured, but 64 crash tests of xfstests ran with such a store
+    // (journal/outside-suites.md). It is off because it throws writes away on purpose. Turn it on
+    // only in tests of crashes, as the audit does. docs/block-store.md describes it.
     /// For tests: keep unflushed writes in memory, so that they die with the store.
     pub lose_unflushed_writes: bool,
+    // This tells an audit which nodes were fenced, so that it excuses only their losses
+    // (journal/judging-from-outside.md). Neither its gain nor its cost was measured. It is off
+    // because a cluster does not need it. Turn it on for an audit, with `trace` under `[nodes]`.
     /// A file to append a line to whenever a fence comes into force.
     pub trace: Option<PathBuf>,
 }

@@ -41,6 +41,10 @@ pub struct ClientSettings {
     pub stuck_after: Duration,
     /// An exclusive lock that has been idle for this long is shared for the mere asking.
     pub share_after: Duration,
+    // This feeds the trace by which an audit checks who held each lock
+    // (journal/planting-bugs-for-the-audit.md). It is off because it adds an action to each change
+    // of mode, at a cost that was not measured. Turn it on when something reads them, as a member
+    // with a trace does.
     /// Whether to emit [`ClientAction::ModeChanged`].
     pub trace_modes: bool,
 }

@@ -255,6 +255,9 @@ fn first_state(bounds: &Bounds) -> State {
 
 fn check(bounds: &Bounds) {
     let mut state = first_state(bounds);
+    // `MODEL_EXTRA_CALLS` searches deeper: one more call took a model from 2,401,140 states to
+    // 15,368,444, and the search found nothing. It is off because another model then did not finish
+    // in 12 minutes (journal/checking-the-lock-machines.md). Set it after changing the protocol.
     let extra = std::env::var("MODEL_EXTRA_CALLS").map_or(0, |text| text.parse().unwrap());
     state.left.calls += extra;
     let mut search = Search { bounds, seen: FxHashSet::default(), path: Vec::new(), at_rest: 0 };

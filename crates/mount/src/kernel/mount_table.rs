@@ -29,7 +29,14 @@ const MINOR_BITS: u32 = 20;
 /// What an operator may choose to forbid on one mount. The kernel enforces it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Restrictions {
+    // This keeps a machine's programs from changing the volume. It is only the kernel's flag: the
+    // node still writes to the disk, and no gain in speed was measured. It is off because most
+    // machines must write. Turn it on for one that should only read. See
+    // journal/mounting-from-fstab.md.
     pub read_only: bool,
+    // This keeps programs on the volume from being run on this machine. No gain was measured. It is
+    // off, as on any file system, so that programs can be kept there. Turn it on where the volume
+    // should hold only data. journal/mounting-from-fstab.md says how it outlasts a crash.
     pub no_exec: bool,
 }
 

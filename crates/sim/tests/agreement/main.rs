@@ -55,6 +55,9 @@ fn compare(seed: u64) -> Result<(), String> {
 }
 
 fn the_model_asks_and_answers_as_linux_does() -> Result<(), Failed> {
+    // `AGREEMENT_SCRIPTS` runs other scripts than the usual 400, to find rare differences: seven of
+    // the first 4,000 long went on differing (journal/a-model-of-the-kernel.md). It is off to keep
+    // the test short. Set it after changing the model.
     let seeds = match std::env::var("AGREEMENT_SCRIPTS") {
         Ok(range) => {
             let (first, end) = range.split_once("..").ok_or("write a range, such as 0..4000")?;
@@ -89,6 +92,10 @@ fn main() {
             "The model follows Linux {major}.{minor}. Pass --ignored to see where this one differs."
         );
     }
+    // On another release the test is off, since it would fail for that release's differences.
+    // `--ignored` lists them: a model written from about Linux 6.15 and from memory differed from
+    // 7.3 in 78 of 80 scripts (journal/a-model-of-the-kernel.md). Pass it to move the model to a
+    // new release.
     let trial = trial.with_ignored_flag(!is_modelled);
     libtest_mimic::run(&Arguments::from_args(), vec![trial]).exit();
 }

@@ -43,6 +43,9 @@ pub struct Arguments {
     /// Requests offered a second, whose waits count from when they were due [default: flat out]
     #[arg(long, value_name = "PER_S", value_parser = positive)]
     rate: Option<f64>,
+    // This shows whether a new master forgets locks, and how long a failover takes: the longest
+    // wait was 321 to 953 ms when one with 500,000 was killed (journal/measuring-the-locks.md). It
+    // is off because taking them delays the start. Set it for a run in which a master fails.
     /// First take this many locks on each master, and hold them throughout
     #[arg(long, value_name = "LOCKS", default_value_t = 0)]
     held: u32,
@@ -58,10 +61,17 @@ pub struct Arguments {
     /// The exponent of the Zipf law that picks among them
     #[arg(long, default_value = "0.8", value_parser = positive)]
     skew: f64,
+    // This makes cancels race with grants. What it finds was not measured. It is off because a
+    // cancelled request gives no wait to measure. Set it to test the locks, not to time them. No
+    // journal entry covers it, and only its `--help` describes it.
     /// Cancel this share of the requests just after sending them
     #[arg(long, value_name = "PERCENT", default_value_t = 0)]
     #[arg(value_parser = clap::value_parser!(u32).range(..100))]
     impatient: u32,
+    // This lets something outside check the clients' holds. Neither its gain nor its cost was
+    // measured. It is off because the benchmark judges the same holds as they arrive
+    // (journal/measuring-the-locks.md). Set it for an audit. No journal entry covers the flag;
+    // docs/trace.md does.
     /// Write when each client held what to FOLDER/client-N.jsonl (see docs/trace.md)
     #[arg(long, value_name = "FOLDER")]
     record: Option<PathBuf>,
