@@ -239,6 +239,7 @@ Each later one has a file:
 - [A pin that no search could find lost its store after five seconds](counted-pin-loses-store.md)
 - [After a crash, young files needed a search of their whole directory](crash-in-big-directory.md)
 - [Many nodes on one machine spent it on searching its threads](crowded-machine-collapses.md)
+- [A node failed its calls for a thread that was waiting on another node's mount](other-mounts-caller-fails-calls.md)
 - [Searches of the machine's threads waited for the table of mounts](searches-wait-for-mount-table.md)
 - [The search for starved threads spent its rests in a busy loop](resting-reliever-spins.md)
 - [After a crash, a synced young file had times from before it was made](young-file-has-early-times.md)

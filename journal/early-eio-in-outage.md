@@ -4,7 +4,7 @@
 
 ## How it shows
 
-A call gives `EIO` before its 25 s in an outage of over 5 s, or beside its user's other slow calls, if some thread has been blocked in the kernel for 25 s, or if its daemon is paused within about a second of another outage. Try again.
+A call gives `EIO` before its 25 s in an outage of over 5 s, or beside its user's other slow calls, if some thread has been blocked in the kernel for 25 s, or if its daemon is paused within about a second of another outage. It can also come up to 3 s early just after another slow call, and a long run of slow page faults can end in `SIGBUS`. Try again.
 
 ## The cause
 
@@ -23,6 +23,18 @@ One that then sends this daemon no request, such as a client of another mount, w
 
 A census is now also taken half a second after the last old call has been answered, if any thread still seems queued. In one run, a guess of 8.5 s on two nodes was gone about a second after the outage.
 By reading, that costs one more census after each spell of calls that took over 3 s, which is two a second at worst. A pause within that second still meets the old guess. The fix that is left to try for it is a census by the supervisor.
+
+### A new call that follows a slow one
+
+An independent tester of the promises found this. One user's read waited 2.8 s. Another user's read of another file began 50 ms later, and got `EIO` after 22.2 to 22.4 s, in three of three runs.
+`Ages::asked` takes a call that comes within half a second of another's end to have been queued behind it, as far back as the last census.
+Two fixes are left to try, and neither has been built: to believe that only of a thread that a census has found blocked, or to take a census as the slow call ends. The first would let a call that really was queued take 3 s longer.
+
+### Page faults that add up
+
+This was met while writing the test for [another bug](other-mounts-caller-fails-calls.md). A program whose faults each took 2.5 s died of `SIGBUS` after ten of them.
+One `read` can send many requests for pages, and a fault's request looks no different. So up to 32 that follow each other closely count as one call.
+One fix is left to try, and has not been built: a census could read whether the thread is in a system call at all. A program can block that read, so it would need a worker of its own.
 
 ## What was tried
 
@@ -47,4 +59,4 @@ And it can come a quarter of a second after a regular one, which halves the time
 
 ## The test
 
-[`early-eio-in-outage`](../tests/bugs/wrong/early-eio-in-outage.py) is expected to fail. In `session::ages`, `a_queue_is_looked_at_again_once_the_old_call_ahead_of_it_has_ended` fails without the extra census. No test pauses a daemon within the second that is left.
+[`early-eio-in-outage`](../tests/bugs/wrong/early-eio-in-outage.py) is expected to fail, and so are [`new-call-inherits-age`](../tests/bugs/wrong/new-call-inherits-age.py) and [`slow-faults-add-up`](../tests/bugs/wrong/slow-faults-add-up.py). In `session::ages`, `a_queue_is_looked_at_again_once_the_old_call_ahead_of_it_has_ended` fails without the extra census. No test pauses a daemon within the second that is left.

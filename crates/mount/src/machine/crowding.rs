@@ -22,11 +22,16 @@ const SHARE: u32 = 32;
 const LONGEST_REST: Duration = Duration::from_secs(10);
 
 static REST_MILLISECONDS: AtomicU32 = AtomicU32::new(0);
+static HAS_OTHER_NODES: AtomicBool = AtomicBool::new(false);
 static IS_COUNTING: AtomicBool = AtomicBool::new(false);
 
 /// How long to put off a search that can wait, after one of the same kind.
 pub fn rest() -> Duration {
     Duration::from_millis(REST_MILLISECONDS.load(Relaxed).into())
+}
+
+pub fn has_other_nodes() -> bool {
+    HAS_OTHER_NODES.load(Relaxed)
 }
 
 /// Call with the threads that a search is about to look at, and never on the event loop.
@@ -47,6 +52,7 @@ fn reckon_rest(threads: usize) {
     let allowed = sched_getaffinity(Pid::from_raw(0)).unwrap_or_default();
     let processors = (0..CpuSet::count()).filter(|&it| allowed.is_set(it) == Ok(true)).count();
     let nodes = mount_table::count_of_nodes().unwrap_or(0);
+    HAS_OTHER_NODES.store(nodes > 1, Relaxed);
     let rest = rest_for(nodes, threads, processors.max(1));
     REST_MILLISECONDS.store(rest.as_millis() as u32, Relaxed);
 }

@@ -110,6 +110,10 @@ impl Machine for Linux {
         ClockId::CLOCK_BOOTTIME.now().expect("Linux always has this clock").into()
     }
 
+    fn has_other_nodes(&self) -> bool {
+        crowding::has_other_nodes()
+    }
+
     fn rest_between_searches(&self) -> Duration {
         crowding::rest()
     }
@@ -180,13 +184,14 @@ impl Worker for Linux {
 
     fn blocked_threads(&self) -> Blocking<'_, Vec<BlockedThread>> {
         let sight = |thread| {
-            let fields = ["State:", "Uid:", "voluntary_ctxt_switches:"];
-            let [state, users, sleeps] = status_of(thread, fields).ok()?;
+            let fields = ["State:", "Tgid:", "Uid:", "voluntary_ctxt_switches:"];
+            let [state, process, users, sleeps] = status_of(thread, fields).ok()?;
             // The last is the one for files, which is the one that its requests carry.
             let user = users.split_ascii_whitespace().next_back()?.parse().ok()?;
             let is_idle = || read_about_thread(thread, "wchan").is_ok_and(|it| is_in_no_queue(&it));
             (state.starts_with('D') && !is_idle()).then_some(BlockedThread {
                 thread,
+                process: process.parse().ok()?,
                 user,
                 sleeps: sleeps.parse().ok()?,
             })

@@ -43,6 +43,7 @@ use crate::kernel::abi::Stat;
 
 pub struct BlockedThread {
     pub thread: u32,
+    pub process: u32,
     pub user: u32,
     /// How often it has ever gone to sleep.
     pub sleeps: u64,
@@ -99,6 +100,9 @@ pub trait Machine {
 
     /// How long to put off a search of all the machine's threads, if it can wait, after the last one.
     fn rest_between_searches(&self) -> Duration;
+
+    /// Whether another node was mounted on this machine at the last such search.
+    fn has_other_nodes(&self) -> bool;
 
     /// Runs `job` to its end on another thread. Callers use `start`.
     fn start_job(&self, lane: Lane, job: Job);

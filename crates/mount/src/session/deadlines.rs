@@ -23,11 +23,13 @@ use slab::Slab;
 use tokio::sync::Notify;
 
 use super::ages::{Ages, Step};
+use super::clients::Clients;
 use super::jams::Jams;
 use super::outages::Outages;
 use crate::cache::KernelCache;
 use crate::kernel::Request;
 use crate::kernel::abi::opcode;
+use crate::machine::BlockedThread;
 
 const TICK: Duration = Duration::from_millis(250);
 /// Ages are followed from when a request is found to be this old, or quicker ones have followed
@@ -52,6 +54,7 @@ pub struct Deadlines {
     parked: RefCell<Slab<Parked>>,
     first_parked: Notify,
     ages: RefCell<Option<Ages>>,
+    clients: RefCell<Clients>,
     last_slow: Cell<Instant>,
     outages: Cell<Outages>,
     jams: RefCell<Jams>,
@@ -82,6 +85,7 @@ pub struct Timing {
 impl Deadlines {
     pub fn start(self: &Rc<Self>, request: &Request, errand: &Errand) -> Timing {
         let &Errand { thread, operation, inode, ref name, .. } = errand;
+        self.clients.borrow_mut().note(thread);
         // A wait for a record lock may last for ever, and holds no kernel lock.
         let is_timed = operation != opcode::SETLKW;
         // Writeback belongs to no call, though calls can queue behind it.
@@ -179,13 +183,25 @@ impl Deadlines {
             if self.follow(|ages| ages.needs_a_census(taken)) == Some(true) {
                 let blocked =
                     cache.machine.start(async |worker| worker.blocked_threads().await).await;
-                self.follow(|ages| ages.count(blocked, taken));
+                self.count(blocked, taken, cache.machine.has_other_nodes());
                 let rest = cache.machine.rest_between_searches().min(LONGEST_REST);
                 if rest > TICK {
                     sleep(rest - TICK).await;
                 }
             }
         }
+    }
+
+    /// A lone node doubts no thread, since a program whose names are all cached can go from queue to
+    /// queue without ever asking it anything.
+    fn count(&self, blocked: Vec<BlockedThread>, taken: Instant, has_other_nodes: bool) {
+        let clients = self.clients.borrow();
+        let strangers = blocked.iter().filter(|it| has_other_nodes && !clients.include(it));
+        let strangers = Vec::from_iter(strangers.map(|it| it.thread));
+        self.follow(|ages| {
+            ages.count(blocked, taken);
+            strangers.into_iter().for_each(|thread| ages.disown(thread));
+        });
     }
 
     fn observe(&self, silences: Silences) {

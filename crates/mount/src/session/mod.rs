@@ -4,6 +4,7 @@ mod ages;
 mod appends;
 mod attributes;
 mod call;
+mod clients;
 mod counts;
 mod credentials;
 mod data;

@@ -110,6 +110,10 @@ impl Machine for Access {
         self.kernel.now() - Instant::ORIGIN
     }
 
+    fn has_other_nodes(&self) -> bool {
+        false
+    }
+
     fn rest_between_searches(&self) -> Duration {
         Duration::ZERO
     }
@@ -237,6 +241,7 @@ impl Worker for Thread {
                 let it = it.upgrade()?;
                 Some(BlockedThread {
                     thread,
+                    process: thread,
                     user: it.identity.user,
                     sleeps: it.sleeps_if_blocked()?,
                 })
