@@ -155,12 +155,17 @@ impl Node {
         // A group that was fetched stays until it has been used, however many others want it.
         let mut group = None;
         let (mut scraps, mut fetched) = (0, self.storage.nothing_fetched());
+        let mut zeroed_pages = 0..0;
         loop {
             self.storage.share_the_thread().await;
             if changes {
                 self.storage.admit().await?;
             }
-            let want = match self.storage.attempt(view, &self.space, &mut body) {
+            let attempt = |change: &mut Transaction| {
+                change.zeroed_pages = zeroed_pages.clone();
+                body(change)
+            };
+            let want = match self.storage.attempt(view, &self.space, attempt) {
                 Ok(output) => return Ok(output),
                 Err(Stop::Setback(setback)) => return Err(setback),
                 Err(Stop::Wants(want)) => want,
@@ -190,6 +195,12 @@ impl Node {
                     drop(group.take());
                     let _working = self.member.begin_long_job();
                     group = Box::pin(self.split_or_zero(inode, page, search, &mut scraps)).await?;
+                }
+                Want::Zeros { inode, first, end } => {
+                    drop(group.take());
+                    let _working = self.member.begin_long_job();
+                    Box::pin(self.zero_past_the_end(inode, first..end)).await?;
+                    zeroed_pages = first..end;
                 }
             }
         }

@@ -20,7 +20,7 @@ use crate::interface::{Error, InodeId, PAGE_BYTES, Result, SpaceChange};
 use crate::locking::lock_of;
 use crate::node::Node;
 use crate::setback::Attempt;
-use crate::storage::{Step, Transaction};
+use crate::storage::{Step, Stop, Transaction, Want};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
@@ -73,6 +73,27 @@ fn written_extents(
     })?;
     let next = if has_ended && written.len() < most { pages.end } else { next };
     Ok((written, next))
+}
+
+/// Call before a file of `size` grows over the pages up to `end` without writing them.
+///
+/// A full volume can leave written blocks past a file's end: see [`super::unwritten`]. An append goes
+/// into those before its record is durable, so a crash can leave its bytes there.
+pub(super) fn require_zeros_up_to(
+    change: &mut Transaction,
+    inode: InodeId,
+    size: u64,
+    end: u64,
+) -> Step<()> {
+    let (first, zeroed) = (size.div_ceil(PAGE_BYTES), &change.zeroed_pages);
+    if first >= end || zeroed.start <= first && end <= zeroed.end {
+        return Ok(());
+    }
+    let (written, next) = written_extents(change, inode, &(first..end))?;
+    match written.is_empty() && next == end {
+        true => Ok(()),
+        false => Err(Stop::Wants(Want::Zeros { inode, first, end })),
+    }
 }
 
 /// Clears some of `pages`, from their start. Returns the page to go on from.
@@ -134,6 +155,25 @@ fn clear_some(
 }
 
 impl Node {
+    /// Needs no room. Another call may make the file longer meanwhile, and its bytes are spared.
+    pub(crate) async fn zero_past_the_end(
+        self: &Rc<Self>,
+        inode: InodeId,
+        mut pages: Range<u64>,
+    ) -> Attempt<()> {
+        while !pages.is_empty() {
+            let step = |change: &mut Transaction| {
+                let size = regular_file(change, inode)?.size.get();
+                match size.div_ceil(PAGE_BYTES).max(pages.start)..pages.end {
+                    left if left.is_empty() => Ok(pages.end),
+                    left => clear_pages(change, inode, left, Method::Overwrite),
+                }
+            };
+            pages.start = self.transact(step).await?;
+        }
+        Ok(())
+    }
+
     /// Changes nothing, but fails as [`Self::clear`] would now, and fetches what that will need.
     pub(super) async fn rehearse_clearing(
         self: &Rc<Self>,

@@ -8,6 +8,7 @@ use bytes::{Bytes, BytesMut};
 use glockworks_format::extents::{self, Extent};
 use glockworks_format::inline;
 
+use super::clearing::require_zeros_up_to;
 use super::{PAGE, SIZE_MAX, pages_of, regular_file, require_last_page};
 use crate::attributes::{drop_privileges, touch};
 use crate::hosting::Segment;
@@ -168,6 +169,7 @@ fn write_blocks(
 ) -> Step<()> {
     let (pages, end) = (pages_of(offset, data.len()), offset + data.len() as u64);
     if size / PAGE_BYTES < pages.start {
+        require_zeros_up_to(change, inode, size, pages.start)?;
         clear_tail(change, inode, size)?;
     }
     let mut contents = Vec::with_capacity((pages.end - pages.start) as usize);

@@ -3,7 +3,7 @@
 //! Under a shared or exclusive lock, that lock covers all pages. Under a deferred one, each page
 //! has a lock of its own; reads go straight to the disk, and writes through the host.
 //!
-//! The bytes past a file's size in its last block are garbage, so whatever makes a file longer
+//! The bytes past a file's size in its written blocks are garbage, so whatever makes a file longer
 //! clears them first. A tiny file's bytes lie *inline*, in its inode, in place of its first block.
 
 mod clearing;

@@ -8,6 +8,7 @@ use glockworks_cluster::{Kind, Mode};
 use glockworks_format::extents::{self, LOGICAL_END};
 use glockworks_format::inline;
 
+use super::clearing::require_zeros_up_to;
 use super::contents::{clear_tail, fill_hole, page_contents, store_pages};
 use super::{SIZE_MAX, regular_file};
 use crate::attributes::{now, touch};
@@ -34,6 +35,7 @@ pub(crate) fn resize(change: &mut Transaction, inode: InodeId, size: u64) -> Ste
         return Err(Error::FileTooLarge.into());
     }
     if size > old_size {
+        require_zeros_up_to(change, inode, old_size, size.div_ceil(PAGE_BYTES))?;
         clear_tail(change, inode, old_size)?;
     } else {
         // Even at the same size, this frees what was set aside beyond the end.

@@ -4,6 +4,8 @@
 //! [`Want`], its private copies are thrown away, and it is run again once that is there. So it
 //! needs no undo and no mutex, and a commit can never catch it half done.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use glockworks_format::journal::RecordBuilder;
 use glockworks_format::offcuts::{self, Offcut};
@@ -39,6 +41,12 @@ pub(crate) enum Want {
         inode: InodeId,
         page: u64,
         search: Search,
+    },
+    /// That the written blocks of these pages, which lie past the file's end, hold only zeros.
+    Zeros {
+        inode: InodeId,
+        first: u64,
+        end: u64,
     },
 }
 
@@ -87,6 +95,8 @@ pub(crate) struct Transaction<'a> {
     /// Its changes are thrown away even if it succeeds.
     pub(crate) is_rehearsal: bool,
     pub(crate) search: Search,
+    /// The pages for which an earlier attempt's [`Want::Zeros`] has been met.
+    pub(crate) zeroed_pages: Range<u64>,
     view: View,
     cache: &'a Cache,
     buffer: &'a DataBuffer,
@@ -112,6 +122,7 @@ impl<'a> Transaction<'a> {
             may_use_reserve,
             is_rehearsal: false,
             search,
+            zeroed_pages: 0..0,
             view,
             cache,
             buffer,
