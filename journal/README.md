@@ -164,6 +164,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A healthy node is fenced if it gets no processor for 5 s, or writes on a new SAN path, or if etcd is emptied just as a master starts and a node joins](paused-node-is-fenced.md)
 - [An overloaded machine can collapse if it runs many nodes, and all of their jobs have a niceness of 10 or more](nice-farm-collapses.md)
 - [A very fast scan can take a node past its memory budget, and a rebuild a master](scan-exceeds-memory-budget.md)
+- [A block that the disk cannot read stops `fsck`](unreadable-block-stops-repair.md)
 - [One bad sector can make nodes refuse the right disk as old if it has sectors of 4 KiB and over 224 slots are in use](shared-ledger-copy-goes-back.md)
 - [Commits wait on a full store if more nodes then mount for the first time than its reserve has MiB, which is usually at least 64](many-late-nodes-eat-reserve.md)
 - [A call waits until a frozen daemon wakes before Linux 6.9](old-kernels-frozen-call.md)
@@ -240,6 +241,8 @@ Each later one has a file:
 - [After a crash, young files needed a search of their whole directory](crash-in-big-directory.md)
 - [Many nodes on one machine spent it on searching its threads](crowded-machine-collapses.md)
 - [A node failed its calls for a thread that was waiting on another node's mount](other-mounts-caller-fails-calls.md)
+- [One block that the disk could not read stopped every recovery](unreadable-sector-stops-farm.md)
+- [An append that a crash had undone came back when its file grew](lost-append-returns-in-hole.md)
 - [Searches of the machine's threads waited for the table of mounts](searches-wait-for-mount-table.md)
 - [The search for starved threads spent its rests in a busy loop](resting-reliever-spins.md)
 - [After a crash, a synced young file had times from before it was made](young-file-has-early-times.md)

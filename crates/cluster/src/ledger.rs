@@ -13,6 +13,7 @@ use std::time::Duration;
 use bytes::{Buf, Bytes};
 use futures::TryFutureExt;
 use futures::future::{try_join, try_join_all};
+use glockworks_disk::bad_sectors::read_as_damaged;
 use glockworks_disk::{Disk, DiskError, DiskFuture};
 use glockworks_lock::Incarnation;
 use serde::de::DeserializeOwned;
@@ -136,7 +137,8 @@ fn record_offset(disk: &dyn Disk, slot: u32) -> u64 {
 /// The highest serial among the copies. The disk has come at least that far.
 async fn copied_serial(disk: &dyn Disk, slots: u32) -> Result<u64, DiskError> {
     let length = (slots as usize * disk.sector_bytes()).min(COPIES_BYTES as usize);
-    Ok(Ledger::decode(&disk.read(COPIES_OFFSET, length).await?, disk.sector_bytes()).serial())
+    let copies = read_as_damaged(disk, COPIES_OFFSET, length).await?;
+    Ok(Ledger::decode(&copies, disk.sector_bytes()).serial())
 }
 
 impl Record {
@@ -176,7 +178,8 @@ pub struct Ledger(BTreeMap<u32, Sector>);
 
 impl Ledger {
     pub async fn read(disk: &dyn Disk, slots: u32) -> Result<Self, DiskError> {
-        let bytes = disk.read(RECORDS_OFFSET, slots as usize * disk.sector_bytes()).await?;
+        let bytes =
+            read_as_damaged(disk, RECORDS_OFFSET, slots as usize * disk.sector_bytes()).await?;
         Ok(Self::decode(&bytes, disk.sector_bytes()))
     }
 
@@ -185,7 +188,8 @@ impl Ledger {
     }
 
     pub async fn read_only(disk: &dyn Disk, slots: &[u32]) -> Result<Self, DiskError> {
-        let read = |&slot: &u32| disk.read(record_offset(disk, slot), disk.sector_bytes());
+        let read =
+            |&slot: &u32| read_as_damaged(disk, record_offset(disk, slot), disk.sector_bytes());
         let sectors = try_join_all(slots.iter().map(read)).await?;
         Ok(Self(slots.iter().copied().zip(sectors.iter().map(|it| Sector::decode(it))).collect()))
     }

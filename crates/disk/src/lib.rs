@@ -6,6 +6,7 @@
 //! - [`DeviceClient`] opens a [`Disk`] on a shared block device, such as a SAN volume.
 //! - [`MemoryDisk`] stands in for them in tests and in the simulator.
 
+pub mod bad_sectors;
 mod client;
 pub mod device;
 mod error;

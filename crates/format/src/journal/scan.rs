@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use bytes::{Buf, Bytes};
 use futures::future::ready;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
+use glockworks_disk::bad_sectors::read_around;
 use glockworks_disk::{Disk, DiskError};
 
 use super::record::{self, Entry};
@@ -36,8 +37,9 @@ impl JournalState {
         slot: u32,
     ) -> Result<Result<Self, Damage>, DiskError> {
         let read = async |offset, damage| {
-            let address = geometry.journal_place(slot).address + offset;
-            let header = disk.read(address, geometry.sector_bytes()).await?;
+            let address = geometry.journal_place(slot).address;
+            let halves = [offset, geometry.journal_half_bytes() - offset];
+            let header = read_half(disk, address, geometry.sector_bytes(), halves).await?;
             let state = |ring| Self { ring, is_in_use: Ring::is_in_use(&header), damage };
             Ok::<_, DiskError>(Ring::open(geometry, slot, &header).map(state))
         };
@@ -48,6 +50,19 @@ impl JournalState {
         tracing::error!(%damage, "a journal's header is damaged; trying its copy");
         Ok(read(geometry.journal_half_bytes(), Some(damage)).await?.map_err(|_| damage))
     }
+}
+
+/// Reads from the half that is `own` bytes after `address`. Both halves are written alike, so the
+/// `other` stands in for a sector that cannot be read. If neither can be, that is never taken for
+/// the journal's end.
+async fn read_half(
+    disk: &dyn Disk,
+    address: u64,
+    length: usize,
+    [own, other]: [u64; 2],
+) -> Result<Bytes, DiskError> {
+    let copy = async |bad: u64| disk.read(bad - own + other, disk.sector_bytes()).await;
+    read_around(disk, address + own, length, copy).await
 }
 
 /// The changes to one block that no later entry cancels.
@@ -75,8 +90,9 @@ impl Backlog {
         let JournalState { ring, is_in_use, damage } =
             JournalState::read(disk, geometry, slot).await??;
         let mut mark = ring.tail();
+        let half = geometry.journal_half_bytes();
         let [mut first, mut second] =
-            [0, geometry.journal_half_bytes()].map(|offset| Reader::new(disk, &ring, offset));
+            [[0, half], [half, 0]].map(|halves| Reader::new(disk, &ring, halves));
         let mut backlog = Self { damaged_header: damage, ..Self::default() };
         loop {
             let mut found = first.record_at(mark).await?;
@@ -174,8 +190,8 @@ async fn patch_span(
 struct Reader<'a> {
     disk: &'a dyn Disk,
     ring: &'a Ring,
-    /// From the first half to this one.
-    offset: u64,
+    /// From the first half to this one, and to the other.
+    halves: [u64; 2],
     /// Whole or not.
     has_met_record: bool,
     /// The position of `bytes` in the ring.
@@ -185,9 +201,9 @@ struct Reader<'a> {
 }
 
 impl<'a> Reader<'a> {
-    fn new(disk: &'a dyn Disk, ring: &'a Ring, offset: u64) -> Self {
+    fn new(disk: &'a dyn Disk, ring: &'a Ring, halves: [u64; 2]) -> Self {
         let (has_met_record, start, bytes, read_ahead_bytes) = Default::default();
-        Self { disk, ring, offset, has_met_record, start, bytes, read_ahead_bytes }
+        Self { disk, ring, halves, has_met_record, start, bytes, read_ahead_bytes }
     }
 
     /// The entries of the record that follows `mark`, if it is whole, and the mark after it.
@@ -231,7 +247,7 @@ impl<'a> Reader<'a> {
     }
 
     async fn read_disk(&self, position: u64, length: u64) -> Result<Bytes, DiskError> {
-        self.disk.read(self.ring.address_of(position) + self.offset, length as usize).await
+        read_half(self.disk, self.ring.address_of(position), length as usize, self.halves).await
     }
 
     async fn read(&mut self, position: u64, length: u64) -> Result<Bytes, DiskError> {

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use glockworks_cluster::{Holder, Kind, LockError, LockId, Mode, Request, Wait};
+use glockworks_disk::bad_sectors::has_bad_sector;
 use glockworks_format::{BLOCK_BYTES, GroupHeader, GroupMap, Place, seal};
 use glockworks_runtime::now;
 
@@ -185,11 +186,21 @@ impl Node {
                 self.space.bearings.note_found(group, room, found.1);
                 Ok(Some(found))
             }
-            Err(Error::Damaged(_)) => {
+            Err(error) if self.is_beyond_use(group, &error).await => {
                 self.space.damaged_groups.borrow_mut().insert(group);
                 Ok(None)
             }
             Err(error) => Err(error),
+        }
+    }
+
+    /// Whether the group's own header is to blame for `error`, so that other groups may still serve.
+    async fn is_beyond_use(&self, group: u32, error: &Error) -> bool {
+        let (disk, header) = (self.member.disk(), self.geometry.group_place(group).address);
+        match error {
+            Error::Damaged(_) => true,
+            Error::Unavailable(_) => has_bad_sector(&*disk, header, BLOCK_BYTES as usize).await,
+            _ => false,
         }
     }
 

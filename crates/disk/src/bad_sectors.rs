@@ -1,0 +1,69 @@
+//! Reading past sectors that the disk cannot read.
+//!
+//! A disk fails the whole of a read for one bad sector, and says the same when it has failed
+//! altogether. So a sector counts as bad only if it fails again after another has been read.
+
+use std::cell::Cell;
+
+use bytes::{Bytes, BytesMut};
+
+use crate::{Disk, DiskError};
+
+/// More than this in one read is taken for a failure of the disk.
+const MOST_BAD_BYTES: usize = 64 << 10;
+/// Not zero, which would look like a sector that was never written.
+const DAMAGE: u8 = 0xEE;
+
+/// Reads the range, with what `instead` gives for the address of each bad sector.
+pub async fn read_around(
+    disk: &dyn Disk,
+    offset: u64,
+    length: usize,
+    instead: impl AsyncFn(u64) -> Result<Bytes, DiskError>,
+) -> Result<Bytes, DiskError> {
+    let failure = match disk.read(offset, length).await {
+        Err(failure @ DiskError::Failed(_)) => failure,
+        outcome => return outcome,
+    };
+    let (sector_bytes, mut found, mut bad_bytes) = (disk.sector_bytes(), BytesMut::new(), 0);
+    let mut piece = length;
+    while found.len() < length {
+        disk.read(0, sector_bytes).await?;
+        let address = offset + found.len() as u64;
+        match disk.read(address, piece).await {
+            Ok(bytes) => found.extend_from_slice(&bytes),
+            Err(DiskError::Failed(_)) if piece > sector_bytes => {
+                piece = (piece / 2).next_multiple_of(sector_bytes);
+                continue;
+            }
+            Err(DiskError::Failed(_)) if bad_bytes < MOST_BAD_BYTES => {
+                tracing::error!(address, "a sector cannot be read; mend or replace the disk");
+                bad_bytes += sector_bytes;
+                found.extend_from_slice(&instead(address).await?);
+            }
+            Err(DiskError::Failed(_)) => return Err(failure),
+            Err(error) => return Err(error),
+        }
+        piece = (piece * 2).min(length - found.len());
+    }
+    Ok(found.freeze())
+}
+
+/// For sectors that have checksums: each bad one comes with bytes that fail its checksum.
+pub async fn read_as_damaged(
+    disk: &dyn Disk,
+    offset: u64,
+    length: usize,
+) -> Result<Bytes, DiskError> {
+    read_around(disk, offset, length, async |_| Ok(vec![DAMAGE; disk.sector_bytes()].into())).await
+}
+
+/// Whether the disk works, but cannot read some of the range.
+pub async fn has_bad_sector(disk: &dyn Disk, offset: u64, length: usize) -> bool {
+    let is_found = Cell::new(false);
+    let note = async |_| {
+        is_found.set(true);
+        Ok(vec![DAMAGE; disk.sector_bytes()].into())
+    };
+    read_around(disk, offset, length, note).await.is_ok() && is_found.get()
+}
