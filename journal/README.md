@@ -170,7 +170,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A wait of 10.9 s, 270 broken connections, an abort of the store and a soak that did not end were each seen once under heavy load](untraced-failures.md)
 
 **False errors**
-- [A sync or a `close` gives `EIO`, mostly though nothing is lost, if another node overwrites bytes during or within a second of a direct read into their mapping, or a write through `/proc/PID/mem`](overwritten-late-store-gives-eio.md)
+- [A sync or a `close` gives `EIO`, mostly though nothing is lost, if another node changes a sector during or within a second of a direct read into its mapping, or a write through `/proc/PID/mem`](overwritten-late-store-gives-eio.md)
 - [A call gives `EIO` before its 25 s in an outage of over 5 s, or beside its user's other slow calls, if some thread has been blocked in the kernel for 25 s](early-eio-in-outage.md)
 - [An `exec` gives `ETXTBSY` while an open for writing on its node is being refused](refused-writer-refuses-exec.md)
 - [A healthy node's rename, create or `stat` gives `ESTALE` if it is held up in its second try, and loses again](rename-behind-fencing-gives-estale.md)
@@ -304,6 +304,7 @@ Each later one has a file:
 - [A key with no member was never preempted](key-outlives-its-node.md)
 - [A long recall was taken for a hang](large-file-recall-fences-node.md)
 - [Nodes that mounted on a full store used up its reserve](late-journals-eat-reserve.md)
+- [A store to a pinned page was mixed with a later write, byte by byte](late-store-mixes-with-write.md)
 - [Late threads overflowed the daemon's stack](late-threads-abort-daemon.md)
 - [One bad bit in the ledger ended every daemon, or fenced every node](ledger-bit-ends-every-node.md)
 - [A `link` that found its file without a name](link-beside-unlink-gives-enoent.md)

@@ -973,3 +973,12 @@ The two tables that say what became of the eased tests change no test. Their cou
 ## `late-store-is-merged-late` has a second case
 
 It now also shows [a later write that is mixed with the store](late-store-is-merged-late.md). The first case has the same steps and the same assertion as before, and the bug shows if either case does. Nobody else has read this change.
+
+## Late stores are judged by sectors
+
+These came with [the cure for a mixture](late-store-mixes-with-write.md).
+
+| Change | Why |
+|---|---|
+| The second case of `late-store-is-merged-late` changes two sectors that lie far apart | Its old records are now in `late-store-mixes-with-write`, which must pass. The new ones show what is left. Its first case is the same. |
+| The unit test of `merge_into` no longer wants `ab..` merged into `...xyz` or `a...` | Those two assertions demanded the bug. The same inputs must now be refused. A store must still be kept beside an append and beside a write to the next sector, and the other two assertions are the same. |

@@ -4,20 +4,20 @@
 
 ## How it shows
 
-After a direct read into a mapping, a store to a pinned page is seen a second late, can win over a later write of the old bytes, can be mixed with a later write of other bytes, or fails a sync though it was kept. Read into a private buffer.
+After a direct read into a mapping, a store to a pinned page is seen a second late, can win over a later write of the old bytes, can be mixed with a later write that changes only other sectors, or fails a sync though it was kept. Read into a private buffer.
 
 [An outside recorder](promise-checks.md) has shown two further cases, once each. With the seed 6575811, such a store outlived another node's truncate, and was in the file once that had grown again.
 With the seed 56848333, the node's daemon was paused before it had merged the store, and was not fenced. Other nodes read the old bytes until it woke, 36 s later.
 
-With the seed 78254551, such a store replaced another node's later store of a different word, and no call failed. The script then showed how. A file has `....`, a direct read into its mapping
-brings `ab..`, and after that has returned another node writes `..yz` and syncs it. `msync` returns 0, and the file has `abyz`, which nobody wrote. That happened in 30 of 30 trials at c03de01, and in 5 of 5 at b8222f7.
+A mixture within a sector [has been cured](late-store-mixes-with-write.md), but one of whole sectors remains. A page is all dots, and a direct read of a whole page into its mapping changes only the first two bytes.
+After that has returned, another node writes a whole page that changes only the last two, and syncs it. `msync` returns 0, and the file has both changes, which is a page that nobody wrote.
 
 ## The cause
 
 Such a store is found by comparing a retained page with what was written back, at a sync or once a second. Past a limit of 4 to 64 MiB, the pages are given up and the next sync fails.
 The store is merged if the file still has the bytes that it replaced. So a later write or truncate that puts those very bytes back goes unnoticed, and is undone even if it was synced.
-`LateStore::merge_into` judges each byte by itself, and sees only those that the store changed. So a write of other data goes unnoticed too, if in each of those places it has the old byte or the store's.
-That is likely only where the store changes few bytes, as in a counter or a sparse table. That the recorded run went this way fits its values, but was not traced. The failed sync is by reading.
+`LateStore::merge_into` sees only which bytes each of the two changed. So a write of other data goes unnoticed too, if it leaves the page as it was from the first sector that the store changed to the last.
+That is likely only where the store changes few bytes, as in a sparse table. The failed sync is by reading.
 
 The background is in [A store to a pinned page was lost](pinned-page-loses-store.md).
 
@@ -38,9 +38,10 @@ and the end of the read sends no request: `unpin_user_pages` and `bio_release_pa
 
 No fix is left to try for the lateness. A short pin can only be found by watching threads, and a recall must not wait for that.
 
-Nothing has been tried for the mixture, and one fix is left to try: refusing the merge, and failing the sync, if anything in the page has changed since it was written back.
-That would also give up a store beside another node's write, which is now rightly kept. It would not notice a write of just the old bytes.
+**The mixture that remains looks exactly like a store beside a write.** A read of the first sector and a write of the last leave the same frame and the same page, and then both must be kept.
+Refusing the merge if anything in the page has changed would end the mixture, but drop that store, which `long-pin-loses-store` forbids. It would not notice a write of just the old bytes either.
+To tell the cases apart, every node would have to record the range of each write for as long as any other retains the page. That is a change of protocol, has not been built, and would still miss stores through mappings.
 
 ## The test
 
-[`late-store-is-merged-late`](../tests/bugs/lost/late-store-is-merged-late.py) is expected to fail. It shows the stale read, which [an outside recorder](promise-checks.md) has seen too, and the mixture.
+[`late-store-is-merged-late`](../tests/bugs/lost/late-store-is-merged-late.py) is expected to fail. It shows the stale read, which [an outside recorder](promise-checks.md) has seen too, and the mixture of sectors.

@@ -4,14 +4,14 @@
 
 ## How it shows
 
-A sync or a `close` gives `EIO`, mostly though nothing is lost, if another node overwrites bytes during or within a second of a direct read into their mapping, or a write through `/proc/PID/mem`. Read into a private buffer.
+A sync or a `close` gives `EIO`, mostly though nothing is lost, if another node changes a sector during or within a second of a direct read into its mapping, or a write through `/proc/PID/mem`. That store is then dropped, even if the two had no byte in common. Read into a private buffer.
 
 It needs no fault. Each handle that is open for writing on that node gives the error once, and so does `syncfs`. [An outside recorder](promise-checks.md) met it in several runs.
 In one, the other node's swap had read the old word, and so came first. There the pinned store was really lost, and the error was its report.
 
 ## The cause
 
-It came with [the cure for lost stores to pinned pages](pinned-page-loses-store.md). A late store is merged only if the file still has the bytes that were written back. If it has not, the daemon
+It came with [the cure for lost stores to pinned pages](pinned-page-loses-store.md). A late store is merged only if the file still has [the sectors](late-store-mixes-with-write.md) that were written back. If it has not, the daemon
 cannot tell whether the store or the other write came first, so it reports a loss. Before that cure, such stores were lost in silence, which is worse.
 
 ## What was tried

@@ -17,7 +17,7 @@ Pinning makes the page dirty, so it is written back before it can be dropped.
 1. Before it answers a write-back, the daemon splices the page into a pipe (`machine::shelves`), and keeps the bytes that were written (`cache::retained`).
 2. The page's next fill compares the two, and writes the bytes that differ (`session::late_stores`). A sync, a close, a read, a write, a truncate and a punch cause such a fill first if
    there is a difference, and so does a task once a second.
-3. A byte is merged only if the file still has the one that was written back. Otherwise none of that store is merged, and the next sync gives `EIO`. So does a store from before a fencing.
+3. A store is merged only if the file still has [the sectors](late-store-mixes-with-write.md) that were written back. Otherwise none of it is merged, and the next sync gives `EIO`. So does a store from before a fencing.
 4. A page is let go when its file can no longer be mapped, or when two searches of the machine have found no call that may have it pinned (`session::intents::pins`).
    Searches run only while pages are over five seconds old, or many, or one has been dropped six times.
 5. The pages are limited to a sixteenth of the memory budget, between 4 and 64 MiB. Past that, write-backs wait for a search, except [a recall's](suspect-flood-fences-node.md). If suspects keep the room full for a second,

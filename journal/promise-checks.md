@@ -28,7 +28,7 @@ Two ran at once, on four cores of a busy machine, for 34 minutes, with a release
 The longest call took 3.0 s with no fault, 6.1 s on a bystander of one fault, and 28.3 s in all. None of the 138,583 histories was too tangled to decide.
 
 The violations of every run were read, up to three of each kind, and all belong to six open bugs. Two of those proved worse than had been written:
-a late store [can be mixed with a later write that was synced](late-store-is-merged-late.md), and a refused `exec` [can refuse an open for writing](refused-writer-refuses-exec.md). Earlier code shows both.
+a late store [can be mixed with a later write that was synced](late-store-mixes-with-write.md), and a refused `exec` [can refuse an open for writing](refused-writer-refuses-exec.md). Earlier code shows both.
 
 | Bug | Runs | The evidence | A seed |
 |---|---|---|---|

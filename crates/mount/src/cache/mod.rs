@@ -10,6 +10,7 @@ mod familiarity;
 mod guards;
 mod installs;
 mod lapses;
+mod late_store;
 mod metadata;
 mod own_calls;
 mod pages;

@@ -14,6 +14,7 @@ use glockworks_fs::interface::{InodeId, PAGE_BYTES};
 use glockworks_runtime::{Instant, now};
 use rangemap::RangeSet;
 
+use super::late_store::LateStore;
 use crate::machine::Frame;
 
 const PAGE: usize = PAGE_BYTES as usize;
@@ -39,12 +40,16 @@ pub struct Retained {
     searches: u64,
     /// The latest comes first.
     users: BTreeMap<InodeId, Vec<u32>>,
+    /// Where each file ended when its last page was handed out. That page is recalled before it grows.
+    ends: BTreeMap<InodeId, u64>,
 }
 
 struct Entry {
     /// `None` until the write-back is answered.
     frame: Option<Box<dyn Frame>>,
     written: Vec<u8>,
+    /// How much of that the file had. The kernel sends zeros after it if its own size is too great.
+    in_the_file: usize,
     /// The bytes whose changes reach the file in another way, or are not stores.
     excused: RangeSet<usize>,
     /// No fill of the page has come since. The kernel may have dropped it all the same.
@@ -79,28 +84,6 @@ impl Entry {
     }
 }
 
-/// What one dropped frame has that its file has not been given.
-pub struct LateStore {
-    pub page: u64,
-    before: Vec<u8>,
-    /// `None` if it cannot be kept.
-    after: Option<Vec<u8>>,
-}
-
-impl LateStore {
-    /// Puts it into the page as the file has it now, and returns a span of the bytes that changed.
-    /// `None`, with nothing changed, if that would overwrite what has been written since.
-    /// Whatever lies past the file's end has been cut off, as any other store would have been.
-    pub fn merge_into(&self, page: &mut [u8]) -> Option<Range<usize>> {
-        let after = self.after.as_ref()?;
-        let is_missing = |&at: &usize| after[at] != self.before[at] && after[at] != page[at];
-        let missing = Vec::from_iter((0..page.len().min(after.len())).filter(is_missing));
-        missing.iter().all(|&at| page[at] == self.before[at]).then_some(())?;
-        missing.iter().for_each(|&at| page[at] = after[at]);
-        Some(missing.first().zip(missing.last()).map_or(0..0, |(&first, &last)| first..last + 1))
-    }
-}
-
 /// A frame that was seen to differ from what was written.
 #[derive(Clone, Copy)]
 pub struct Difference {
@@ -117,7 +100,14 @@ impl Retained {
     /// It counts as full with more than about this many bytes.
     pub fn new(bytes: u64) -> Self {
         let limit = ((bytes / PAGE_BYTES) as usize).clamp(LIMITS.start, LIMITS.end);
-        Self { frames: BTreeMap::new(), next_number: 0, limit, searches: 0, users: BTreeMap::new() }
+        Self {
+            frames: BTreeMap::new(),
+            next_number: 0,
+            limit,
+            searches: 0,
+            users: BTreeMap::new(),
+            ends: BTreeMap::new(),
+        }
     }
 
     /// Call as a write-back comes. Returns the entries that need [`Self::attach`].
@@ -135,9 +125,11 @@ impl Retained {
             if frame.as_ref().is_none_or(|frame| frame.length() < written.len()) {
                 wanted.push(id);
             }
+            let end = self.ends.get(&inode).filter(|&end| end / PAGE_BYTES == page);
             let entry = Entry {
                 frame,
                 written: written.to_vec(),
+                in_the_file: end.map_or(PAGE, |end| (end % PAGE_BYTES) as usize),
                 excused: RangeSet::new(),
                 may_be_cached: true,
                 is_fenced,
@@ -163,6 +155,16 @@ impl Retained {
     /// Call as a fill comes. It proves that all earlier frames of its pages have been dropped.
     pub fn note_fill(&mut self, inode: InodeId, pages: &Range<u64>) {
         self.frames.range_mut(ids(inode, pages)).for_each(|(_, it)| it.may_be_cached = false);
+    }
+
+    /// Call as a fill hands out this many bytes of these pages writable.
+    pub fn note_handed_out(&mut self, inode: InodeId, pages: &Range<u64>, length: u64) {
+        let end = pages.start * PAGE_BYTES + length;
+        if end / PAGE_BYTES < pages.end {
+            self.ends.insert(inode, end);
+        } else if self.ends.get(&inode).is_some_and(|end| pages.contains(&(end / PAGE_BYTES))) {
+            self.ends.remove(&inode);
+        }
     }
 
     pub fn note_fencing(&mut self) {
@@ -202,7 +204,14 @@ impl Retained {
                 Some(stored) => entry.written.clone_from(stored),
                 None => entry.frame = None,
             }
-            Some(LateStore { page: id.page, before, after: after.filter(|_| !entry.is_fenced) })
+            let mut beside = entry.excused.clone();
+            beside.insert(entry.in_the_file..usize::MAX);
+            Some(LateStore {
+                page: id.page,
+                before,
+                after: after.filter(|_| !entry.is_fenced),
+                beside,
+            })
         };
         self.frames.range_mut(ids(inode, pages)).filter_map(take).collect()
     }
@@ -313,27 +322,54 @@ impl Retained {
 
     pub fn forget(&mut self, inode: InodeId) {
         self.users.remove(&inode);
+        self.ends.remove(&inode);
         self.frames.extract_if(ids(inode, &(0..u64::MAX)), |_, _| true).for_each(drop);
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use glockworks_runtime::block_on;
+
     use super::*;
 
-    fn merged(before: &[u8], after: &[u8], file: &[u8]) -> Option<String> {
-        let store = LateStore { page: 0, before: before.into(), after: Some(after.into()) };
-        let mut page = file.to_vec();
-        let outcome = store.merge_into(&mut page);
-        assert!(outcome.is_some() || page == file, "half of a store was merged");
-        outcome.map(|_| String::from_utf8(page).unwrap())
+    const FILE: InodeId = InodeId(7);
+
+    struct Dropped(&'static [u8]);
+
+    impl Frame for Dropped {
+        fn length(&self) -> usize {
+            self.0.len()
+        }
+
+        fn contents(&self) -> std::io::Result<Vec<u8>> {
+            Ok(self.0.to_vec())
+        }
+    }
+
+    /// Whether a store to the first two bytes is kept after the next two have been written.
+    fn is_kept(filled: &[u64], excused: Range<u64>) -> bool {
+        block_on(async {
+            let mut retained = Retained::new(0);
+            filled.iter().for_each(|&length| retained.note_handed_out(FILE, &(0..1), length));
+            for id in retained.note_written(FILE, 0, b"..\0\0") {
+                retained.attach(id, Some(Box::new(Dropped(b"ab\0\0"))));
+            }
+            retained.excuse(FILE, &excused);
+            retained.take_late_stores(FILE, &(0..1))[0].merge_into(&mut b"..yz".to_vec()).is_some()
+        })
     }
 
     #[test]
-    fn a_late_store_is_merged_unless_its_bytes_have_been_written_since() {
-        assert_eq!(merged(b"....", b"ab..", b"...xyz").as_deref(), Some("ab.xyz"));
-        assert_eq!(merged(b"....", b"ab..", b"a...").as_deref(), Some("ab.."));
-        assert_eq!(merged(b"....", b"abcd", b"..").as_deref(), Some("ab"));
-        assert_eq!(merged(b"....", b"ab..", b".x.."), None);
+    fn an_append_is_no_rival_of_a_store_even_if_the_kernels_size_was_too_great() {
+        assert!(is_kept(&[2], 0..0));
+        assert!(!is_kept(&[2, 4], 0..0));
+        assert!(!is_kept(&[2, PAGE_BYTES], 0..0));
+    }
+
+    #[test]
+    fn what_the_daemon_has_written_for_a_pin_is_no_rival_of_a_store() {
+        assert!(is_kept(&[4], 2..4));
+        assert!(!is_kept(&[4], 2..3));
     }
 }

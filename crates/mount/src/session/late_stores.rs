@@ -186,6 +186,7 @@ impl<F: Operations> Session<F> {
         pages: &Range<u64>,
         parts: &mut [Bytes; 2],
     ) -> Outcome {
+        self.retained().note_handed_out(inode, pages, (parts[0].len() + parts[1].len()) as u64);
         // A page that is lent must not be written before the kernel sends it.
         if self.cache.punch_over(inode, pages).is_some() {
             return Ok(());
@@ -199,7 +200,7 @@ impl<F: Operations> Session<F> {
             let place = |page: u64| (((page - pages.start) * PAGE_BYTES) as usize).min(data.len());
             let (start, end) = (place(store.page), place(store.page + 1));
             match store.merge_into(&mut data[start..end]) {
-                None => self.lose_late_stores(inode, "its bytes have been written since"),
+                None => self.lose_late_stores(inode, "its sectors have been written since"),
                 Some(span) if span.is_empty() => {}
                 Some(span) => {
                     let so_far = changed.map_or((usize::MAX, 0), |it| (it.start, it.end));
