@@ -149,6 +149,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 
 **Hangs, crashes and healthy nodes that are fenced**
 - [A saturated farm of 96 nodes went on giving `EIO` after a fault had ended](crowded-farm-stays-jammed.md)
+- [A semaphore or mutex in a mapped file wakes no waiter on another node](futex-stays-on-its-node.md)
 - [Every node empties its cache, which stalled a busy farm for 16 s, if the store is away for over a second](store-restart-empties-caches.md)
 - [Programs cannot be killed if a node's daemon, supervisor and undertaker are killed together](killed-node-leaves-unkillable-programs.md)
 - [Calls give `EIO` if a master dies, or a holder is stuck, while etcd has no quorum](dead-master-stays-without-etcd.md)
@@ -243,6 +244,10 @@ Each later one has a file:
 - [A node failed its calls for a thread that was waiting on another node's mount](other-mounts-caller-fails-calls.md)
 - [One block that the disk could not read stopped every recovery](unreadable-sector-stops-farm.md)
 - [An append that a crash had undone came back when its file grew](lost-append-returns-in-hole.md)
+- [An unlock gave `ENOLCK`, and the lock stayed held](failed-unlock-keeps-lock.md)
+- [`linkat` gave `ESTALE` through the handle of a file that was freed during a fencing](fenced-link-gives-estale.md)
+- [One bad bit in the group map made an empty volume full](damaged-map-gives-enospc.md)
+- [The runbook's cure for a majority of etcd that had lost its data did not work](etcd-majority-does-not-start-empty.md)
 - [Searches of the machine's threads waited for the table of mounts](searches-wait-for-mount-table.md)
 - [The search for starved threads spent its rests in a busy loop](resting-reliever-spins.md)
 - [After a crash, a synced young file had times from before it was made](young-file-has-early-times.md)

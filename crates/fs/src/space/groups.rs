@@ -257,18 +257,29 @@ impl Node {
     /// A group's bit in the map changes only under the group's lock, which the caller holds.
     async fn initialize_if_new(&self, group: u32) -> Result<()> {
         let map_place = self.geometry.map_place(group);
-        if GroupMap::contains(&self.read_verified(map_place).await?, group) {
-            return Ok(());
-        }
+        let damage = match self.read_verified(map_place).await {
+            Ok(map) if GroupMap::contains(&map, group) => return Ok(()),
+            Ok(_) => None,
+            Err(damage @ Error::Damaged(_)) => Some(damage),
+            Err(error) => return Err(error),
+        };
         // If the map has gone back to an older copy, the group is not new, and keeps its header.
         let place = self.geometry.group_place(group);
         let old = self.member.disk().read(place.address, BLOCK_BYTES as usize);
         let is_witnessed = self.storage.witnessed_version(place).await? > 0;
-        let verdict = self.geometry.verify(&old.await?, place);
-        if !is_witnessed && verdict.is_err() {
+        let old = old.await?;
+        if !is_witnessed && self.geometry.verify(&old, place).is_err() {
+            // Without the map, only a blank header shows that the group is new.
+            if let Some(damage) = damage.clone().filter(|_| old.iter().any(|&byte| byte != 0)) {
+                return Err(damage);
+            }
             let mut header = vec![0; BLOCK_BYTES as usize];
             GroupHeader::initialize(&mut header, &self.geometry, group);
             self.write_sealed(place, header).await?;
+        }
+        // A repair makes the map anew from the headers.
+        if damage.is_some() {
+            return Ok(());
         }
 
         let map_lock = LockId::new(Kind::GroupMap, map_place.owner, 0);

@@ -98,18 +98,22 @@ impl<F: Operations> Session<F> {
             intent => intent?,
         };
         let is_whole = wanted.range == Range { first: 0, last: LAST_BYTE };
-        match intent.whence {
+        let is_in_doubt = match intent.whence {
             libc::SEEK_END => {
                 self.handles.borrow().check(request.handle)?;
                 let file = Box::pin(self.filesystem.attributes(call.inode)).await;
-                let size = file.or(Err(Errno::ENOLCK))?.value.size;
-                wanted.range = moved(wanted.range, size, intent.distance)?;
+                if let Ok(file) = &file {
+                    wanted.range = moved(wanted.range, file.value.size, intent.distance)?;
+                }
+                file.is_err()
             }
             // We hear of no seek, so nothing shows whether the position still stems from that append.
-            libc::SEEK_CUR if !is_whole && self.handles.borrow().is_astray(request.handle) => {
-                return Err(Errno::ENOLCK);
-            }
-            _ => {}
+            libc::SEEK_CUR => !is_whole && self.handles.borrow().is_astray(request.handle),
+            _ => false,
+        };
+        // An unlock takes effect here too, on the range that the kernel has worked out.
+        if is_in_doubt && wanted.mode.is_some() {
+            return Err(Errno::ENOLCK);
         }
         Ok((wanted, intent.is_of_a_description))
     }
