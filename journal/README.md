@@ -397,6 +397,7 @@ Each later one has a file:
 - [A write that a frozen daemon had just read was lost with its supervisor](supervisor-dies-with-unlisted-write.md)
 - [A flood of stores held up a recall, and got the node fenced](suspect-flood-fences-node.md)
 - [A daemon trusted its lease after suspend to RAM](suspended-daemon-trusts-lease.md)
+- [`fsync` did not cover what another node had changed](sync-misses-other-nodes-changes.md)
 - [A `syncfs` failed once the mount point had gone](syncfs-after-lazy-umount-fails.md)
 - [A directory stayed removed on one node after a fencing had brought it back](timed-out-rmdir-stays-removed.md)
 - [A node's trial lasted for its whole life](trial-never-ends.md)

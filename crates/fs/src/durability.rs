@@ -2,12 +2,14 @@
 //!
 //! A change that has been answered waits in one of two places: in a commit of this node's journal,
 //! or, for pages of a hot file, in the outbox to its host. Everything else that a host answers is
-//! durable already. So those two places are all that a sync must wait for, and all that a fencing
-//! can take away.
+//! durable already. So those two places are all that a fencing can take away, and all that a sync
+//! must wait for once no other node has the inode to itself.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
+
+use glockworks_cluster::Mode;
 
 use crate::interface::{Error, InodeId};
 use crate::node::Node;
@@ -33,8 +35,20 @@ impl Node {
         }
     }
 
-    /// Needs no lock: what came from other nodes was durable before it came.
+    /// Another node can have uncommitted changes only under the inode's exclusive lock, and commits
+    /// them before it shares that. If the lock is here in any mode, even on its way out, no master
+    /// is needed.
     pub(crate) async fn sync(self: &Rc<Self>, inode: InodeId) -> Attempt<()> {
+        if self.inodes.get(inode).is_some_and(|state| state.mode() != Mode::Unlocked) {
+            self.confirm_lease().await;
+        } else {
+            drop(self.lock(inode, Mode::Shared).await?);
+        }
+        self.sync_own(inode).await
+    }
+
+    /// Needs no lock: what came from other nodes was durable before it came.
+    pub(crate) async fn sync_own(self: &Rc<Self>, inode: InodeId) -> Attempt<()> {
         match self.inodes.get(inode).and_then(|state| state.deferred()) {
             Some(deferred) => deferred.outbox.drain().await,
             None => self.storage.commit(Owner::Inode(inode)).await?,

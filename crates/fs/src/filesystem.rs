@@ -396,6 +396,10 @@ impl Operations for Filesystem {
         call!(self.sync(inode))
     }
 
+    async fn sync_own(&self, inode: InodeId) -> Result<()> {
+        call!(self.sync_own(inode))
+    }
+
     async fn sync_all(&self) -> Result<()> {
         call!(self.sync_all())
     }

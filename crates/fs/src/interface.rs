@@ -526,8 +526,12 @@ pub trait Operations: 'static {
     /// waits for the locks that cover them, and never makes the file longer.
     async fn write_back(&self, inode: InodeId, offset: u64, data: Bytes) -> Result<()>;
 
-    /// Makes durable all that was written to `inode`, or read from it, through this node.
+    /// Makes durable every node's changes to `inode`, except other nodes' stores to a hot file.
     async fn sync(&self, inode: InodeId) -> Result<()>;
+
+    /// Makes durable all that was written to `inode`, or read from it, through this node. It waits
+    /// for no lock.
+    async fn sync_own(&self, inode: InodeId) -> Result<()>;
 
     /// The same for every inode, except that it leaves losses to [`Operations::take_losses`].
     async fn sync_all(&self) -> Result<()>;

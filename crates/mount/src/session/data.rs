@@ -190,7 +190,7 @@ impl<F: Operations> Session<F> {
             self.cache.attributes_changed(call.inode);
         }
         if syncs {
-            self.make_durable(call.inode).await?;
+            self.make_durable(call.inode, F::sync_own).await?;
         }
         if must_wait {
             in_time(Box::pin(self.cache.outwait_readers(call.inode, end))).await?;

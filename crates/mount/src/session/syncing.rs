@@ -24,7 +24,7 @@ impl<F: Operations> Session<F> {
         let handle = call.request.take()?;
         self.handles.borrow().check(handle)?;
         self.merge_late_stores(call.inode, WHOLE_FILE).await?;
-        let synced = self.make_durable(call.inode).await;
+        let synced = self.make_durable(call.inode, F::sync).await;
         // Afterwards, since it may be another call that learns of a loss meanwhile.
         self.handles.borrow_mut().report_loss(call.inode, handle, call.thread())?;
         synced?;
@@ -61,10 +61,14 @@ impl<F: Operations> Session<F> {
         call.reply(&())
     }
 
-    pub(super) async fn make_durable(&self, inode: InodeId) -> Outcome {
+    pub(super) async fn make_durable(
+        &self,
+        inode: InodeId,
+        sync: impl AsyncFnOnce(&F, InodeId) -> Result<(), Error>,
+    ) -> Outcome {
         self.await_punches(Some(inode)).await?;
         in_time(self.cache.backlog.landed(inode, &ALL_PAGES)).await?;
-        let synced = self.filesystem.sync(inode).await;
+        let synced = sync(&self.filesystem, inode).await;
         // A host's refusal of mapped pages is told to one sync, but they may be any handle's.
         if let Err(error) = &synced
             && !matches!(error, Error::Unavailable(_) | Error::Fenced)

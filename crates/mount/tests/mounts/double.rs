@@ -467,6 +467,10 @@ impl Operations for Node {
         Ok(())
     }
 
+    async fn sync_own(&self, _: InodeId) -> Result<()> {
+        Ok(())
+    }
+
     async fn sync_all(&self) -> Result<()> {
         Ok(())
     }
