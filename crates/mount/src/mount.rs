@@ -16,6 +16,7 @@ use crate::cache::KernelCache;
 use crate::kernel::{Device, Doorstep, OwnMount, mount_table, tuning};
 use crate::machine::{Linux, Machine, blocking, procfs, starvation};
 use crate::service::{Ended, Membership, Service};
+use crate::session::Exposure;
 use crate::supervisor::{self, Board, Link};
 use crate::{MountError, Restrictions, identify};
 
@@ -46,6 +47,8 @@ pub struct Mount {
     dirty_bytes: u64,
     /// The connection of a dead mount, which stays until this one is ready to take its place.
     predecessor: Option<u64>,
+    /// The predecessor may have lost changes.
+    follows_a_loss: bool,
     served: Option<mount_table::Served>,
 }
 
@@ -88,6 +91,7 @@ impl Mount {
             service: Service::new(machine, link, buffer_bytes),
             dirty_bytes: buffer_bytes,
             predecessor,
+            follows_a_loss: predecessor.is_some_and(Exposure::may_have_lost_changes),
             served: None,
         })
     }
@@ -163,6 +167,7 @@ impl Mount {
         let mut served =
             mount_table::mount(device, source, mount_point, *restrictions, *predecessor)?;
         let (connection, passes_syncs_on) = (served.connection, served.loop_device.is_some());
+        self.service.take_over(connection, self.follows_a_loss);
         self.own_mount.attach(
             &self.mount_point,
             connection,

@@ -117,6 +117,17 @@ impl Service {
         Ok(())
     }
 
+    /// Call once mounted, before any request is served.
+    pub(crate) fn take_over(&self, connection: u64, follows_a_loss: bool) {
+        let mut handles = self.handles.borrow_mut();
+        if follows_a_loss {
+            tracing::warn!("the last node here may have lost changes; the next `syncfs` will fail");
+            handles.losses.note_crash();
+        }
+        handles.exposure.keep_mark(connection);
+        handles.review_exposure(|_| true);
+    }
+
     /// Ends when the supervisor has freed what is left of the mount, and gone.
     pub async fn dismiss_supervisor(&self) {
         self.cache.link.dismiss();

@@ -5,6 +5,7 @@ use nix::errno::Errno;
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
+use super::exposure::{Change, Exposure};
 use super::lockers::{Locker, Lockers};
 use super::long_appends::{Refused, Unfinished};
 use super::losses::Losses;
@@ -45,6 +46,7 @@ pub struct Handles {
     /// Inodes whose changes the last incarnation took with it.
     fenced_with_changes: FxHashSet<InodeId>,
     pub losses: Losses,
+    pub exposure: Exposure,
 }
 
 struct Handle {
@@ -55,6 +57,8 @@ struct Handle {
     is_doubted: bool,
     user: u32,
     _watch: SizeWatch,
+    /// A store to a mapping comes with no request.
+    _stores: Option<Change>,
     /// Not open in this incarnation, and never will be.
     broken: bool,
     /// Its last append landed elsewhere than the kernel believes, which has moved the position wrongly.
@@ -99,6 +103,7 @@ impl Handles {
             is_doubted: false,
             user,
             _watch: watch,
+            _stores: (access == Access::Both).then(|| self.exposure.begin_change(inode)),
             broken: false,
             is_astray: false,
             opened_at,
@@ -286,6 +291,11 @@ impl Handles {
 
     pub fn note_loss(&mut self, inode: InodeId, error: Errno) {
         self.losses.note(inode, error, self.last_handle);
+        self.exposure.note_loss();
+    }
+
+    pub fn review_exposure(&mut self, is_durable: impl Fn(InodeId) -> bool) {
+        self.exposure.review(is_durable, self.losses.has_untold());
     }
 
     /// Its writers must not go on as if their earlier writes were there.

@@ -98,6 +98,11 @@ impl Losses {
         }
     }
 
+    /// For the daemon before this one, of which it is not known what it lost.
+    pub fn note_crash(&mut self) {
+        self.of_the_mount = Some(Loss::new(Errno::EIO, 0, self.of_the_mount.take(), &[]));
+    }
+
     /// The error that a sync of `inode` must end with, or without one a sync of the whole mount.
     pub fn tell(
         &mut self,
@@ -114,6 +119,11 @@ impl Losses {
 
     pub fn has_any(&self) -> bool {
         self.of_the_mount.is_some()
+    }
+
+    /// Whether there is a loss that no `syncfs` has reported.
+    pub fn has_untold(&self) -> bool {
+        self.of_the_mount.as_ref().is_some_and(|loss| loss.reported_at.is_none())
     }
 
     /// The error that a `syncfs` owes to its `process`. Call just before [`Self::tell`].

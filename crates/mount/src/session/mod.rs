@@ -10,6 +10,7 @@ mod credentials;
 mod data;
 mod deadlines;
 mod entries;
+mod exposure;
 mod extended;
 mod handles;
 mod intents;
@@ -59,6 +60,7 @@ use self::counts::Recounts;
 pub use self::deadlines::Deadlines;
 use self::deadlines::Timing;
 use self::entries::Departures;
+pub use self::exposure::Exposure;
 pub use self::handles::Handles;
 use self::late_stores::LateStores;
 use self::moves::Attempts;
@@ -217,8 +219,9 @@ impl<F: Operations> Session<F> {
                 let timing = self.deadlines.start(&call.request, &errand);
                 let room = call.request.may_be_in_background().then(|| self.take_background_room());
                 let transfer = is_transfer.then(|| self.cache.transfers.begin(inode));
+                let changes = changed.map(|node| Some(self.begin_change(self.cache.inode_of(node?))));
                 self.start(Some((errand, timing)), async move {
-                    let _until_answered = (room, transfer);
+                    let _until_answered = (room, transfer, changes);
                     let outcome = session.$handler(&mut call $(, $argument)?).await;
                     session.end_step(&mut call);
                     session.cache.answered.borrow_mut().insert(call.thread());
@@ -277,7 +280,7 @@ impl<F: Operations> Session<F> {
     /// Drops what has run out. Call about once a second, and only within the lease.
     pub fn sweep(&self) {
         self.cache.sweep();
-        self.collect_losses();
+        self.review_exposure();
         self.handles.borrow_mut().losses.sweep(|inode| !self.filesystem.is_durable(inode));
         self.shares.sweep();
         self.fit_background_limit();

@@ -68,8 +68,11 @@ impl<F: Operations> Session<F> {
         self.cache.send_size(inode, thread, 0, Effect::Wipe);
         self.cache.answer_punch(&punch);
         call.reply(&())?;
-        let session = Rc::clone(self);
-        self.start(None, async move { session.follow_wipe(&punch, hold, bytes, change).await });
+        let (session, unfinished) = (Rc::clone(self), self.begin_change(inode));
+        self.start(None, async move {
+            session.follow_wipe(&punch, hold, bytes, change).await;
+            drop(unfinished);
+        });
         Ok(())
     }
 

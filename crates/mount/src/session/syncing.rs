@@ -6,6 +6,7 @@ use nix::errno::Errno;
 use super::Session;
 use super::call::{Call, Outcome};
 use super::deadlines::in_time;
+use super::exposure::Change;
 use super::late_stores::WHOLE_FILE;
 use crate::cache::{ALL_PAGES, SystemCall};
 use crate::machine::procfs::field_of;
@@ -32,6 +33,13 @@ impl<F: Operations> Session<F> {
     }
 
     pub(super) async fn sync_all(&self, call: &mut Call) -> Outcome {
+        let synced = self.make_all_durable(call).await;
+        self.review_exposure();
+        synced?;
+        call.reply(&())
+    }
+
+    async fn make_all_durable(&self, call: &mut Call) -> Outcome {
         // Newer kernels only start their own writeback of a FUSE mount, and may skip pages.
         in_time(self.cache.write_dirty_pages()).await?;
         self.merge_all_late_stores().await?;
@@ -44,7 +52,7 @@ impl<F: Operations> Session<F> {
         }
         // It would use up the error, and `sync; umount` would report nothing.
         if self.handles.borrow().losses.has_any() && call.system_call().await? == SystemCall::Sync {
-            return call.reply(&());
+            return Ok(());
         }
         let (thread, mut owed_to_process) = (call.thread(), Ok(()));
         if self.handles.borrow().losses.has_any() {
@@ -57,8 +65,7 @@ impl<F: Operations> Session<F> {
             owed_to_process = self.handles.borrow_mut().losses.tell_process(process, running);
         }
         self.handles.borrow_mut().report_any_loss(thread).and(owed_to_process)?;
-        synced?;
-        call.reply(&())
+        Ok(synced?)
     }
 
     pub(super) async fn make_durable(
@@ -76,6 +83,16 @@ impl<F: Operations> Session<F> {
             self.handles.borrow_mut().note_loss(inode, Errno::from_raw(error.errno()));
         }
         Ok(synced?)
+    }
+
+    pub(super) fn begin_change(&self, inode: InodeId) -> Change {
+        self.handles.borrow_mut().exposure.begin_change(inode)
+    }
+
+    pub(super) fn review_exposure(&self) {
+        // First, since an inode whose pages were refused counts as durable.
+        self.collect_losses();
+        self.handles.borrow_mut().review_exposure(|inode| self.filesystem.is_durable(inode));
     }
 
     /// Call when a request has succeeded, with the nodes that it was to change.

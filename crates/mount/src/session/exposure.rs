@@ -1,0 +1,97 @@
+//! Whether this daemon's death would lose a change, kept where the next daemon can read it.
+//!
+//! A node is started again by itself, so a job can outlive a crash without making any call that
+//! fails. Its `syncfs` or `umount` must then not confirm what the dead node took with it.
+//!
+//! The mark is the length of a file, which needs no space to change. The file is named after the
+//! connection, whose number the dead mount keeps. Only a length of [`SAFE`] clears the dead node,
+//! so a mark that could not be made counts against it.
+
+use std::fs::{self, DirBuilder, File};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::rc::Rc;
+
+use glockworks_fs::interface::InodeId;
+use rustc_hash::FxHashMap;
+
+const FOLDER: &str = "/run/glockworks";
+const EXPOSED: u64 = 0;
+const SAFE: u64 = 1;
+
+/// An inode may be changed for as long as this lives.
+pub type Change = Rc<()>;
+
+#[derive(Default)]
+pub struct Exposure {
+    mark: Option<File>,
+    is_safe: bool,
+    changed: FxHashMap<InodeId, Change>,
+}
+
+fn path_of(connection: u64) -> PathBuf {
+    Path::new(FOLDER).join(format!("connection-{connection}"))
+}
+
+impl Exposure {
+    /// For the connection of a dead mount.
+    pub fn may_have_lost_changes(connection: u64) -> bool {
+        !fs::metadata(path_of(connection)).is_ok_and(|mark| mark.len() == SAFE)
+    }
+
+    /// The file is never removed at the end, when the number may be another mount's already.
+    pub fn keep_mark(&mut self, connection: u64) {
+        let path = path_of(connection);
+        let _is_there = DirBuilder::new().mode(0o700).create(FOLDER);
+        // Its last owner may still be running, and have it open.
+        let _is_absent = fs::remove_file(&path);
+        let mark = File::create_new(&path).inspect_err(|error| {
+            tracing::info!(%error, ?path, "cannot make this, so a `syncfs` will fail after any crash");
+        });
+        (self.mark, self.is_safe) = (mark.ok(), false);
+    }
+
+    /// Call before the change can be answered.
+    pub fn begin_change(&mut self, inode: InodeId) -> Change {
+        self.set_safe(false);
+        Rc::clone(self.changed.entry(inode).or_default())
+    }
+
+    pub fn note_loss(&mut self) {
+        self.set_safe(false);
+    }
+
+    /// A loss that nobody has heard of would be forgotten in a crash, and so counts too.
+    pub fn review(&mut self, is_durable: impl Fn(InodeId) -> bool, has_untold_loss: bool) {
+        self.changed.retain(|&inode, change| Rc::strong_count(change) > 1 || !is_durable(inode));
+        self.changed.shrink_to(4 * self.changed.len());
+        self.set_safe(self.changed.is_empty() && !has_untold_loss);
+    }
+
+    fn set_safe(&mut self, is_safe: bool) {
+        if std::mem::replace(&mut self.is_safe, is_safe) != is_safe
+            && let Some(mark) = &self.mark
+            && let Err(error) = mark.set_len(if is_safe { SAFE } else { EXPOSED })
+        {
+            tracing::error!(%error, "cannot change the mark in {FOLDER}; check that file system");
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_is_safe_once_its_changes_have_ended_and_are_durable_and_its_losses_are_told() {
+        let mut exposure = Exposure::default();
+        let change = exposure.begin_change(InodeId(7));
+        exposure.review(|_| true, false);
+        assert!(!exposure.is_safe);
+        drop(change);
+        for (is_durable, has_untold_loss) in [(false, false), (true, true), (true, false)] {
+            exposure.review(|_| is_durable, has_untold_loss);
+            assert_eq!(exposure.is_safe, is_durable && !has_untold_loss);
+        }
+    }
+}
