@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use glockworks_cluster::{Kind, LockId, Member, Mode, Request, Wait};
 use glockworks_disk::StoreClient;
-use glockworks_format::{Geometry, check_cluster, read_geometry};
+use glockworks_format::{Geometry, check_cluster, fence_tools, read_geometry};
 use glockworks_runtime::{block_on, now, sleep, timeout};
 use indicatif::HumanBytes;
 
@@ -80,6 +80,7 @@ async fn grow_volume(config: &Config, wiring: &Wiring) -> Result<(Geometry, Geom
     let grown = async {
         let request = Request::new(Mode::Exclusive, Wait::Until(now() + PATIENCE));
         let _holder = member.acquire(GROWING, request).await?;
+        fence_tools(&*member.disk()).await?;
         anyhow::Ok(glockworks_format::grow(&*member.disk()).await?)
     };
     let grown = grown.await;

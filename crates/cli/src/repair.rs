@@ -31,7 +31,7 @@ pub struct Arguments {
     // lose what it had not synced. Turn it on when the nodes are known to be dead. See
     // journal/repairing-a-volume.md and journal/key-outlives-its-node.md.
     /// Fence the nodes that crashed with the volume mounted, instead of refusing to repair. If the
-    /// disk cannot fence, power them off first
+    /// disk cannot fence, power them off first, and end any earlier repair
     #[arg(long, requires = "repair")]
     fence_crashed: bool,
     // This allows a repair whose new trees fit neither in a full volume's reserve nor in its
@@ -52,7 +52,13 @@ struct Outcome<'a> {
     actions: &'a [Action],
 }
 
-pub async fn run(arguments: &Arguments, json: bool, disk: &dyn Disk, users: usize) -> Result<()> {
+pub async fn run(
+    arguments: &Arguments,
+    json: bool,
+    disk: &dyn Disk,
+    has_keys: bool,
+    users: usize,
+) -> Result<()> {
     ensure!(
         users == 0 || arguments.fence_crashed,
         "the volume is mounted on {users} nodes; unmount it everywhere, or if they have crashed, \
@@ -71,6 +77,12 @@ pub async fn run(arguments: &Arguments, json: bool, disk: &dyn Disk, users: usiz
         repair.can_be_interrupted() || arguments.risk_interruption,
         "the volume is too full for this repair to be safe against an interruption, so nothing was \
          changed; take a copy of the disk, and add --risk-interruption"
+    );
+
+    ensure!(
+        has_keys || !repair.follows_another() || arguments.fence_crashed,
+        "an earlier repair has not finished, and this disk cannot fence it, so nothing was changed; \
+         make sure that it has ended or its machine is off, and add --fence-crashed"
     );
 
     let is_needed = !repair.actions.is_empty();

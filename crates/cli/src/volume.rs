@@ -6,10 +6,10 @@ use std::rc::Rc;
 use anyhow::{Context, Result, ensure};
 use glockworks_disk::{Disk, Store, StoreClient, StoreSettings};
 use glockworks_format::{
-    CLUSTER_AREA, Layout, MkfsError, MkfsOptions, Report, SuperblockError, VolumeError,
-    check_cluster, mkfs, read_geometry,
+    CLUSTER_AREA, Geometry, Layout, MkfsError, MkfsOptions, Report, SuperblockError, ToolKey,
+    VolumeError, check_blank, check_cluster, is_tool_key, mkfs, read_geometry,
 };
-use glockworks_runtime::block_on;
+use glockworks_runtime::{block_on, random};
 use serde::Serialize;
 
 use crate::config::{Config, ConfigArgument};
@@ -69,28 +69,48 @@ pub fn format(arguments: &FormatArguments) -> Result<()> {
             "{users} nodes are using the disk; unmount it everywhere first. If they crashed, \
              fence them: mount and unmount it once, or run `glockworks fsck --repair --fence-crashed`"
         );
+        if arguments.force && config.store.is_none() {
+            // Registering waits for a device that something on this machine has open. This fails.
+            disk.preempt(ToolKey::new(random()).0).await?;
+        }
+        let options = MkfsOptions { force: arguments.force, layout, cluster_id: config.cluster_id };
+        anyhow::Ok(format_under_key(&*disk, options).await?)
+    })?;
+    let size = indicatif::HumanBytes(geometry.volume_bytes());
+    println!("Formatted {size}, for up to {} nodes.", geometry.slots());
+    Ok(())
+}
+
+/// Uses the handle up, unless the disk is refused.
+async fn format_under_key(disk: &dyn Disk, options: MkfsOptions) -> Result<Geometry, MkfsError> {
+    // A key is already a change to a device that may be somebody else's.
+    if !options.force {
+        check_blank(disk).await?;
+    }
+    let key = ToolKey::new(random());
+    let work = async {
+        for rival in key.rivals(disk).await? {
+            disk.preempt(rival).await?;
+        }
         // The cluster's ledger outlives the volume. etcd and the masters remember how far it had
         // come, and would take a blank one for a disk that has gone back in time.
         let mut ledger = None;
-        if arguments.force
+        if options.force
             && !matches!(
-                read_geometry(&*disk).await,
+                read_geometry(disk).await,
                 Err(VolumeError::Superblock(SuperblockError::Foreign))
             )
         {
             let length = (CLUSTER_AREA.end - CLUSTER_AREA.start) as usize;
             ledger = Some(disk.read(CLUSTER_AREA.start, length).await?);
         }
-        let options = MkfsOptions { force: arguments.force, layout, cluster_id: config.cluster_id };
-        let geometry = mkfs(&*disk, options).await?;
+        let geometry = mkfs(disk, options).await?;
         if let Some(ledger) = ledger {
             disk.write_forced(CLUSTER_AREA.start, ledger).await?;
         }
-        anyhow::Ok(geometry)
-    })?;
-    let size = indicatif::HumanBytes(geometry.volume_bytes());
-    println!("Formatted {size}, for up to {} nodes.", geometry.slots());
-    Ok(())
+        Ok(geometry)
+    };
+    key.hold(disk, work).await
 }
 
 /// On a port that no node knows, so that nothing else can write meanwhile.
@@ -105,7 +125,7 @@ async fn own_store(config: &Config, create_bytes: Option<u64>) -> Result<(Rc<dyn
 /// How many nodes may be writing, or crashed and are not yet fenced.
 async fn users(config: &Config, disk: &dyn Disk) -> Result<usize> {
     if config.disk_has_keys() {
-        return Ok(disk.keys().await?.len());
+        return Ok(disk.keys().await?.into_iter().filter(|&key| !is_tool_key(key)).count());
     }
     match read_geometry(disk).await {
         Ok(geometry) => Ok(glockworks_cluster::slots_taken(disk, geometry.slots()).await?),
@@ -114,8 +134,9 @@ async fn users(config: &Config, disk: &dyn Disk) -> Result<usize> {
     }
 }
 
+/// Uses the handle up.
 pub async fn format_if_blank(disk: &dyn Disk, cluster_id: u128) -> Result<()> {
-    match mkfs(disk, MkfsOptions { cluster_id, ..MkfsOptions::default() }).await {
+    match format_under_key(disk, MkfsOptions { cluster_id, ..MkfsOptions::default() }).await {
         Ok(_) | Err(MkfsError::HoldsVolume) => Ok(()),
         Err(error) => Err(error).context("cannot format the volume"),
     }
@@ -143,7 +164,8 @@ pub fn fsck(arguments: &FsckArguments) -> Result<()> {
         check_cluster(&*disk, config.cluster_id).await?;
         let users = users(&config, &*disk).await?;
         if arguments.repair.repair {
-            repair::run(&arguments.repair, arguments.json, &*disk, users).await
+            repair::run(&arguments.repair, arguments.json, &*disk, config.disk_has_keys(), users)
+                .await
         } else {
             check(&*disk, if own_store.is_some() { 0 } else { users }, arguments.json).await
         }

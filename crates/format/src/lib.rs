@@ -20,6 +20,7 @@ pub mod journal;
 mod mkfs;
 mod repair;
 mod superblock;
+mod tool_key;
 mod tree;
 mod volume;
 mod witness;
@@ -37,8 +38,9 @@ pub use items::{
     pending_frees, receipts, unsure_links,
 };
 pub use journal::{Replayed, replay};
-pub use mkfs::{MkfsError, MkfsOptions, mkfs};
+pub use mkfs::{MkfsError, MkfsOptions, check_blank, mkfs};
 pub use repair::{Action, Repair, RepairError};
 pub use superblock::{FORMAT_VERSION, SUPERBLOCK_BYTES, SuperblockError};
+pub use tool_key::{ToolKey, fence_tools, is_tool_key};
 pub use tree::{Blocks, BlocksMut, Branch, Key, Tree, VALUE_BYTES_MAX};
 pub use volume::{VolumeError, check_cluster, read_geometry, read_superblock};

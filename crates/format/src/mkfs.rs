@@ -38,18 +38,26 @@ pub enum MkfsError {
     Disk(#[from] DiskError),
 }
 
+/// Refuses a disk that may be formatted only by force.
+pub async fn check_blank(disk: &dyn Disk) -> Result<(), MkfsError> {
+    match read_superblock(disk).await? {
+        Err(SuperblockError::Blank) => Ok(()),
+        Err(SuperblockError::Foreign | SuperblockError::Overwritten) => {
+            Err(MkfsError::HoldsOtherData)
+        }
+        _ => Err(MkfsError::HoldsVolume),
+    }
+}
+
 /// Formats `disk`. If that is cut short, the disk holds the old volume whole, or none.
 pub async fn mkfs(disk: &dyn Disk, options: MkfsOptions) -> Result<Geometry, MkfsError> {
     let plan =
         Geometry::plan(random(), disk.size_bytes(), disk.sector_bytes() as u32, options.layout)?;
     let geometry = Geometry { cluster_id: options.cluster_id, ..plan };
-    match read_superblock(disk).await? {
-        Err(SuperblockError::Blank) => {}
-        _ if options.force => superblock::write(disk, vec![0; SUPERBLOCK_BYTES]).await?,
-        Err(SuperblockError::Foreign | SuperblockError::Overwritten) => {
-            return Err(MkfsError::HoldsOtherData);
-        }
-        _ => return Err(MkfsError::HoldsVolume),
+    if options.force {
+        superblock::write(disk, vec![0; SUPERBLOCK_BYTES]).await?;
+    } else {
+        check_blank(disk).await?;
     }
 
     // Other formats keep signatures just past the first block, so that goes too.

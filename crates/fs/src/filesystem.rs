@@ -12,7 +12,7 @@ use glockworks_cluster::records::Target;
 use glockworks_cluster::{Holder, Kind, LockId, Member, Mode, Recovery};
 use glockworks_disk::Disk;
 use glockworks_format::journal::{JournalState, Ring, journals_in_use};
-use glockworks_format::{Geometry, VolumeError, read_geometry, replay};
+use glockworks_format::{Geometry, VolumeError, fence_tools, read_geometry, replay};
 use glockworks_runtime::{Tasks, random, sleep, timeout};
 
 use crate::Settings;
@@ -86,6 +86,11 @@ impl Drop for Running {
 }
 
 impl Filesystem {
+    /// Comes before [`Self::start`] wherever a repair or a format may be standing still.
+    pub async fn fence_tools(member: &Member) -> std::result::Result<(), StartError> {
+        Ok(fence_tools(&*member.disk()).await.map_err(VolumeError::from)?)
+    }
+
     pub async fn start(
         member: Rc<Member>,
         upper: Rc<dyn UpperCache>,

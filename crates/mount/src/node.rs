@@ -144,8 +144,11 @@ impl Incarnation {
                 Err(JoinError::Stopped) => return Ok(None),
                 joined => joined?,
             };
-            let start =
-                Filesystem::start(Rc::clone(&member), mount.upper_cache(), settings.filesystem);
+            let start = async {
+                Filesystem::fence_tools(&member).await?;
+                Filesystem::start(Rc::clone(&member), mount.upper_cache(), settings.filesystem)
+                    .await
+            };
             let started = tokio::select! {
                 biased;
                 started = start => Some(started),

@@ -208,7 +208,8 @@ impl Up {
         let _lock = self.folder.lock()?;
         let marker = self.marker();
         if !marker.exists() {
-            crate::volume::format_if_blank(&*disk, wiring.transport.cluster_id).await?;
+            let own = wiring.reach_disk().await?;
+            crate::volume::format_if_blank(&*own, wiring.transport.cluster_id).await?;
             fs::write(&marker, "While this file exists, `glockworks up` formats nothing.\n")?;
         }
         Ok(glockworks_format::read_geometry(&*disk).await.map(drop)?)

@@ -31,7 +31,8 @@ use crate::mkfs::empty_journals;
 use crate::superblock::{self, Condition};
 use crate::volume::write_durably;
 use crate::{
-    BLOCK_BYTES, CLUSTER_AREA, Damage, Geometry, Progress, Report, SuperblockError, VolumeError,
+    BLOCK_BYTES, CLUSTER_AREA, Damage, Geometry, Progress, Report, SuperblockError, ToolKey,
+    VolumeError, is_tool_key,
 };
 use census::Census;
 use contents::Contents;
@@ -43,6 +44,16 @@ pub enum RepairError {
     Volume(#[from] VolumeError),
     #[error("the volume is in use, or has been since it was checked; unmount it everywhere")]
     InUse,
+    #[error(
+        "another repair, a format or a node has taken the disk over, so this repair has stopped; \
+         run `glockworks fsck` to see how the volume is now"
+    )]
+    Overtaken,
+    #[error(
+        "an earlier repair was still writing while this one was worked out, and has been stopped; \
+         run `glockworks fsck --repair` again"
+    )]
+    Outdated,
     #[error("the volume has too little room for the repair; delete some files first")]
     NoRoom,
     #[error("this damage is beyond repair ({0}); copy off what can be read, and format the disk")]
@@ -51,8 +62,11 @@ pub enum RepairError {
 
 impl From<DiskError> for RepairError {
     fn from(error: DiskError) -> Self {
-        // The repair has no key, so a node that registers one stops it.
-        if error == DiskError::Reserved { Self::InUse } else { Self::Volume(error.into()) }
+        match error {
+            DiskError::Reserved => Self::InUse,
+            DiskError::Fenced => Self::Overtaken,
+            _ => Self::Volume(error.into()),
+        }
     }
 }
 
@@ -69,7 +83,7 @@ impl From<Damage> for RepairError {
 }
 
 /// Something that a repair will do.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Action {
     /// Whether it gives up, or cannot vouch for, something that a user had stored.
     pub loses: bool,
@@ -183,26 +197,65 @@ impl Repair {
         !self.writes.are_unprotected
     }
 
+    /// Whether an earlier repair has begun and not finished. It may be dead, or only slow.
+    pub fn follows_another(&self) -> bool {
+        self.condition != Condition::Usable
+    }
+
     /// False if any node has been alive on the disk since the plan was begun.
     pub async fn is_current(&self, disk: &dyn Disk) -> Result<bool, DiskError> {
         Ok(superblock::read(disk).await? == Ok((self.geometry, self.condition))
             && read_cluster_area(disk).await? == self.cluster_area)
     }
 
-    /// Takes a handle without a key, and refuses a disk on which any is registered.
+    /// Takes a handle without a key, and uses it up. Refuses a disk on which a node has a key, and
+    /// fences any earlier repair.
     pub async fn apply(&self, disk: &dyn Disk) -> Result<(), RepairError> {
         if self.actions.is_empty() {
             return Ok(());
         }
-        if !self.is_current(disk).await? {
-            return Err(RepairError::InUse);
-        }
-        let geometry = Geometry { repair_stamp: random() as u32, ..self.geometry };
+        self.check_current(disk).await?;
+        let drawn = random();
+        let (key, stamp) = (ToolKey::new(drawn), drawn as u32);
+        let work = async {
+            let rivals = key.rivals(disk).await?;
+            // Before the fencing too, or a repair that wakes here would stop its successor.
+            self.check_current(disk).await?;
+            for rival in rivals {
+                disk.preempt(rival).await?;
+            }
+            self.check_current(disk).await?;
+            if !self.follows_another() {
+                return self.write(disk, stamp).await;
+            }
+            // The other may have been writing while this plan was made.
+            let afresh = Self::plan(disk, |_| {}).await?;
+            if !afresh.losses().eq(self.losses())
+                || afresh.can_be_interrupted() != self.can_be_interrupted()
+            {
+                return Err(RepairError::Outdated);
+            }
+            afresh.write(disk, stamp).await
+        };
+        key.hold(disk, work).await
+    }
+
+    fn losses(&self) -> impl Iterator<Item = &Action> {
+        self.actions.iter().filter(|action| action.loses)
+    }
+
+    async fn check_current(&self, disk: &dyn Disk) -> Result<(), RepairError> {
+        if self.is_current(disk).await? { Ok(()) } else { Err(RepairError::InUse) }
+    }
+
+    async fn write(&self, disk: &dyn Disk, repair_stamp: u32) -> Result<(), RepairError> {
+        let geometry = Geometry { repair_stamp, ..self.geometry };
         let set = |condition| superblock::write(disk, geometry.superblock_in(condition));
         let was_usable = self.condition == Condition::Usable;
         set(if was_usable { Condition::UnderRepair } else { self.condition }).await?;
         // A node registers and then reads the superblock, so it sees the mark or is seen here.
-        if !disk.keys().await?.is_empty() || read_cluster_area(disk).await? != self.cluster_area {
+        let has_nodes = !disk.keys().await?.into_iter().all(is_tool_key);
+        if has_nodes || read_cluster_area(disk).await? != self.cluster_area {
             return Err(RepairError::InUse);
         }
 

@@ -122,9 +122,9 @@ impl Original {
     }
 }
 
-fn repair_ends_clean(disk: &dyn Disk) {
+fn repair_ends_clean(disk: &MemoryDisk) {
     let repair = block_on(Repair::plan(disk, |_| {})).unwrap();
-    block_on(repair.apply(disk)).unwrap();
+    block_on(repair.apply(&*disk.medium().open())).unwrap();
     let report = block_on(fsck(disk, |_| {})).unwrap();
     assert!(report.is_clean(), "{report}");
 }
@@ -139,7 +139,7 @@ fn metadata_blocks() {
             let block = original.spoiled(fuzzer, &*disk, place);
             force(&*disk, [Write { address: place.address, bytes: block.into() }]);
         }
-        repair_ends_clean(&*disk);
+        repair_ends_clean(&disk);
     });
 }
 
@@ -189,7 +189,7 @@ fn journals() {
             assert!(matches!(outcome, Ok(_) | Err(VolumeError::Damaged(_))), "{outcome:?}");
         }
         assert_eq!(block_on(read_geometry(&*replayed)).unwrap(), original.geometry);
-        repair_ends_clean(if fuzzer.one_in(2) { &*replayed } else { &*disk });
+        repair_ends_clean(if fuzzer.one_in(2) { &replayed } else { &disk });
     });
 }
 

@@ -45,10 +45,10 @@ fn plan(disk: &dyn Disk) -> Repair {
 
 /// Returns whether it admitted to a loss.
 #[track_caller]
-fn repair(disk: &dyn Disk) -> bool {
+fn repair(disk: &MemoryDisk) -> bool {
     let repair = plan(disk);
     let loses = repair.actions.iter().any(|action| action.loses);
-    block_on(repair.apply(disk)).unwrap();
+    block_on(repair.apply(&*disk.medium().open())).unwrap();
     let report = block_on(fsck(disk, |_| {})).unwrap();
     assert!(report.is_clean(), "{report}");
     loses
@@ -92,7 +92,7 @@ fn damaged(plant: impl FnOnce(&mut Sample) -> Vec<Place>) -> (Sample, Listing) {
 #[track_caller]
 fn repaired(plant: impl FnOnce(&mut Sample) -> Vec<Place>) -> Outcome {
     let (sample, before) = damaged(plant);
-    let loses = repair(&*sample.volume.disk);
+    let loses = repair(&sample.volume.disk);
     Outcome { after: list(&sample.volume.disk), sample, before, loses }
 }
 
@@ -264,7 +264,7 @@ fn blocks_with_two_owners_are_copied() {
         vec![]
     });
     let before = list(&sample.volume.disk);
-    assert!(repair(&*sample.volume.disk));
+    assert!(repair(&sample.volume.disk));
     assert_eq!(list(&sample.volume.disk), before);
 }
 
@@ -309,7 +309,7 @@ fn fill(it: &mut Sample) {
 /// Cuts the repair short at every point. The next one must leave the volume as `expected`.
 fn can_be_cut_short(sample: &Sample, expected: impl Fn(bool, Listing)) {
     let job = |rationed: &Rationed| block_on(plan(&*rationed.disk).apply(rationed)).is_ok();
-    at_every_point(sample.volume.disk.medium(), job, |disk| expected(repair(&*disk), list(&disk)));
+    at_every_point(sample.volume.disk.medium(), job, |disk| expected(repair(&disk), list(&disk)));
 }
 
 #[test]
@@ -341,7 +341,7 @@ fn a_repair_with_no_free_block_warns_if_its_trees_are_too_large_for_all_journals
     let (sample, before) = full(60);
     let actions = plan(&*sample.volume.disk).actions;
     assert!(actions.iter().any(|action| action.description.contains("DO NOT INTERRUPT")));
-    repair(&*sample.volume.disk);
+    repair(&sample.volume.disk);
     assert_eq!(list(&sample.volume.disk), before);
 }
 
@@ -355,7 +355,7 @@ fn sound_journals_are_replayed_and_a_damaged_one_is_discarded() {
     sample.volume.create(sample.root, "new", FileType::Regular);
     let changed = Vec::from_iter(sample.volume.seal());
     sample.log_change(1, &changed);
-    assert!(repair(&*sample.volume.disk));
+    assert!(repair(&sample.volume.disk));
     assert!(list(&sample.volume.disk).contains_key("/new"));
     assert_eq!(block_on(replay(&*sample.volume.disk, 1)).unwrap().records, 0);
 }
@@ -377,7 +377,7 @@ fn a_repair_that_is_cut_short_keeps_nodes_out_and_loses_nothing_more() {
     let medium = sample.volume.disk.medium();
     let problems = block_on(fsck(&*medium.open(), |_| {})).unwrap().problem_count;
     let whole = medium.fork().open();
-    repair(&*whole);
+    repair(&whole);
     let (expected, mut kept_out) = (list(&whole), 0);
 
     let job = |rationed: &Rationed| block_on(plan(&*rationed.disk).apply(rationed)).is_ok();
@@ -387,10 +387,62 @@ fn a_repair_that_is_cut_short_keeps_nodes_out_and_loses_nothing_more() {
             Err(VolumeError::Superblock(SuperblockError::UnderRepair)) => kept_out += 1,
             Err(error) => panic!("{error}"),
         }
-        repair(&*disk);
+        repair(&disk);
         assert_eq!(list(&disk), expected);
     });
     assert!(kept_out > 20, "{kept_out}");
+}
+
+/// Lets a repair stand still after each of its requests in turn, while `successor` has the disk.
+fn is_fenced_wherever_it_stands_still(successor: impl Fn(&MemoryDisk)) {
+    let (sample, _) = damaged(|it| vec![it.scene.root()]);
+    let mut fenced = 0;
+    for requests in 0.. {
+        let medium = sample.volume.disk.medium().fork();
+        let first = Rationed { disk: medium.open(), requests_left: requests.into() };
+        if block_on(plan(&*first.disk).apply(&first)).is_ok() {
+            break;
+        }
+        let has_key = !block_on(first.disk.keys()).unwrap().is_empty();
+        successor(&medium.open());
+        assert_eq!(block_on(medium.open().keys()), Ok(vec![]));
+        if has_key {
+            let late = block_on(first.disk.write(0, vec![0; 512].into()));
+            assert_eq!(late, Err(glockworks_disk::DiskError::Fenced));
+            fenced += 1;
+        } else {
+            block_on(read_geometry(&*first.disk)).expect("it writes nothing without a key");
+        }
+    }
+    assert!(fenced > 10, "{fenced}");
+}
+
+#[test]
+fn a_repair_that_stands_still_is_fenced_by_the_next() {
+    is_fenced_wherever_it_stands_still(|disk| _ = repair(disk));
+}
+
+#[test]
+fn a_repair_that_stands_still_is_fenced_by_a_node() {
+    is_fenced_wherever_it_stands_still(|disk| block_on(fence_tools(disk)).unwrap());
+}
+
+#[test]
+fn a_plan_that_an_earlier_repair_has_outrun_is_not_carried_out() {
+    let (sample, _) = damaged(|it| vec![it.scene.root()]);
+    let medium = sample.volume.disk.medium();
+    // The first repair has marked the volume, and has yet to write an inode.
+    let first = (0..).find_map(|requests: u32| {
+        let first = Rationed { disk: medium.fork().open(), requests_left: requests.into() };
+        block_on(plan(&*first.disk).apply(&first)).unwrap_err();
+        block_on(read_geometry(&*first.disk)).is_err().then_some(first.disk)
+    });
+    let first = first.unwrap();
+    let second = first.medium().open();
+    let outrun = plan(&*second);
+    block_on(first.write_forced(sample.shots.root().address, vec![0x5a; 512].into())).unwrap();
+    assert!(matches!(block_on(outrun.apply(&*second)), Err(RepairError::Outdated)));
+    repair(&first.medium().open());
 }
 
 #[test]
@@ -418,7 +470,7 @@ fn a_damaged_superblock_or_copy_loses_nothing_and_is_mended() {
         assert!(block_on(check_cluster(&**disk, 8)).is_err());
         let report = block_on(fsck(&**disk, |_| {})).unwrap();
         assert!(report.to_string().contains(&format!("superblock at byte {address}:")), "{report}");
-        assert!(!repair(&**disk));
+        assert!(!repair(disk));
         assert_eq!(list(disk), before);
     }
 }
@@ -452,7 +504,7 @@ fn the_copy_of_the_superblock_is_not_believed_once_the_disk_has_another_use() {
     }
     // The way back that the refusal names.
     changed(&[(0, &[0; 60 << 10])]);
-    assert!(!repair(&**disk));
+    assert!(!repair(disk));
     assert_eq!(list(disk), before);
 }
 
@@ -478,7 +530,7 @@ fn an_inode_from_before_its_file_gave_up_blocks_is_damaged() {
     assert_eq!(ask(&namesake), Ok(()));
 
     block_on(disk.write_forced(address, old.into())).unwrap();
-    assert!(repair(&*disk));
+    assert!(repair(&disk));
     assert!(!list(&disk).contains_key("/file"));
 }
 

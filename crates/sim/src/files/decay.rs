@@ -56,7 +56,7 @@ pub async fn simulate() {
 
     simulation.farm.shut_down().await;
     simulation.is_damaged.set(false);
-    repair(&*Vandal::new(&simulation).await.disk).await;
+    repair(&Vandal::new(&simulation).await.disk).await;
     simulation.boot().await;
     let used = use_everything(&simulation.any_mount().await, simulation.root()).await;
     used.expect("a repaired volume must work");

@@ -40,7 +40,7 @@ pub async fn simulate() {
             vandal.change(place, miscount).await;
         }
     }
-    assert!(!repair(&*vandal.disk).await, "the repair gave something up");
+    assert!(!repair(&vandal.disk).await, "the repair gave something up");
     simulation.boot().await;
     for tenant in &mut tenants {
         tenant.take_stock(None).await;
@@ -66,7 +66,7 @@ pub async fn simulate() {
         simulation.farm.shut_down().await;
         simulation.is_damaged.set(false);
     }
-    repair(&*Vandal::new(&simulation).await.disk).await;
+    repair(&Vandal::new(&simulation).await.disk).await;
     simulation.boot().await;
     let used = use_everything(&simulation.any_mount().await, simulation.root()).await;
     used.expect("a repaired volume must work");
@@ -74,13 +74,13 @@ pub async fn simulate() {
 }
 
 /// Returns whether it admitted to a loss.
-pub(super) async fn repair(disk: &dyn Disk) -> bool {
+pub(super) async fn repair(disk: &MemoryDisk) -> bool {
     let repair = Repair::plan(disk, |_| {}).await.expect("cannot plan the repair");
     repair.actions.iter().for_each(|action| note(format_args!("{action}")));
     let loses = repair.actions.iter().any(|action| action.loses);
     world().count("repairs", u64::from(!repair.actions.is_empty()));
     world().count("repairs with losses", loses.into());
-    repair.apply(disk).await.expect("cannot repair");
+    repair.apply(&*disk.medium().open()).await.expect("cannot repair");
     let report = fsck(disk, |_| {}).await.expect("cannot run fsck");
     assert!(report.is_clean(), "{report}");
     loses
