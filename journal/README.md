@@ -363,6 +363,7 @@ Each later one has a file:
 - [A rename that was judged by a directory which had moved](rename-onto-moved-directory-gives-eisdir.md)
 - [A repair put rescued files into a user's `/lost+found`](repair-into-users-lost-found.md)
 - [A repair that had stood still destroyed files that were synced since](stalled-repair-writes-late.md)
+- [`format` destroyed another file system without `--force`](format-destroys-other-file-system.md)
 - [Masters kept inodes from before a repair](repair-undone-by-master.md)
 - [Replay took a bad record header for the end of the journal](replay-stops-at-bad-header.md)
 - [Any reader could condemn the right disk](right-disk-condemned.md)

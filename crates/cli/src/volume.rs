@@ -4,10 +4,10 @@ use std::net::Ipv4Addr;
 use std::rc::Rc;
 
 use anyhow::{Context, Result, ensure};
-use glockworks_disk::{Disk, Store, StoreClient, StoreSettings};
+use glockworks_disk::{Disk, DiskError, Store, StoreClient, StoreSettings};
 use glockworks_format::{
     CLUSTER_AREA, Geometry, Layout, MkfsError, MkfsOptions, Report, SuperblockError, ToolKey,
-    VolumeError, check_blank, check_cluster, is_tool_key, mkfs, read_geometry,
+    VolumeError, check_blank, check_cluster, is_tool_key, mkfs, read_geometry, read_superblock,
 };
 use glockworks_runtime::{block_on, random};
 use serde::Serialize;
@@ -95,12 +95,7 @@ async fn format_under_key(disk: &dyn Disk, options: MkfsOptions) -> Result<Geome
         // The cluster's ledger outlives the volume. etcd and the masters remember how far it had
         // come, and would take a blank one for a disk that has gone back in time.
         let mut ledger = None;
-        if options.force
-            && !matches!(
-                read_geometry(disk).await,
-                Err(VolumeError::Superblock(SuperblockError::Foreign))
-            )
-        {
+        if options.force && may_hold_our_ledger(disk).await? {
             let length = (CLUSTER_AREA.end - CLUSTER_AREA.start) as usize;
             ledger = Some(disk.read(CLUSTER_AREA.start, length).await?);
         }
@@ -111,6 +106,14 @@ async fn format_under_key(disk: &dyn Disk, options: MkfsOptions) -> Result<Geome
         Ok(geometry)
     };
     key.hold(disk, work).await
+}
+
+async fn may_hold_our_ledger(disk: &dyn Disk) -> Result<bool, DiskError> {
+    match read_superblock(disk).await? {
+        Err(SuperblockError::Foreign) => Ok(false),
+        Err(SuperblockError::Blank) => glockworks_cluster::holds_ledger(disk).await,
+        Ok(_) | Err(_) => Ok(true),
+    }
 }
 
 /// On a port that no node knows, so that nothing else can write meanwhile.

@@ -43,6 +43,11 @@ pub async fn slots_taken(disk: &dyn Disk, slots: u32) -> Result<usize, DiskError
     Ok(ledger.used_slots().filter(|&slot| ledger.usage(slot) != Use::Free).count())
 }
 
+/// Whether a member has ever written a record here, as opposed to nobody or some other program.
+pub async fn holds_ledger(disk: &dyn Disk) -> Result<bool, DiskError> {
+    Ok(Ledger::read(disk, capacity(disk)).await?.records().next().is_some())
+}
+
 /// What a member writes in its slot to renew its lease.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Renewal {

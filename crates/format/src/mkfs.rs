@@ -14,6 +14,10 @@ use crate::{
     LayoutError, SUPERBLOCK_BYTES, SuperblockError, Time, read_superblock, seal, superblock,
 };
 
+/// Many formats leave a disk's first block empty, and put their signature within this much of its
+/// start or its end. A format of ours that is cut short has written nothing but zeros there.
+const SIGNATURE_REACH: u64 = 2 << 20;
+
 #[derive(Clone, Copy, Debug, Default)]
 pub struct MkfsOptions {
     // This lets a disk that holds something be used again. No gain was measured. It is off because
@@ -41,12 +45,19 @@ pub enum MkfsError {
 /// Refuses a disk that may be formatted only by force.
 pub async fn check_blank(disk: &dyn Disk) -> Result<(), MkfsError> {
     match read_superblock(disk).await? {
-        Err(SuperblockError::Blank) => Ok(()),
-        Err(SuperblockError::Foreign | SuperblockError::Overwritten) => {
+        Err(SuperblockError::Blank) if has_blank_ends(disk).await? => Ok(()),
+        Err(SuperblockError::Blank | SuperblockError::Foreign | SuperblockError::Overwritten) => {
             Err(MkfsError::HoldsOtherData)
         }
         _ => Err(MkfsError::HoldsVolume),
     }
+}
+
+async fn has_blank_ends(disk: &dyn Disk) -> Result<bool, DiskError> {
+    let length = SIGNATURE_REACH.min(disk.size_bytes());
+    let zeros = vec![0; length as usize];
+    Ok(disk.read(0, zeros.len()).await? == zeros
+        && disk.read(disk.size_bytes() - length, zeros.len()).await? == zeros)
 }
 
 /// Formats `disk`. If that is cut short, the disk holds the old volume whole, or none.

@@ -59,14 +59,15 @@ pub enum SuperblockError {
     Foreign,
     #[error(
         "refusing another cluster's volume: it belongs to {theirs:032x}, and this is {ours:032x}; \
-         check that it is the right disk. To destroy it on purpose, zero the disk's first 64 KiB"
+         check that it is the right disk. To destroy it on purpose, zero the disk's first 16 MiB \
+         and run `glockworks format --force`"
     )]
     OtherCluster { ours: u128, theirs: u128 },
     #[error(
         "the disk held a Glockworks volume, but something else has been written over its start, \
          such as a partition table or another file system; check that it is the right disk. If \
          that is only damage, zero the disk's first 60 KiB and run `glockworks fsck --repair`. \
-         To format it anew, zero the first 64 KiB"
+         To format it anew, zero the first 16 MiB and run `glockworks format --force`"
     )]
     Overwritten,
     #[error("the volume has format {0}, and this program knows only {FORMAT_VERSION}; upgrade it")]

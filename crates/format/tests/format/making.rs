@@ -5,6 +5,8 @@ use glockworks_disk::{Disk, MemoryDisk, MemoryMedium};
 use glockworks_format::*;
 use proptest::prelude::*;
 
+use crate::interrupted::{Rationed, at_every_point};
+
 const FORCE: MkfsOptions =
     MkfsOptions { force: true, layout: Layout { slots: None, journal_bytes: None }, cluster_id: 0 };
 
@@ -60,6 +62,28 @@ fn a_disk_in_use_is_formatted_only_by_force() {
     let new = block_on(mkfs(&*disk, FORCE)).unwrap();
     assert!(new.verify(&header, new.group_place(1)).unwrap_err().is_unwritten());
     assert_eq!(block_on(disk.read(CLUSTER_AREA.start, 512)).unwrap(), vec![0; 512]);
+}
+
+#[test]
+fn data_behind_an_empty_first_block_is_destroyed_only_by_force() {
+    for address in [4 << 10, 64 << 10, 1 << 20, (1 << 30) - (64 << 10), (1 << 30) - 512] {
+        let disk = MemoryDisk::new(1 << 30);
+        block_on(disk.write(address, vec![7; 512].into())).unwrap();
+        let refusal = block_on(mkfs(&*disk, MkfsOptions::default()));
+        assert!(matches!(refusal, Err(MkfsError::HoldsOtherData)), "{address}");
+        assert_eq!(disk.medium().stored_bytes(), 512);
+        block_on(mkfs(&*disk, FORCE)).unwrap();
+    }
+}
+
+#[test]
+fn a_first_format_that_is_cut_short_can_be_run_again_without_force() {
+    let layout = Layout { slots: Some(2), journal_bytes: None };
+    let options = MkfsOptions { layout, ..MkfsOptions::default() };
+    let job = |rationed: &Rationed| block_on(mkfs(rationed, options)).is_ok();
+    at_every_point(&MemoryMedium::new(1 << 28, 512), job, |disk| {
+        assert!(matches!(block_on(mkfs(&*disk, options)), Ok(_) | Err(MkfsError::HoldsVolume)));
+    });
 }
 
 #[test]
