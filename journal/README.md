@@ -163,6 +163,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A node is fenced if a thread keeps a page locked for a minute, and no loan of a processor reaches it](long-locked-page-fences-node.md)
 - [A node can stand still, and be fenced if a program loses its processor while it frees a small inode, and no loan of a processor reaches it](event-loop-waits-for-starved-program.md)
 - [A healthy node may be fenced when faults overlap, all masters are away, or a thousand members leave together](overlapping-faults-fence-nodes.md)
+- [Every node is fenced if etcd is restored from a backup that is later than a snapshot to which the disk was put back](undated-etcd-backup-fences-nodes.md)
 - [A healthy node is fenced if it gets no processor for 5 s, or writes on a new SAN path, or if etcd is emptied just as a master starts and a node joins](paused-node-is-fenced.md)
 - [An overloaded machine can collapse if it runs many nodes, and all of their jobs have a niceness of 10 or more](nice-farm-collapses.md)
 - [A very fast scan can take a node past its memory budget, and a rebuild a master](scan-exceeds-memory-budget.md)
@@ -364,6 +365,7 @@ Each later one has a file:
 - [A repair put rescued files into a user's `/lost+found`](repair-into-users-lost-found.md)
 - [A repair that had stood still destroyed files that were synced since](stalled-repair-writes-late.md)
 - [`format` destroyed another file system without `--force`](format-destroys-other-file-system.md)
+- [An etcd backup from an earlier era got every node fenced](etcd-backup-of-earlier-era.md)
 - [Masters kept inodes from before a repair](repair-undone-by-master.md)
 - [Replay took a bad record header for the end of the journal](replay-stops-at-bad-header.md)
 - [Any reader could condemn the right disk](right-disk-condemned.md)

@@ -112,7 +112,9 @@ async fn reconcile(server: &Server) -> Result<bool, StoreError> {
 
     // Reads are linearizable, so only a store that has lost data can be behind `before`.
     let is_behind = |stored: &View| {
-        before.kinship(stored) == Kinship::Earlier || (is_blank(stored) && before.disk_serial > 0)
+        before.kinship(stored) == Kinship::Earlier
+            || before.has_outlived(stored)
+            || (is_blank(stored) && before.disk_serial > 0)
     };
     let Some(stored) = stored.clone().filter(|stored| !is_behind(stored)) else {
         tracing::warn!(epoch = view.epoch, "the view store is empty or old; restoring the view");

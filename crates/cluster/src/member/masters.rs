@@ -415,6 +415,7 @@ impl Core {
             sleep(PULSE).await;
             if self.masters.in_touch(&self.view()).is_empty()
                 && let Ok(Some(stored)) = read_view(&*self.environment.store).await
+                && !self.view.borrow().has_outlived(&stored)
             {
                 let kinship = self.view.borrow().kinship(&stored);
                 match kinship {

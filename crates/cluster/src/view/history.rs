@@ -121,6 +121,13 @@ impl View {
         }
     }
 
+    /// Whether `other` is of an era that ended before this view. A sweep raises the disk's serial
+    /// above that of every earlier era, in the same change that marks the view as swept. An era that
+    /// has not been swept may have begun without knowing the serial, so it cannot be dated.
+    pub(crate) fn has_outlived(&self, other: &Self) -> bool {
+        other.era != self.era && other.swept && other.disk_serial < self.disk_serial
+    }
+
     /// What a peer at `epoch` lacks, if anything.
     pub(crate) fn update_from(&self, epoch: u64) -> Option<Update> {
         let missing = self.epoch.checked_sub(epoch).filter(|&missing| missing > 0)? as usize;
@@ -251,6 +258,14 @@ mod tests {
             spoil(&mut next);
             assert_eq!(start.updated(Update::Whole(Box::new(next))), Err(Unrelated));
         }
+    }
+
+    #[test]
+    fn eras_are_ordered_by_the_serial_once_they_are_swept() {
+        let swept = |era, serial| View { swept: true, ..View::dawn(Era(era), serial) };
+        let (old, new) = (swept(2, 5), swept(1, 6));
+        assert!(new.has_outlived(&old) && !old.has_outlived(&new));
+        assert!(!new.has_outlived(&View::dawn(Era(3), 0)));
     }
 
     #[test]

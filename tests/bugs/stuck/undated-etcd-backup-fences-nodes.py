@@ -1,0 +1,18 @@
+"""The disk is put back to a snapshot, and etcd is emptied. While the farm works, a backup of etcd that is later than the snapshot is put back.
+The masters take its view, and every node is fenced. Right (docs/failures.md): they write their own view back."""
+from tools import *
+def sh(command): subprocess.run(command, shell=True, check=True, cwd=DIR)
+def down(): assert gw("down", DIR).returncode == 0
+def main():
+    members = sorted(os.path.basename(path) for path in glob.glob(DIR + "/etcd-?"))
+    down(); sh("cp -a store snapshot")
+    for _ in range(5): start(), down()                           # each join and each leave raises the serial
+    sh("mkdir backup && mv etcd-? backup && rm -r store && mv snapshot store"); start()
+    signal_all(map(pid, members), signal.SIGKILL); time.sleep(0.5)
+    sh("rm -r etcd-? && cp -a backup/* .")
+    assert gw("up", DIR, "--only", ",".join(members)).returncode == 0
+    adopted = lambda: logged("a new era has begun", "master")
+    until(lambda: adopted() or logged("restoring the view", "master"))
+    return bool(adopted())
+del M[1:]
+run(main, "--size", "1G")
