@@ -3,7 +3,7 @@
 use std::net::Ipv4Addr;
 use std::rc::Rc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use glockworks_disk::{Disk, DiskError, Store, StoreClient, StoreSettings};
 use glockworks_format::{
     CLUSTER_AREA, Geometry, Layout, MkfsError, MkfsOptions, Report, SuperblockError, ToolKey,
@@ -74,7 +74,13 @@ pub fn format(arguments: &FormatArguments) -> Result<()> {
             disk.preempt(ToolKey::new(random()).0).await?;
         }
         let options = MkfsOptions { force: arguments.force, layout, cluster_id: config.cluster_id };
-        anyhow::Ok(format_under_key(&*disk, options).await?)
+        match format_under_key(&*disk, options).await {
+            Err(MkfsError::Disk(DiskError::Fenced)) => bail!(
+                "another format, a repair or a node has taken the disk over, so this format has \
+                 stopped; run `glockworks fsck` to see how the volume is now"
+            ),
+            outcome => anyhow::Ok(outcome?),
+        }
     })?;
     let size = indicatif::HumanBytes(geometry.volume_bytes());
     println!("Formatted {size}, for up to {} nodes.", geometry.slots());
