@@ -222,6 +222,7 @@ Each later one has a file:
 
 - [A node that was killed whole could not be started again](abandoned-mount-blocks-restart.md)
 - [A bad sector in a free slot kept nodes from working](bad-free-slot-blocks-mounts.md)
+- [A mapping that had lost its lock stored over the new holder's data](lost-lock-keeps-mapping.md)
 - [A restart uncovered the mount point](bare-mount-point.md)
 - [A blank record in the ledger skipped a replay](blank-ledger-skips-replay.md)
 - [A blank record in the ledger spared a machine the fence agent](blank-record-spares-fence-agent.md)

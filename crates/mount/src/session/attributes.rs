@@ -81,6 +81,8 @@ impl<F: Operations> Session<F> {
 
     pub(super) async fn get_attributes(&self, call: &mut Call) -> Outcome {
         let GetAttributesIn { handle, .. } = call.request.peek()?;
+        // A cached read comes here first, and may need no other request.
+        self.handles.borrow().check(handle)?;
         self.cache.readers.borrow_mut().note_use(handle, call.thread());
         if self.may_be_starting_over(call) {
             Box::pin(self.prepare_second_pass(call)).await?;
@@ -105,7 +107,7 @@ impl<F: Operations> Session<F> {
         {
             attributes = Box::pin(self.attributes_to_judge_by(call, handle != 0)).await;
         }
-        // A cached read comes here first. Its file may have been freed while this node was fenced.
+        // The file may have been freed while this node was fenced.
         if let Err(Error::Stale) = attributes {
             self.handles.borrow().check(handle)?;
             return Box::pin(self.show_freed(call)).await;
@@ -113,7 +115,8 @@ impl<F: Operations> Session<F> {
         let attributes = attributes?;
         let is_sticky = attributes.value.mode & libc::S_ISVTX != 0;
         let may_keep = self.admit_shown(&attributes.value).await?
-            && !(is_sticky && self.may_others_rely_on_names(call));
+            && !(is_sticky && self.may_others_rely_on_names(call))
+            && !self.handles.borrow().has_broken_reader(call.inode);
         let keep_for = if may_keep { attributes.keep_for } else { Duration::ZERO };
         let protection = (&attributes.value).into();
         if self.would_drop_pages(&attributes)

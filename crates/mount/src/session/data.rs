@@ -29,10 +29,15 @@ impl<F: Operations> Session<F> {
         let mut read = self.cache.read_arrived(inode, pages.clone());
         self.handles.borrow().check(handle)?;
         self.cache.readers.borrow_mut().note_use(handle, call.thread());
+        // The kernel is given nothing for our own fills.
+        let is_ours = self.cache.own_calls.aim_of(call.thread()).is_some();
+        if !is_ours && self.handles.borrow().has_broken_mappable(inode) {
+            Box::pin(self.rule_out_stale_mappings(call)).await?;
+        }
         let reader = (call.thread(), self.cache.number());
         // A file has a backlog only while it can be mapped, since a release waits for it.
         if self.fills_writable(inode) {
-            if self.cache.own_calls.aim_of(call.thread()).is_none() {
+            if !is_ours {
                 self.retained().note_user(inode, call.thread());
             }
             in_time(self.cache.backlog.has_room()).await?;

@@ -1,11 +1,14 @@
 //! The files that are open through this mount. They outlive the node's incarnations.
 
+use std::collections::BTreeSet;
+
 use glockworks_fs::interface::InodeId;
 use nix::errno::Errno;
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
 use super::exposure::{Change, Exposure};
+use super::intents::{Parties, Users};
 use super::lockers::{Locker, Lockers};
 use super::long_appends::{Refused, Unfinished};
 use super::losses::Losses;
@@ -56,6 +59,7 @@ struct Handle {
     /// Its claim was not waited for, and may have been refused.
     is_doubted: bool,
     user: u32,
+    users: Users,
     _watch: SizeWatch,
     /// A store to a mapping comes with no request.
     _stores: Option<Change>,
@@ -70,7 +74,10 @@ struct Handle {
 
 #[derive(Default)]
 struct OpenFile {
-    handles: usize,
+    handles: BTreeSet<u64>,
+    /// How many of those that can read are broken, and how many of the mappable ones.
+    broken_readers: usize,
+    broken_mappable: usize,
     writable: usize,
     mappable: usize,
     /// How many handles have each [`Claim`].
@@ -86,15 +93,21 @@ impl Handles {
         user == 0 || self.count_by_user.get(&user).is_none_or(|&count| count < MOST_HANDLES)
     }
 
-    pub fn add(&mut self, inode: InodeId, flags: u32, user: u32, watch: SizeWatch) -> u64 {
+    pub fn add(
+        &mut self,
+        inode: InodeId,
+        flags: u32,
+        (user, opener): (u32, u32),
+        watch: SizeWatch,
+    ) -> u64 {
         let (access, claim) = (Access::of(flags), Claim::of(flags));
         *self.count_by_user.entry(user).or_default() += 1;
+        let number = self.next_number();
         let file = self.files.entry(inode).or_default();
-        file.handles += 1;
+        file.handles.insert(number);
         file.writable += usize::from(access != Access::Read);
         file.mappable += usize::from(access == Access::Both);
         claim.into_iter().for_each(|claim| file.claims[claim as usize] += 1);
-        let number = self.next_number();
         let (opened_at, last_reads) = (self.write_backs, SmallVec::new());
         let handle = Handle {
             inode,
@@ -102,6 +115,7 @@ impl Handles {
             claim,
             is_doubted: false,
             user,
+            users: Users { opener, taker: None },
             _watch: watch,
             _stores: (access == Access::Both).then(|| self.exposure.begin_change(inode)),
             broken: false,
@@ -128,11 +142,13 @@ impl Handles {
             self.count_by_user.remove(&user);
         }
         let file = self.files.get_mut(&inode).expect("every handle is counted");
-        file.handles -= 1;
+        file.handles.remove(&handle);
+        file.broken_readers -= usize::from(broken && access != Access::Write);
+        file.broken_mappable -= usize::from(broken && access == Access::Both);
         file.writable -= usize::from(access != Access::Read);
         file.mappable -= usize::from(access == Access::Both);
         claim.into_iter().for_each(|claim| file.claims[claim as usize] -= 1);
-        if file.handles == 0 {
+        if file.handles.is_empty() {
             self.files.remove(&inode);
         }
         (!broken).then_some(inode)
@@ -164,6 +180,29 @@ impl Handles {
         if let Some(file) = file {
             file.lockers.add(handle, locker);
         }
+    }
+
+    pub fn note_taker(&mut self, handle: u64, process: u32) {
+        self.handles.entry(handle).and_modify(|handle| handle.users.taker = Some(process));
+    }
+
+    pub fn has_broken_reader(&self, inode: InodeId) -> bool {
+        self.files.get(&inode).is_some_and(|file| file.broken_readers > 0)
+    }
+
+    pub fn has_broken_mappable(&self, inode: InodeId) -> bool {
+        self.files.get(&inode).is_some_and(|file| file.broken_mappable > 0)
+    }
+
+    /// The users of the file's handles. Only those that `is_broken` picks count as broken.
+    pub fn parties(&self, inode: InodeId, is_broken: impl Fn(u64) -> bool) -> Parties {
+        let mut parties = Parties::default();
+        for &number in self.files.get(&inode).into_iter().flat_map(|file| &file.handles) {
+            let side =
+                if is_broken(number) { &mut parties.of_broken } else { &mut parties.of_intact };
+            side.insert(self.handles[&number].users);
+        }
+        parties
     }
 
     pub fn has_locked_only_elsewhere(&self, inode: InodeId, locker: Locker, handle: u64) -> bool {
@@ -316,9 +355,8 @@ impl Handles {
 
     /// The last incarnation was fenced. Returns the handles to open again.
     pub fn survivors(&mut self) -> Vec<(u64, InodeId)> {
-        let changed = std::mem::take(&mut self.fenced_with_changes);
-        for handle in self.handles.values_mut() {
-            handle.broken |= handle.access != Access::Read && changed.contains(&handle.inode);
+        for inode in std::mem::take(&mut self.fenced_with_changes) {
+            self.break_writers(inode);
         }
         let lockers = self
             .files
@@ -333,14 +371,19 @@ impl Handles {
 
     /// Returns how many were still open in this incarnation.
     pub fn break_writers(&mut self, inode: InodeId) -> usize {
-        let is_writer = |it: &&mut Handle| it.inode == inode && it.access != Access::Read;
-        let intact = self.handles.values_mut().filter(is_writer).filter(|it| !it.broken);
-        intact.map(|handle| handle.broken = true).count()
+        let is_intact_writer = |it: &Handle| it.access != Access::Read && !it.broken;
+        let all = self.files.get(&inode).into_iter().flat_map(|file| file.handles.iter().copied());
+        let writers = Vec::from_iter(all.filter(|number| is_intact_writer(&self.handles[number])));
+        writers.iter().for_each(|&number| self.break_handle(number));
+        writers.len()
     }
 
-    pub fn break_handle(&mut self, handle: u64) {
-        if let Some(handle) = self.handles.get_mut(&handle) {
+    pub fn break_handle(&mut self, number: u64) {
+        if let Some(handle) = self.handles.get_mut(&number).filter(|it| !it.broken) {
             handle.broken = true;
+            let file = self.files.get_mut(&handle.inode).expect("every handle is counted");
+            file.broken_readers += usize::from(handle.access != Access::Write);
+            file.broken_mappable += usize::from(handle.access == Access::Both);
         }
     }
 }

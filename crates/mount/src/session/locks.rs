@@ -192,6 +192,7 @@ impl<F: Operations> Session<F> {
             }
         } else if mode.is_some() {
             self.handles.borrow_mut().add_locker(request.handle, locker);
+            self.handles.borrow_mut().note_taker(request.handle, owner.pid);
         }
         outcome.map_err(errno)?;
         // A caller that was told of an error will not unlock, unless it held something already.

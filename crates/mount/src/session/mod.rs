@@ -36,6 +36,7 @@ mod retries;
 mod shares;
 mod sightings;
 mod sizes;
+mod stale_mappings;
 mod stand_ins;
 mod syncing;
 mod write_back;

@@ -156,7 +156,8 @@ impl<F: Operations> Session<F> {
         watch: SizeWatch,
     ) -> Outcome<OpenOut> {
         let access = Access::of(flags);
-        let handle = self.handles.borrow_mut().add(inode, flags, call.account(), watch);
+        let opener = (call.account(), call.thread());
+        let handle = self.handles.borrow_mut().add(inode, flags, opener, watch);
         if access != Access::Read {
             let appends = has_flag(flags, libc::O_APPEND);
             self.cache.ends().watch(inode, self.cache.size_bounds(inode), appends);
@@ -167,9 +168,11 @@ impl<F: Operations> Session<F> {
             let recalled = in_time(self.cache.recall_read_only_pages(inode)).await;
             recalled.inspect_err(|_| self.drop_handle(handle))?;
         }
+        // Pages that it brought in would serve the broken handle's mappings too.
+        let has_broken = self.handles.borrow().has_broken_reader(inode);
         // A file's growth waits for its cached readers, and only a loan makes a starved one run.
         let bypass = has_flag(flags, libc::O_DIRECT)
-            || (file.contended || !self.cache.machine.may_lend()) && can_map_direct;
+            || (file.contended || has_broken || !self.cache.machine.may_lend()) && can_map_direct;
         let kind = match access {
             Access::Read if bypass => opened::DIRECT,
             Access::Read => 0,

@@ -15,6 +15,7 @@
 //! used again. So the result is a list of candidates, and it is empty if nothing is known.
 
 mod decode;
+mod kin;
 mod locks;
 mod memory;
 mod pins;
@@ -31,6 +32,7 @@ use nix::errno::Errno;
 use rustc_hash::FxHashMap;
 
 use self::decode::{Arguments, Shape};
+pub use self::kin::{Kin, Parties, Users};
 pub use self::locks::LockIntent;
 use self::memory::Process;
 pub use self::memory::Region;
