@@ -114,6 +114,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [Damage that the disk does not report is believed if it changes a file's data, or puts an inode back to an older copy](silent-damage-is-believed.md)
 
 **Two holders of one lock**
+- [A program that lost a lock in a fencing can still store to a mapping of another file, or load from a read-only one, if another program on its node brings the page in](lost-lock-leaves-some-mappings.md)
 - [A `flock` on a directory holds only within one node](directory-lock-two-holders.md)
 - [A lease (`F_SETLEASE`) can have a holder on each node](lease-two-holders.md)
 - [A file is run and open for writing at once if a master is full, or the node that runs it is fenced](full-master-loses-etxtbsy.md)
@@ -223,6 +224,7 @@ Each later one has a file:
 - [A node that was killed whole could not be started again](abandoned-mount-blocks-restart.md)
 - [A bad sector in a free slot kept nodes from working](bad-free-slot-blocks-mounts.md)
 - [A mapping that had lost its lock stored over the new holder's data](lost-lock-keeps-mapping.md)
+- [A program that had lost its lock went on changing what the lock guarded](fenced-sqlite-spoils-journal.md)
 - [A restart uncovered the mount point](bare-mount-point.md)
 - [A blank record in the ledger skipped a replay](blank-ledger-skips-replay.md)
 - [A blank record in the ledger spared a machine the fence agent](blank-record-spares-fence-agent.md)

@@ -29,6 +29,10 @@ impl<F: Operations> Session<F> {
         let mut read = self.cache.read_arrived(inode, pages.clone());
         self.handles.borrow().check(handle)?;
         self.cache.readers.borrow_mut().note_use(handle, call.thread());
+        // A store to a mapping needs nothing but its page.
+        if self.may_have_lost_a_lock(call.thread()) && self.handles.borrow().can_map(handle) {
+            Box::pin(self.rule_out_lost_locks(call)).await?;
+        }
         // The kernel is given nothing for our own fills.
         let is_ours = self.cache.own_calls.aim_of(call.thread()).is_some();
         if !is_ours && self.handles.borrow().has_broken_mappable(inode) {

@@ -48,6 +48,8 @@ pub struct Handles {
     files: FxHashMap<InodeId, OpenFile>,
     /// Inodes whose changes the last incarnation took with it.
     fenced_with_changes: FxHashSet<InodeId>,
+    /// Locks that went with an earlier incarnation, and that their holders have not given up.
+    lost_locks: FxHashMap<InodeId, Lockers>,
     pub losses: Losses,
     pub exposure: Exposure,
 }
@@ -217,7 +219,37 @@ impl Handles {
     /// Returns those who have locked through this handle alone, as its own description does. A
     /// process that has locked through another as well keeps what it holds.
     pub fn take_lockers(&mut self, inode: InodeId, handle: u64) -> Vec<Locker> {
+        self.change_lost_locks(inode, |lost| drop(lost.close(handle)));
         self.files.get_mut(&inode).map_or_else(Vec::new, |file| file.lockers.close(handle))
+    }
+
+    pub fn has_lost_locks(&self) -> bool {
+        !self.lost_locks.is_empty()
+    }
+
+    /// `None` unless the file has a lost lock. Only the handles of those count as broken.
+    pub fn parties_to_loss(&self, inode: InodeId) -> Option<Parties> {
+        let lost = self.lost_locks.get(&inode)?;
+        Some(self.parties(inode, |handle| lost.has_handle(handle)))
+    }
+
+    pub fn has_lost_lock_of(&self, user: u32, inode: InodeId) -> bool {
+        let lost = self.lost_locks.get(&inode).into_iter().flat_map(Lockers::handles);
+        lost.filter_map(|handle| self.handles.get(&handle)).any(|handle| handle.user == user)
+    }
+
+    /// The locker no longer believes that it holds anything on the file.
+    pub fn give_up_lost_locks(&mut self, inode: InodeId, locker: Locker) {
+        self.change_lost_locks(inode, |lost| _ = lost.remove(locker));
+    }
+
+    fn change_lost_locks(&mut self, inode: InodeId, change: impl FnOnce(&mut Lockers)) {
+        if let Some(lost) = self.lost_locks.get_mut(&inode) {
+            change(lost);
+            if lost.is_empty() {
+                self.lost_locks.remove(&inode);
+            }
+        }
     }
 
     /// The supervisor has taken over, and we hear of its write-backs only later.
@@ -358,12 +390,12 @@ impl Handles {
         for inode in std::mem::take(&mut self.fenced_with_changes) {
             self.break_writers(inode);
         }
-        let lockers = self
-            .files
-            .values_mut()
-            .flat_map(|file| std::mem::take(&mut file.lockers).into_handles());
-        for handle in lockers.collect::<Vec<_>>() {
+        let held = self.files.iter_mut().flat_map(|(&inode, file)| {
+            std::mem::take(&mut file.lockers).into_pairs().map(move |pair| (inode, pair))
+        });
+        for (inode, (locker, handle)) in held.collect::<Vec<_>>() {
             self.break_handle(handle);
+            self.lost_locks.entry(inode).or_default().add(handle, locker);
         }
         let intact = self.handles.iter().filter(|(_, handle)| !handle.broken);
         intact.map(|(&number, handle)| (number, handle.inode)).collect()

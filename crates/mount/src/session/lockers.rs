@@ -48,8 +48,20 @@ impl Lockers {
         lockers
     }
 
-    pub fn into_handles(self) -> impl Iterator<Item = u64> {
-        self.by_handle.into_iter().map(|(handle, _)| handle)
+    pub fn is_empty(&self) -> bool {
+        self.by_locker.is_empty()
+    }
+
+    pub fn has_handle(&self, handle: u64) -> bool {
+        self.by_handle.range((handle, None)..(handle + 1, None)).next().is_some()
+    }
+
+    pub fn handles(&self) -> impl Iterator<Item = u64> {
+        self.by_handle.iter().map(|&(handle, _)| handle)
+    }
+
+    pub fn into_pairs(self) -> impl Iterator<Item = (Locker, u64)> {
+        self.by_locker.into_iter()
     }
 
     fn handles_of(&self, locker: Locker) -> impl Iterator<Item = u64> {
@@ -82,6 +94,6 @@ mod tests {
         }
         assert!(lockers.remove(description(HANDLES)) && !lockers.remove(description(HANDLES)));
         assert_eq!(lockers.close(HANDLES), [process]);
-        assert_eq!(lockers.into_handles().count(), 0);
+        assert_eq!(lockers.into_pairs().count(), 0);
     }
 }

@@ -167,6 +167,9 @@ impl<F: Operations> Session<F> {
         if mode.is_some() {
             self.part_from_namesake((call.inode, request.handle), locker, is_of_a_description);
         }
+        if mode.is_none() && range.first == 0 && range.last >= LAST_BYTE {
+            self.handles.borrow_mut().give_up_lost_locks(call.inode, locker);
+        }
         let held_before = self.records.holds_any(target, owner.id);
         let outcome = match mode {
             None => self.records.unlock(target, owner, range).await,
@@ -195,6 +198,10 @@ impl<F: Operations> Session<F> {
             self.handles.borrow_mut().note_taker(request.handle, owner.pid);
         }
         outcome.map_err(errno)?;
+        // An unlock may be the only call that a program makes through the handle.
+        if mode.is_none() {
+            self.handles.borrow().check(request.handle)?;
+        }
         // A caller that was told of an error will not unlock, unless it held something already.
         if !call.deliver(&[], &[]) && !held_before {
             let locker = self.handles.borrow_mut().remove_locker(call.inode, locker);

@@ -20,6 +20,7 @@ mod lockers;
 mod locks;
 mod long_appends;
 mod losses;
+mod lost_locks;
 mod moves;
 mod names;
 mod opening;
@@ -64,6 +65,7 @@ use self::entries::Departures;
 pub use self::exposure::Exposure;
 pub use self::handles::Handles;
 use self::late_stores::LateStores;
+use self::lost_locks::Cleared;
 use self::moves::Attempts;
 use self::pairs::Trails;
 use self::placing::Plans;
@@ -100,6 +102,7 @@ pub struct Session<F> {
     /// When the log last said that an outsider was refused.
     last_complaint: Cell<Option<Instant>>,
     late_stores: LateStores,
+    cleared: Cleared,
     /// By request. Sending tells the wait of a signal, and dropping the sender just ends it.
     lock_waiters: RefCell<FxHashMap<u64, oneshot::Sender<()>>>,
     /// The calls that could not be answered at once.
@@ -141,6 +144,7 @@ impl<F: Operations> Session<F> {
             stand_ins: StandIns::default(),
             last_complaint: Cell::new(None),
             late_stores: LateStores::default(),
+            cleared: Cleared::default(),
             lock_waiters: RefCell::default(),
             parked: Tasks::default(),
             parked_count: Cell::new(0),
@@ -200,6 +204,7 @@ impl<F: Operations> Session<F> {
         }
 
         let changed = call.request.nodes_to_change();
+        let is_suspect = changed != [None; 2] && self.may_have_lost_a_lock(call.thread());
         let is_transfer = call.request.is_write_back() || call.request.pages_to_fill().is_some();
 
         let mut trail = None;
@@ -223,7 +228,14 @@ impl<F: Operations> Session<F> {
                 let changes = changed.map(|node| Some(self.begin_change(self.cache.inode_of(node?))));
                 self.start(Some((errand, timing)), async move {
                     let _until_answered = (room, transfer, changes);
-                    let outcome = session.$handler(&mut call $(, $argument)?).await;
+                    let mut verdict = Ok(());
+                    if is_suspect {
+                        verdict = Box::pin(session.rule_out_lost_locks(&call)).await;
+                    }
+                    let outcome = match verdict {
+                        Ok(()) => session.$handler(&mut call $(, $argument)?).await,
+                        Err(refusal) => Err(refusal.into()),
+                    };
                     session.end_step(&mut call);
                     session.cache.answered.borrow_mut().insert(call.thread());
                     if let Err(failure) = outcome {
@@ -284,6 +296,7 @@ impl<F: Operations> Session<F> {
         self.review_exposure();
         self.handles.borrow_mut().losses.sweep(|inode| !self.filesystem.is_durable(inode));
         self.shares.sweep();
+        self.cleared.sweep();
         self.fit_background_limit();
         self.trails.borrow_mut().sweep();
         self.sweep_sightings();

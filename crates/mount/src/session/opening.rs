@@ -213,6 +213,7 @@ impl<F: Operations> Session<F> {
     pub(super) async fn flush(&self, call: &mut Call) -> Outcome {
         let FlushIn { handle, owner, .. } = call.request.take()?;
         let locker = Locker { family: Family::Fcntl, owner };
+        self.handles.borrow_mut().give_up_lost_locks(call.inode, locker);
         let locker = self.handles.borrow_mut().remove_locker(call.inode, locker);
         let _the_unlock_goes_on = in_time(self.drop_locks(call.inode, locker)).await;
         if self.handles.borrow().can_map(handle) {

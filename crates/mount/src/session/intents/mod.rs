@@ -18,6 +18,7 @@ mod decode;
 mod kin;
 mod locks;
 mod memory;
+mod open_files;
 mod pins;
 
 use std::collections::BTreeSet;
@@ -36,6 +37,7 @@ pub use self::kin::{Kin, Parties, Users};
 pub use self::locks::LockIntent;
 use self::memory::Process;
 pub use self::memory::Region;
+pub use self::open_files::OpenFiles;
 pub use self::pins::{Pins, may_have_pinned};
 use super::Session;
 use super::call::Call;
