@@ -15,8 +15,10 @@
 //! used again. So the result is a list of candidates, and it is empty if nothing is known.
 
 mod decode;
+mod kin;
 mod locks;
 mod memory;
+mod open_files;
 mod pins;
 
 use std::collections::BTreeSet;
@@ -31,9 +33,11 @@ use nix::errno::Errno;
 use rustc_hash::FxHashMap;
 
 use self::decode::{Arguments, Shape};
+pub use self::kin::{Kin, Parties, Users};
 pub use self::locks::LockIntent;
 use self::memory::Process;
 pub use self::memory::Region;
+pub use self::open_files::OpenFiles;
 pub use self::pins::{Pins, may_have_pinned};
 use super::Session;
 use super::call::Call;
