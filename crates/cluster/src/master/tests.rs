@@ -48,6 +48,7 @@ impl Farm {
                     shunned_slots: Vec::new(),
                     has_mount: true,
                     sentry: None,
+                    predecessors: Vec::new(),
                 };
                 evidence.linked(Incarnation(member), candidate);
             }

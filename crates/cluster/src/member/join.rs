@@ -16,7 +16,7 @@ use tokio::sync::Notify;
 
 use super::{
     Anchor, Calls, Core, Duties, Flushes, Health, Hindsight, Lease, Locks, Masters, Member,
-    Notices, Recovery, Register,
+    Notices, Recovery, Register, predecessors,
 };
 use crate::gauge::Grade;
 use crate::ledger::{self, Ledger, Use};
@@ -219,6 +219,8 @@ impl Member {
 
         let lease_disk = open_for_lease(environment, &disk, Key(incarnation.0)).await?;
 
+        // Before it listens, since it could be given a predecessor's port.
+        let predecessors = predecessors::find(environment, settings, &view).await;
         let listener =
             environment.network.listen(SocketAddr::new(settings.ip, 0), Service::Calls)?;
         let trace_modes = environment.trace.is_some();
@@ -232,6 +234,7 @@ impl Member {
                 shunned_slots: settings.shunned_slots.clone(),
                 has_mount: settings.has_mount,
                 sentry: settings.sentry,
+                predecessors,
             },
             environment: environment.clone(),
             disk,

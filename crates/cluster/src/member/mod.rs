@@ -21,6 +21,7 @@ mod masters;
 mod notices;
 mod peers;
 mod power;
+mod predecessors;
 mod records;
 
 use std::cell::{Cell, RefCell};

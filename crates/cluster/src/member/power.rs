@@ -3,6 +3,7 @@
 //! the disk cannot be trusted to fence, the agent also comes before the preempt.
 //!
 //! A machine that has joined again is spared. It registered only after its earlier I/O had ended.
+//! Another mount that was there all along is no such return: see [`super::predecessors`].
 
 use std::time::Duration;
 
@@ -26,19 +27,15 @@ impl Core {
         self.environment.fence_agent.as_deref()
     }
 
-    fn has_successor(&self, entry: &MemberEntry) -> bool {
-        self.view.borrow().live().any(|(_, other)| {
-            other.name == entry.name
-                && other.address.ip() == entry.address.ip()
-                && other.joined_epoch > entry.joined_epoch
-        })
+    fn has_successor(&self, victim: Incarnation) -> bool {
+        self.view.borrow().live().any(|(_, other)| other.predecessors.contains(&victim))
     }
 
     /// If the disk has fenced the member, returns only when its machine has no caches either.
     /// A command has left none, and its name is not that of a machine that the agent could find.
     pub(super) async fn power_off_preempted(&self, victim: Incarnation, entry: &MemberEntry) {
         if let Some(agent) = self.agent().filter(|agent| !agent.stops_writes() && entry.has_mount) {
-            let is_back = || self.has_successor(entry);
+            let is_back = || self.has_successor(victim);
             self.insist(agent, &entry.name, Some((victim, entry)), is_back).await;
         }
     }
@@ -58,7 +55,7 @@ impl Core {
         let power_off = async |victim| {
             // One that is no longer listed has left, or has been fenced.
             let Some(entry) = view.members.get(&victim) else { return };
-            let is_back = || self.has_successor(entry);
+            let is_back = || self.has_successor(victim);
             match entry.state {
                 MemberState::Dead { cause: Cause::LeftDuringRebuild, .. } => return,
                 MemberState::Dead { cause: Cause::ProcessGone | Cause::GaveUp, .. } => {

@@ -166,8 +166,16 @@ impl View {
     }
 
     fn admit(&mut self, member: Incarnation, candidate: Candidate) {
-        let Candidate { name, address, lease, volume_slots, shunned_slots, has_mount, sentry } =
-            candidate;
+        let Candidate {
+            name,
+            address,
+            lease,
+            volume_slots,
+            shunned_slots,
+            has_mount,
+            sentry,
+            predecessors,
+        } = candidate;
         self.roster_epoch = self.epoch;
         self.members.entry(member).or_insert(MemberEntry {
             name,
@@ -177,6 +185,7 @@ impl View {
             shunned_slots,
             has_mount,
             sentry,
+            predecessors,
             joined_epoch: self.epoch,
             slot: None,
             state: MemberState::Live,

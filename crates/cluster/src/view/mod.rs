@@ -67,10 +67,13 @@ pub(crate) struct Candidate {
     pub shunned_slots: Vec<u32>,
     pub has_mount: bool,
     pub sentry: Option<crate::Sentry>,
+    pub predecessors: Vec<Incarnation>,
 }
 
 /// How many slots one member may refuse to be given.
 pub const SHUNNED_SLOTS_MAX: usize = 64;
+/// How many members one may say that it comes after.
+pub(crate) const PREDECESSORS_MAX: usize = 64;
 const LONGEST_LEASE: Duration = Duration::from_secs(3600);
 
 impl Candidate {
@@ -79,6 +82,7 @@ impl Candidate {
         self.name.len() <= 255
             && self.lease <= LONGEST_LEASE
             && self.shunned_slots.len() <= SHUNNED_SLOTS_MAX
+            && self.predecessors.len() <= PREDECESSORS_MAX
     }
 }
 
@@ -94,6 +98,8 @@ pub struct MemberEntry {
     /// If so, its machine's kernel caches pages of the volume.
     pub has_mount: bool,
     pub sentry: Option<crate::Sentry>,
+    /// Members of its name and machine that it found to have ended before it asked to join.
+    pub predecessors: Vec<Incarnation>,
     pub joined_epoch: u64,
     /// Without one, a member takes no locks. It can still fence others, and so free a slot.
     pub slot: Option<u32>,

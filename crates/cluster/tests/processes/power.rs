@@ -124,6 +124,40 @@ fn a_return_replaces(switch: Switch) {
 }
 
 #[test]
+fn a_machine_that_joins_again_at_once_needs_no_agent_either() {
+    run(async |rig| {
+        let switch = Switch::beside_reservations();
+        switch.break_down();
+        let (survivor, victim) = (switch.join(&rig, "a").await, switch.join(&rig, "b").await);
+        drop(take(&victim, 1).await);
+        drop(victim);
+        let _successor = switch.join(&rig, "b").await;
+        drop(take(&survivor, 1).await);
+    });
+}
+
+#[test]
+fn a_second_mount_is_not_taken_for_the_first_ones_return() {
+    a_sibling_spares_nobody(Switch::new());
+}
+
+#[test]
+fn nor_is_it_if_the_disk_has_fenced() {
+    a_sibling_spares_nobody(Switch::beside_reservations());
+}
+
+fn a_sibling_spares_nobody(switch: Switch) {
+    run(async |rig| {
+        let (survivor, victim) = (switch.join(&rig, "a").await, switch.join(&rig, "b").await);
+        let _sibling = switch.join(&rig, "b").await;
+        drop(take(&victim, 1).await);
+        drop(victim);
+        drop(take(&survivor, 1).await);
+        assert_eq!(switch.calls(), ["action=off nodename=b plug=2"]);
+    });
+}
+
+#[test]
 fn a_new_era_powers_off_the_machines_that_do_not_join_it() {
     a_new_era_runs(Switch::new());
 }
