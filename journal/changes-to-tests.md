@@ -953,6 +953,11 @@ Read and run by someone who wrote none of the changes.
 
 The reader therefore replaced that ratio by the former limit of 28 kB, and holds the 75 nodes to it too, apart from one reading of the ledger. A further reader agrees that this is as strict as the test was before.
 
+## A growth now reads before it writes
+
+`a_growth_that_is_cut_short_leaves_a_sound_volume_of_either_size` cuts a growth at every request. A growth [now reads twice for each new group](regrown-volume-revives-groups.md), which there makes tens of thousands of cuts that all leave the disk untouched.
+So the test makes the plan first, and cuts at every request that follows. Its sizes and assertions are the same, and a new test cuts a smaller growth at its reads too. Nobody else has read this change.
+
 ## Supervisors, large packets and shared code: a second reading
 
 Read and run by someone who wrote none of the changes.

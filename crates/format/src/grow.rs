@@ -3,23 +3,106 @@
 //! A group needs nothing written until it is used, so growing is a few sectors of the group map
 //! and then the superblock and its copy. Nodes need not hear of it at the same time: see
 //! [`Geometry::allowing_growth`].
+//!
+//! But a volume that was restored from an image may once have been larger. The groups that it
+//! abandoned bear its id, and nodes would adopt them, so those are wiped first.
 
-use glockworks_disk::Disk;
+use std::ops::Range;
+
+use futures::future::try_join;
+use futures::{StreamExt, TryStreamExt, stream};
+use glockworks_disk::{Disk, DiskError};
 
 use crate::mkfs::map_sectors;
 use crate::volume::write_durably;
-use crate::{Geometry, VolumeError, read_geometry, superblock};
+use crate::{BLOCK_BYTES, Geometry, Place, VolumeError, read_geometry, superblock};
+
+const GROUPS_IN_FLIGHT: usize = 64;
 
 /// Makes the volume fill `disk`, as far as it can, and returns what it was and what it is now.
 /// If that is cut short, the volume is as it was.
 ///
-/// Only one may run at a time, since a late one would wipe map sectors that are in use.
+/// Only one may run at a time, since a late one would wipe groups and map sectors that are in use.
 pub async fn grow(disk: &dyn Disk) -> Result<(Geometry, Geometry), VolumeError> {
-    let before = read_geometry(disk).await?;
-    let after = before.grown_to(disk.size_bytes());
-    if after != before {
-        write_durably(disk, map_sectors(&after, before.map_sectors()..after.map_sectors())).await?;
-        superblock::write(disk, after.to_superblock()).await?;
+    let growth = Growth::plan(disk).await?;
+    growth.apply(disk).await?;
+    Ok((growth.before, growth.after))
+}
+
+/// The two halves of [`grow`]: one only reads, and the other only writes.
+pub struct Growth {
+    before: Geometry,
+    after: Geometry,
+    abandoned: Vec<u32>,
+}
+
+impl Growth {
+    pub async fn plan(disk: &dyn Disk) -> Result<Self, VolumeError> {
+        let before = read_geometry(disk).await?;
+        let after = before.grown_to(disk.size_bytes());
+        let abandoned = stream::iter(first_new_group(disk, &before).await?..after.groups())
+            .map(async |group| was_used(disk, &after, group).await.map(|it| it.then_some(group)))
+            .buffered(GROUPS_IN_FLIGHT)
+            .filter_map(async |found| found.transpose())
+            .try_collect()
+            .await?;
+        Ok(Self { before, after, abandoned })
     }
-    Ok((before, after))
+
+    pub async fn apply(&self, disk: &dyn Disk) -> Result<(), DiskError> {
+        let Self { before, after, .. } = self;
+        if after == before {
+            return Ok(());
+        }
+        // A repair would bring back the inodes. The header goes last, so that a growth which is cut
+        // short finds the group again.
+        let header = |group| after.group_place(group).address..after.inode_table(group).start;
+        self.wipe(disk, |group| header(group).end..after.data_blocks(group).start * BLOCK_BYTES)
+            .await?;
+        self.wipe(disk, header).await?;
+        write_durably(disk, map_sectors(after, before.map_sectors()..after.map_sectors())).await?;
+        superblock::write(disk, after.to_superblock()).await
+    }
+
+    /// Durably zeroes that `part` of each abandoned group.
+    async fn wipe(
+        &self,
+        disk: &dyn Disk,
+        part: impl Fn(u32) -> Range<u64>,
+    ) -> Result<(), DiskError> {
+        if self.abandoned.is_empty() {
+            return Ok(());
+        }
+        // One at a time, since a device may have to write the zeros, and a lease must get through.
+        for bytes in self.abandoned.iter().copied().map(part) {
+            disk.discard(bytes.start, bytes.end - bytes.start).await?;
+        }
+        disk.flush().await
+    }
+}
+
+/// The superblock's copy is written after the wiping, so no group that it counts is abandoned. If
+/// the superblock alone has gone back to a smaller size, those groups hold live files.
+async fn first_new_group(disk: &dyn Disk, geometry: &Geometry) -> Result<u32, DiskError> {
+    Ok(match superblock::read_at(disk, superblock::COPY_ADDRESS).await {
+        Ok(Ok((copy, _))) if copy.volume_id() == geometry.volume_id() => {
+            copy.groups().max(geometry.groups())
+        }
+        Ok(_) | Err(DiskError::Failed(_)) => geometry.groups(),
+        Err(error) => return Err(error),
+    })
+}
+
+/// Whether the group may have a header or a witness of this volume's.
+async fn was_used(disk: &dyn Disk, geometry: &Geometry, group: u32) -> Result<bool, DiskError> {
+    let is_there =
+        async |place: Place| match disk.read(place.address, geometry.length_of(place.kind)).await {
+            Ok(block) => Ok(geometry.verify(&block, place).is_ok()),
+            Err(DiskError::Failed(_)) => Ok(true),
+            Err(error) => Err(error),
+        };
+    let header = geometry.group_place(group);
+    let witness = geometry.witness_place(header).expect("a group's header has one");
+    let (has_header, has_witness) = try_join(is_there(header), is_there(witness)).await?;
+    Ok(has_header || has_witness)
 }

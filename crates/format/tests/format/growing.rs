@@ -1,7 +1,7 @@
 //! A volume grows all at once or not at all, and no further than its group map reaches.
 
 use futures::executor::block_on;
-use glockworks_disk::Disk;
+use glockworks_disk::{Disk, MemoryMedium};
 use glockworks_format::extents::Extent;
 use glockworks_format::*;
 
@@ -18,7 +18,9 @@ fn a_growth_that_is_cut_short_leaves_a_sound_volume_of_either_size() {
     assert!(after.map_sectors() > before.map_sectors());
     assert_eq!(after.volume_bytes(), before.volume_bytes_max());
 
-    let job = |disk: &Rationed| block_on(grow(disk)).is_ok();
+    // Its plan only reads, twice for each new group, so no cut within that leaves another state.
+    let growth = block_on(Growth::plan(&*medium.open())).unwrap();
+    let job = |disk: &Rationed| block_on(growth.apply(disk)).is_ok();
     at_every_point(medium, job, |disk| {
         assert!([before, after].contains(&block_on(read_geometry(&*disk)).unwrap()));
         assert!(block_on(fsck(&*disk, |_| {})).unwrap().is_clean());
@@ -44,4 +46,58 @@ fn a_handle_and_a_geometry_from_before_the_growth_serve_the_new_groups() {
     let sector = &sample.volume.cache[&file.root().address];
     assert!(before.verify(sector, file.root()).is_err());
     assert_eq!(before.allowing_growth().verify(sector, file.root()), Ok(()));
+}
+
+/// A volume that has been doubled, and has a header and an inode in its last group. Also returns
+/// what it was and what it is.
+fn grown_and_used() -> (MemoryMedium, Geometry, Geometry) {
+    let mut sample = Sample::new();
+    sample.volume.store();
+    let medium = sample.volume.disk.medium().fork();
+    medium.grow(2 * sample.volume.disk.size_bytes());
+    let disk = medium.open();
+    let (before, after) = block_on(grow(&*disk)).unwrap();
+    let (group, mut header) = (after.groups() - 1, vec![0; BLOCK_BYTES as usize]);
+    let id = GroupHeader::initialize(&mut header, &after, group).inode_id(0, 0);
+    let mut inode = vec![0; after.sector_bytes()];
+    Inode::initialize(&mut inode, &after, id, FileType::Regular.mode_bits());
+    seal(&mut header);
+    seal(&mut inode);
+    let address = after.group_place(group).address;
+    let witness = after.witness_for(address, &header).unwrap();
+    for (address, bytes) in
+        [witness, (address, header.into()), (after.inode_address(id), inode.into())]
+    {
+        block_on(disk.write_forced(address, bytes)).unwrap();
+    }
+    (medium, before, after)
+}
+
+fn last_group_is_blank(disk: &dyn Disk, geometry: &Geometry) -> bool {
+    let group = geometry.groups() - 1;
+    let start = geometry.group_place(group).address;
+    let length = geometry.data_blocks(group).start * BLOCK_BYTES - start;
+    block_on(disk.read(start, length as usize)).unwrap().iter().all(|&byte| byte == 0)
+}
+
+#[test]
+fn groups_that_a_restore_abandoned_are_wiped_wherever_the_next_growth_is_cut_short() {
+    let (medium, before, after) = grown_and_used();
+    for address in [0, CLUSTER_AREA.start - SUPERBLOCK_BYTES as u64] {
+        block_on(medium.open().write_forced(address, before.to_superblock().into())).unwrap();
+    }
+    let job = |disk: &Rationed| block_on(grow(disk)).is_ok();
+    at_every_point(&medium, job, |disk| {
+        assert_eq!(block_on(grow(&*disk)).unwrap().1, after);
+        assert!(last_group_is_blank(&*disk, &after));
+    });
+}
+
+#[test]
+fn groups_are_kept_if_only_the_superblock_has_gone_back() {
+    let (medium, before, after) = grown_and_used();
+    let disk = medium.open();
+    block_on(disk.write_forced(0, before.to_superblock().into())).unwrap();
+    assert_eq!(block_on(grow(&*disk)).unwrap(), (before, after));
+    assert!(!last_group_is_blank(&*disk, &after));
 }
