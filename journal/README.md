@@ -227,6 +227,7 @@ Each later one has a file:
 - [A blank record in the ledger spared a machine the fence agent](blank-record-spares-fence-agent.md)
 - [A second mount spared a machine the fence agent](second-mount-spares-fence-agent.md)
 - [Growing a restored volume brought back the groups that it had abandoned](regrown-volume-revives-groups.md)
+- [A volume that was formatted again with fewer slots was refused as old](fewer-slots-make-disk-look-old.md)
 - [One person could take all the threads that read callers' memory](blocked-looks-hold-up-locks.md)
 - [One user's blocked searches lost another's store to a pinned page](blocked-searches-lose-pinned-store.md)
 - [Users who blocked the search for pins together lost a store in silence](users-in-league-lose-pinned-store.md)
