@@ -253,6 +253,7 @@ Each later one has a file:
 - [A node failed its calls for a thread that was waiting on another node's mount](other-mounts-caller-fails-calls.md)
 - [One block that the disk could not read stopped every recovery](unreadable-sector-stops-farm.md)
 - [An append that a crash had undone came back when its file grew](lost-append-returns-in-hole.md)
+- [A passing failure of reads left a node giving `ENOSPC`](read-outage-leaves-enospc.md)
 - [An unlock gave `ENOLCK`, and the lock stayed held](failed-unlock-keeps-lock.md)
 - [`linkat` gave `ESTALE` through the handle of a file that was freed during a fencing](fenced-link-gives-estale.md)
 - [One bad bit in the group map made an empty volume full](damaged-map-gives-enospc.md)

@@ -19,8 +19,8 @@ The copies and checksums helped only if a bad sector could be read, with wrong b
 `bad_sectors` in the disk's crate reads a range that has failed again, in smaller and smaller pieces. A sector counts as bad only if it fails by itself just after the disk's first sector has been read, and only up to 64 KiB in one read.
 
 - A journal's other half stands in for a bad sector. If both halves are bad in the same place, the replay still fails, and never takes that for the journal's end.
-- A bad sector of the ledger's records, or of their copies, counts as damaged.
-- A group whose header has a bad sector is passed over, like one whose header is damaged.
+- Up to one block of the ledger's records counts as damaged.
+- A group whose header has a bad sector is passed over. At first that was for good, which [was a bug](read-outage-leaves-enospc.md).
 
 [Other unreadable blocks](unreadable-block-stops-repair.md) still give errors.
 

@@ -2,12 +2,20 @@
 from tools import *
 
 
+def place_of(address):
+    file, at = on_disk(address)
+    return os.readlink(f"/proc/self/fd/{file}"), at
+
+
 def start_store_with_bad_block(address):
-    """Reads of the store's files fail if they touch that block (x86-64)."""
-    file, at = on_disk(address); path = os.readlink(f"/proc/self/fd/{file}")
+    bad_path, bad = place_of(address)
+    start_store_whose_reads_fail(lambda path, at, length: path == bad_path and at < bad + 4096 and bad < at + length)
+
+
+def start_store_whose_reads_fail(fails):
+    """`fails` gets the path, the offset and the length of each read (x86-64)."""
     def judge(thread, arguments, answer):
-        touches = arguments[3] < at + 4096 and at < arguments[3] + arguments[2]
-        answer(errno.EIO if touches and attempt(os.readlink, f"/proc/{thread}/fd/{arguments[0]}") == path else 0)
+        answer(errno.EIO if fails(attempt(os.readlink, f"/proc/{thread}/fd/{arguments[0]}"), arguments[3], arguments[2]) else 0)
     def work():
         steps = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *step) for step in [(0x20, 0, 0, 0), (0x15, 0, 1, 327), (6, 0, 0, 0x50000 | errno.EAGAIN), (6, 0, 0, 0x7fff0000)]))
         assert libc.syscall(317, 1, 0, struct.pack("HP", 4, ctypes.addressof(steps))) == 0     # preadv2(RWF_NOWAIT): nothing is cached

@@ -142,8 +142,8 @@ fn record_offset(disk: &dyn Disk, slot: u32) -> u64 {
 /// The highest serial among the copies. The disk has come at least that far.
 async fn copied_serial(disk: &dyn Disk, slots: u32) -> Result<u64, DiskError> {
     let length = (slots as usize * disk.sector_bytes()).min(COPIES_BYTES as usize);
-    let copies = read_as_damaged(disk, COPIES_OFFSET, length).await?;
-    Ok(Ledger::decode(&copies, disk.sector_bytes()).serial())
+    // Unreadable copies are an error, since without them the right disk could be refused as old.
+    Ok(Ledger::decode(&disk.read(COPIES_OFFSET, length).await?, disk.sector_bytes()).serial())
 }
 
 /// For a volume that has just been formatted with `slots`, and has no members. The highest serial

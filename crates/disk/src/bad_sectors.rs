@@ -2,6 +2,7 @@
 //!
 //! A disk fails the whole of a read for one bad sector, and says the same when it has failed
 //! altogether. So a sector counts as bad only if it fails again after another has been read.
+//! That is no proof, since a cache may have answered, so a caller must not remember the verdict.
 
 use std::cell::Cell;
 
@@ -11,6 +12,8 @@ use crate::{Disk, DiskError};
 
 /// More than this in one read is taken for a failure of the disk.
 const MOST_BAD_BYTES: usize = 64 << 10;
+/// A sector that is taken for damaged has nothing to stand in for it, so that is only for one block.
+const MOST_DAMAGED_BYTES: usize = 4096;
 /// Not zero, which would look like a sector that was never written.
 const DAMAGE: u8 = 0xEE;
 
@@ -55,7 +58,15 @@ pub async fn read_as_damaged(
     offset: u64,
     length: usize,
 ) -> Result<Bytes, DiskError> {
-    read_around(disk, offset, length, async |_| Ok(vec![DAMAGE; disk.sector_bytes()].into())).await
+    let damaged_bytes = Cell::new(0);
+    let damage = async |address| {
+        damaged_bytes.update(|bytes| bytes + disk.sector_bytes());
+        match damaged_bytes.get() <= MOST_DAMAGED_BYTES {
+            true => Ok(vec![DAMAGE; disk.sector_bytes()].into()),
+            false => disk.read(address, disk.sector_bytes()).await,
+        }
+    };
+    read_around(disk, offset, length, damage).await
 }
 
 /// Whether the disk works, but cannot read some of the range.

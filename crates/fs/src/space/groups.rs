@@ -19,6 +19,8 @@ use crate::setback::Attempt;
 use crate::storage::View;
 
 const GROUPS_KEPT: usize = 12;
+/// How often one search may meet a header that the disk cannot read.
+const MOST_UNREADABLE: usize = 16;
 /// For this long, a search starts again whenever the reaper has freed something or is about to.
 pub(super) const PERSISTENCE: Duration = Duration::from_secs(2);
 
@@ -129,12 +131,14 @@ impl Node {
         let least = if need == Need::Scraps { 1 } else { room.ample() };
         self.storage.notice_growth().await?;
         let (mut survey, mut second_best) = (Survey::new(self, room), Vec::new());
+        let mut unreadable = Vec::new();
         loop {
             let guesses = survey.next().await?;
             let is_over = guesses.is_none();
             for (group, guess) in guesses.into_iter().flatten() {
                 if guess >= plenty.max(1)
-                    && let Some(found) = self.try_group(group, room, Wait::Try).await?
+                    && let Some(found) =
+                        self.try_group(group, room, Wait::Try, &mut unreadable).await?
                 {
                     return Ok(Some(found));
                 }
@@ -146,7 +150,8 @@ impl Node {
             second_best.sort_unstable();
             let untried = |guess| (room.ample()..plenty).contains(&guess);
             for &(_, group) in second_best.iter().filter(|(guess, _)| untried(guess.0)) {
-                if let Some(found) = self.try_group(group, room, Wait::Try).await? {
+                if let Some(found) = self.try_group(group, room, Wait::Try, &mut unreadable).await?
+                {
                     return Ok(Some(found));
                 }
             }
@@ -155,12 +160,13 @@ impl Node {
             }
             for (_, group) in second_best.drain(..) {
                 let wait = patient(Mode::Exclusive).wait;
-                if let Some(found) = self.try_group(group, room, wait).await? {
+                if let Some(found) = self.try_group(group, room, wait, &mut unreadable).await? {
                     return Ok(Some(found));
                 }
             }
             if is_over {
-                return Ok(None);
+                // The volume is not known to be full.
+                return unreadable.pop().map_or(Ok(None), |error| Err(error.into()));
             }
         }
     }
@@ -171,6 +177,7 @@ impl Node {
         group: u32,
         room: Room,
         wait: Wait,
+        unreadable: &mut Vec<Error>,
     ) -> Result<Option<(Holder, u32)>> {
         if self.space.groups.borrow().contains(&group) || self.space.is_damaged(group) {
             return Ok(None);
@@ -186,22 +193,30 @@ impl Node {
                 self.space.bearings.note_found(group, room, found.1);
                 Ok(Some(found))
             }
-            Err(error) if self.is_beyond_use(group, &error).await => {
+            Err(Error::Damaged(_)) => {
                 self.space.damaged_groups.borrow_mut().insert(group);
                 Ok(None)
             }
-            Err(error) => Err(error),
+            Err(error) => self.pass_over_if_unreadable(group, error, unreadable).await,
         }
     }
 
-    /// Whether the group's own header is to blame for `error`, so that other groups may still serve.
-    async fn is_beyond_use(&self, group: u32, error: &Error) -> bool {
+    /// Only for this search, and only for a few groups, since the whole disk may be failing for a while.
+    async fn pass_over_if_unreadable<T>(
+        &self,
+        group: u32,
+        error: Error,
+        unreadable: &mut Vec<Error>,
+    ) -> Result<Option<T>> {
         let (disk, header) = (self.member.disk(), self.geometry.group_place(group).address);
-        match error {
-            Error::Damaged(_) => true,
-            Error::Unavailable(_) => has_bad_sector(&*disk, header, BLOCK_BYTES as usize).await,
-            _ => false,
+        if matches!(error, Error::Unavailable(_))
+            && unreadable.len() < MOST_UNREADABLE
+            && has_bad_sector(&*disk, header, BLOCK_BYTES as usize).await
+        {
+            unreadable.push(error);
+            return Ok(None);
         }
+        Err(error)
     }
 
     pub(crate) async fn take_group(self: &Rc<Self>, group: u32) -> Result<Holder> {
