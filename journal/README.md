@@ -254,6 +254,10 @@ Each later one has a file:
 - [One block that the disk could not read stopped every recovery](unreadable-sector-stops-farm.md)
 - [An append that a crash had undone came back when its file grew](lost-append-returns-in-hole.md)
 - [A passing failure of reads left a node giving `ENOSPC`](read-outage-leaves-enospc.md)
+- [A passing failure of reads made a healthy node call the right disk old](read-outage-makes-disk-look-old.md)
+- [An unlock after an append freed the wrong bytes, and two nodes held one range](unlock-after-append-frees-wrong-bytes.md)
+- [`umount` of a dead mount succeeded, though the crash had lost files](umount-of-dead-mount-hides-crash.md)
+- [A new program's first call lasted 40 s, on a machine with several nodes](new-program-is-overtaken.md)
 - [An unlock gave `ENOLCK`, and the lock stayed held](failed-unlock-keeps-lock.md)
 - [`linkat` gave `ESTALE` through the handle of a file that was freed during a fencing](fenced-link-gives-estale.md)
 - [One bad bit in the group map made an empty volume full](damaged-map-gives-enospc.md)

@@ -987,3 +987,5 @@ These came with [the cure for a mixture](late-store-mixes-with-write.md).
 |---|---|
 | The second case of `late-store-is-merged-late` changes two sectors that lie far apart | Its old records are now in `late-store-mixes-with-write`, which must pass. The new ones show what is left. Its first case is the same. |
 | The unit test of `merge_into` no longer wants `ab..` merged into `...xyz` or `a...` | Those two assertions demanded the bug. The same inputs must now be refused. A store must still be kept beside an append and beside a write to the next sector, and the other two assertions are the same. |
+
+A second reader found both as strict as before, and added that the assertion about `...xyz` also stood for a rightful write to neighbouring bytes, beside which a store is now dropped with an error.

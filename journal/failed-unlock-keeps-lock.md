@@ -12,12 +12,12 @@ By reading, it also dropped an unlock from `SEEK_END` if the file's size could n
 
 ## The fix
 
-In both cases an unlock now takes effect on the range that the kernel has worked out, as it already did when the caller could not be read.
+An unlock from `SEEK_CUR` now takes effect if the program has gone back to the file's start, or to before that append. At first every unlock did, which [gave a range two holders](unlock-after-append-frees-wrong-bytes.md).
 
 ## The test
 
-[`failed-unlock-keeps-lock`](../tests/bugs/wrong/failed-unlock-keeps-lock.py) failed without the fix. The case of `SEEK_END` has no test.
+[`failed-unlock-keeps-lock`](../tests/bugs/wrong/failed-unlock-keeps-lock.py) failed without the fix.
 
 ## The cost
 
-If the position really is wrong, such an unlock frees the bytes at that position, which is the one that `lseek` tells the program. Taking a lock from `SEEK_CUR` is still refused then, even after a seek.
+None. Other unlocks from a wrong position, and all locks from `SEEK_CUR`, are [still refused](racing-append-position-is-wrong.md). So is an unlock from `SEEK_END` without a size.

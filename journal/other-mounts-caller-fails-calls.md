@@ -15,7 +15,8 @@ The first guess, that a jam kept itself going, was not needed to explain anythin
 
 ## The fix
 
-A node remembers which threads have ever sent it a request (`session::clients`). If the machine has other nodes, a blocked thread counts as overtaken only if it, or its process's first thread, is among those.
+A node remembers which threads have ever sent it a request (`session::clients`). If the machine has other nodes, a thread that waits for a page counts as overtaken only if it, or its process's first thread, is among those.
+At first that held for every blocked thread, which [was a bug](new-program-is-overtaken.md).
 A node that has its machine to itself behaves as before.
 
 ## The test
@@ -24,6 +25,6 @@ A node that has its machine to itself behaves as before.
 
 ## The cost
 
-Up to 512 KiB in each daemon. By reading, and only on a machine with several nodes: a program that has never asked its node anything can be overtaken in the kernel's queues for over 30 s.
+Up to 512 KiB in each daemon. By reading, and only on a machine with several nodes: a program that has never asked its node anything can be overtaken for over 30 s while it waits for pages of a mapping that it has inherited.
 
 A program that uses two mounts, or has the number of an earlier caller, can still be mistaken. So can any thread when [an outage is given up](early-eio-in-outage.md).

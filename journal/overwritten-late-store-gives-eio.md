@@ -24,3 +24,7 @@ The file looks the same after a write that came second. No fix is left to try.
 ## The test
 
 [`overwritten-late-store-gives-eio`](../tests/bugs/wrong/overwritten-late-store-gives-eio.py) is expected to fail.
+
+So is [`two-pins-lose-both-stores`](../tests/bugs/wrong/two-pins-lose-both-stores.py), which an independent tester of [the cure for a mixture](late-store-mixes-with-write.md) found, and which that cure has caused.
+Two direct reads into one page look like one that spans the sectors between them. So another node's write to one of those drops both stores, and fails the sync.
+To keep them would bring back a mixture that nobody hears of, which is worse, so the cure stays.

@@ -27,3 +27,5 @@ So no fix is possible, and none is left to try. A second reader checked `fuse_di
 ## The test
 
 [`racing-append-position-is-wrong`](../tests/bugs/wrong/racing-append-position-is-wrong.py) is expected to fail.
+So is [`unlock-at-wrong-position-is-refused`](../tests/bugs/wrong/unlock-at-wrong-position-is-refused.py): an unlock from that position gives `ENOLCK`, and frees nothing. [Letting it through](unlock-after-append-frees-wrong-bytes.md) was tried, and was worse.
+Moving its range by the append's error is left to try, but would be wrong after a seek to that very position.

@@ -16,7 +16,7 @@ use crate::cache::KernelCache;
 use crate::kernel::{Device, Doorstep, OwnMount, mount_table, tuning};
 use crate::machine::{Linux, Machine, blocking, procfs, starvation};
 use crate::service::{Ended, Membership, Service};
-use crate::session::Exposure;
+use crate::session::may_have_lost_changes;
 use crate::supervisor::{self, Board, Link};
 use crate::{MountError, Restrictions, identify};
 
@@ -91,7 +91,7 @@ impl Mount {
             service: Service::new(machine, link, buffer_bytes),
             dirty_bytes: buffer_bytes,
             predecessor,
-            follows_a_loss: predecessor.is_some_and(Exposure::may_have_lost_changes),
+            follows_a_loss: predecessor.is_some_and(may_have_lost_changes),
             served: None,
         })
     }

@@ -229,7 +229,7 @@ fn unmount(arguments: &UnmountArguments) -> Result<()> {
     }
     let deadline = Instant::now() + LEAVING_TIME;
     // The node tells of a loss only once, so that must come out even if the unmount fails.
-    let synced = if arguments.lazy { Ok(()) } else { sync(&mount_point) };
+    let synced = if arguments.lazy { Ok(()) } else { sync(&mount_point, connection) };
     let unmounted = unmount_and_wait(arguments, &mount_point, connection, restrictions, deadline);
     let Err(error) = synced else { return unmounted };
     let lost =
@@ -241,10 +241,17 @@ fn unmount(arguments: &UnmountArguments) -> Result<()> {
 }
 
 /// A node that has been fenced and has rejoined leaves cleanly, so only this shows what it lost.
-fn sync(mount_point: &Path) -> std::io::Result<()> {
+fn sync(mount_point: &Path, connection: u64) -> std::io::Result<()> {
     match File::open(mount_point).and_then(|root| Ok(nix::unistd::syncfs(&root)?)) {
-        // The node has died, and unmounting is how an operator clears up after it.
-        Err(error) if error.kind() == ErrorKind::NotConnected => Ok(()),
+        // The node has died, and unmounting is how an operator clears up after it. No other node
+        // will then take its place and report what it lost.
+        Err(error) if error.kind() == ErrorKind::NotConnected => {
+            if glockworks_mount::may_have_lost_changes(connection) {
+                Err(error)
+            } else {
+                Ok(())
+            }
+        }
         outcome => outcome,
     }
 }

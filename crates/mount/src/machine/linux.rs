@@ -188,11 +188,13 @@ impl Worker for Linux {
             let [state, process, users, sleeps] = status_of(thread, fields).ok()?;
             // The last is the one for files, which is the one that its requests carry.
             let user = users.split_ascii_whitespace().next_back()?.parse().ok()?;
-            let is_idle = || read_about_thread(thread, "wchan").is_ok_and(|it| is_in_no_queue(&it));
-            (state.starts_with('D') && !is_idle()).then_some(BlockedThread {
+            let read_place = || read_about_thread(thread, "wchan").unwrap_or_default();
+            let place = state.starts_with('D').then(read_place)?;
+            (!is_in_no_queue(&place)).then_some(BlockedThread {
                 thread,
                 process: process.parse().ok()?,
                 user,
+                may_want_a_lock: may_be_a_wait_for_a_lock(&place),
                 sleeps: sleeps.parse().ok()?,
             })
         };
@@ -419,6 +421,11 @@ fn is_in_no_queue(place: &[u8]) -> bool {
         ["refrigerator", "nanosleep", "futex", "sigtimedwait", "unix_stream", "do_signal_stop"];
     let place = String::from_utf8_lossy(place);
     FROZEN.iter().chain(&["vfork", "kernel_clone", "rpc_wait"]).any(|part| place.contains(part))
+}
+
+/// For the same. A thread that has just woken or ended shows no place.
+fn may_be_a_wait_for_a_lock(place: &[u8]) -> bool {
+    !matches!(place, b"" | b"0" | b"request_wait_answer") && !super::is_a_wait_for_a_page(place)
 }
 
 fn size_of_file(file: &Opened, how: AtFlags) -> io::Result<u64> {

@@ -45,6 +45,8 @@ pub struct BlockedThread {
     pub thread: u32,
     pub process: u32,
     pub user: u32,
+    /// It is seen to wait for something other than a page or a FUSE daemon.
+    pub may_want_a_lock: bool,
     /// How often it has ever gone to sleep.
     pub sleeps: u64,
 }

@@ -41,7 +41,13 @@ mod tests {
         let mut clients = Clients::default();
         clients.note(700);
         let include = |(thread, process)| {
-            clients.include(&BlockedThread { thread, process, user: 0, sleeps: 0 })
+            clients.include(&BlockedThread {
+                thread,
+                process,
+                user: 0,
+                may_want_a_lock: false,
+                sleeps: 0,
+            })
         };
         let threads = [(700, 1), (9000, 700), (701, 701), (9000, 9000)];
         assert_eq!(threads.map(include), [true, true, false, false]);

@@ -177,9 +177,10 @@ impl<F: Operations> Session<F> {
         let is_direct = flags & libc::O_DIRECT as u32 != 0;
         let write = Write { offset, data, handle_appends: appends, is_direct, drop_privileges };
         let Placed { offset: placed, may_be_an_append } = self.place_write(call, &write).await?;
-        let may_mend = appends && may_be_an_append && self.handles.borrow().is_astray(handle);
+        let may_mend =
+            appends && may_be_an_append && self.handles.borrow().astray_from(handle).is_some();
         if placed != offset || may_mend && Box::pin(self.append_moves_position(call)).await {
-            self.handles.borrow_mut().set_astray(handle, placed != offset);
+            self.handles.borrow_mut().set_astray(handle, (placed != offset).then_some(offset));
         }
         let end = offset + u64::from(length);
         let syncs = flags & libc::O_DSYNC as u32 != 0 || !self.cache.kernel.get().passes_syncs_on;

@@ -192,11 +192,13 @@ impl Deadlines {
         }
     }
 
-    /// A lone node doubts no thread, since a program whose names are all cached can go from queue to
-    /// queue without ever asking it anything.
+    /// A program whose names are all cached can go from one lock's queue to another's without ever
+    /// asking us anything. So only waits for pages are doubted, and a lone node doubts none.
     fn count(&self, blocked: Vec<BlockedThread>, taken: Instant, has_other_nodes: bool) {
         let clients = self.clients.borrow();
-        let strangers = blocked.iter().filter(|it| has_other_nodes && !clients.include(it));
+        let strangers = blocked
+            .iter()
+            .filter(|it| has_other_nodes && !it.may_want_a_lock && !clients.include(it));
         let strangers = Vec::from_iter(strangers.map(|it| it.thread));
         self.follow(|ages| {
             ages.count(blocked, taken);

@@ -33,12 +33,12 @@ fn path_of(connection: u64) -> PathBuf {
     Path::new(FOLDER).join(format!("connection-{connection}"))
 }
 
-impl Exposure {
-    /// For the connection of a dead mount.
-    pub fn may_have_lost_changes(connection: u64) -> bool {
-        !fs::metadata(path_of(connection)).is_ok_and(|mark| mark.len() == SAFE)
-    }
+/// For the connection of a dead mount.
+pub fn may_have_lost_changes(connection: u64) -> bool {
+    !fs::metadata(path_of(connection)).is_ok_and(|mark| mark.len() == SAFE)
+}
 
+impl Exposure {
     /// The file is never removed at the end, when the number may be another mount's already.
     pub fn keep_mark(&mut self, connection: u64) {
         let path = path_of(connection);

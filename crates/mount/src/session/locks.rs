@@ -98,22 +98,24 @@ impl<F: Operations> Session<F> {
             intent => intent?,
         };
         let is_whole = wanted.range == Range { first: 0, last: LAST_BYTE };
-        let is_in_doubt = match intent.whence {
+        match intent.whence {
             libc::SEEK_END => {
                 self.handles.borrow().check(request.handle)?;
                 let file = Box::pin(self.filesystem.attributes(call.inode)).await;
-                if let Ok(file) = &file {
-                    wanted.range = moved(wanted.range, file.value.size, intent.distance)?;
-                }
-                file.is_err()
+                let size = file.or(Err(Errno::ENOLCK))?.value.size;
+                wanted.range = moved(wanted.range, size, intent.distance)?;
             }
-            // We hear of no seek, so nothing shows whether the position still stems from that append.
-            libc::SEEK_CUR => !is_whole && self.handles.borrow().is_astray(request.handle),
-            _ => false,
-        };
-        // An unlock takes effect here too, on the range that the kernel has worked out.
-        if is_in_doubt && wanted.mode.is_some() {
-            return Err(Errno::ENOLCK);
+            // We hear of no seek, so the position may still stem from a misplaced append. An unlock is
+            // let through if the program has gone back to the file's start, or to before that append.
+            libc::SEEK_CUR if !is_whole => {
+                let position = wanted.range.first.checked_sub_signed(intent.distance);
+                let has_gone_back = |from: u64| position.is_some_and(|it| it < from.max(1));
+                let astray_from = self.handles.borrow().astray_from(request.handle);
+                if astray_from.is_some_and(|from| wanted.mode.is_some() || !has_gone_back(from)) {
+                    return Err(Errno::ENOLCK);
+                }
+            }
+            _ => {}
         }
         Ok((wanted, intent.is_of_a_description))
     }

@@ -62,7 +62,7 @@ use self::counts::Recounts;
 pub use self::deadlines::Deadlines;
 use self::deadlines::Timing;
 use self::entries::Departures;
-pub use self::exposure::Exposure;
+pub use self::exposure::may_have_lost_changes;
 pub use self::handles::Handles;
 use self::late_stores::LateStores;
 use self::lost_locks::Cleared;

@@ -242,6 +242,7 @@ impl Worker for Thread {
                 Some(BlockedThread {
                     thread,
                     process: thread,
+                    may_want_a_lock: true,
                     user: it.identity.user,
                     sleeps: it.sleeps_if_blocked()?,
                 })
