@@ -162,6 +162,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A node stops, and gives `ENOTCONN`, if its supervisor dies while the node has no lease](busy-supervisor-is-not-replaced.md)
 - [A poor link slows the farm, and nobody is fenced, if it is under 70 ms late, drops only packets over 16 KiB, is a SAN's and takes under a second, or spoils only a data connection that is never quiet](poor-links-are-not-graded.md)
 - [One failure has cost other nodes 12.6 s, and 22.5 s on a SAN, at the farm's peak or on busy machines](failure-costs-over-ten-seconds.md)
+- [One file that is out of reach holds up a node that rejoins](slow-reopen-holds-up-node.md)
 - [A node is fenced if a thread keeps a page locked for a minute, and no loan of a processor reaches it](long-locked-page-fences-node.md)
 - [A node can stand still, and be fenced if a program loses its processor while it frees a small inode, and no loan of a processor reaches it](event-loop-waits-for-starved-program.md)
 - [A healthy node may be fenced when faults overlap, all masters are away, or a thousand members leave together](overlapping-faults-fence-nodes.md)
@@ -227,6 +228,7 @@ Each later one has a file:
 - [A mapping that had lost its lock stored over the new holder's data](lost-lock-keeps-mapping.md)
 - [A program that had lost its lock went on changing what the lock guarded](fenced-sqlite-spoils-journal.md)
 - [A restart uncovered the mount point](bare-mount-point.md)
+- [A node that was slow to open its files again gave their handles up for good](slow-reopen-breaks-handles.md)
 - [A blank record in the ledger skipped a replay](blank-ledger-skips-replay.md)
 - [A blank record in the ledger spared a machine the fence agent](blank-record-spares-fence-agent.md)
 - [A second mount spared a machine the fence agent](second-mount-spares-fence-agent.md)

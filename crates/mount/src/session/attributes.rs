@@ -1,5 +1,6 @@
 //! `stat`, `chmod`, `truncate` and their kin.
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -79,10 +80,10 @@ impl<F: Operations> Session<F> {
         attributes.keep_for.is_zero() && (self.fills_writable(inode) || self.cache.has_pages(inode))
     }
 
-    pub(super) async fn get_attributes(&self, call: &mut Call) -> Outcome {
+    pub(super) async fn get_attributes(self: &Rc<Self>, call: &mut Call) -> Outcome {
         let GetAttributesIn { handle, .. } = call.request.peek()?;
         // A cached read comes here first, and may need no other request.
-        self.handles.borrow().check(handle)?;
+        self.check_handle(handle).await?;
         self.cache.readers.borrow_mut().note_use(handle, call.thread());
         if self.may_be_starting_over(call) {
             Box::pin(self.prepare_second_pass(call)).await?;
@@ -215,7 +216,11 @@ impl<F: Operations> Session<F> {
         Ok(())
     }
 
-    pub(super) async fn set_attributes(&self, call: &mut Call, notice: Option<Notice>) -> Outcome {
+    pub(super) async fn set_attributes(
+        self: &Rc<Self>,
+        call: &mut Call,
+        notice: Option<Notice>,
+    ) -> Outcome {
         let wanted: SetAttributesIn = call.request.take()?;
         let has = |bit| wanted.valid & bit != 0;
         // A truncate with no notice is the kernel's own. When an asynchronous write past its idea of
@@ -246,7 +251,7 @@ impl<F: Operations> Session<F> {
             through_handle: has(change::HANDLE),
         };
         if has(change::HANDLE) {
-            self.handles.borrow().check(wanted.handle)?;
+            self.check_handle(wanted.handle).await?;
             self.settle_claim(wanted.handle).await?;
         } else if has(change::SIZE) {
             self.check_not_running(call.inode).await?;

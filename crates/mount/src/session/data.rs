@@ -27,7 +27,7 @@ impl<F: Operations> Session<F> {
         let pages = call.request.pages_to_fill().ok_or(Errno::EPROTO)?;
         let TransferIn { handle, offset, length, .. } = call.request.peek()?;
         let mut read = self.cache.read_arrived(inode, pages.clone());
-        self.handles.borrow().check(handle)?;
+        self.check_handle(handle).await?;
         self.cache.readers.borrow_mut().note_use(handle, call.thread());
         // A store to a mapping needs nothing but its page.
         if self.may_have_lost_a_lock(call.thread()) && self.handles.borrow().can_map(handle) {
@@ -155,9 +155,9 @@ impl<F: Operations> Session<F> {
         }
     }
 
-    pub(super) async fn write(&self, call: &mut Call) -> Outcome {
+    pub(super) async fn write(self: &Rc<Self>, call: &mut Call) -> Outcome {
         let TransferIn { handle, offset, transfer_flags, flags, .. } = call.request.take()?;
-        self.handles.borrow().check(handle)?;
+        self.check_handle(handle).await?;
         let appends = flags & libc::O_APPEND as u32 != 0;
         let (user, data) = (call.request.header.user, std::mem::take(&mut call.request.body));
         let (data, _room) = self.shares.admit_write(user, data, appends)?;
@@ -214,9 +214,9 @@ impl<F: Operations> Session<F> {
         Ok(())
     }
 
-    pub(super) async fn seek(&self, call: &mut Call) -> Outcome {
+    pub(super) async fn seek(self: &Rc<Self>, call: &mut Call) -> Outcome {
         let SeekIn { handle, offset, whence, .. } = call.request.take()?;
-        self.handles.borrow().check(handle)?;
+        self.check_handle(handle).await?;
         let to = match whence as i32 {
             libc::SEEK_DATA => Seek::Data,
             libc::SEEK_HOLE => Seek::Hole,

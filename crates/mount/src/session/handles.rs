@@ -50,6 +50,8 @@ pub struct Handles {
     fenced_with_changes: FxHashSet<InodeId>,
     /// Locks that went with an earlier incarnation, and that their holders have not given up.
     lost_locks: FxHashMap<InodeId, Lockers>,
+    /// The intact handles of an earlier incarnation that are not yet open in this one.
+    to_reopen: FxHashSet<u64>,
     pub losses: Losses,
     pub exposure: Exposure,
 }
@@ -153,7 +155,8 @@ impl Handles {
         if file.handles.is_empty() {
             self.files.remove(&inode);
         }
-        (!broken).then_some(inode)
+        let was_open = !self.to_reopen.remove(&handle) && !broken;
+        was_open.then_some(inode)
     }
 
     pub fn close_all(&mut self) -> Vec<InodeId> {
@@ -398,7 +401,19 @@ impl Handles {
             self.lost_locks.entry(inode).or_default().add(handle, locker);
         }
         let intact = self.handles.iter().filter(|(_, handle)| !handle.broken);
-        intact.map(|(&number, handle)| (number, handle.inode)).collect()
+        let survivors = Vec::from_iter(intact.map(|(&number, handle)| (number, handle.inode)));
+        self.to_reopen = survivors.iter().map(|&(number, _)| number).collect();
+        survivors
+    }
+
+    /// The handle's file, if that has yet to be opened in this incarnation.
+    pub fn file_to_reopen(&self, handle: u64) -> Option<InodeId> {
+        self.to_reopen.contains(&handle).then(|| self.handles[&handle].inode)
+    }
+
+    /// False if the handle has meanwhile been closed, broken, or reopened for somebody else.
+    pub fn note_reopened(&mut self, handle: u64) -> bool {
+        self.to_reopen.remove(&handle)
     }
 
     /// Returns how many were still open in this incarnation.
@@ -406,11 +421,13 @@ impl Handles {
         let is_intact_writer = |it: &Handle| it.access != Access::Read && !it.broken;
         let all = self.files.get(&inode).into_iter().flat_map(|file| file.handles.iter().copied());
         let writers = Vec::from_iter(all.filter(|number| is_intact_writer(&self.handles[number])));
+        let open = writers.iter().filter(|number| !self.to_reopen.contains(number)).count();
         writers.iter().for_each(|&number| self.break_handle(number));
-        writers.len()
+        open
     }
 
     pub fn break_handle(&mut self, number: u64) {
+        self.to_reopen.remove(&number);
         if let Some(handle) = self.handles.get_mut(&number).filter(|it| !it.broken) {
             handle.broken = true;
             let file = self.files.get_mut(&handle.inode).expect("every handle is counted");

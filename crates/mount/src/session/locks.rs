@@ -7,6 +7,7 @@
 //!
 //! A description is named by its address, which the next one can have before that release has come.
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -146,17 +147,22 @@ impl<F: Operations> Session<F> {
         }
     }
 
-    pub(super) async fn set_lock(&self, call: &mut Call) -> Outcome {
+    pub(super) async fn set_lock(self: &Rc<Self>, call: &mut Call) -> Outcome {
         self.lock_calls.update(|count| count + 1);
         let outcome = self.change_lock(call).await;
         self.lock_calls.update(|count| count - 1);
         outcome
     }
 
-    async fn change_lock(&self, call: &mut Call) -> Outcome {
+    async fn change_lock(self: &Rc<Self>, call: &mut Call) -> Outcome {
         let request: LockIn = call.request.take()?;
         let (InHeader { opcode, unique, .. }, user) = (call.request.header, call.account());
-        let placed = self.place_lock(call, request);
+        let placed = async {
+            if request.lock.kind != libc::F_UNLCK as u32 {
+                self.check_handle(request.handle).await?;
+            }
+            Outcome::Ok(self.place_lock(call, request).await?)
+        };
         let (wanted @ Wanted { target, owner, mode, range }, is_of_a_description) =
             if opcode == opcode::SETLKW && request.lock.kind != libc::F_UNLCK as u32 {
                 self.unless_interrupted(unique, placed).await.map_err(errno)??

@@ -33,6 +33,7 @@ mod programs;
 mod punches;
 mod reads;
 mod removals;
+mod reopening;
 mod retries;
 mod shares;
 mod sightings;

@@ -4,10 +4,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join_all;
 use glockworks_cluster::records::Family;
 use glockworks_fs::access::{Credentials, Rights};
-use glockworks_fs::interface::{Error, InodeId, Opened, Operations, UpperCache};
+use glockworks_fs::interface::{Error, InodeId, Opened, Operations};
 use zerocopy::IntoBytes;
 
 use super::Session;
@@ -18,12 +17,9 @@ use super::handles::Access;
 use super::late_stores::WHOLE_FILE;
 use super::lockers::Locker;
 use super::names::new_inode;
-use super::programs::Claim;
 use super::retries::Race;
 use crate::cache::{ALL_PAGES, SizeWatch};
 use crate::kernel::abi::{self, CreateIn, EntryOut, FlushIn, OpenIn, OpenOut, opened};
-
-const REOPENED_AT_ONCE: usize = 256;
 
 fn has_flag(flags: u32, flag: i32) -> bool {
     flags & flag as u32 != 0
@@ -258,48 +254,6 @@ impl<F: Operations> Session<F> {
         }
         if let Some(inode) = inode {
             self.filesystem.close(inode);
-        }
-    }
-
-    /// Carries the handles of a fenced incarnation over to this one.
-    pub async fn reopen_files(self: &Rc<Self>) {
-        let survivors = self.handles.borrow_mut().survivors();
-        for some in survivors.chunks(REOPENED_AT_ONCE) {
-            let reopen = async |&(handle, inode): &(u64, InodeId)| {
-                match self.filesystem.open(Credentials::ROOT, inode, Rights::NONE).await {
-                    // No request is being served yet, so this must not be waited for.
-                    Ok(file) => drop(self.cache.follow_size(inode, file.size)),
-                    Err(_) => return self.handles.borrow_mut().break_handle(handle),
-                }
-                // Another node may have begun to run the file meanwhile.
-                let claim = self.handles.borrow().claim_of(handle);
-                if matches!(claim, Some((_, Claim::Write, _)))
-                    && self.claim_for(handle).await.is_err()
-                {
-                    self.handles.borrow_mut().break_handle(handle);
-                    self.filesystem.close(inode);
-                }
-            };
-            join_all(some.iter().map(reopen)).await;
-        }
-        survivors.iter().for_each(|&(handle, _)| self.claim_in_background(handle));
-        let mut open = Vec::from_iter(survivors.into_iter().map(|(_, inode)| inode));
-        open.extend(self.cache.protections.borrow().open_without_a_handle());
-        let session = Rc::clone(self);
-        self.parked.spawn(async move { session.catch_up_on_owners(&open).await });
-    }
-
-    /// A node hears of no new owners while it is out. A path is looked up afresh after that, but
-    /// `fchmod` and its kin go by what the kernel has.
-    async fn catch_up_on_owners(&self, open: &[InodeId]) {
-        let catch_up = async |&inode| {
-            let shown = self.cache.protections.borrow().get(inode).map(|(shown, _)| shown);
-            if self.filesystem.protection(inode).await.is_ok_and(|now| Some(now) != shown) {
-                self.cache.renew_protection(inode).await;
-            }
-        };
-        for some in open.chunks(REOPENED_AT_ONCE) {
-            join_all(some.iter().map(catch_up)).await;
         }
     }
 }

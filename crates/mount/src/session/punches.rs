@@ -20,7 +20,7 @@ use crate::kernel::abi::AllocateIn;
 impl<F: Operations> Session<F> {
     pub(super) async fn change_space(self: &Rc<Self>, call: &mut Call) -> Outcome {
         let AllocateIn { handle, offset, length, mode, .. } = call.request.take()?;
-        self.handles.borrow().check(handle)?;
+        self.check_handle(handle).await?;
         self.settle_claim(handle).await?;
         let (inode, thread, bytes) = (call.inode, call.thread(), offset..offset + length);
         let keep_size = mode as i32 & libc::FALLOC_FL_KEEP_SIZE != 0;

@@ -9,6 +9,7 @@
 //! we look for its buffer, and write whatever falls into a mapping to the mapped file ourselves.
 
 use std::ops::Range;
+use std::rc::Rc;
 
 use bytes::Bytes;
 use glockworks_fs::interface::{InodeId, Operations, PAGE_BYTES, WriteAt};
@@ -72,9 +73,9 @@ async fn find_destination(look: &Look<'_>, device: u64) -> Option<Destination> {
 }
 
 impl<F: Operations> Session<F> {
-    pub(super) async fn read(&self, call: &mut Call) -> Outcome {
+    pub(super) async fn read(self: &Rc<Self>, call: &mut Call) -> Outcome {
         let TransferIn { handle, offset, length, .. } = call.request.take()?;
-        self.handles.borrow().check(handle)?;
+        self.check_handle(handle).await?;
         let _room = self.shares.admit_read(call.request.header.user, length).await?;
         self.merge_late_stores(call.inode, offset..offset + u64::from(length)).await?;
         let pages = offset / PAGE_BYTES..(offset + u64::from(length)).div_ceil(PAGE_BYTES);

@@ -1,5 +1,7 @@
 //! `fsync`, `msync` and `syncfs`. They succeed only if nothing that they answer for was lost.
 
+use std::rc::Rc;
+
 use glockworks_fs::interface::{Error, InodeId, Operations};
 use nix::errno::Errno;
 
@@ -21,9 +23,9 @@ async fn process_of(worker: &dyn Worker, thread: u32) -> Option<u32> {
 }
 
 impl<F: Operations> Session<F> {
-    pub(super) async fn sync(&self, call: &mut Call) -> Outcome {
+    pub(super) async fn sync(self: &Rc<Self>, call: &mut Call) -> Outcome {
         let handle = call.request.take()?;
-        self.handles.borrow().check(handle)?;
+        self.check_handle(handle).await?;
         self.merge_late_stores(call.inode, WHOLE_FILE).await?;
         let synced = self.make_durable(call.inode, F::sync).await;
         // Afterwards, since it may be another call that learns of a loss meanwhile.
