@@ -128,6 +128,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A machine shows old pages for a second, and believes an old reply when it wakes from a freeze past its lease, on a farm with no fence agent](frozen-machine-stale-mapping.md)
 - [Cached names, attributes and mappings are briefly stale after a suspend to RAM that bypasses systemd](suspend-gives-stale-reads.md)
 - [An asynchronous append whose pieces cannot be counted is torn](uncounted-append-is-torn.md)
+- [Another node's truncate or write comes between the pieces of a long write](long-write-is-split.md)
 - [A write through an `io_uring` that races another node's growth gives `EAGAIN`, or is taken for an append](racing-ring-write-is-in-doubt.md)
 - [The file position is wrong after an append that overlaps another node's change of the size](racing-append-position-is-wrong.md)
 - [A cached read shows zeros in place of an append if its thread has sent no request for the file, and loses its processor at one point in the kernel](unknown-reader-sees-zeros.md)
