@@ -130,6 +130,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [An asynchronous append whose pieces cannot be counted is torn](uncounted-append-is-torn.md)
 - [Another node's truncate or write comes between the pieces of a long write](long-write-is-split.md)
 - [A write through an `io_uring` that races another node's growth gives `EAGAIN`, or is taken for an append](racing-ring-write-is-in-doubt.md)
+- [A write through an `io_uring` at an offset of 2^62 is appended](far-ring-write-is-appended.md)
 - [The file position is wrong after an append that overlaps another node's change of the size](racing-append-position-is-wrong.md)
 - [A cached read shows zeros in place of an append if its thread has sent no request for the file, and loses its processor at one point in the kernel](unknown-reader-sees-zeros.md)
 - [A cached read shows zeros past the end if a write on this node overlaps another node's truncate](zeros-past-the-end.md)
@@ -183,6 +184,8 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [An `exec` gives `ETXTBSY` while an open for writing on its node is being refused](refused-writer-refuses-exec.md)
 - [A healthy node's rename, create or `stat` gives `ESTALE` if it is held up in its second try, and loses again](rename-behind-fencing-gives-estale.md)
 - [Both the old and the new owner are refused during a `chown`, and the new one just after a fencing](chown-refuses-both-owners.md)
+- [An open file description's lock is misreported](description-lock-is-misreported.md)
+- [A `chown` that names neither owner nor group keeps the set-id bits](chown-of-nothing-keeps-set-id.md)
 - [A rename onto a directory gives `EINVAL` if another node has just moved the target out from beneath the source, and this node's kernel is slow to follow](cached-source-gives-einval.md)
 - [A rename gives `EEXIST` for two files that were never there together if another node moves both in and out several times during the call](returning-name-gives-eexist.md)
 - [A ring's `mkdir` can give `ESTALE`, a ring's or a 32-bit removal `EACCES`, and a write to a mapped loader `ETXTBSY` if the daemon cannot read kernel stacks](no-stacks-give-false-errors.md)
