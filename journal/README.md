@@ -128,7 +128,9 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A machine shows old pages for a second, and believes an old reply when it wakes from a freeze past its lease, on a farm with no fence agent](frozen-machine-stale-mapping.md)
 - [Cached names, attributes and mappings are briefly stale after a suspend to RAM that bypasses systemd](suspend-gives-stale-reads.md)
 - [An asynchronous append whose pieces cannot be counted is torn](uncounted-append-is-torn.md)
+- [Another node's truncate or write comes between the pieces of a long write](long-write-is-split.md)
 - [A write through an `io_uring` that races another node's growth gives `EAGAIN`, or is taken for an append](racing-ring-write-is-in-doubt.md)
+- [A write through an `io_uring` at an offset of 2^62 is appended](far-ring-write-is-appended.md)
 - [The file position is wrong after an append that overlaps another node's change of the size](racing-append-position-is-wrong.md)
 - [A cached read shows zeros in place of an append if its thread has sent no request for the file, and loses its processor at one point in the kernel](unknown-reader-sees-zeros.md)
 - [A cached read shows zeros past the end if a write on this node overlaps another node's truncate](zeros-past-the-end.md)
@@ -162,6 +164,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A node stops, and gives `ENOTCONN`, if its supervisor dies while the node has no lease](busy-supervisor-is-not-replaced.md)
 - [A poor link slows the farm, and nobody is fenced, if it is under 70 ms late, drops only packets over 16 KiB, is a SAN's and takes under a second, or spoils only a data connection that is never quiet](poor-links-are-not-graded.md)
 - [One failure has cost other nodes 12.6 s, and 22.5 s on a SAN, at the farm's peak or on busy machines](failure-costs-over-ten-seconds.md)
+- [One file that is out of reach holds up a node that rejoins](slow-reopen-holds-up-node.md)
 - [A node is fenced if a thread keeps a page locked for a minute, and no loan of a processor reaches it](long-locked-page-fences-node.md)
 - [A node can stand still, and be fenced if a program loses its processor while it frees a small inode, and no loan of a processor reaches it](event-loop-waits-for-starved-program.md)
 - [A healthy node may be fenced when faults overlap, all masters are away, or a thousand members leave together](overlapping-faults-fence-nodes.md)
@@ -181,6 +184,8 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [An `exec` gives `ETXTBSY` while an open for writing on its node is being refused](refused-writer-refuses-exec.md)
 - [A healthy node's rename, create or `stat` gives `ESTALE` if it is held up in its second try, and loses again](rename-behind-fencing-gives-estale.md)
 - [Both the old and the new owner are refused during a `chown`, and the new one just after a fencing](chown-refuses-both-owners.md)
+- [An open file description's lock is misreported](description-lock-is-misreported.md)
+- [A `chown` that names neither owner nor group keeps the set-id bits](chown-of-nothing-keeps-set-id.md)
 - [A rename onto a directory gives `EINVAL` if another node has just moved the target out from beneath the source, and this node's kernel is slow to follow](cached-source-gives-einval.md)
 - [A rename gives `EEXIST` for two files that were never there together if another node moves both in and out several times during the call](returning-name-gives-eexist.md)
 - [A ring's `mkdir` can give `ESTALE`, a ring's or a 32-bit removal `EACCES`, and a write to a mapped loader `ETXTBSY` if the daemon cannot read kernel stacks](no-stacks-give-false-errors.md)
@@ -227,6 +232,7 @@ Each later one has a file:
 - [A mapping that had lost its lock stored over the new holder's data](lost-lock-keeps-mapping.md)
 - [A program that had lost its lock went on changing what the lock guarded](fenced-sqlite-spoils-journal.md)
 - [A restart uncovered the mount point](bare-mount-point.md)
+- [A node that was slow to open its files again gave their handles up for good](slow-reopen-breaks-handles.md)
 - [A blank record in the ledger skipped a replay](blank-ledger-skips-replay.md)
 - [A blank record in the ledger spared a machine the fence agent](blank-record-spares-fence-agent.md)
 - [A second mount spared a machine the fence agent](second-mount-spares-fence-agent.md)
