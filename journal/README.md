@@ -373,6 +373,7 @@ Each later one has a file:
 - [A repair that had stood still destroyed files that were synced since](stalled-repair-writes-late.md)
 - [`format` destroyed another file system without `--force`](format-destroys-other-file-system.md)
 - [An etcd backup from an earlier era got every node fenced](etcd-backup-of-earlier-era.md)
+- [After a repair had discarded a journal, a file held another user's bytes](discarded-journal-shows-other-file.md)
 - [Masters kept inodes from before a repair](repair-undone-by-master.md)
 - [Replay took a bad record header for the end of the journal](replay-stops-at-bad-header.md)
 - [Any reader could condemn the right disk](right-disk-condemned.md)

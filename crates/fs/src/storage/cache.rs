@@ -57,6 +57,8 @@ pub(super) struct Cache {
     gathered_bytes: usize,
     /// Pairs of `unplaced_since` and address.
     unplaced: BTreeSet<(u64, u64)>,
+    /// Each commit that took data blocks from a file, which may still claim them in place.
+    cuts: BTreeSet<(u64, InodeId)>,
     gathering: u64,
     durable: u64,
     /// Replay would start with this commit.
@@ -76,6 +78,7 @@ impl Cache {
             gathered: Vec::new(),
             gathered_bytes: 0,
             unplaced: BTreeSet::new(),
+            cuts: BTreeSet::new(),
             gathering: 1,
             durable: 0,
             tail: 1,
@@ -303,6 +306,21 @@ impl Cache {
     /// The blocks with changes from before `commit` that are not in place, oldest first.
     pub(super) fn unplaced_before(&self, commit: u64) -> impl Iterator<Item = u64> {
         self.unplaced.range(..(commit, 0)).map(|&(_, address)| address)
+    }
+
+    pub(super) fn note_cut(&mut self, inode: InodeId) {
+        self.cuts.insert((self.gathering, inode));
+    }
+
+    /// The files that still claim, in place, blocks which they lost in the durable `commit` or before.
+    pub(super) fn unplaced_cuts(&mut self, commit: u64) -> Vec<InodeId> {
+        let mut cuts = std::mem::take(&mut self.cuts);
+        cuts.retain(|&(cut_in, inode)| {
+            let is_older = |address| self.blocks[&address].unplaced_since <= Some(cut_in);
+            cut_in > commit || self.unplaced_of(Owner::Inode(inode)).any(is_older)
+        });
+        self.cuts = cuts;
+        self.cuts.iter().take_while(|&&(cut_in, _)| cut_in <= commit).map(|cut| cut.1).collect()
     }
 
     pub(super) fn unplaced_of(&self, owner: Owner) -> impl Iterator<Item = u64> {

@@ -245,6 +245,18 @@ impl Storage {
         }
     }
 
+    /// Waits until no file claims, in place, a block that a durable commit has taken from it.
+    /// Unlike [`Self::settle`], this needs no lock, and the files may go on changing.
+    pub(crate) async fn place_cuts(&self) -> Result<()> {
+        let commit = self.cache.borrow().durable();
+        self.wait(|| {
+            let files = self.cache.borrow_mut().unplaced_cuts(commit);
+            files.iter().for_each(|&file| self.publish(Owner::Inode(file)));
+            files.is_empty()
+        })
+        .await
+    }
+
     /// Drops all that is cached of `owner`, which must be settled for writers.
     pub(crate) fn evict(&self, owner: Owner) {
         self.cache.borrow_mut().evict(owner);

@@ -327,6 +327,7 @@ impl Changes {
         }
         if let Some(inode) = self.lost_data {
             buffer.drop_edges(inode);
+            cache.note_cut(inode);
         }
     }
 }

@@ -64,6 +64,8 @@ impl Node {
             let count = in_time.count();
             from = (!was_all || count < listed.len()).then(|| listed[count - 1].end());
             listed.truncate(count);
+            // Nor may a repair that has to discard the journal give them back to their old file.
+            self.storage.place_cuts().await?;
             // A read that began before the blocks were released must still find them as they were.
             self.storage.wait_out_reads().await;
             let is_sound = |run: &Run| {
