@@ -5,8 +5,8 @@ use std::io::{IsTerminal, Write};
 use anyhow::{Result, bail, ensure};
 use glockworks_cluster::timing::LEASE;
 use glockworks_disk::Disk;
-use glockworks_format::{Action, Repair, RepairError, Report};
-use glockworks_runtime::{now, sleep_until};
+use glockworks_format::{Action, Repair, RepairError, Report, read_cluster_area};
+use glockworks_runtime::{now, sleep, sleep_until};
 use serde::Serialize;
 
 use crate::progress::Stages;
@@ -64,6 +64,9 @@ pub async fn run(
         "the volume is mounted on {users} nodes; unmount it everywhere, or if they have crashed, \
          add --fence-crashed"
     );
+    if users > 0 {
+        refuse_live_nodes(disk).await?;
+    }
     let stages = Stages::new();
     let repair = Repair::plan(disk, |progress| stages.show(progress)).await?;
     drop(stages);
@@ -117,6 +120,14 @@ pub async fn run(
         println!("Nothing was changed. To make these repairs, add --yes.");
     }
     if clean { Ok(()) } else { Err(crate::AlreadyReported.into()) }
+}
+
+/// A plan can be over between two renewals of a lease, and would take a node's work for damage.
+async fn refuse_live_nodes(disk: &dyn Disk) -> Result<()> {
+    let before = read_cluster_area(disk).await?;
+    sleep(LEASE).await;
+    ensure!(read_cluster_area(disk).await? == before, RepairError::InUse);
+    Ok(())
 }
 
 fn is_confirmed() -> Result<bool> {

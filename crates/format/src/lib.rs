@@ -39,7 +39,7 @@ pub use items::{
 };
 pub use journal::{Replayed, replay};
 pub use mkfs::{MkfsError, MkfsOptions, check_blank, mkfs};
-pub use repair::{Action, Repair, RepairError};
+pub use repair::{Action, Repair, RepairError, read_cluster_area};
 pub use superblock::{FORMAT_VERSION, SUPERBLOCK_BYTES, SuperblockError};
 pub use tool_key::{ToolKey, fence_tools, is_tool_key};
 pub use tree::{Blocks, BlocksMut, Branch, Key, Tree, VALUE_BYTES_MAX};

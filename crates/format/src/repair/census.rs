@@ -215,8 +215,7 @@ impl Mender<'_> {
     /// The contents of a live inode, to be changed. Its blocks must have been claimed.
     pub(super) async fn change(&mut self, id: u64) -> Result<&mut Contents, RepairError> {
         if !self.changed.contains_key(&id) {
-            let sector = self.volume.block(self.geometry.inode_place(id)).await??;
-            self.changed.insert(id, Contents::read(self.volume, &sector).await?);
+            self.changed.insert(id, Contents::read_again(self.volume, id).await?);
         }
         Ok(self.changed.get_mut(&id).expect("it was just put there"))
     }

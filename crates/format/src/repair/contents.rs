@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use glockworks_disk::DiskError;
 
+use super::RepairError;
 use crate::directory::{self, Target};
 use crate::extended_attributes::{self, CHUNK_MASK};
 use crate::extents::{self, Extent};
@@ -37,6 +38,16 @@ impl Contents {
         let mut sifter = Sifter { geometry: volume.geometry, contents, attribute: None };
         volume.walk(sector, &mut |met| sifter.meet(met)).await?;
         Ok(sifter.finish())
+    }
+
+    /// Reads an inode again that the census found alive. Only a writer can have freed it since.
+    pub(super) async fn read_again(volume: Reader<'_>, id: u64) -> Result<Self, RepairError> {
+        let sector = volume.block(volume.geometry.inode_place(id)).await??;
+        let inode = Inode::view(&sector);
+        if inode.id() != id || inode.file_type().is_none() {
+            return Err(RepairError::InUse);
+        }
+        Ok(Self::read(volume, &sector).await?)
     }
 
     /// An inode that is not on the disk yet.

@@ -167,12 +167,25 @@ impl Mender<'_> {
 }
 
 impl Repair {
-    /// Only reads.
+    /// Only reads. What changes meanwhile looks like damage, so that is refused as in use.
     pub async fn plan(
         disk: &dyn Disk,
         on_progress: impl Fn(Progress),
     ) -> Result<Self, RepairError> {
         let cluster_area = read_cluster_area(disk).await?;
+        let planned = Self::plan_at_rest(disk, cluster_area.clone(), on_progress).await;
+        let is_sound = planned.as_ref().is_ok_and(|repair| repair.actions.is_empty());
+        if !is_sound && read_cluster_area(disk).await? != cluster_area {
+            return Err(RepairError::InUse);
+        }
+        planned
+    }
+
+    async fn plan_at_rest(
+        disk: &dyn Disk,
+        cluster_area: Bytes,
+        on_progress: impl Fn(Progress),
+    ) -> Result<Self, RepairError> {
         let (geometry, condition) = superblock::read(disk).await??;
         geometry.fits(disk.size_bytes(), disk.sector_bytes() as u32)?;
         let (meter, mut found) = (Meter::new(&on_progress), Report::default());
@@ -318,6 +331,7 @@ async fn work_out(
     }
 }
 
-async fn read_cluster_area(disk: &dyn Disk) -> Result<Bytes, DiskError> {
+/// Any node that joins or lives changes this.
+pub async fn read_cluster_area(disk: &dyn Disk) -> Result<Bytes, DiskError> {
     disk.read(CLUSTER_AREA.start, (CLUSTER_AREA.end - CLUSTER_AREA.start) as usize).await
 }

@@ -32,10 +32,7 @@ impl Mender<'_> {
         while !self.census.unread.is_empty() {
             self.meter.begin("planning: directories", self.census.unread.len() as u64);
             let mut directories = stream::iter(std::mem::take(&mut self.census.unread))
-                .map(async |id| -> Result<Contents, RepairError> {
-                    let sector = volume.block(volume.geometry.inode_place(id)).await??;
-                    Ok(Contents::read(volume, &sector).await?)
-                })
+                .map(|id| Contents::read_again(volume, id))
                 .buffered(READS_IN_FLIGHT);
             while let Some(mut contents) = directories.try_next().await? {
                 self.count_names(&mut contents).await?;

@@ -163,9 +163,10 @@ impl Mender<'_> {
         Ok(())
     }
 
-    pub(super) async fn rebuild_space(&mut self) -> Result<(), DiskError> {
+    pub(super) async fn rebuild_space(&mut self) -> Result<(), RepairError> {
         for run in std::mem::take(&mut self.space.released) {
-            self.space.header_for(run).free(run).expect("only what was claimed is released");
+            // It was claimed, unless its inode has changed since the census.
+            self.space.header_for(run).free(run).map_err(|_| RepairError::InUse)?;
         }
         for (group, inode) in self.census.live() {
             self.space.header(group).mark_inode(inode.id).expect("a sector has one inode");

@@ -1,9 +1,11 @@
 //! A repair mends each kind of planted damage, keeps all that the damage spared, and can be cut
 //! short anywhere.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
+use futures::FutureExt;
 use futures::executor::block_on;
 use glockworks_disk::{Disk, MemoryDisk};
 use glockworks_format::extents::Extent;
@@ -456,6 +458,31 @@ fn a_volume_that_a_node_has_or_has_had_since_the_plan_is_refused() {
     block_on(node.preempt(key)).unwrap();
     assert!(matches!(block_on(early.apply(disk)), Err(RepairError::InUse)));
     assert!(!block_on(fsck(disk, |_| {})).unwrap().is_clean());
+}
+
+#[test]
+fn what_a_node_changes_during_the_plan_is_not_taken_for_damage() {
+    let (sample, _) = damaged(|it| vec![it.slot.root()]);
+    let (medium, steps) = (sample.volume.disk.medium(), Cell::new(0));
+    block_on(Repair::plan(&*medium.open(), |_| steps.update(|steps| steps + 1))).unwrap();
+    let deleted = sample.shots.root();
+    let mut freed = vec![0; sample.volume.geometry.sector_bytes()];
+    Inode::initialize(&mut freed, &sample.volume.geometry, deleted.owner, 0);
+    seal(&mut freed);
+    assert!(steps.get() > 0);
+    for moment in 0..steps.get() {
+        let (disk, step) = (medium.fork().open(), Cell::new(0));
+        let write = |address, bytes: Vec<u8>| {
+            disk.write(address, bytes.into()).now_or_never().unwrap().unwrap();
+        };
+        let planned = block_on(Repair::plan(&*disk, |_| {
+            if step.replace(step.get() + 1) == moment {
+                write(CLUSTER_AREA.start, vec![1; 512]);
+                write(deleted.address, freed.clone());
+            }
+        }));
+        assert!(matches!(planned, Err(RepairError::InUse)), "at step {moment}");
+    }
 }
 
 #[test]
