@@ -260,6 +260,10 @@ Each later one has a file:
 - [One block that the disk could not read stopped every recovery](unreadable-sector-stops-farm.md)
 - [An append that a crash had undone came back when its file grew](lost-append-returns-in-hole.md)
 - [A passing failure of reads left a node giving `ENOSPC`](read-outage-leaves-enospc.md)
+- [`grow` wiped live groups if both superblocks had gone back](grow-wipes-live-groups.md)
+- [A second mount spared its machine the fence agent by joining again](rejoined-sibling-spares-agent.md)
+- [A damaged group map still gave `ENOSPC` on a disk that had been formatted before](damaged-map-on-used-disk.md)
+- [A node that woke during a repair stopped that repair](waking-node-stops-repair.md)
 - [A passing failure of reads made a healthy node call the right disk old](read-outage-makes-disk-look-old.md)
 - [An unlock after an append freed the wrong bytes, and two nodes held one range](unlock-after-append-frees-wrong-bytes.md)
 - [`umount` of a dead mount succeeded, though the crash had lost files](umount-of-dead-mount-hides-crash.md)

@@ -10,7 +10,7 @@ A node reads the map before it opens a group. It took the map's damage for the g
 
 ## The fix
 
-With a damaged map, a node goes by the group's own header and its witness. It starts a new group only if the header is blank, and leaves the map for a repair to make anew.
+With a damaged map, a node goes by the group's own header and its witness. It starts a new group only if the header is blank or [another volume's](damaged-map-on-used-disk.md), and leaves the map for a repair to make anew.
 
 ## The test
 

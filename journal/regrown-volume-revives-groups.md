@@ -16,7 +16,7 @@ Growing trusted that nothing past the volume's end had its id. The abandoned hea
 `grow` reads the header and the witness of each new group. If either is this volume's, or cannot be read, it zeroes the group's inodes and witnesses, flushes, zeroes the header and flushes again.
 Only then does it write the map and the superblock, so a growth that is cut short finds the group again. Old tree nodes can stay, like those in any freed block.
 
-Wiping must not turn a small fault into a loss. If the superblock alone has gone back to a smaller size, the groups past that hold live files. So no group is wiped that the superblock's copy counts.
+Wiping must not turn a small fault into a loss. If the superblock alone has gone back to a smaller size, the groups past that hold live files. So no group is wiped that the superblock's copy counts, [or that the map lists](grow-wipes-live-groups.md).
 
 ## The cost
 

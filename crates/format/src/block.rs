@@ -79,6 +79,11 @@ impl Damage {
     pub fn is_unwritten(&self) -> bool {
         [WRONG_MAGIC, WRONG_VOLUME].contains(&self.problem)
     }
+
+    /// Whether the block is sound, but was written before this volume was formatted.
+    pub fn is_of_another_volume(&self) -> bool {
+        self.problem == WRONG_VOLUME
+    }
 }
 
 /// A verdict on some bytes, from code that does not know where they came from.

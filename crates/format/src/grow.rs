@@ -15,7 +15,7 @@ use glockworks_disk::{Disk, DiskError};
 
 use crate::mkfs::map_sectors;
 use crate::volume::write_durably;
-use crate::{BLOCK_BYTES, Geometry, Place, VolumeError, read_geometry, superblock};
+use crate::{BLOCK_BYTES, Geometry, GroupMap, Place, VolumeError, read_geometry, superblock};
 
 const GROUPS_IN_FLIGHT: usize = 64;
 
@@ -41,7 +41,9 @@ impl Growth {
         let before = read_geometry(disk).await?;
         let after = before.grown_to(disk.size_bytes());
         let abandoned = stream::iter(first_new_group(disk, &before).await?..after.groups())
-            .map(async |group| was_used(disk, &after, group).await.map(|it| it.then_some(group)))
+            .map(async |group| {
+                is_abandoned(disk, &after, group).await.map(|it| it.then_some(group))
+            })
             .buffered(GROUPS_IN_FLIGHT)
             .filter_map(async |found| found.transpose())
             .try_collect()
@@ -91,6 +93,17 @@ async fn first_new_group(disk: &dyn Disk, geometry: &Geometry) -> Result<u32, Di
         Ok(_) | Err(DiskError::Failed(_)) => geometry.groups(),
         Err(error) => return Err(error),
     })
+}
+
+/// The map lies inside any image of the volume, so after a restore it lists no abandoned group. If it
+/// lists this one, only the superblocks have gone back, and the group holds live files.
+async fn is_abandoned(disk: &dyn Disk, geometry: &Geometry, group: u32) -> Result<bool, DiskError> {
+    if !was_used(disk, geometry, group).await? {
+        return Ok(false);
+    }
+    let place = geometry.map_place(group);
+    let map = disk.read(place.address, geometry.length_of(place.kind)).await?;
+    Ok(geometry.verify(&map, place).is_err() || !GroupMap::contains(&map, group))
 }
 
 /// Whether the group may have a header or a witness of this volume's.

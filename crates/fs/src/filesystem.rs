@@ -88,6 +88,8 @@ impl Drop for Running {
 impl Filesystem {
     /// Comes before [`Self::start`] wherever a repair or a format may be standing still.
     pub async fn fence_tools(member: &Member) -> std::result::Result<(), StartError> {
+        // A node that the volume's mark will turn away must not interrupt the repair that set it.
+        read_geometry(&*member.disk()).await?;
         Ok(fence_tools(&*member.disk()).await.map_err(VolumeError::from)?)
     }
 

@@ -63,6 +63,7 @@ pub struct Environment {
     /// When the last incarnation ended. If so, the next is not admitted until they have proved
     /// themselves, or a bad link would cost the farm one fencing after another.
     pub had_troubled_links: Rc<Cell<bool>>,
+    pub lineage: Rc<predecessors::Lineage>,
 }
 
 impl Environment {
@@ -72,7 +73,7 @@ impl Environment {
         open_disk: OpenDisk,
         recovery: Rc<dyn Recovery>,
     ) -> Self {
-        let (observer, had_troubled_links) = Default::default();
+        let (observer, had_troubled_links, lineage) = Default::default();
         Self {
             network,
             store,
@@ -83,6 +84,7 @@ impl Environment {
             trace: None,
             observer,
             had_troubled_links,
+            lineage,
         }
     }
 }
@@ -221,6 +223,7 @@ impl Member {
 
         // Before it listens, since it could be given a predecessor's port.
         let predecessors = predecessors::find(environment, settings, &view).await;
+        let predecessors = environment.lineage.extend(predecessors, incarnation);
         let listener =
             environment.network.listen(SocketAddr::new(settings.ip, 0), Service::Calls)?;
         let trace_modes = environment.trace.is_some();
@@ -295,6 +298,7 @@ impl Member {
         let Some(slot) = core.slot().filter(|_| !core.is_over()) else { return Ok(None) };
         member.slot = slot;
         environment.had_troubled_links.set(false);
+        environment.lineage.note_join();
         core.become_observed();
         let took_ms = began.elapsed().as_millis();
         tracing::info!(node = settings.name, member = incarnation.0, slot, took_ms, "joined");

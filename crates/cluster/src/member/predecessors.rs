@@ -4,6 +4,9 @@
 //! of events in the view, since a quick restart is admitted before the death is noticed. But an
 //! incarnation listens for as long as it lasts, so one that refuses a connection has ended.
 
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+
 use futures::future::join_all;
 use glockworks_lock::Incarnation;
 use glockworks_net::Service;
@@ -14,6 +17,32 @@ use crate::protocol::is_refusal;
 use crate::timing::{ATTEMPT, Backoff};
 use crate::view::PREDECESSORS_MAX;
 use crate::{MemberEntry, View};
+
+/// A process's own incarnations, and those that had ended before it first joined. Any other that
+/// ends later was a mount beside it, whose place it has not taken.
+#[derive(Default)]
+pub struct Lineage {
+    members: RefCell<BTreeSet<Incarnation>>,
+    has_joined: Cell<bool>,
+}
+
+impl Lineage {
+    /// Returns those of the `ended` that the `next` incarnation comes after.
+    pub(super) fn extend(
+        &self,
+        mut ended: Vec<Incarnation>,
+        next: Incarnation,
+    ) -> Vec<Incarnation> {
+        let mut members = self.members.borrow_mut();
+        ended.retain(|member| !self.has_joined.get() || members.contains(member));
+        members.extend(ended.iter().chain([&next]));
+        ended
+    }
+
+    pub(super) fn note_join(&self) {
+        self.has_joined.set(true);
+    }
+}
 
 /// One that says nothing may only be frozen, and is left out. Without an agent, nobody asks.
 pub(super) async fn find(

@@ -283,9 +283,10 @@ impl Node {
         let old = self.member.disk().read(place.address, BLOCK_BYTES as usize);
         let is_witnessed = self.storage.witnessed_version(place).await? > 0;
         let old = old.await?;
-        if !is_witnessed && self.geometry.verify(&old, place).is_err() {
-            // Without the map, only a blank header shows that the group is new.
-            if let Some(damage) = damage.clone().filter(|_| old.iter().any(|&byte| byte != 0)) {
+        if !is_witnessed && let Err(flaw) = self.geometry.verify(&old, place) {
+            // Without the map, only a blank header or another volume's shows that the group is new.
+            let is_new = flaw.is_of_another_volume() || old.iter().all(|&byte| byte == 0);
+            if let Some(damage) = damage.clone().filter(|_| !is_new) {
                 return Err(damage);
             }
             let mut header = vec![0; BLOCK_BYTES as usize];
