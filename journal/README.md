@@ -193,6 +193,8 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [An append under `RLIMIT_FSIZE` gets `SIGXFSZ` while its node has no lease](hidden-end-kills-appender.md)
 - [A full volume gives `EIO` or `SIGBUS` in place of `ENOSPC`, and writes take seconds, while other programs keep freeing a little, or on an overloaded farm](full-volume-gives-eio.md)
 - [A very large repair of a full volume is unsafe to interrupt, or is refused](repair-outgrows-reserve.md)
+- [A volume that was formatted again with fewer slots is refused as old](fewer-slots-make-disk-look-old.md)
+- [`up` and `status` give false reasons when another version has written the view](upgrade-is-misdiagnosed.md)
 - [A range of user numbers that a node does not know of can deny everybody record locks](unknown-user-numbers-deny-locks.md)
 - [A write gives `ENOSPC` though it has room in allocated space on a full store, with 0.2% free, or just after another node made room](full-store-refuses-allocated-space.md)
 - [A lock gives `ENOLCK` if its `struct flock` is in secret memory](secret-range-gives-enolck.md)
@@ -237,7 +239,6 @@ Each later one has a file:
 - [A blank record in the ledger spared a machine the fence agent](blank-record-spares-fence-agent.md)
 - [A second mount spared a machine the fence agent](second-mount-spares-fence-agent.md)
 - [Growing a restored volume brought back the groups that it had abandoned](regrown-volume-revives-groups.md)
-- [A volume that was formatted again with fewer slots was refused as old](fewer-slots-make-disk-look-old.md)
 - [One person could take all the threads that read callers' memory](blocked-looks-hold-up-locks.md)
 - [One user's blocked searches lost another's store to a pinned page](blocked-searches-lose-pinned-store.md)
 - [Users who blocked the search for pins together lost a store in silence](users-in-league-lose-pinned-store.md)
@@ -260,6 +261,7 @@ Each later one has a file:
 - [One block that the disk could not read stopped every recovery](unreadable-sector-stops-farm.md)
 - [An append that a crash had undone came back when its file grew](lost-append-returns-in-hole.md)
 - [A passing failure of reads left a node giving `ENOSPC`](read-outage-leaves-enospc.md)
+- [`grow` spared a dead mount's machine the fence agent](grow-spares-agent.md)
 - [`grow` wiped live groups if both superblocks had gone back](grow-wipes-live-groups.md)
 - [A second mount spared its machine the fence agent by joining again](rejoined-sibling-spares-agent.md)
 - [A damaged group map still gave `ENOSPC` on a disk that had been formatted before](damaged-map-on-used-disk.md)

@@ -20,7 +20,7 @@ Wiping must not turn a small fault into a loss. If the superblock alone has gone
 
 ## The cost
 
-Two small reads for each new group, 64 groups at a time: about 23,000 reads for each TiB of a large volume, by arithmetic. The time was not measured at that size.
+Two small reads for each new group, 64 groups at a time: about 23,000 reads for each TiB of a large volume, by arithmetic. A tester grew 1 TiB to 60 in 18.9 s, against 0.2 s before, once each with a debug build on busy cores.
 So `grow` holds its lock for longer, and of two that run at once, one may fail and have to be run again. The format is the same.
 
 ## The test

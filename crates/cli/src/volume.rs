@@ -108,7 +108,6 @@ async fn format_under_key(disk: &dyn Disk, options: MkfsOptions) -> Result<Geome
         let geometry = mkfs(disk, options).await?;
         if let Some(ledger) = ledger {
             disk.write_forced(CLUSTER_AREA.start, ledger).await?;
-            glockworks_cluster::carry_serial_into(disk, geometry.slots()).await?;
         }
         Ok(geometry)
     };

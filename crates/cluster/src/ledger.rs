@@ -146,23 +146,6 @@ async fn copied_serial(disk: &dyn Disk, slots: u32) -> Result<u64, DiskError> {
     Ok(Ledger::decode(&disk.read(COPIES_OFFSET, length).await?, disk.sector_bytes()).serial())
 }
 
-/// For a volume that has just been formatted with `slots`, and has no members. The highest serial
-/// may be in a slot that it no longer has, and that nobody will read, so one that is left takes it.
-pub async fn carry_serial_into(disk: &dyn Disk, slots: u32) -> Result<(), DiskError> {
-    let former = Ledger::read(disk, capacity(disk)).await?;
-    let copies = read_as_damaged(disk, COPIES_OFFSET, COPIES_BYTES as usize).await?;
-    let copies = Ledger::decode(&copies, disk.sector_bytes());
-    let Some(&newest) = former.records().chain(copies.records()).max_by_key(|it| it.serial) else {
-        return Ok(());
-    };
-    let kept = former.0.range(..slots).filter_map(|(&slot, sector)| Some((slot, sector.record()?)));
-    match kept.max_by_key(|(_, record)| record.serial) {
-        Some((_, record)) if record.serial == newest.serial => Ok(()),
-        Some((slot, &record)) => Record { serial: newest.serial, ..record }.write(disk, slot).await,
-        None => Record { usage: former.usage(0), ..newest }.write(disk, 0).await,
-    }
-}
-
 impl Record {
     pub fn write(&self, disk: &dyn Disk, slot: u32) -> DiskFuture<()> {
         let sector = seal(self, disk.sector_bytes());
@@ -310,21 +293,6 @@ mod tests {
         assert!(!vouches(&[(&ours, 6)]), "the disk may be an old one");
         assert!(!vouches(&[(&lost, 7), (&view, 7)]), "it is of the other line");
         assert!(!vouches(&[(&ours, 7), (&lost, 7)]), "a strange mark would be written over");
-    }
-
-    #[test]
-    fn the_highest_serial_is_carried_into_the_slots_that_are_left() {
-        for records in [&[(0, 3), (1, 6), (3, 8)][..], &[(3, 8)], &[(1, 8), (3, 6)]] {
-            glockworks_runtime::block_on(async {
-                let medium = glockworks_disk::MemoryMedium::new(32 << 20, 512);
-                let (disk, view) = (medium.open(), View::dawn(Era(1), 0).mark());
-                for &(slot, serial) in records {
-                    Record { serial, view, usage: Use::Free }.write(&*disk, slot).await.unwrap();
-                }
-                carry_serial_into(&*disk, 2).await.unwrap();
-                assert_eq!(Ledger::read(&*disk, 2).await.unwrap().serial(), 8);
-            });
-        }
     }
 
     #[test]

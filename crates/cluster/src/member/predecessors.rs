@@ -58,7 +58,9 @@ pub(super) async fn find(
     let if_ended = async |(&member, entry): (&Incarnation, &MemberEntry)| {
         timeout(ATTEMPT, has_ended(environment, entry)).await.unwrap_or(false).then_some(member)
     };
-    let namesakes = view.members.iter().filter(|(_, entry)| is_namesake(entry));
+    // A command does not take a mount's place.
+    let can_follow = |entry: &MemberEntry| settings.has_mount || !entry.has_mount;
+    let namesakes = view.members.iter().filter(|(_, it)| is_namesake(it) && can_follow(it));
     join_all(namesakes.map(if_ended)).await.into_iter().flatten().take(PREDECESSORS_MAX).collect()
 }
 
