@@ -956,7 +956,7 @@ The reader therefore replaced that ratio by the former limit of 28 kB, and holds
 ## A growth now reads before it writes
 
 `a_growth_that_is_cut_short_leaves_a_sound_volume_of_either_size` cuts a growth at every request. A growth [now reads twice for each new group](regrown-volume-revives-groups.md), which there makes tens of thousands of cuts that all leave the disk untouched.
-So the test makes the plan first, and cuts at every request that follows. Its sizes and assertions are the same, and a new test cuts a smaller growth at its reads too. Nobody else has read this change.
+So the test makes the plan first, and cuts at every request that follows. Its sizes and assertions are the same, and a new test cuts a smaller growth at its reads too. A second reader found it as strict, by reading: the plan only reads, so every cut that was dropped equals the first that is kept.
 
 ## Supervisors, large packets and shared code: a second reading
 

@@ -12,7 +12,7 @@ A read of the disk's first sector was taken for proof that the disk worked, but 
 
 ## The fix
 
-An unreadable header is passed over only for one search, and at most 16 times in it. If that search finds no room, it gives the disk's error.
+An unreadable header is passed over only for one search, and at most 16 times in it. After that, the search gives the disk's error.
 
 ## The test
 
@@ -20,4 +20,4 @@ An unreadable header is passed over only for one search, and at most 16 times in
 
 ## The cost
 
-Each search that meets such a header reads it again. By reading, a full volume that has one gives `EIO` in place of `ENOSPC`.
+Each search that meets such a header reads it again. By reading, a volume with fewer than about 16 groups that are not full can still give `ENOSPC` while the outage lasts.

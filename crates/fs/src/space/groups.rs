@@ -131,7 +131,7 @@ impl Node {
         let least = if need == Need::Scraps { 1 } else { room.ample() };
         self.storage.notice_growth().await?;
         let (mut survey, mut second_best) = (Survey::new(self, room), Vec::new());
-        let mut unreadable = Vec::new();
+        let mut unreadable = 0;
         loop {
             let guesses = survey.next().await?;
             let is_over = guesses.is_none();
@@ -165,8 +165,7 @@ impl Node {
                 }
             }
             if is_over {
-                // The volume is not known to be full.
-                return unreadable.pop().map_or(Ok(None), |error| Err(error.into()));
+                return Ok(None);
             }
         }
     }
@@ -177,7 +176,7 @@ impl Node {
         group: u32,
         room: Room,
         wait: Wait,
-        unreadable: &mut Vec<Error>,
+        unreadable: &mut usize,
     ) -> Result<Option<(Holder, u32)>> {
         if self.space.groups.borrow().contains(&group) || self.space.is_damaged(group) {
             return Ok(None);
@@ -206,14 +205,14 @@ impl Node {
         &self,
         group: u32,
         error: Error,
-        unreadable: &mut Vec<Error>,
+        unreadable: &mut usize,
     ) -> Result<Option<T>> {
         let (disk, header) = (self.member.disk(), self.geometry.group_place(group).address);
         if matches!(error, Error::Unavailable(_))
-            && unreadable.len() < MOST_UNREADABLE
+            && *unreadable < MOST_UNREADABLE
             && has_bad_sector(&*disk, header, BLOCK_BYTES as usize).await
         {
-            unreadable.push(error);
+            *unreadable += 1;
             return Ok(None);
         }
         Err(error)
