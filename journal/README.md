@@ -109,7 +109,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A mapping loses a store, and shows the bytes from before it again, while another thread on that node punches the range](lent-page-brings-old-bytes-back.md)
 - [An old copy of the disk is believed if all processes stop at once and the copy is under 5 s older, or is from the moments in which over 256 nodes left together](recent-copy-of-disk-believed.md)
 - [A SAN device that has gone back by less than half a second is believed until a node misses its last renewal, and for good if none does](device-goes-back-unnoticed.md)
-- [`fsync` through a new handle succeeds for a file whose changes were lost when its node's daemon died](fsync-hides-crash.md)
+- [`fsync` through a new handle succeeds for a file whose mapped stores were lost when its node's daemon died](fsync-hides-lost-store.md)
 - [On a device that only an agent fences, a format or a repair that has stood still can still write late](stalled-tool-cannot-be-fenced.md)
 - [SQLite in WAL mode loses sight of a committed transaction when its node crashes while another has the database open](sqlite-wal-hides-commit.md)
 - [Damage that the disk does not report is believed if it changes a file's data, or puts an inode back to an older copy](silent-damage-is-believed.md)
@@ -427,6 +427,7 @@ Each later one has a file:
 - [A directory stayed removed on one node after a fencing had brought it back](timed-out-rmdir-stays-removed.md)
 - [A node's trial lasted for its whole life](trial-never-ends.md)
 - [A truncate that kept what was set aside](truncate-keeps-preallocation.md)
+- [`fsync` succeeded for a file whose changes a crashed node had lost](fsync-hides-crash.md)
 - [`syncfs` and `umount` succeeded after a crashed node had lost files](umount-hides-crash.md)
 - [`umount` succeeded after changes had been lost](umount-hides-lost-changes.md)
 - [A `syncfs` waited for a punch that could be waiting for it](own-calls-wait-for-syncfs.md)

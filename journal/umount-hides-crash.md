@@ -34,4 +34,4 @@ No format or protocol has changed.
 
 ## What is left
 
-The mark does not say which files were hit, so [`fsync` does not report the loss](fsync-hides-crash.md). At first, unmounting the dead mount itself [reported nothing](umount-of-dead-mount-hides-crash.md). A tester measured false alarms up to 1.2 s after the last change had become durable.
+The mark does not say which files were hit, so `fsync` needs [a list of its own](fsync-hides-crash.md). At first, unmounting the dead mount itself [reported nothing](umount-of-dead-mount-hides-crash.md). A tester measured false alarms up to 1.2 s after the last change had become durable.

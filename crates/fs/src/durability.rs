@@ -35,6 +35,12 @@ impl Node {
         }
     }
 
+    pub(crate) fn tell_if_durable(&self, inode: InodeId) {
+        if self.is_durable(inode) && !self.refusals.0.borrow().contains_key(&inode) {
+            self.upper.note_durable(inode);
+        }
+    }
+
     /// Another node can have uncommitted changes only under the inode's exclusive lock, and commits
     /// them before it shares that. If the lock is here in any mode, even on its way out, no master
     /// is needed.
@@ -53,6 +59,7 @@ impl Node {
             Some(deferred) => deferred.outbox.drain().await,
             None => self.storage.commit(Owner::Inode(inode)).await?,
         }
+        self.tell_if_durable(inode);
         self.refusals.0.borrow_mut().remove(&inode).map_or(Ok(()), |error| Err(error.into()))
     }
 

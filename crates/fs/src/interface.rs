@@ -301,6 +301,9 @@ pub trait UpperCache {
     /// a change made here, since the kernel notes that only when the changing thread next runs.
     fn refresh_attributes(&self, inode: InodeId);
 
+    /// All of this node's changes to `inode` are durable. Comes before a sync on any node confirms them.
+    fn note_durable(&self, _inode: InodeId) {}
+
     /// Another node has changed the owners or the mode of `inode`, and holds no lock on it. Ends when
     /// no older ones can be used, even unchecked. It may make calls to learn the new ones.
     fn renew_protection(&self, inode: InodeId) -> LocalBoxFuture<'static, ()>;

@@ -16,7 +16,7 @@ use crate::cache::KernelCache;
 use crate::kernel::{Device, Doorstep, OwnMount, mount_table, tuning};
 use crate::machine::{Linux, Machine, blocking, procfs, starvation};
 use crate::service::{Ended, Membership, Service};
-use crate::session::may_have_lost_changes;
+use crate::session::Legacy;
 use crate::supervisor::{self, Board, Link};
 use crate::{MountError, Restrictions, identify};
 
@@ -47,8 +47,7 @@ pub struct Mount {
     dirty_bytes: u64,
     /// The connection of a dead mount, which stays until this one is ready to take its place.
     predecessor: Option<u64>,
-    /// The predecessor may have lost changes.
-    follows_a_loss: bool,
+    legacy: Legacy,
     served: Option<mount_table::Served>,
 }
 
@@ -91,7 +90,7 @@ impl Mount {
             service: Service::new(machine, link, buffer_bytes),
             dirty_bytes: buffer_bytes,
             predecessor,
-            follows_a_loss: predecessor.is_some_and(may_have_lost_changes),
+            legacy: predecessor.map(Legacy::of).unwrap_or_default(),
             served: None,
         })
     }
@@ -163,11 +162,12 @@ impl Mount {
     }
 
     async fn mount(&mut self, membership: &impl Membership) -> io::Result<mount_table::Served> {
+        let legacy = std::mem::take(&mut self.legacy);
         let Self { device, source, mount_point, restrictions, predecessor, .. } = &*self;
         let mut served =
             mount_table::mount(device, source, mount_point, *restrictions, *predecessor)?;
         let (connection, passes_syncs_on) = (served.connection, served.loop_device.is_some());
-        self.service.take_over(connection, self.follows_a_loss);
+        self.service.take_over(connection, legacy);
         self.own_mount.attach(
             &self.mount_point,
             connection,

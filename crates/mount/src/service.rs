@@ -19,7 +19,7 @@ use crate::MountError;
 use crate::cache::KernelCache;
 use crate::kernel::handshake;
 use crate::machine::{Machine, Requests};
-use crate::session::{Deadlines, Handles, Session, Walks};
+use crate::session::{Deadlines, Handles, Legacy, Session, Walks};
 use crate::supervisor::{self, LEASE_MARGIN, Link};
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
@@ -118,13 +118,10 @@ impl Service {
     }
 
     /// Call once mounted, before any request is served.
-    pub(crate) fn take_over(&self, connection: u64, follows_a_loss: bool) {
+    pub(crate) fn take_over(&self, connection: u64, legacy: Legacy) {
         let mut handles = self.handles.borrow_mut();
-        if follows_a_loss {
-            tracing::warn!("the last node here may have lost changes; the next `syncfs` will fail");
-            handles.losses.note_crash();
-        }
-        handles.exposure.keep_mark(connection);
+        handles.exposure.keep_mark(connection, &self.cache.at_risk);
+        handles.inherit(legacy);
         handles.review_exposure(|_| true);
     }
 

@@ -106,6 +106,7 @@ impl Node {
             self.upper.refresh_attributes(inode);
             state.lower_mode(Mode::Shared);
             self.storage.settle(owner, Settling::ForReaders).await?;
+            self.tell_if_durable(inode);
             self.offer_value(inode);
             return Ok(());
         }
@@ -124,6 +125,9 @@ impl Node {
         self.forget_name(&state);
         let (settled, protected) =
             join(self.hand_over(owner), self.protect_if_in_use(&state)).await;
+        if settled.is_ok() {
+            self.tell_if_durable(inode);
+        }
         self.note_if_directory_is_lost(&state);
         state.lower_mode(Mode::Unlocked);
         self.inodes.remove_if_unused(&state);

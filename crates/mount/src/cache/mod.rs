@@ -1,6 +1,7 @@
 //! What the kernel has been given, and how it is taken back.
 
 mod absences;
+mod at_risk;
 mod backlog;
 mod callers;
 mod changes;
@@ -39,6 +40,7 @@ use nix::errno::Errno;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::Notify;
 
+pub use self::at_risk::AtRisk;
 pub use self::backlog::ALL_PAGES;
 use self::backlog::Backlog;
 pub use self::callers::{Caller, SystemCall, Watch, is_runnable};
@@ -103,6 +105,7 @@ pub struct KernelCache {
     pub protections: RefCell<Protections>,
     pub retained: RefCell<Retained>,
     pub backlog: Rc<Backlog>,
+    pub at_risk: Rc<AtRisk>,
     detours: Detours,
     pub streams: RefCell<Streams>,
     pub tree: RefCell<Tree>,
@@ -168,6 +171,7 @@ impl KernelCache {
             detours: Detours::default(),
             retained: Retained::new(buffer_bytes).into(),
             backlog: Backlog::new(buffer_bytes),
+            at_risk: Rc::default(),
             streams: Streams::new(buffer_bytes).into(),
             tree: RefCell::default(),
             moves: RefCell::default(),
@@ -294,6 +298,10 @@ impl UpperCache for KernelCache {
         let recalled = self.take_back_metadata(inode);
         self.drop_record_if_empty(inode);
         recalled
+    }
+
+    fn note_durable(&self, inode: InodeId) {
+        self.at_risk.note_durable(inode);
     }
 
     fn refresh_attributes(&self, inode: InodeId) {

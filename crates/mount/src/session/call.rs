@@ -24,6 +24,8 @@ pub struct Call {
     pub inode: InodeId,
     pub second_pass: Option<Rc<SecondPass>>,
     pub machine: Rc<dyn Machine>,
+    /// Runs just before a reply that is no error.
+    pub before_reply: Option<Box<dyn FnOnce()>>,
     is_owed: bool,
 }
 
@@ -49,7 +51,7 @@ impl From<Errno> for Failure {
 
 impl Call {
     pub fn new(request: Request, inode: InodeId, machine: Rc<dyn Machine>) -> Self {
-        Self { request, inode, second_pass: None, machine, is_owed: true }
+        Self { request, inode, second_pass: None, machine, before_reply: None, is_owed: true }
     }
 
     pub fn thread(&self) -> u32 {
@@ -132,6 +134,9 @@ impl Call {
 
     /// Returns false if the caller has gone, or the supervisor has answered in our place.
     pub fn deliver(&mut self, first: &[u8], second: &[u8]) -> bool {
+        if let Some(before_reply) = self.before_reply.take() {
+            before_reply();
+        }
         let unique = self.request.header.unique;
         std::mem::take(&mut self.is_owed) && self.machine.reply(unique, first, second).is_ok()
     }

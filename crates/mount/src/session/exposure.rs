@@ -6,6 +6,8 @@
 //! The mark is the length of a file, which needs no space to change. The file is named after the
 //! connection, whose number the dead mount keeps. Only a length of [`SAFE`] clears the dead node,
 //! so a mark that could not be made counts against it.
+//!
+//! Beside it lies the list of the inodes that are [`AtRisk`], for `fsync`.
 
 use std::fs::{self, DirBuilder, File};
 use std::os::unix::fs::DirBuilderExt;
@@ -14,6 +16,8 @@ use std::rc::Rc;
 
 use glockworks_fs::interface::InodeId;
 use rustc_hash::FxHashMap;
+
+use crate::cache::AtRisk;
 
 const FOLDER: &str = "/run/glockworks";
 const EXPOSED: u64 = 0;
@@ -27,10 +31,30 @@ pub struct Exposure {
     mark: Option<File>,
     is_safe: bool,
     changed: FxHashMap<InodeId, Change>,
+    at_risk: Rc<AtRisk>,
+}
+
+/// What a dead daemon has left for the next to report.
+#[derive(Default)]
+pub struct Legacy {
+    pub may_have_lost_changes: bool,
+    pub inodes: Vec<InodeId>,
 }
 
 fn path_of(connection: u64) -> PathBuf {
     Path::new(FOLDER).join(format!("connection-{connection}"))
+}
+
+fn path_of_list(connection: u64) -> PathBuf {
+    path_of(connection).with_extension("inodes")
+}
+
+fn make_anew(path: &Path, otherwise: &str) -> Option<File> {
+    let _is_there = DirBuilder::new().mode(0o700).create(FOLDER);
+    // Its last owner may still be running, and have it open.
+    let _is_absent = fs::remove_file(path);
+    let complain = |error: &_| tracing::info!(%error, ?path, "cannot make this, so {otherwise}");
+    File::create_new(path).inspect_err(complain).ok()
 }
 
 /// For the connection of a dead mount.
@@ -38,17 +62,22 @@ pub fn may_have_lost_changes(connection: u64) -> bool {
     !fs::metadata(path_of(connection)).is_ok_and(|mark| mark.len() == SAFE)
 }
 
+impl Legacy {
+    /// For the connection of a dead mount.
+    pub fn of(connection: u64) -> Self {
+        let inodes = AtRisk::read(&path_of_list(connection));
+        Self { may_have_lost_changes: may_have_lost_changes(connection), inodes }
+    }
+}
+
 impl Exposure {
-    /// The file is never removed at the end, when the number may be another mount's already.
-    pub fn keep_mark(&mut self, connection: u64) {
-        let path = path_of(connection);
-        let _is_there = DirBuilder::new().mode(0o700).create(FOLDER);
-        // Its last owner may still be running, and have it open.
-        let _is_absent = fs::remove_file(&path);
-        let mark = File::create_new(&path).inspect_err(|error| {
-            tracing::info!(%error, ?path, "cannot make this, so a `syncfs` will fail after any crash");
-        });
-        (self.mark, self.is_safe) = (mark.ok(), false);
+    /// The files are never removed at the end, when the number may be another mount's already.
+    pub fn keep_mark(&mut self, connection: u64, at_risk: &Rc<AtRisk>) {
+        self.mark = make_anew(&path_of(connection), "a `syncfs` will fail after any crash");
+        (self.is_safe, self.at_risk) = (false, Rc::clone(at_risk));
+        if let Some(list) = make_anew(&path_of_list(connection), "no `fsync` will report a crash") {
+            at_risk.keep_in(list);
+        }
     }
 
     /// Call before the change can be answered.
@@ -57,13 +86,21 @@ impl Exposure {
         Rc::clone(self.changed.entry(inode).or_default())
     }
 
-    pub fn note_loss(&mut self) {
+    /// No sync will report the loss of the `forgotten` inode any more.
+    pub fn note_loss(&mut self, inode: InodeId, forgotten: Option<InodeId>) {
         self.set_safe(false);
+        self.at_risk.note_loss(inode);
+        forgotten.into_iter().for_each(|inode| self.note_told(inode));
+    }
+
+    pub fn note_told(&self, inode: InodeId) {
+        self.at_risk.note_told(inode);
     }
 
     /// A loss that nobody has heard of would be forgotten in a crash, and so counts too.
     pub fn review(&mut self, is_durable: impl Fn(InodeId) -> bool, has_untold_loss: bool) {
         self.changed.retain(|&inode, change| Rc::strong_count(change) > 1 || !is_durable(inode));
+        self.at_risk.review(is_durable);
         self.changed.shrink_to(4 * self.changed.len());
         self.set_safe(self.changed.is_empty() && !has_untold_loss);
     }

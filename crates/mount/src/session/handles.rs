@@ -7,7 +7,7 @@ use nix::errno::Errno;
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
-use super::exposure::{Change, Exposure};
+use super::exposure::{Change, Exposure, Legacy};
 use super::intents::{Parties, Users};
 use super::lockers::{Locker, Lockers};
 use super::long_appends::{Refused, Unfinished};
@@ -364,8 +364,19 @@ impl Handles {
     }
 
     pub fn note_loss(&mut self, inode: InodeId, error: Errno) {
-        self.losses.note(inode, error, self.last_handle);
-        self.exposure.note_loss();
+        let forgotten = self.losses.note(inode, error, self.last_handle);
+        self.exposure.note_loss(inode, forgotten);
+    }
+
+    pub fn inherit(&mut self, legacy: Legacy) {
+        if legacy.may_have_lost_changes {
+            tracing::warn!("the last node here may have lost changes; the next `syncfs` will fail");
+            self.losses.note_crash();
+        }
+        for inode in legacy.inodes {
+            let forgotten = self.losses.note_for_inode(inode, Errno::EIO, self.last_handle);
+            self.exposure.note_loss(inode, forgotten);
+        }
     }
 
     pub fn review_exposure(&mut self, is_durable: impl Fn(InodeId) -> bool) {
@@ -379,6 +390,7 @@ impl Handles {
 
     /// Call for each sync, with its thread.
     pub fn report_loss(&mut self, inode: InodeId, handle: u64, thread: u32) -> Result<(), Errno> {
+        self.exposure.note_told(inode);
         self.losses.tell(Some(inode), (handle, thread), self.last_handle)
     }
 

@@ -83,22 +83,33 @@ impl Losses {
         self.authors.shrink_to(4 * self.authors.len());
     }
 
-    pub fn note(&mut self, inode: InodeId, error: Errno, newest: HandleNumber) {
+    /// Returns the inode whose loss was forgotten to make room.
+    pub fn note(&mut self, inode: InodeId, error: Errno, newest: HandleNumber) -> Option<InodeId> {
         let authors = self.authors.get(&inode).map_or(&[][..], |authors| authors);
         self.of_the_mount = Some(Loss::new(error, newest, self.of_the_mount.take(), authors));
+        self.note_for_inode(inode, error, newest)
+    }
+
+    /// As [`Self::note`], but no `syncfs` hears of it.
+    pub fn note_for_inode(
+        &mut self,
+        inode: InodeId,
+        error: Errno,
+        newest: HandleNumber,
+    ) -> Option<InodeId> {
+        let authors = self.authors.get(&inode).map_or(&[][..], |authors| authors);
         let earlier = self.of_inodes.remove(&inode);
         if earlier.is_none() {
             self.oldest_first.push_back(inode);
         }
         self.of_inodes.insert(inode, Loss::new(error, newest, earlier, authors));
-        if self.oldest_first.len() > MOST_LOSSES
-            && let Some(oldest) = self.oldest_first.pop_front()
-        {
-            self.of_inodes.remove(&oldest);
-        }
+        let oldest =
+            (self.oldest_first.len() > MOST_LOSSES).then(|| self.oldest_first.pop_front())??;
+        self.of_inodes.remove(&oldest);
+        Some(oldest)
     }
 
-    /// For the daemon before this one, of which it is not known what it lost.
+    /// For the daemon before this one, which may have lost more than it listed.
     pub fn note_crash(&mut self) {
         self.of_the_mount = Some(Loss::new(Errno::EIO, 0, self.of_the_mount.take(), &[]));
     }

@@ -63,7 +63,7 @@ use self::counts::Recounts;
 pub use self::deadlines::Deadlines;
 use self::deadlines::Timing;
 use self::entries::Departures;
-pub use self::exposure::may_have_lost_changes;
+pub use self::exposure::{Legacy, may_have_lost_changes};
 pub use self::handles::Handles;
 use self::late_stores::LateStores;
 use self::lost_locks::Cleared;
@@ -206,6 +206,7 @@ impl<F: Operations> Session<F> {
 
         let changed = call.request.nodes_to_change();
         let is_suspect = changed != [None; 2] && self.may_have_lost_a_lock(call.thread());
+        self.list_before_reply(&mut call, changed);
         let is_transfer = call.request.is_write_back() || call.request.pages_to_fill().is_some();
 
         let mut trail = None;

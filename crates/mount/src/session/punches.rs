@@ -67,8 +67,9 @@ impl<F: Operations> Session<F> {
         admit_size().await?;
         self.cache.send_size(inode, thread, 0, Effect::Wipe);
         self.cache.answer_punch(&punch);
+        let unfinished = (self.begin_change(inode), self.cache.at_risk.add(inode));
         call.reply(&())?;
-        let (session, unfinished) = (Rc::clone(self), self.begin_change(inode));
+        let session = Rc::clone(self);
         self.start(None, async move {
             session.follow_wipe(&punch, hold, bytes, change).await;
             drop(unfinished);

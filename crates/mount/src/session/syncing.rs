@@ -77,7 +77,12 @@ impl<F: Operations> Session<F> {
     ) -> Outcome {
         self.await_punches(Some(inode)).await?;
         in_time(self.cache.backlog.landed(inode, &ALL_PAGES)).await?;
+        let commits = !self.filesystem.is_durable(inode);
         let synced = sync(&self.filesystem, inode).await;
+        // The commit has covered other inodes too, such as the directory of a new file.
+        if commits && synced.is_ok() {
+            self.cache.at_risk.review(|inode| self.filesystem.is_durable(inode));
+        }
         // A host's refusal of mapped pages is told to one sync, but they may be any handle's.
         if let Err(error) = &synced
             && !matches!(error, Error::Unavailable(_) | Error::Fenced)
@@ -89,6 +94,21 @@ impl<F: Operations> Session<F> {
 
     pub(super) fn begin_change(&self, inode: InodeId) -> Change {
         self.handles.borrow_mut().exposure.begin_change(inode)
+    }
+
+    /// No sooner, since a change that was never answered is no loss.
+    pub(super) fn list_before_reply(self: &Rc<Self>, call: &mut Call, changed: [Option<u64>; 2]) {
+        if changed == [None; 2] {
+            return;
+        }
+        let session = Rc::clone(self);
+        call.before_reply = Some(Box::new(move || {
+            for inode in changed.into_iter().flatten().map(|node| session.cache.inode_of(node)) {
+                if !session.filesystem.is_durable(inode) {
+                    session.cache.at_risk.add(inode);
+                }
+            }
+        }));
     }
 
     pub(super) fn review_exposure(&self) {
