@@ -261,6 +261,7 @@ Each later one has a file:
 - [One block that the disk could not read stopped every recovery](unreadable-sector-stops-farm.md)
 - [An append that a crash had undone came back when its file grew](lost-append-returns-in-hole.md)
 - [A passing failure of reads left a node giving `ENOSPC`](read-outage-leaves-enospc.md)
+- [`umount` reported a loss after a node had written everything back and left](clean-end-fails-umount.md)
 - [With one unreadable group header, a full volume stalled a mapped file](unreadable-header-stalls-full-volume.md)
 - [`grow` spared a dead mount's machine the fence agent](grow-spares-agent.md)
 - [`grow` wiped live groups if both superblocks had gone back](grow-wipes-live-groups.md)

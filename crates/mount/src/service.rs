@@ -217,7 +217,8 @@ impl Service {
                 () = membership.fenced() => return Err(MountError::Stop(Error::Fenced)),
                 _ = join(session.wind_down(), save_stores) => {}
             }
-            membership.leave().await
+            // A mount that stays behind, dead, is judged by its mark.
+            membership.leave().await.inspect(|()| session.review_exposure())
         };
         let mut leave = pin!(timeout(WIND_DOWN_LIMIT, leave));
         loop {

@@ -111,7 +111,7 @@ impl<F: Operations> Session<F> {
         }));
     }
 
-    pub(super) fn review_exposure(&self) {
+    pub fn review_exposure(&self) {
         // First, since an inode whose pages were refused counts as durable.
         self.collect_losses();
         self.handles.borrow_mut().review_exposure(|inode| self.filesystem.is_durable(inode));
