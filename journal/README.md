@@ -116,6 +116,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 
 **Two holders of one lock**
 - [A program that lost a lock in a fencing can still store to a mapping of another file, or load from a read-only one, if another program on its node brings the page in](lost-lock-leaves-some-mappings.md)
+- [A daemon that took its lock before it forked and gave up root can go on changing other files after it has lost the lock in a fencing](daemon-escapes-lost-lock.md)
 - [A `flock` on a directory holds only within one node](directory-lock-two-holders.md)
 - [A lease (`F_SETLEASE`) can have a holder on each node](lease-two-holders.md)
 - [A file is run and open for writing at once if a master is full, or the node that runs it is fenced](full-master-loses-etxtbsy.md)
@@ -181,6 +182,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 **False errors**
 - [A sync or a `close` gives `EIO`, mostly though nothing is lost, if another node changes a sector during or within a second of a direct read into its mapping, or a write through `/proc/PID/mem`](overwritten-late-store-gives-eio.md)
 - [A call gives `EIO` before its 25 s in an outage of over 5 s, or beside its user's other slow calls, if some thread has been blocked in the kernel for 25 s](early-eio-in-outage.md)
+- [`cp` and `sendfile` give `EIO` while a program on that node has the file mapped through a handle that a fencing broke](stale-mapping-fails-copies.md)
 - [An `exec` gives `ETXTBSY` while an open for writing on its node is being refused](refused-writer-refuses-exec.md)
 - [A healthy node's rename, create or `stat` gives `ESTALE` if it is held up in its second try, and loses again](rename-behind-fencing-gives-estale.md)
 - [Both the old and the new owner are refused during a `chown`, and the new one just after a fencing](chown-refuses-both-owners.md)
@@ -233,6 +235,12 @@ Each later one has a file:
 - [A bad sector in a free slot kept nodes from working](bad-free-slot-blocks-mounts.md)
 - [A mapping that had lost its lock stored over the new holder's data](lost-lock-keeps-mapping.md)
 - [A program that had lost its lock went on changing what the lock guarded](fenced-sqlite-spoils-journal.md)
+- [One user's idle lost lock stalled another user's server](lost-lock-stalls-busy-server.md)
+- [One user's lock on an inherited descriptor stopped all users' jobs](lost-lock-stops-launchers-jobs.md)
+- [A lock's new holder was taken for the old one](lost-lock-stops-new-holder.md)
+- [A user with no right to a file made others' mappings of it give `SIGBUS`](long-maps-deny-others-pages.md)
+- [A user who blocked its own list of mappings stopped all of another user's changes](stuck-maps-stop-others-writes.md)
+- [A holder whose first thread had ended still stored over the new holder's data](ended-first-thread-keeps-mapping.md)
 - [A restart uncovered the mount point](bare-mount-point.md)
 - [A node that was slow to open its files again gave their handles up for good](slow-reopen-breaks-handles.md)
 - [A blank record in the ledger skipped a replay](blank-ledger-skips-replay.md)

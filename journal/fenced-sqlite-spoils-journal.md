@@ -15,8 +15,9 @@ A fencing broke only the handle through which a lock had been taken. Its holder 
 Nothing says what a lock guards, so `session::lost_locks` stops the holder. A node remembers each lost lock until it would have ended: by a close, or by an unlock of the whole file, which now gives `EIO`.
 Until then every change by the holder or its descendants gives `EIO`, and their faults on files that are open for reading and writing `SIGBUS`. They can still read, sync and close.
 
-A worker lists the descriptors of the caller and its ancestors. One of them is a holder if it has the locked file open, and descends from whoever opened the broken handle or locked through it.
-The descriptor shows that the process's number has not been given out again. A process of the same user that has the file open counts too, unless an intact handle explains that, so a holder that has become a daemon is found.
+If the caller descends from a party to a lost lock, or is of the taker's account, a worker lists its descriptors and its ancestors'. One of them is a holder if it has the locked file open, and is the taker or descends from it.
+Once the taker has ended, the handle's opener stands in for it, [if the taker could lock for it](lost-lock-stops-launchers-jobs.md). The descriptor shows that the process's number has not been given out again.
+A process of the taker's account that has the file open counts too, unless an intact handle may explain that, so a holder that has become a daemon is found if it has kept its account.
 
 ## The test
 
@@ -25,7 +26,6 @@ The descriptor shows that the process's number has not been given out again. A p
 ## The cost
 
 A program that held any lock on the volume when its node was fenced can change nothing there until it gives the lock up, and nor can its descendants. So a scheduler that keeps a lock on the volume must be started again, or its jobs on that node fail.
-If the holder has outlived those who opened and locked the file, the same user's other programs that have that file open are refused too.
-While a node has a lost lock, each thread that makes changes there waits for a look at `/proc` once a second. Otherwise there is no cost. No format or protocol changed.
+While a node has a lost lock, each thread that makes changes there waits for [a look at its lineage](lost-lock-stalls-busy-server.md) once a second. Otherwise there is no cost. No format or protocol changed.
 
-[Some mappings](lost-lock-leaves-some-mappings.md) still escape.
+[Some mappings](lost-lock-leaves-some-mappings.md) and [some daemons](daemon-escapes-lost-lock.md) still escape.

@@ -212,6 +212,10 @@ impl Worker for Linux {
         Box::pin(async { crowding::note_search(procfs::all_threads()) })
     }
 
+    fn threads_of(&self, process: u32) -> Blocking<'_, Vec<u32>> {
+        Box::pin(async move { procfs::threads_of(process) })
+    }
+
     fn may_have_pinned_pages(&self) -> Blocking<'_, bool> {
         // Each processor keeps a part of the counts to itself, until it is asked for that.
         let count = |name| {

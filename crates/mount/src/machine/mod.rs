@@ -192,6 +192,9 @@ pub trait Worker {
     /// The ids of all the machine's threads.
     fn threads(&self) -> Blocking<'_, Vec<u32>>;
 
+    /// The ids of one process's threads.
+    fn threads_of(&self, process: u32) -> Blocking<'_, Vec<u32>>;
+
     /// False if no page of the machine is pinned in the way that the kernel counts, as it does for
     /// direct reads from local disks.
     fn may_have_pinned_pages(&self) -> Blocking<'_, bool>;

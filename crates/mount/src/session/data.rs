@@ -27,6 +27,7 @@ impl<F: Operations> Session<F> {
         let pages = call.request.pages_to_fill().ok_or(Errno::EPROTO)?;
         let TransferIn { handle, offset, length, .. } = call.request.peek()?;
         let mut read = self.cache.read_arrived(inode, pages.clone());
+        self.handles.borrow_mut().note_filler(handle, call.thread());
         self.check_handle(handle).await?;
         self.cache.readers.borrow_mut().note_use(handle, call.thread());
         // A store to a mapping needs nothing but its page.

@@ -8,7 +8,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
 use super::exposure::{Change, Exposure, Legacy};
-use super::intents::{Parties, Users};
+use super::intents::{Parties, Party};
 use super::lockers::{Locker, Lockers};
 use super::long_appends::{Refused, Unfinished};
 use super::losses::Losses;
@@ -52,6 +52,8 @@ pub struct Handles {
     lost_locks: FxHashMap<InodeId, Lockers>,
     /// The intact handles of an earlier incarnation that are not yet open in this one.
     to_reopen: FxHashSet<u64>,
+    /// The threads and the accounts among the parties to those, as of the last fencing.
+    suspects: (FxHashSet<u32>, FxHashSet<u32>),
     pub losses: Losses,
     pub exposure: Exposure,
 }
@@ -63,7 +65,9 @@ struct Handle {
     /// Its claim was not waited for, and may have been refused.
     is_doubted: bool,
     user: u32,
-    users: Users,
+    opener: u32,
+    /// The last thread to ask for a page through it, which shows who has it even if all else has ended.
+    filler: Option<u32>,
     _watch: SizeWatch,
     /// A store to a mapping comes with no request.
     _stores: Option<Change>,
@@ -74,6 +78,12 @@ struct Handle {
     /// The count of write-backs when it was opened, and when each thread last read through it.
     opened_at: u64,
     last_reads: SmallVec<[(u32, u64); 1]>,
+}
+
+impl Handle {
+    fn opened_by(&self) -> Party {
+        Party { thread: self.opener, account: self.user }
+    }
 }
 
 #[derive(Default)]
@@ -119,7 +129,8 @@ impl Handles {
             claim,
             is_doubted: false,
             user,
-            users: Users { opener, taker: None },
+            opener,
+            filler: None,
             _watch: watch,
             _stores: (access == Access::Both).then(|| self.exposure.begin_change(inode)),
             broken: false,
@@ -180,15 +191,15 @@ impl Handles {
         self.handles.get(&handle)?.astray_from
     }
 
-    pub fn add_locker(&mut self, handle: u64, locker: Locker) {
+    pub fn add_locker(&mut self, handle: u64, locker: Locker, taker: Party) {
         let file = self.handles.get(&handle).and_then(|handle| self.files.get_mut(&handle.inode));
         if let Some(file) = file {
-            file.lockers.add(handle, locker);
+            file.lockers.add(handle, locker, taker);
         }
     }
 
-    pub fn note_taker(&mut self, handle: u64, process: u32) {
-        self.handles.entry(handle).and_modify(|handle| handle.users.taker = Some(process));
+    pub fn note_filler(&mut self, handle: u64, thread: u32) {
+        self.handles.entry(handle).and_modify(|handle| handle.filler = Some(thread));
     }
 
     pub fn has_broken_reader(&self, inode: InodeId) -> bool {
@@ -199,15 +210,34 @@ impl Handles {
         self.files.get(&inode).is_some_and(|file| file.broken_mappable > 0)
     }
 
-    /// The users of the file's handles. Only those that `is_broken` picks count as broken.
-    pub fn parties(&self, inode: InodeId, is_broken: impl Fn(u64) -> bool) -> Parties {
+    /// Those who may have mapped the file writable through a broken handle, and the bystanders.
+    pub fn parties_to_mappings(&self, inode: InodeId) -> Parties {
         let mut parties = Parties::default();
-        for &number in self.files.get(&inode).into_iter().flat_map(|file| &file.handles) {
-            let side =
-                if is_broken(number) { &mut parties.of_broken } else { &mut parties.of_intact };
-            side.insert(self.handles[&number].users);
+        let is_stale = |handle: &Handle| handle.broken && handle.access == Access::Both;
+        for (_, handle) in self.handles_of(inode) {
+            if is_stale(handle) {
+                parties.users.extend(handle.filler);
+                parties.openers.insert((handle.opener, None));
+                parties.accounts.insert(handle.user);
+            } else {
+                *parties.of_intact.entry(handle.opened_by()).or_default() += 1;
+            }
+        }
+        for (_, _, taker) in self.lost_locks_of(inode).filter(|(_, it, _)| is_stale(it)) {
+            parties.users.insert(taker.thread);
+            parties.accounts.insert(taker.account);
         }
         parties
+    }
+
+    fn handles_of(&self, inode: InodeId) -> impl Iterator<Item = (u64, &Handle)> {
+        let numbers = self.files.get(&inode).into_iter().flat_map(|file| &file.handles);
+        numbers.map(|number| (*number, &self.handles[number]))
+    }
+
+    fn lost_locks_of(&self, inode: InodeId) -> impl Iterator<Item = (u64, &Handle, Party)> {
+        let lost = self.lost_locks.get(&inode).into_iter().flat_map(Lockers::iter);
+        lost.filter_map(|(number, _, taker)| Some((number, self.handles.get(&number)?, taker)))
     }
 
     pub fn has_locked_only_elsewhere(&self, inode: InodeId, locker: Locker, handle: u64) -> bool {
@@ -232,13 +262,31 @@ impl Handles {
 
     /// `None` unless the file has a lost lock. Only the handles of those count as broken.
     pub fn parties_to_loss(&self, inode: InodeId) -> Option<Parties> {
-        let lost = self.lost_locks.get(&inode)?;
-        Some(self.parties(inode, |handle| lost.has_handle(handle)))
+        let (mut parties, mut lost) = (Parties::default(), FxHashSet::default());
+        for (number, handle, taker) in self.lost_locks_of(inode) {
+            lost.insert(number);
+            parties.users.insert(taker.thread);
+            parties.accounts.insert(taker.account);
+            if taker.may_lock_for(handle.opened_by()) {
+                parties.openers.insert((handle.opener, Some(taker.thread)));
+            }
+        }
+        if lost.is_empty() {
+            return None;
+        }
+        for (_, handle) in self.handles_of(inode).filter(|(number, _)| !lost.contains(number)) {
+            *parties.of_intact.entry(handle.opened_by()).or_default() += 1;
+        }
+        Some(parties)
     }
 
-    pub fn has_lost_lock_of(&self, user: u32, inode: InodeId) -> bool {
-        let lost = self.lost_locks.get(&inode).into_iter().flat_map(Lockers::handles);
-        lost.filter_map(|handle| self.handles.get(&handle)).any(|handle| handle.user == user)
+    /// False if the process has taken no lost lock, and had none taken for it.
+    pub fn is_suspect(&self, process: u32) -> bool {
+        self.suspects.0.contains(&process)
+    }
+
+    pub fn has_suspects_of(&self, account: u32) -> bool {
+        self.suspects.1.contains(&account)
     }
 
     /// The locker no longer believes that it holds anything on the file.
@@ -405,13 +453,20 @@ impl Handles {
         for inode in std::mem::take(&mut self.fenced_with_changes) {
             self.break_writers(inode);
         }
-        let held = self.files.iter_mut().flat_map(|(&inode, file)| {
-            std::mem::take(&mut file.lockers).into_pairs().map(move |pair| (inode, pair))
-        });
-        for (inode, (locker, handle)) in held.collect::<Vec<_>>() {
-            self.break_handle(handle);
-            self.lost_locks.entry(inode).or_default().add(handle, locker);
+        let held =
+            self.files.iter_mut().map(|(&inode, it)| (inode, std::mem::take(&mut it.lockers)));
+        for (inode, lockers) in held.collect::<Vec<_>>() {
+            for (handle, locker, taker) in lockers.iter() {
+                self.break_handle(handle);
+                self.lost_locks.entry(inode).or_default().add(handle, locker, taker);
+            }
         }
+        let (mut threads, mut accounts) = (FxHashSet::default(), FxHashSet::default());
+        for parties in self.lost_locks.keys().filter_map(|&inode| self.parties_to_loss(inode)) {
+            threads.extend(parties.openers.iter().map(|&(opener, _)| opener).chain(parties.users));
+            accounts.extend(parties.accounts);
+        }
+        self.suspects = (threads, accounts);
         let intact = self.handles.iter().filter(|(_, handle)| !handle.broken);
         let survivors = Vec::from_iter(intact.map(|(&number, handle)| (number, handle.inode)));
         self.to_reopen = survivors.iter().map(|&(number, _)| number).collect();

@@ -3,9 +3,11 @@
 //! One user can have 87,000 of them, and close them all at once. So a close finds its own entries
 //! without looking at the others.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use glockworks_cluster::records::Family;
+
+use super::intents::Party;
 
 /// Somebody who holds a record lock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -18,13 +20,14 @@ pub struct Locker {
 #[derive(Default)]
 pub struct Lockers {
     by_handle: BTreeSet<(u64, Option<Locker>)>,
-    by_locker: BTreeSet<(Locker, u64)>,
+    /// With the process that last locked.
+    by_locker: BTreeMap<(Locker, u64), Party>,
 }
 
 impl Lockers {
-    pub fn add(&mut self, handle: u64, locker: Locker) {
+    pub fn add(&mut self, handle: u64, locker: Locker, taker: Party) {
         self.by_handle.insert((handle, Some(locker)));
-        self.by_locker.insert((locker, handle));
+        self.by_locker.insert((locker, handle), taker);
     }
 
     /// Returns whether it had locked through any handle.
@@ -36,7 +39,7 @@ impl Lockers {
 
     /// Whether it has locked through some handle, but not through this one.
     pub fn has_only_other_handles(&self, locker: Locker, handle: u64) -> bool {
-        !self.by_locker.contains(&(locker, handle)) && self.handles_of(locker).next().is_some()
+        !self.by_locker.contains_key(&(locker, handle)) && self.handles_of(locker).next().is_some()
     }
 
     /// Forgets the handle, and returns those who have locked through no other.
@@ -52,20 +55,12 @@ impl Lockers {
         self.by_locker.is_empty()
     }
 
-    pub fn has_handle(&self, handle: u64) -> bool {
-        self.by_handle.range((handle, None)..(handle + 1, None)).next().is_some()
-    }
-
-    pub fn handles(&self) -> impl Iterator<Item = u64> {
-        self.by_handle.iter().map(|&(handle, _)| handle)
-    }
-
-    pub fn into_pairs(self) -> impl Iterator<Item = (Locker, u64)> {
-        self.by_locker.into_iter()
+    pub fn iter(&self) -> impl Iterator<Item = (u64, Locker, Party)> {
+        self.by_locker.iter().map(|(&(locker, handle), &taker)| (handle, locker, taker))
     }
 
     fn handles_of(&self, locker: Locker) -> impl Iterator<Item = u64> {
-        self.by_locker.range((locker, 0)..=(locker, u64::MAX)).map(|&(_, handle)| handle)
+        self.by_locker.range((locker, 0)..=(locker, u64::MAX)).map(|(&(_, handle), _)| handle)
     }
 
     fn forget(&mut self, handle: u64, locker: Locker) {
@@ -86,14 +81,14 @@ mod tests {
         let description = |owner| Locker { family: Family::Flock, owner };
         let mut lockers = Lockers::default();
         for handle in 0..=HANDLES {
-            lockers.add(handle, process);
-            lockers.add(handle, description(handle));
+            lockers.add(handle, process, Party::default());
+            lockers.add(handle, description(handle), Party::default());
         }
         for handle in 0..HANDLES {
             assert_eq!(lockers.close(handle), [description(handle)]);
         }
         assert!(lockers.remove(description(HANDLES)) && !lockers.remove(description(HANDLES)));
         assert_eq!(lockers.close(HANDLES), [process]);
-        assert_eq!(lockers.into_pairs().count(), 0);
+        assert_eq!(lockers.iter().count(), 0);
     }
 }

@@ -23,7 +23,7 @@ use tokio::sync::oneshot;
 use super::Session;
 use super::call::{Call, Outcome};
 use super::deadlines::in_time;
-use super::intents::LockIntent;
+use super::intents::{LockIntent, Party};
 use super::lockers::Locker;
 use crate::kernel::abi::{self, FileLock, InHeader, LockIn, opcode};
 
@@ -172,8 +172,13 @@ impl<F: Operations> Session<F> {
                 placed.await?
             };
         let locker = Locker { family: target.family, owner: owner.id };
+        let taker = Party { thread: owner.pid, account: user };
         if mode.is_some() {
-            self.part_from_namesake((call.inode, request.handle), locker, is_of_a_description);
+            self.part_from_namesake(
+                (call.inode, request.handle),
+                (locker, taker),
+                is_of_a_description,
+            );
         }
         if mode.is_none() && range.first == 0 && range.last >= LAST_BYTE {
             self.handles.borrow_mut().give_up_lost_locks(call.inode, locker);
@@ -202,8 +207,7 @@ impl<F: Operations> Session<F> {
                 self.handles.borrow_mut().remove_locker(call.inode, locker);
             }
         } else if mode.is_some() {
-            self.handles.borrow_mut().add_locker(request.handle, locker);
-            self.handles.borrow_mut().note_taker(request.handle, owner.pid);
+            self.handles.borrow_mut().add_locker(request.handle, locker, taker);
         }
         outcome.map_err(errno)?;
         // An unlock may be the only call that a program makes through the handle.
@@ -223,7 +227,7 @@ impl<F: Operations> Session<F> {
     fn part_from_namesake(
         &self,
         (inode, handle): (InodeId, u64),
-        locker: Locker,
+        (locker, taker): (Locker, Party),
         is_a_description: bool,
     ) {
         if !self.handles.borrow().has_locked_only_elsewhere(inode, locker, handle) {
@@ -235,7 +239,7 @@ impl<F: Operations> Session<F> {
             drop(self.drop_locks(inode, closed));
         } else {
             // The release of another handle must not undo this call.
-            self.handles.borrow_mut().add_locker(handle, locker);
+            self.handles.borrow_mut().add_locker(handle, locker, taker);
         }
     }
 

@@ -10,43 +10,61 @@
 
 use glockworks_fs::interface::Operations;
 use nix::errno::Errno;
+use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::Session;
 use super::call::Call;
 use super::deadlines::in_time;
-use super::intents::Kin;
-use super::{Handles, Session};
+use super::intents::{Kin, has_mapped, lineage_of};
 use crate::machine::{Lane, Unseen, Worker};
 
 impl<F: Operations> Session<F> {
     /// For a fill of a file that has a broken handle which can be mapped writable.
     pub(super) async fn rule_out_stale_mappings(&self, call: &Call) -> Result<(), Errno> {
-        let file = (self.cache.device.get(), call.inode);
-        let is_stale = self.look_at_processes(call, |handles| {
-            let is_broken = |number| handles.can_map(number) && handles.check(number).is_err();
-            let parties = handles.parties(call.inode, is_broken);
-            async move |worker: &dyn Worker| {
-                Kin::of(worker, parties).await?.has_stale_mapping(worker, file).await
+        let (machine, file) = (&self.cache.machine, (self.cache.device.get(), call.inode));
+        let mut seen = FxHashSet::default();
+        // The second round finds the child of a process that ended before its turn in the first.
+        for _ in 0..2 {
+            let turn = self.shares.admit_look(call.request.header.user).await?;
+            let parties = self.handles.borrow().parties_to_mappings(call.inode);
+            let accounts = parties.accounts.clone();
+            let survey = async move |worker: &dyn Worker| {
+                let _turn = turn;
+                let (kin, mut lineages) = (Kin::of(worker, parties).await?, Vec::new());
+                for process in worker.processes().await.or(Err(Unseen::Unreadable))? {
+                    if seen.insert(process) {
+                        lineages.push(lineage_of(worker, process).await?);
+                    }
+                }
+                Ok::<_, Unseen>((kin, lineages, seen))
+            };
+            let (kin, lineages);
+            (kin, lineages, seen) =
+                in_time(machine.start_in(Lane::Memory, survey)).await?.or(Err(Errno::EIO))?;
+            let mut suspects = FxHashMap::<_, Vec<_>>::default();
+            for lineage in lineages {
+                if let Some(first) = lineage.first()
+                    && kin.has_broken(&lineage, machine.account_of(first.user), usize::MAX)
+                {
+                    suspects.entry(first.user).or_default().push(first.process);
+                }
             }
-        });
-        if is_stale.await? { Err(Errno::EIO) } else { Ok(()) }
-    }
-
-    /// Runs on another thread what `prepare` returns when the caller's turn has come.
-    pub(super) async fn look_at_processes<T, W>(
-        &self,
-        call: &Call,
-        prepare: impl FnOnce(&Handles) -> W,
-    ) -> Result<T, Errno>
-    where
-        T: Send + 'static,
-        W: AsyncFnOnce(&dyn Worker) -> Result<T, Unseen> + Send + 'static,
-    {
-        let turn = self.shares.admit_look(call.request.header.user).await?;
-        let work = prepare(&self.handles.borrow());
-        let look = async move |worker: &dyn Worker| {
-            let _turn = turn;
-            work(worker).await
-        };
-        in_time(self.cache.machine.start_in(Lane::Memory, look)).await?.or(Err(Errno::EIO))
+            for (user, processes) in suspects {
+                // The turn is not the caller's, but that of the user who can make the look wait.
+                let turn = self.shares.admit_look(user).await?;
+                let is_a_party = accounts.contains(&machine.account_of(user));
+                let look = async move |worker: &dyn Worker| {
+                    let _turn = turn;
+                    for process in processes {
+                        if has_mapped(worker, process, file).await.unwrap_or(is_a_party) {
+                            return Err(Errno::EIO);
+                        }
+                    }
+                    Ok(())
+                };
+                in_time(machine.start_in(Lane::Memory, look)).await??;
+            }
+        }
+        Ok(())
     }
 }

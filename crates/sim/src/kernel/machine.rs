@@ -229,6 +229,10 @@ impl Worker for Thread {
         Box::pin(async { self.kernel.threads.borrow().keys().copied().collect() })
     }
 
+    fn threads_of(&self, process: u32) -> Blocking<'_, Vec<u32>> {
+        Box::pin(async move { vec![process] })
+    }
+
     /// The model's programs pin nothing.
     fn may_have_pinned_pages(&self) -> Blocking<'_, bool> {
         Box::pin(async { false })

@@ -1,10 +1,11 @@
-//! Telling which processes may have a broken handle.
+//! Telling which processes have a broken handle.
 //!
 //! `/proc` shows which files a process has open or mapped, but not through which handles. So we go by
-//! descent: a handle is with those who opened it or locked through it, and with their descendants.
+//! descent: of a process and its ancestors, the nearest that has used a handle of the file decides.
+//! A process that may have the file through an intact handle is left alone.
 
 use glockworks_fs::interface::InodeId;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::memory::Region;
 use crate::machine::procfs::field_of;
@@ -13,109 +14,136 @@ use crate::machine::{Unseen, Worker};
 /// A program decides how many ancestors it has.
 const LONGEST_LINEAGE: usize = 256;
 
-/// The thread that opened a handle, and the process that last locked through it. Either may have ended.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub struct Users {
-    pub opener: u32,
-    pub taker: Option<u32>,
+/// Somebody who has opened a handle or locked through it, and may have ended since.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+pub struct Party {
+    pub thread: u32,
+    pub account: u32,
 }
 
-/// The users of one file's handles.
+impl Party {
+    /// Whether the opener may have had this taker lock for it, as a shell does with `flock 9`. Nobody
+    /// can stop another user's program by locking a descriptor that it has handed down.
+    pub fn may_lock_for(self, opener: Self) -> bool {
+        self.account == opener.account || self.account == 0
+    }
+}
+
+/// Those who have used one file's handles.
 #[derive(Default)]
 pub struct Parties {
-    pub of_broken: FxHashSet<Users>,
-    pub of_intact: FxHashSet<Users>,
+    /// Threads that have locked or faulted through a broken handle.
+    pub users: FxHashSet<u32>,
+    /// The opener of a broken handle, and the taker of its lock, if the opener counts only once that has ended.
+    pub openers: FxHashSet<(u32, Option<u32>)>,
+    /// Whose processes may have a broken handle though they descend from none of these any more.
+    pub accounts: FxHashSet<u32>,
+    /// How many intact handles each has opened.
+    pub of_intact: FxHashMap<Party, usize>,
 }
 
 /// The processes among the [`Parties`] that are still running.
+#[derive(Default)]
 pub struct Kin {
-    of_broken: FxHashSet<u32>,
-    of_intact: FxHashSet<u32>,
+    users: FxHashSet<u32>,
+    openers: FxHashSet<u32>,
+    accounts: FxHashSet<u32>,
+    bystanders: FxHashMap<u32, usize>,
+    /// An intact handle has outlived its opener, and may be with any process of those accounts.
+    is_in_doubt: bool,
 }
 
 impl Kin {
     pub async fn of(worker: &dyn Worker, parties: Parties) -> Result<Self, Unseen> {
-        let (mut of_broken, mut of_intact) = (FxHashSet::default(), FxHashSet::default());
-        let mut is_untraced = false;
-        for users in parties.of_broken {
-            let running = running_among(worker, users).await?;
-            is_untraced |= running.is_empty();
-            of_broken.extend(running);
+        let process_of =
+            async |thread| Ok::<_, Unseen>(Member::of(worker, thread).await?.map(|it| it.process));
+        let mut kin = Self { accounts: parties.accounts, ..Self::default() };
+        for thread in parties.users {
+            kin.users.extend(process_of(thread).await?);
         }
-        // A handle that has outlived its users may be with anybody.
-        if !is_untraced {
-            for users in parties.of_intact {
-                of_intact.extend(running_among(worker, users).await?);
+        for (opener, taker) in parties.openers {
+            let Some(opener) = process_of(opener).await? else { continue };
+            if taker.is_some_and(|taker| kin.users.contains(&taker)) {
+                kin.bystanders.entry(opener).or_default();
+            } else {
+                kin.openers.insert(opener);
             }
         }
-        Ok(Self { of_broken, of_intact })
-    }
-
-    pub fn is_heir_to_broken(&self, lineage: &[u32]) -> bool {
-        lineage.iter().any(|process| self.of_broken.contains(process))
-    }
-
-    /// Whether an intact handle explains why the first of `lineage` has the file.
-    pub fn is_bystander(&self, lineage: &[u32]) -> bool {
-        !self.is_heir_to_broken(lineage) && lineage.iter().any(|it| self.of_intact.contains(it))
-    }
-
-    /// Whether anybody but a bystander has the file mapped.
-    pub async fn has_stale_mapping(
-        &self,
-        worker: &dyn Worker,
-        (device, inode): (u64, InodeId),
-    ) -> Result<bool, Unseen> {
-        let mut seen = FxHashSet::default();
-        // The second round finds the child of a process that ended before its turn in the first.
-        for _ in 0..2 {
-            let processes = worker.processes().await.or(Err(Unseen::Unreadable))?;
-            for process in processes.into_iter().filter(|&process| seen.insert(process)) {
-                if self.is_bystander(&lineage_of(worker, process).await?) {
-                    continue;
-                }
-                let maps = read_unless_ended(worker, process, "maps").await?;
-                let is_the_file = |it: Region| (it.device, it.inode) == (device, inode);
-                if String::from_utf8_lossy(&maps).lines().filter_map(Region::parse).any(is_the_file)
-                {
-                    return Ok(true);
-                }
+        for (Party { thread, account }, count) in parties.of_intact {
+            match process_of(thread).await? {
+                Some(process) => *kin.bystanders.entry(process).or_default() += count,
+                None => kin.is_in_doubt |= account == 0 || kin.accounts.contains(&account),
             }
         }
-        Ok(false)
+        Ok(kin)
+    }
+
+    /// For the first of `lineage`, which is of that account and has the file so many times.
+    pub fn has_broken(&self, lineage: &[Member], account: u32, times: usize) -> bool {
+        for (place, Member { process, .. }) in lineage.iter().enumerate() {
+            let intact = self.bystanders.get(process);
+            let is_explained = intact.is_some_and(|&count| place > 0 || times <= count);
+            if self.users.contains(process) || self.openers.contains(process) && !is_explained {
+                return place == 0 || !self.is_in_doubt;
+            }
+            if intact.is_some() {
+                return false;
+            }
+        }
+        self.accounts.contains(&account) && !self.is_in_doubt
+    }
+}
+
+/// A process in a lineage.
+#[derive(Clone, Copy)]
+pub struct Member {
+    pub process: u32,
+    pub user: u32,
+    parent: u32,
+}
+
+impl Member {
+    /// `None` if the thread has ended. No program can make this wait.
+    async fn of(worker: &dyn Worker, thread: u32) -> Result<Option<Self>, Unseen> {
+        let status = read_unless_ended(worker, thread, "status").await?;
+        // The last of the users is the one that requests carry.
+        let number = |name| field_of(&status, name)?.rsplit('\t').next()?.parse().ok();
+        let [user, parent] = ["Uid:", "PPid:"].map(|name| number(name).unwrap_or(0));
+        Ok(number("Tgid:").map(|process| Self { process, user, parent }))
     }
 }
 
 /// The thread's process and then its ancestors. Empty if it has ended.
-pub async fn lineage_of(worker: &dyn Worker, thread: u32) -> Result<Vec<u32>, Unseen> {
+pub async fn lineage_of(worker: &dyn Worker, thread: u32) -> Result<Vec<Member>, Unseen> {
     let (mut lineage, mut next) = (Vec::new(), thread);
-    while lineage.len() < LONGEST_LINEAGE
-        && let Some((process, parent)) = process_and_parent(worker, next).await?
+    while next != 0
+        && lineage.len() < LONGEST_LINEAGE
+        && let Some(member) = Member::of(worker, next).await?
     {
-        lineage.push(process);
-        if parent == 0 {
-            break;
-        }
-        next = parent;
+        lineage.push(member);
+        next = member.parent;
     }
     Ok(lineage)
 }
 
-async fn running_among(worker: &dyn Worker, users: Users) -> Result<Vec<u32>, Unseen> {
-    let mut running = Vec::new();
-    for thread in users.taker.into_iter().chain([users.opener]) {
-        running.extend(process_and_parent(worker, thread).await?.map(|(process, _)| process));
-    }
-    Ok(running)
-}
-
-async fn process_and_parent(
+/// The process can make this wait or fail.
+pub async fn has_mapped(
     worker: &dyn Worker,
-    thread: u32,
-) -> Result<Option<(u32, u32)>, Unseen> {
-    let status = read_unless_ended(worker, thread, "status").await?;
-    let number = |name| field_of(&status, name)?.parse().ok();
-    Ok(number("Tgid:").map(|process| (process, number("PPid:").unwrap_or(0))))
+    process: u32,
+    file: (u64, InodeId),
+) -> Result<bool, Unseen> {
+    // A thread that has ended shows nothing, and the first may end before the others.
+    for thread in worker.threads_of(process).await {
+        let maps = read_unless_ended(worker, thread, "maps").await?;
+        if !maps.is_empty() {
+            let maps = String::from_utf8_lossy(&maps);
+            return Ok(maps
+                .lines()
+                .filter_map(Region::parse)
+                .any(|it| (it.device, it.inode) == file));
+        }
+    }
+    Ok(false)
 }
 
 /// Empty if the thread has ended.

@@ -33,11 +33,11 @@ use nix::errno::Errno;
 use rustc_hash::FxHashMap;
 
 use self::decode::{Arguments, Shape};
-pub use self::kin::{Kin, Parties, Users};
+pub use self::kin::{Kin, Member, Parties, Party, has_mapped, lineage_of};
 pub use self::locks::LockIntent;
 use self::memory::Process;
 pub use self::memory::Region;
-pub use self::open_files::OpenFiles;
+pub use self::open_files::open_files;
 pub use self::pins::{Pins, may_have_pinned};
 use super::Session;
 use super::call::Call;

@@ -1,69 +1,41 @@
-//! The files that a process and its ancestors have open.
+//! The files that a process has open.
 
 use glockworks_fs::interface::InodeId;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
-use super::kin::{Kin, lineage_of, read_unless_ended};
+use super::kin::read_unless_ended;
 use crate::kernel::mount_table::device_number;
 use crate::machine::procfs::field_of;
 use crate::machine::{Unseen, Worker};
 
-pub struct OpenFiles {
-    lineage: Vec<u32>,
-    /// By the inode's number, on any file system: a place in the lineage, and the number of a mount.
-    files: FxHashMap<InodeId, FxHashSet<(usize, u64)>>,
-}
-
-impl OpenFiles {
-    pub async fn of(worker: &dyn Worker, thread: u32) -> Result<Self, Unseen> {
-        let lineage = lineage_of(worker, thread).await?;
-        if lineage.is_empty() {
-            return Err(Unseen::Ended);
+/// How many descriptors the process has of each file on the device. The process can make this wait.
+pub async fn open_files(
+    worker: &dyn Worker,
+    process: u32,
+    device: u64,
+) -> Result<FxHashMap<InodeId, usize>, Unseen> {
+    let (mut files, mut devices) = (FxHashMap::default(), FxHashMap::default());
+    // A thread that has ended shows nothing, and the first may end before the others.
+    for thread in worker.threads_of(process).await {
+        let descriptors = worker.descriptors(thread).await;
+        if descriptors.is_empty() {
+            continue;
         }
-        let mut files = FxHashMap::<_, FxHashSet<_>>::default();
-        for (place, &process) in lineage.iter().enumerate() {
-            // The first thread of the caller's process may have ended.
-            let thread = if place == 0 { thread } else { process };
-            for descriptor in worker.descriptors(thread).await {
-                let about = worker.read_about_descriptor(thread, descriptor).await;
-                let number = |name| field_of(about.as_deref()?, name)?.parse().ok();
-                if let Some((inode, mount)) = number("ino:").zip(number("mnt_id:")) {
-                    files.entry(InodeId(inode)).or_default().insert((place, mount));
-                }
+        let mounts = read_unless_ended(worker, thread, "mountinfo").await?;
+        let mounts = String::from_utf8_lossy(&mounts);
+        for descriptor in descriptors {
+            let about = worker.read_about_descriptor(thread, descriptor).await;
+            let number = |name| field_of(about.as_deref()?, name)?.parse().ok();
+            let Some((inode, mount)) = number("ino:").zip(number("mnt_id:")) else { continue };
+            // A mount that is detached or outside the process's root is not listed, and may be ours.
+            let found = devices.entry(mount).or_insert_with(|| device_of(&mounts, mount));
+            if found.is_none_or(|found| found == device) {
+                *files.entry(InodeId(inode)).or_default() += 1;
             }
         }
-        Ok(Self { lineage, files })
+        break;
     }
-
-    pub fn inodes(&self) -> impl Iterator<Item = InodeId> {
-        self.files.keys().copied()
-    }
-
-    /// Whether any of the processes has the file open, and is no bystander. Doubt counts only against
-    /// the broken handle's own user, or anybody could stop all those who have a shared file open.
-    pub async fn may_include_broken(
-        &self,
-        worker: &dyn Worker,
-        kin: &Kin,
-        (device, inode): (u64, InodeId),
-        is_same_user: bool,
-    ) -> Result<bool, Unseen> {
-        for &(place, mount) in self.files.get(&inode).into_iter().flatten() {
-            let lineage = &self.lineage[place..];
-            let is_heir = kin.is_heir_to_broken(lineage);
-            if kin.is_bystander(lineage) || !is_heir && !is_same_user {
-                continue;
-            }
-            let mounts = read_unless_ended(worker, lineage[0], "mountinfo").await?;
-            // A mount that has been detached is not listed, and nor is that of pipes.
-            let is_the_file = device_of(&String::from_utf8_lossy(&mounts), mount)
-                .map_or(is_heir, |found| found == device);
-            if is_the_file {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
+    Ok(files)
 }
 
 fn device_of(mounts: &str, mount: u64) -> Option<u64> {
