@@ -235,6 +235,7 @@ Each later one has a file:
 - [A bad sector in a free slot kept nodes from working](bad-free-slot-blocks-mounts.md)
 - [A mapping that had lost its lock stored over the new holder's data](lost-lock-keeps-mapping.md)
 - [A program that had lost its lock went on changing what the lock guarded](fenced-sqlite-spoils-journal.md)
+- [An unlock that a fencing cut short did not give the lock up](unlock-at-fencing-stays-lost.md)
 - [One user's idle lost lock stalled another user's server](lost-lock-stalls-busy-server.md)
 - [One user's lock on an inherited descriptor stopped all users' jobs](lost-lock-stops-launchers-jobs.md)
 - [A lock's new holder was taken for the old one](lost-lock-stops-new-holder.md)

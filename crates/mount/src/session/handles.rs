@@ -237,7 +237,7 @@ impl Handles {
 
     fn lost_locks_of(&self, inode: InodeId) -> impl Iterator<Item = (u64, &Handle, Party)> {
         let lost = self.lost_locks.get(&inode).into_iter().flat_map(Lockers::iter);
-        lost.filter_map(|(number, _, taker)| Some((number, self.handles.get(&number)?, taker)))
+        lost.filter_map(|(number, _, taker)| Some((number, self.handles.get(&number)?, taker?)))
     }
 
     pub fn has_locked_only_elsewhere(&self, inode: InodeId, locker: Locker, handle: u64) -> bool {
@@ -289,8 +289,9 @@ impl Handles {
         self.suspects.1.contains(&account)
     }
 
-    /// The locker no longer believes that it holds anything on the file.
+    /// The locker no longer believes that it holds anything on the file, even if a fencing cuts its unlock short.
     pub fn give_up_lost_locks(&mut self, inode: InodeId, locker: Locker) {
+        self.files.entry(inode).and_modify(|file| file.lockers.disown(locker));
         self.change_lost_locks(inode, |lost| _ = lost.remove(locker));
     }
 
@@ -458,7 +459,9 @@ impl Handles {
         for (inode, lockers) in held.collect::<Vec<_>>() {
             for (handle, locker, taker) in lockers.iter() {
                 self.break_handle(handle);
-                self.lost_locks.entry(inode).or_default().add(handle, locker, taker);
+                if let Some(taker) = taker {
+                    self.lost_locks.entry(inode).or_default().add(handle, locker, taker);
+                }
             }
         }
         let (mut threads, mut accounts) = (FxHashSet::default(), FxHashSet::default());

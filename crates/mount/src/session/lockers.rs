@@ -20,14 +20,19 @@ pub struct Locker {
 #[derive(Default)]
 pub struct Lockers {
     by_handle: BTreeSet<(u64, Option<Locker>)>,
-    /// With the process that last locked.
-    by_locker: BTreeMap<(Locker, u64), Party>,
+    /// With the process that last locked, unless an unlock of everything has been asked for since.
+    by_locker: BTreeMap<(Locker, u64), Option<Party>>,
 }
 
 impl Lockers {
     pub fn add(&mut self, handle: u64, locker: Locker, taker: Party) {
         self.by_handle.insert((handle, Some(locker)));
-        self.by_locker.insert((locker, handle), taker);
+        self.by_locker.insert((locker, handle), Some(taker));
+    }
+
+    pub fn disown(&mut self, locker: Locker) {
+        let entries = self.by_locker.range_mut((locker, 0)..=(locker, u64::MAX));
+        entries.for_each(|(_, taker)| *taker = None);
     }
 
     /// Returns whether it had locked through any handle.
@@ -55,7 +60,7 @@ impl Lockers {
         self.by_locker.is_empty()
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (u64, Locker, Party)> {
+    pub fn iter(&self) -> impl Iterator<Item = (u64, Locker, Option<Party>)> {
         self.by_locker.iter().map(|(&(locker, handle), &taker)| (handle, locker, taker))
     }
 
