@@ -403,6 +403,7 @@ Each later one has a file:
 - [An etcd backup from an earlier era got every node fenced](etcd-backup-of-earlier-era.md)
 - [After a repair had discarded a journal, a file held another user's bytes](discarded-journal-shows-other-file.md)
 - [A repair told the operator to format a sound volume on which a node was at work](repair-condemns-live-volume.md)
+- [Running nodes never found a master again after the masters and etcd were rebuilt from a backup of an earlier era](era-backup-with-new-masters.md)
 - [Masters kept inodes from before a repair](repair-undone-by-master.md)
 - [Replay took a bad record header for the end of the journal](replay-stops-at-bad-header.md)
 - [Any reader could condemn the right disk](right-disk-condemned.md)

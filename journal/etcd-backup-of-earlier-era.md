@@ -12,7 +12,7 @@ Eras have random names, so a master could not tell an earlier one from a later o
 ## The fix
 
 The disk's serial orders them. A sweep raises it above that of every earlier era, and the masters learn of both in one pulse. So a swept view of another era with a lower serial is old, and a master writes its own back.
-A node that reads etcd because no master answers passes such a view over too. Writing a view back is always safe, since the ledger exposes a view that has gone back.
+A node that reads etcd because no master answers [must not pass such a view over](era-backup-with-new-masters.md). Writing a view back is always safe, since the ledger exposes a view that has gone back.
 
 [A backup that the serial cannot date](undated-etcd-backup-fences-nodes.md) is still taken for news.
 

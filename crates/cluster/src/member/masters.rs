@@ -415,12 +415,12 @@ impl Core {
             sleep(PULSE).await;
             if self.masters.in_touch(&self.view()).is_empty()
                 && let Ok(Some(stored)) = read_view(&*self.environment.store).await
-                && !self.view.borrow().has_outlived(&stored)
             {
                 let kinship = self.view.borrow().kinship(&stored);
                 match kinship {
                     Kinship::Same | Kinship::Earlier => {}
                     Kinship::Later => self.adopt(Update::Whole(Box::new(stored))),
+                    // Even if that era is an earlier one: no master may have ours to write back.
                     Kinship::FarLater | Kinship::Fork | Kinship::OtherEra => {
                         return self.give_up("the view that it belonged to has been lost");
                     }
