@@ -447,6 +447,7 @@ Each later one has a file:
 - [A truncate that kept what was set aside](truncate-keeps-preallocation.md)
 - [`fsync` succeeded for a file whose changes a crashed node had lost](fsync-hides-crash.md)
 - [`syncfs` and `umount` succeeded after a crashed node had lost files](umount-hides-crash.md)
+- [After a read-only remount, `syncfs` and `umount` hid a loss](remount-hides-loss.md)
 - [`umount` succeeded after changes had been lost](umount-hides-lost-changes.md)
 - [A `syncfs` waited for a punch that could be waiting for it](own-calls-wait-for-syncfs.md)
 - [A fenced node's locks moved while its kernel was still dropping pages](slow-purge-stale-mapping.md)

@@ -137,7 +137,10 @@ fn mount(arguments: &MountArguments) -> Result<()> {
     let options = Options::parse(&arguments.options, arguments.sloppy)?;
     let mount_point = find(&arguments.mount_point)?;
     if options.remount {
-        return if arguments.fake { Ok(()) } else { remount(&mount_point, options.restrictions) };
+        if arguments.fake {
+            return Ok(());
+        }
+        return sync_and_remount(&mount_point, options.restrictions);
     }
     let source = Path::new(&arguments.source);
     ensure!(
@@ -206,9 +209,19 @@ fn tell_libmount(source: &str, mount_point: &Path) -> bool {
     command.arg(mount_point).status().is_ok_and(|status| status.success())
 }
 
+/// The kernel syncs at a remount too, but drops the error, and passes on no `syncfs` of a mount
+/// that is read-only.
+fn sync_and_remount(mount_point: &Path, restrictions: Restrictions) -> Result<()> {
+    let name = mount_point.display();
+    let found = connection_at(mount_point)?.zip(restrictions_at(mount_point)?);
+    let (connection, before) =
+        found.with_context(|| format!("no volume is on {name}; mount it first"))?;
+    let synced = if before.read_only { Ok(()) } else { sync(mount_point, connection) };
+    with_any_loss(mount_point, synced, remount(mount_point, restrictions))
+}
+
 fn remount(mount_point: &Path, restrictions: Restrictions) -> Result<()> {
     let name = mount_point.display();
-    ensure!(restrictions_at(mount_point)?.is_some(), "no volume is on {name}; mount it first");
     match unless_busy(|| glockworks_mount::remount(mount_point, restrictions)) {
         Err(error) if error.kind() == ErrorKind::ResourceBusy => {
             bail!("files on {name} are open for writing; `fuser -vm {name}` lists the programs")
@@ -228,13 +241,22 @@ fn unmount(arguments: &UnmountArguments) -> Result<()> {
         return outcome.with_context(|| format!("cannot unmount {name}"));
     }
     let deadline = Instant::now() + LEAVING_TIME;
-    // The node tells of a loss only once, so that must come out even if the unmount fails.
     let synced = if arguments.lazy { Ok(()) } else { sync(&mount_point, connection) };
     let unmounted = unmount_and_wait(arguments, &mount_point, connection, restrictions, deadline);
-    let Err(error) = synced else { return unmounted };
+    with_any_loss(&mount_point, synced, unmounted)
+}
+
+/// The node tells of a loss only once, so that must come out even if what followed has failed.
+fn with_any_loss(
+    mount_point: &Path,
+    synced: std::io::Result<()>,
+    outcome: Result<()>,
+) -> Result<()> {
+    let Err(error) = synced else { return outcome };
+    let name = mount_point.display();
     let lost =
         format!("changes to {name} that were not synced may be lost ({error}); see the node's log");
-    match unmounted {
+    match outcome {
         Ok(()) => bail!("{lost}"),
         Err(error) => Err(error.context(lost)),
     }
