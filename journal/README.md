@@ -399,6 +399,7 @@ Each later one has a file:
 - [A rename that was judged by a directory which had moved](rename-onto-moved-directory-gives-eisdir.md)
 - [A repair put rescued files into a user's `/lost+found`](repair-into-users-lost-found.md)
 - [A repair that had stood still destroyed files that were synced since](stalled-repair-writes-late.md)
+- [`format` waited in silence for a device that was in use, and formatted it when its holder let go](format-waits-for-busy-device.md)
 - [`format` destroyed another file system without `--force`](format-destroys-other-file-system.md)
 - [An etcd backup from an earlier era got every node fenced](etcd-backup-of-earlier-era.md)
 - [After a repair had discarded a journal, a file held another user's bytes](discarded-journal-shows-other-file.md)

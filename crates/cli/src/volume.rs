@@ -69,9 +69,19 @@ pub fn format(arguments: &FormatArguments) -> Result<()> {
             "{users} nodes are using the disk; unmount it everywhere first. If they crashed, \
              fence them: mount and unmount it once, or run `glockworks fsck --repair --fence-crashed`"
         );
-        if arguments.force && config.store.is_none() {
+        if config.store.is_none() {
+            // A preempt is already a change to a device that may be somebody else's.
+            if !arguments.force {
+                check_blank(&*disk).await?;
+            }
             // Registering waits for a device that something on this machine has open. This fails.
-            disk.preempt(ToolKey::new(random()).0).await?;
+            match disk.preempt(ToolKey::new(random()).0).await {
+                Err(DiskError::Reserved) => bail!(
+                    "the device is in use, by something on this machine or by a cluster; check \
+                     that it is the right one, and see `lsblk` and `fuser -v` for what has it"
+                ),
+                outcome => outcome?,
+            }
         }
         let options = MkfsOptions { force: arguments.force, layout, cluster_id: config.cluster_id };
         match format_under_key(&*disk, options).await {
