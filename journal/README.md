@@ -174,6 +174,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [An overloaded machine can collapse if it runs many nodes, and all of their jobs have a niceness of 10 or more](nice-farm-collapses.md)
 - [A very fast scan can take a node past its memory budget, and a rebuild a master](scan-exceeds-memory-budget.md)
 - [A block that the disk cannot read stops `fsck`](unreadable-block-stops-repair.md)
+- [A repair that was killed leaves the store read-only to NBD tools](killed-repair-blocks-restore.md)
 - [One bad sector can make nodes refuse the right disk as old if it has sectors of 4 KiB and over 224 slots are in use](shared-ledger-copy-goes-back.md)
 - [Commits wait on a full store if more nodes then mount for the first time than its reserve has MiB, which is usually at least 64](many-late-nodes-eat-reserve.md)
 - [A call waits until a frozen daemon wakes before Linux 6.9](old-kernels-frozen-call.md)

@@ -30,4 +30,4 @@ requests in turn, and `a_plan_that_an_earlier_repair_has_outrun_is_not_carried_o
 
 A node asks for the list of keys once each time it joins. A repair that follows an unfinished one reads the metadata twice as often, and holds two plans in memory.
 A second repair that is confirmed interrupts a first one that is merely slow. On a device, `format --force` takes a second or two longer, and a repair waits while something else on its machine has the device open.
-The format and the protocols are unchanged.
+The key of a killed repair [keeps NBD tools from writing](killed-repair-blocks-restore.md). The format and the protocols are unchanged.

@@ -186,9 +186,24 @@ pub fn fsck(arguments: &FsckArguments) -> Result<()> {
             repair::run(&arguments.repair, arguments.json, &*disk, config.disk_has_keys(), users)
                 .await
         } else {
+            if config.disk_has_keys() {
+                name_tool_keys(&*disk).await?;
+            }
             check(&*disk, if own_store.is_some() { 0 } else { users }, arguments.json).await
         }
     })
+}
+
+/// Nothing else shows them, and they keep other programs from writing to the disk.
+async fn name_tool_keys(disk: &dyn Disk) -> Result<()> {
+    for key in disk.keys().await?.into_iter().filter(|&key| is_tool_key(key)) {
+        eprintln!(
+            "A repair or a format has not ended, and its key {key} keeps other programs from \
+             writing to the disk. If it was killed, run it again. To put a backup in the volume's \
+             place, run `glockworks format --force` first."
+        );
+    }
+    Ok(())
 }
 
 async fn check(disk: &dyn Disk, in_use_by: usize, json: bool) -> Result<()> {
