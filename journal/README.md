@@ -284,6 +284,7 @@ Each later one has a file:
 - [A new program's first call lasted 40 s, on a machine with several nodes](new-program-is-overtaken.md)
 - [An unlock gave `ENOLCK`, and the lock stayed held](failed-unlock-keeps-lock.md)
 - [`linkat` gave `ESTALE` through the handle of a file that was freed during a fencing](fenced-link-gives-estale.md)
+- [`linkat` still gave `ESTALE` after a fencing, through `O_PATH` or into a removed directory](fenced-path-link-gives-estale.md)
 - [One bad bit in the group map made an empty volume full](damaged-map-gives-enospc.md)
 - [The runbook's cure for a majority of etcd that had lost its data did not work](etcd-majority-does-not-start-empty.md)
 - [Searches of the machine's threads waited for the table of mounts](searches-wait-for-mount-table.md)

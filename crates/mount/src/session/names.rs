@@ -243,13 +243,14 @@ impl<F: Operations> Session<F> {
         let name = call.request.take_name()?;
         let link = async |caller: &_| self.filesystem.link(caller, inode, call.inode, &name).await;
         let mut linked = self.on_behalf_of(call, &[inode, call.inode], link).await;
-        // An open file is freed only while its node is fenced, and no second pass would find it.
-        let is_open = self.handles.borrow().is_open(inode);
-        if is_open
-            && matches!(linked, Err(Error::Stale))
-            && matches!(Box::pin(self.filesystem.attributes(inode)).await, Err(Error::Stale))
-        {
-            linked = Err(Error::Unavailable("the file was freed during a fencing".into()));
+        if matches!(linked, Err(Error::Stale)) {
+            // The error does not say which of the two has gone.
+            for suspect in [inode, call.inode] {
+                if let Err(Error::Stale) = Box::pin(self.filesystem.attributes(suspect)).await {
+                    self.cache.attributes_changed(inode);
+                    return Err(self.explain_freed(call, suspect).into());
+                }
+            }
         }
         if let Ok(entry) = &mut linked {
             // The name's lock may have gone by the end of this.

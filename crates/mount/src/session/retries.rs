@@ -227,23 +227,27 @@ impl<F: Operations> Session<F> {
     }
 
     pub(super) fn explain_stale(&self, call: &Call) -> Errno {
-        let code = call.request.header.opcode;
-        // A directory is empty when it goes, so this was true at that moment.
-        if matches!(code, opcode::LOOKUP | opcode::READDIR) {
-            return Errno::ENOENT;
+        match call.request.header.opcode {
+            // A directory is empty when it goes, so this was true at that moment.
+            opcode::LOOKUP | opcode::READDIR => Errno::ENOENT,
+            // It could not tell which of its inodes has gone, and the request's may be alive.
+            opcode::LINK => self.start_over(call.thread(), Race::Inode(call.inode)),
+            _ => self.explain_freed(call, call.inode),
         }
+    }
+
+    pub(super) fn explain_freed(&self, call: &Call, inode: InodeId) -> Errno {
         // An open file is freed only while its node is fenced, and its handles then give this.
-        if self.handles.borrow().is_open(call.inode) {
+        if self.handles.borrow().is_open(inode) {
             return Errno::EIO;
         }
         let earlier = self.retries.borrow().0.get(&call.thread()).and_then(|retry| retry.stale);
-        // No path leads to the same dead inode twice, so the caller is inside it. A link is the
-        // exception: there, the request's inode is the directory, which may be alive.
-        if earlier == Some(call.inode) && code != opcode::LINK {
+        // No path leads to the same dead inode twice, so the caller is inside it.
+        if earlier == Some(inode) {
             return Errno::ENOENT;
         }
-        let errno = self.start_over(call.thread(), Race::Inode(call.inode));
-        let reliance = match code {
+        let errno = self.start_over(call.thread(), Race::Inode(inode));
+        let reliance = match call.request.header.opcode {
             opcode::RENAME | opcode::RENAME2 | opcode::RMDIR => Reliance::OnNames,
             // It may have `O_CREAT`, which the request does not show.
             opcode::OPEN => Reliance::OnAbsence,
