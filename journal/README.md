@@ -111,6 +111,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A SAN device that has gone back by less than half a second is believed until a node misses its last renewal, and for good if none does](device-goes-back-unnoticed.md)
 - [`fsync` through a new handle succeeds for a file whose mapped stores were lost when its node's daemon died](fsync-hides-lost-store.md)
 - [On a device that only an agent fences, a format or a repair that has stood still can still write late](stalled-tool-cannot-be-fenced.md)
+- [`fsync` misses another node's store to a mapping of a hot file](fsync-misses-store-after-one-open.md)
 - [SQLite in WAL mode loses sight of a committed transaction when its node crashes while another has the database open](sqlite-wal-hides-commit.md)
 - [Damage that the disk does not report is believed if it changes a file's data, or puts an inode back to an older copy](silent-damage-is-believed.md)
 
