@@ -197,6 +197,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [An append under `RLIMIT_FSIZE` gets `SIGXFSZ` while its node has no lease](hidden-end-kills-appender.md)
 - [A full volume gives `EIO` or `SIGBUS` in place of `ENOSPC`, and writes take seconds, while other programs keep freeing a little, or on an overloaded farm](full-volume-gives-eio.md)
 - [A very large repair of a full volume is unsafe to interrupt, or is refused](repair-outgrows-reserve.md)
+- [`grow` brings back groups that a repair gave up after both superblocks had gone back](repaired-volume-revives-groups.md)
 - [A volume that was formatted again with fewer slots is refused as old](fewer-slots-make-disk-look-old.md)
 - [`up` and `status` give false reasons when another version has written the view](upgrade-is-misdiagnosed.md)
 - [A range of user numbers that a node does not know of can deny everybody record locks](unknown-user-numbers-deny-locks.md)
@@ -272,6 +273,10 @@ Each later one has a file:
 - [One block that the disk could not read stopped every recovery](unreadable-sector-stops-farm.md)
 - [An append that a crash had undone came back when its file grew](lost-append-returns-in-hole.md)
 - [A passing failure of reads left a node giving `ENOSPC`](read-outage-leaves-enospc.md)
+- [After a crash, `fsync` failed for a hot file whose store another node had synced](hot-file-fails-fsync.md)
+- [A repair still called a sound volume damaged if a node woke just before the plan](repair-condemns-waking-node.md)
+- [A load from a page that was kept from its node never ended](failed-page-faults-for-ever.md)
+- [An unlock after an append and a relative seek freed the wrong bytes](unlock-after-relative-seek-frees-wrong-bytes.md)
 - [`umount` reported a loss after a node had written everything back and left](clean-end-fails-umount.md)
 - [With one unreadable group header, a full volume stalled a mapped file](unreadable-header-stalls-full-volume.md)
 - [`grow` spared a dead mount's machine the fence agent](grow-spares-agent.md)

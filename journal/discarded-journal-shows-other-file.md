@@ -25,3 +25,4 @@ To have the repair drop the extents that the bitmap calls free was not enough. T
 
 By reading, a file that has lost blocks is written in place, with its witness, in the reaper's next round instead of within 30 s. Those blocks are free one commit later. Only a call that is waiting for room waits for that.
 A deleted file was already written at that point. The format and the protocols are unchanged.
+A tester found truncating and rewriting on a full volume 15 to 20% slower, in one run on a busy machine.

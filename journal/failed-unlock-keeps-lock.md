@@ -12,7 +12,7 @@ By reading, it also dropped an unlock from `SEEK_END` if the file's size could n
 
 ## The fix
 
-An unlock from `SEEK_CUR` now takes effect if the program has gone back to the file's start, or to before that append. At first every unlock did, which [gave a range two holders](unlock-after-append-frees-wrong-bytes.md).
+An unlock from `SEEK_CUR` now takes effect if the program has gone back to the file's start. At first every unlock did, which [gave a range two holders](unlock-after-append-frees-wrong-bytes.md).
 
 ## The test
 
@@ -20,4 +20,4 @@ An unlock from `SEEK_CUR` now takes effect if the program has gone back to the f
 
 ## The cost
 
-None. Other unlocks from a wrong position, and all locks from `SEEK_CUR`, are [still refused](racing-append-position-is-wrong.md). So is an unlock from `SEEK_END` without a size.
+None. Unlocks from any other position, right or wrong, and all locks from `SEEK_CUR`, are [still refused](racing-append-position-is-wrong.md). So is an unlock from `SEEK_END` without a size.

@@ -13,6 +13,7 @@ A new incarnation opens each surviving handle's file again, and renews a writer'
 
 Only an answer breaks a handle, such as that its file is gone or damaged, or is being run. A handle that gets none is left to be opened later (`session::reopening`).
 The node tries again four times a second, and a call through the handle tries for itself, within its own deadline. Such a handle can be closed, and can go through another fencing.
+A tester saw a `flock` and an append through one give `EIO` at once during the outage, and saw [the node's stall](slow-reopen-holds-up-node.md) last 100 s with 3,000 handles.
 
 ## The cost
 

@@ -11,7 +11,7 @@ The fix let every unlock through, at the kernel's position. After [a racing appe
 
 ## The fix
 
-A handle now remembers where the kernel believes that such an append began. An unlock from `SEEK_CUR` is let through only from the file's start, or from before that place, since the program must then have moved there itself.
+After such an append, an unlock from `SEEK_CUR` is let through only from the file's start. At first any place before the append would do, which [was still wrong](unlock-after-relative-seek-frees-wrong-bytes.md).
 Any other gives `ENOLCK` again, and so does one from `SEEK_END` when the size cannot be had.
 
 ## The test

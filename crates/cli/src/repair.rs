@@ -64,13 +64,19 @@ pub async fn run(
         "the volume is mounted on {users} nodes; unmount it everywhere, or if they have crashed, \
          add --fence-crashed"
     );
+    let cluster_area = read_cluster_area(disk).await?;
     if users > 0 {
-        refuse_live_nodes(disk).await?;
+        refuse_live_nodes(disk, &cluster_area).await?;
     }
     let stages = Stages::new();
-    let repair = Repair::plan(disk, |progress| stages.show(progress)).await?;
+    let repair = Repair::plan(disk, |progress| stages.show(progress)).await;
     drop(stages);
     let planned = now();
+    // A node may have woken or joined just before the plan, and not have renewed its lease since.
+    if !repair.as_ref().is_ok_and(|repair| repair.actions.is_empty()) {
+        refuse_live_nodes(disk, &cluster_area).await?;
+    }
+    let repair = repair?;
     if !json {
         println!("{}", repair.found);
         repair.actions.iter().for_each(|action| println!("{action}"));
@@ -123,8 +129,7 @@ pub async fn run(
 }
 
 /// A plan can be over between two renewals of a lease, and would take a node's work for damage.
-async fn refuse_live_nodes(disk: &dyn Disk) -> Result<()> {
-    let before = read_cluster_area(disk).await?;
+async fn refuse_live_nodes(disk: &dyn Disk, before: &[u8]) -> Result<()> {
     sleep(LEASE).await;
     ensure!(read_cluster_area(disk).await? == before, RepairError::InUse);
     Ok(())

@@ -167,6 +167,7 @@ impl Node {
         self.recall_pages(state, page..page + 1, to == Mode::Shared).await;
         deferred.outbox.drain().await;
         self.drop_refused_pages(state, page..page + 1).await;
+        self.tell_if_durable(state.id);
     }
 
     pub(super) fn release_pages(&self, inode: InodeId, deferred: &Deferred) {

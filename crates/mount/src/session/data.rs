@@ -31,13 +31,13 @@ impl<F: Operations> Session<F> {
         self.check_handle(handle).await?;
         self.cache.readers.borrow_mut().note_use(handle, call.thread());
         // A store to a mapping needs nothing but its page.
-        if self.may_have_lost_a_lock(call.thread()) && self.handles.borrow().can_map(handle) {
-            Box::pin(self.rule_out_lost_locks(call)).await?;
-        }
+        let may_be_a_holder =
+            self.may_have_lost_a_lock(call.thread()) && self.handles.borrow().can_map(handle);
         // The kernel is given nothing for our own fills.
         let is_ours = self.cache.own_calls.aim_of(call.thread()).is_some();
-        if !is_ours && self.handles.borrow().has_broken_mappable(inode) {
-            Box::pin(self.rule_out_stale_mappings(call)).await?;
+        let may_be_stale = !is_ours && self.handles.borrow().has_broken_mappable(inode);
+        if may_be_a_holder || may_be_stale {
+            Box::pin(self.screen_fill(call, may_be_a_holder, may_be_stale)).await?;
         }
         let reader = (call.thread(), self.cache.number());
         // A file has a backlog only while it can be mapped, since a release waits for it.
@@ -178,10 +178,9 @@ impl<F: Operations> Session<F> {
         let is_direct = flags & libc::O_DIRECT as u32 != 0;
         let write = Write { offset, data, handle_appends: appends, is_direct, drop_privileges };
         let Placed { offset: placed, may_be_an_append } = self.place_write(call, &write).await?;
-        let may_mend =
-            appends && may_be_an_append && self.handles.borrow().astray_from(handle).is_some();
+        let may_mend = appends && may_be_an_append && self.handles.borrow().is_astray(handle);
         if placed != offset || may_mend && Box::pin(self.append_moves_position(call)).await {
-            self.handles.borrow_mut().set_astray(handle, (placed != offset).then_some(offset));
+            self.handles.borrow_mut().set_astray(handle, placed != offset);
         }
         let end = offset + u64::from(length);
         let syncs = flags & libc::O_DSYNC as u32 != 0 || !self.cache.kernel.get().passes_syncs_on;

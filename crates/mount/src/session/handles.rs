@@ -73,8 +73,8 @@ struct Handle {
     _stores: Option<Change>,
     /// Not open in this incarnation, and never will be.
     broken: bool,
-    /// Where the kernel believes that its last append began, if that is wrong, and so the position too.
-    astray_from: Option<u64>,
+    /// Its last append landed elsewhere than the kernel believes, which has moved the position wrongly.
+    is_astray: bool,
     /// The count of write-backs when it was opened, and when each thread last read through it.
     opened_at: u64,
     last_reads: SmallVec<[(u32, u64); 1]>,
@@ -134,7 +134,7 @@ impl Handles {
             _watch: watch,
             _stores: (access == Access::Both).then(|| self.exposure.begin_change(inode)),
             broken: false,
-            astray_from: None,
+            is_astray: false,
             opened_at,
             last_reads,
         };
@@ -183,12 +183,12 @@ impl Handles {
         theirs.filter(|handle| handle.access == Access::Both).map(|handle| handle.inode).collect()
     }
 
-    pub fn set_astray(&mut self, handle: u64, from: Option<u64>) {
-        self.handles.entry(handle).and_modify(|handle| handle.astray_from = from);
+    pub fn set_astray(&mut self, handle: u64, is_astray: bool) {
+        self.handles.entry(handle).and_modify(|handle| handle.is_astray = is_astray);
     }
 
-    pub fn astray_from(&self, handle: u64) -> Option<u64> {
-        self.handles.get(&handle)?.astray_from
+    pub fn is_astray(&self, handle: u64) -> bool {
+        self.handles.get(&handle).is_some_and(|handle| handle.is_astray)
     }
 
     pub fn add_locker(&mut self, handle: u64, locker: Locker, taker: Party) {

@@ -106,13 +106,11 @@ impl<F: Operations> Session<F> {
                 let size = file.or(Err(Errno::ENOLCK))?.value.size;
                 wanted.range = moved(wanted.range, size, intent.distance)?;
             }
-            // We hear of no seek, so the position may still stem from a misplaced append. An unlock is
-            // let through if the program has gone back to the file's start, or to before that append.
-            libc::SEEK_CUR if !is_whole => {
+            // We hear of no seek, so only a position of zero shows that it no longer stems from that
+            // append. Few programs try an unlock again, so that much is believed of one.
+            libc::SEEK_CUR if !is_whole && self.handles.borrow().is_astray(request.handle) => {
                 let position = wanted.range.first.checked_sub_signed(intent.distance);
-                let has_gone_back = |from: u64| position.is_some_and(|it| it < from.max(1));
-                let astray_from = self.handles.borrow().astray_from(request.handle);
-                if astray_from.is_some_and(|from| wanted.mode.is_some() || !has_gone_back(from)) {
+                if wanted.mode.is_some() || position != Some(0) {
                     return Err(Errno::ENOLCK);
                 }
             }

@@ -73,6 +73,7 @@ use self::placing::Plans;
 use self::retries::Retries;
 use self::shares::Shares;
 use self::sightings::Sightings;
+use self::stale_mappings::RefusedFills;
 use self::stand_ins::StandIns;
 use crate::cache::KernelCache;
 use crate::kernel::Request;
@@ -104,6 +105,7 @@ pub struct Session<F> {
     last_complaint: Cell<Option<Instant>>,
     late_stores: LateStores,
     cleared: Cleared,
+    refused_fills: RefusedFills,
     /// By request. Sending tells the wait of a signal, and dropping the sender just ends it.
     lock_waiters: RefCell<FxHashMap<u64, oneshot::Sender<()>>>,
     /// The calls that could not be answered at once.
@@ -146,6 +148,7 @@ impl<F: Operations> Session<F> {
             last_complaint: Cell::new(None),
             late_stores: LateStores::default(),
             cleared: Cleared::default(),
+            refused_fills: RefusedFills::default(),
             lock_waiters: RefCell::default(),
             parked: Tasks::default(),
             parked_count: Cell::new(0),
@@ -299,6 +302,7 @@ impl<F: Operations> Session<F> {
         self.handles.borrow_mut().losses.sweep(|inode| !self.filesystem.is_durable(inode));
         self.shares.sweep();
         self.cleared.sweep();
+        self.refused_fills.sweep();
         self.fit_background_limit();
         self.trails.borrow_mut().sweep();
         self.sweep_sightings();

@@ -8,7 +8,9 @@
 //! A mapping that is made after our look is no danger, since the kernel drops all of a file's pages
 //! when a handle that can write is mapped, and waits for the fills that are under way.
 
-use glockworks_fs::interface::Operations;
+use std::cell::RefCell;
+
+use glockworks_fs::interface::{InodeId, Operations};
 use nix::errno::Errno;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -18,9 +20,42 @@ use super::deadlines::in_time;
 use super::intents::{Kin, has_mapped, lineage_of};
 use crate::machine::{Lane, Unseen, Worker};
 
+/// Each thread that was refused a fill of a file after a look, since the last sweep.
+///
+/// The kernel gives a fault up only after several failures in a row, and a signal in between starts it
+/// afresh. So if every refusal took longer than a program's timer, the fault would never end.
+#[derive(Default)]
+pub struct RefusedFills(RefCell<FxHashSet<(u32, InodeId)>>);
+
+impl RefusedFills {
+    pub fn sweep(&self) {
+        self.0.take();
+    }
+}
+
 impl<F: Operations> Session<F> {
+    /// Refuses a fill that could serve a lost lock or a broken handle, and then that thread's next ones without a look.
+    pub(super) async fn screen_fill(
+        &self,
+        call: &Call,
+        may_be_a_holder: bool,
+        may_be_stale: bool,
+    ) -> Result<(), Errno> {
+        let (refused, fill) = (&self.refused_fills.0, (call.thread(), call.inode));
+        if refused.borrow().contains(&fill) {
+            return Err(Errno::EIO);
+        }
+        let look = async {
+            if may_be_a_holder {
+                self.rule_out_lost_locks(call).await?;
+            }
+            if may_be_stale { self.rule_out_stale_mappings(call).await } else { Ok(()) }
+        };
+        look.await.inspect_err(|_| _ = refused.borrow_mut().insert(fill))
+    }
+
     /// For a fill of a file that has a broken handle which can be mapped writable.
-    pub(super) async fn rule_out_stale_mappings(&self, call: &Call) -> Result<(), Errno> {
+    async fn rule_out_stale_mappings(&self, call: &Call) -> Result<(), Errno> {
         let (machine, file) = (&self.cache.machine, (self.cache.device.get(), call.inode));
         let mut seen = FxHashSet::default();
         // The second round finds the child of a process that ended before its turn in the first.
