@@ -118,6 +118,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 **Two holders of one lock**
 - [A program that lost a lock in a fencing can still store to a mapping of another file, or load from a read-only one, if another program on its node brings the page in](lost-lock-leaves-some-mappings.md)
 - [A daemon that took its lock before it forked and gave up root can go on changing other files after it has lost the lock in a fencing](daemon-escapes-lost-lock.md)
+- [After a daemon's restart, a script or a child that relied on a lost lock can still change files](restart-spares-holders-helpers.md)
 - [A `flock` on a directory holds only within one node](directory-lock-two-holders.md)
 - [A lease (`F_SETLEASE`) can have a holder on each node](lease-two-holders.md)
 - [A file is run and open for writing at once if a master is full, or the node that runs it is fenced](full-master-loses-etxtbsy.md)
@@ -244,6 +245,7 @@ Each later one has a file:
 - [A user with no right to a file made others' mappings of it give `SIGBUS`](long-maps-deny-others-pages.md)
 - [A user who blocked its own list of mappings stopped all of another user's changes](stuck-maps-stop-others-writes.md)
 - [A holder whose first thread had ended still stored over the new holder's data](ended-first-thread-keeps-mapping.md)
+- [A program that had lost its lock with its daemon spoiled the next holder's data](restarted-mount-forgets-lost-locks.md)
 - [A restart uncovered the mount point](bare-mount-point.md)
 - [A node that was slow to open its files again gave their handles up for good](slow-reopen-breaks-handles.md)
 - [A blank record in the ledger skipped a replay](blank-ledger-skips-replay.md)

@@ -174,6 +174,7 @@ impl Mount {
             device.clone(),
             served.loop_device.take(),
         );
+        self.service.take_over_holders(&self.mount_point, connection);
         self.service.connect(membership, &self.mount_point, connection, passes_syncs_on).await?;
         self.service.cache.background.attach(connection);
         tuning::limit_dirty_bytes(connection, self.dirty_bytes);

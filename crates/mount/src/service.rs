@@ -125,6 +125,11 @@ impl Service {
         handles.review_exposure(|_| true);
     }
 
+    /// Call once mounted, before any request is served.
+    pub(crate) fn take_over_holders(&self, mount_point: &Path, connection: u64) {
+        self.handles.borrow_mut().holders.take_over(mount_point, connection);
+    }
+
     /// Ends when the supervisor has freed what is left of the mount, and gone.
     pub async fn dismiss_supervisor(&self) {
         self.cache.link.dismiss();

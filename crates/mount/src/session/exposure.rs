@@ -19,7 +19,7 @@ use rustc_hash::FxHashMap;
 
 use crate::cache::AtRisk;
 
-const FOLDER: &str = "/run/glockworks";
+pub const FOLDER: &str = "/run/glockworks";
 const EXPOSED: u64 = 0;
 const SAFE: u64 = 1;
 

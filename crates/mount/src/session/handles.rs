@@ -8,6 +8,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
 use super::exposure::{Change, Exposure, Legacy};
+use super::former_holders::Holders;
 use super::intents::{Parties, Party};
 use super::lockers::{Locker, Lockers};
 use super::long_appends::{Refused, Unfinished};
@@ -56,6 +57,7 @@ pub struct Handles {
     suspects: (FxHashSet<u32>, FxHashSet<u32>),
     pub losses: Losses,
     pub exposure: Exposure,
+    pub holders: Holders,
 }
 
 struct Handle {

@@ -23,6 +23,7 @@ use tokio::sync::oneshot;
 use super::Session;
 use super::call::{Call, Outcome};
 use super::deadlines::in_time;
+use super::holder_list::Tenure;
 use super::intents::{LockIntent, Party};
 use super::lockers::Locker;
 use crate::kernel::abi::{self, FileLock, InHeader, LockIn, opcode};
@@ -180,8 +181,14 @@ impl<F: Operations> Session<F> {
                 is_of_a_description,
             );
         }
+        let tenure = match target.family {
+            Family::Flock => Tenure::Flock(request.handle),
+            _ if is_of_a_description => Tenure::Description(request.handle),
+            _ => Tenure::Process(owner.id),
+        };
         if mode.is_none() && range.first == 0 && range.last >= LAST_BYTE {
             self.handles.borrow_mut().give_up_lost_locks(call.inode, locker);
+            self.handles.borrow_mut().holders.list.remove(call.inode, tenure);
         }
         let held_before = self.records.holds_any(target, owner.id);
         let outcome = match mode {
@@ -205,6 +212,7 @@ impl<F: Operations> Session<F> {
             // After fencing, the record must stay, to show which handles have lost a lock.
             if outcome != Err(RecordError::Fenced) {
                 self.handles.borrow_mut().remove_locker(call.inode, locker);
+                self.handles.borrow_mut().holders.list.remove(call.inode, tenure);
             }
         } else if mode.is_some() {
             self.handles.borrow_mut().add_locker(request.handle, locker, taker);
@@ -214,8 +222,13 @@ impl<F: Operations> Session<F> {
         if mode.is_none() {
             self.handles.borrow().check(request.handle)?;
         }
+        if mode == Some(RecordMode::Write) {
+            let uptime = call.machine.uptime();
+            self.handles.borrow_mut().holders.list.add(call.inode, tenure, owner.pid, uptime);
+        }
         // A caller that was told of an error will not unlock, unless it held something already.
         if !call.deliver(&[], &[]) && !held_before {
+            self.handles.borrow_mut().holders.list.remove(call.inode, tenure);
             let locker = self.handles.borrow_mut().remove_locker(call.inode, locker);
             self.drop_locks(call.inode, locker).await;
         }

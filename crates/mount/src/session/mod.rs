@@ -12,7 +12,9 @@ mod deadlines;
 mod entries;
 mod exposure;
 mod extended;
+mod former_holders;
 mod handles;
+mod holder_list;
 mod intents;
 mod jams;
 mod late_stores;
@@ -208,6 +210,9 @@ impl<F: Operations> Session<F> {
         let is_suspect = changed != [None; 2] && self.may_have_lost_a_lock(call.thread());
         self.list_before_reply(&mut call, changed);
         let is_transfer = call.request.is_write_back() || call.request.pages_to_fill().is_some();
+        let former_holder = (changed != [None; 2])
+            .then(|| self.handles.borrow_mut().holders.former_holder(call.thread()))
+            .flatten();
 
         let mut trail = None;
         if is_next_step {
@@ -233,6 +238,9 @@ impl<F: Operations> Session<F> {
                     let mut verdict = Ok(());
                     if is_suspect {
                         verdict = Box::pin(session.rule_out_lost_locks(&call)).await;
+                    }
+                    if let (Ok(()), Some(process)) = (verdict, former_holder) {
+                        verdict = Box::pin(session.rule_out_former_holder(&call, process)).await;
                     }
                     let outcome = match verdict {
                         Ok(()) => session.$handler(&mut call $(, $argument)?).await,
@@ -304,6 +312,7 @@ impl<F: Operations> Session<F> {
         self.sweep_sightings();
         self.sweep_attempts();
         self.departures.sweep();
+        self.handles.borrow_mut().holders.sweep();
         self.sweep_retries();
     }
 

@@ -14,6 +14,7 @@ use super::attributes::has_type;
 use super::call::{Call, Outcome};
 use super::deadlines::in_time;
 use super::handles::Access;
+use super::holder_list::Tenure;
 use super::late_stores::WHOLE_FILE;
 use super::lockers::Locker;
 use super::names::new_inode;
@@ -208,6 +209,7 @@ impl<F: Operations> Session<F> {
 
     pub(super) async fn flush(&self, call: &mut Call) -> Outcome {
         let FlushIn { handle, owner, .. } = call.request.take()?;
+        self.handles.borrow_mut().holders.list.remove(call.inode, Tenure::Process(owner));
         let locker = Locker { family: Family::Fcntl, owner };
         self.handles.borrow_mut().give_up_lost_locks(call.inode, locker);
         let locker = self.handles.borrow_mut().remove_locker(call.inode, locker);
@@ -223,6 +225,7 @@ impl<F: Operations> Session<F> {
 
     pub(super) async fn release(&self, call: &mut Call) -> Outcome {
         let handle = call.request.take()?;
+        self.handles.borrow_mut().holders.list.release(call.inode, handle);
         let lockers = self.handles.borrow_mut().take_lockers(call.inode, handle);
         let unlocked = self.drop_locks(call.inode, lockers);
         // The file must not be freed under its backlog. No program waits for a release.
