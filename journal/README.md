@@ -91,6 +91,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Judging from outside](judging-from-outside.md), [bugs planted for the audit](planting-bugs-for-the-audit.md),
   [those that it found](bugs-found-by-the-audit.md), and [the soak runs](soak-runs.md)
 - [Checks of the numbered promises](promise-checks.md), by an outside recorder
+- [Independent testers](testers.md): what they found, and the leads that are left
 - [Racing every pair of calls](racing-every-pair-of-calls.md), and [two gaps in the audit](two-gaps-in-the-audit.md): syncs of names, and slow runs
 - [Auditing separate machines](auditing-separate-machines.md)
 - [Checking the SAN from outside](checking-the-san-from-outside.md)
@@ -110,6 +111,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [An old copy of the disk is believed if all processes stop at once and the copy is under 5 s older, or is from the moments in which over 256 nodes left together](recent-copy-of-disk-believed.md)
 - [A SAN device that has gone back by less than half a second is believed until a node misses its last renewal, and for good if none does](device-goes-back-unnoticed.md)
 - [`fsync` through a new handle succeeds for a file whose mapped stores were lost when its node's daemon died](fsync-hides-lost-store.md)
+- [A read-only remount that bypasses the helper hides a loss from `syncfs` and `umount`](direct-remount-hides-loss.md)
 - [On a device that only an agent fences, a format or a repair that has stood still can still write late](stalled-tool-cannot-be-fenced.md)
 - [`fsync` misses another node's store to a mapping of a hot file](fsync-misses-store-after-one-open.md)
 - [SQLite in WAL mode loses sight of a committed transaction when its node crashes while another has the database open](sqlite-wal-hides-commit.md)
@@ -275,6 +277,7 @@ Each later one has a file:
 - [One block that the disk could not read stopped every recovery](unreadable-sector-stops-farm.md)
 - [An append that a crash had undone came back when its file grew](lost-append-returns-in-hole.md)
 - [A passing failure of reads left a node giving `ENOSPC`](read-outage-leaves-enospc.md)
+- [`grow` blanked the map that guards live groups, so a second `grow` wiped them](cut-growth-wipes-live-groups.md)
 - [After a crash, `fsync` failed for a hot file whose store another node had synced](hot-file-fails-fsync.md)
 - [A repair still called a sound volume damaged if a node woke just before the plan](repair-condemns-waking-node.md)
 - [A load from a page that was kept from its node never ended](failed-page-faults-for-ever.md)

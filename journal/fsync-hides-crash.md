@@ -36,3 +36,5 @@ A second small file stays in `/run` for each connection number that has been use
 ## What is left
 
 [Some losses are not listed](fsync-hides-lost-store.md), chiefly stores to a mapping that the daemon never saw.
+
+A tester crashed a loaded node 100 times. All 19 losses were reported, and no synced file raised an alarm, but 151 unsynced files that had lost nothing did: about eight for each loss.

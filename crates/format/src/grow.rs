@@ -9,6 +9,7 @@
 
 use std::ops::Range;
 
+use bytes::Bytes;
 use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
 use glockworks_disk::{Disk, DiskError};
@@ -34,6 +35,8 @@ pub struct Growth {
     before: Geometry,
     after: Geometry,
     abandoned: Vec<u32>,
+    /// The new sectors of the map, except any that are there already, which may list live groups.
+    missing_sectors: Vec<u32>,
 }
 
 impl Growth {
@@ -48,7 +51,13 @@ impl Growth {
             .filter_map(async |found| found.transpose())
             .try_collect()
             .await?;
-        Ok(Self { before, after, abandoned })
+        let mut missing_sectors = Vec::new();
+        for sector in before.map_sectors()..after.map_sectors() {
+            if read_map(disk, &after, after.groups_of_map_sector(sector).start).await?.is_none() {
+                missing_sectors.push(sector);
+            }
+        }
+        Ok(Self { before, after, abandoned, missing_sectors })
     }
 
     pub async fn apply(&self, disk: &dyn Disk) -> Result<(), DiskError> {
@@ -62,7 +71,8 @@ impl Growth {
         self.wipe(disk, |group| header(group).end..after.data_blocks(group).start * BLOCK_BYTES)
             .await?;
         self.wipe(disk, header).await?;
-        write_durably(disk, map_sectors(after, before.map_sectors()..after.map_sectors())).await?;
+        let sectors = self.missing_sectors.iter().flat_map(|&it| map_sectors(after, it..it + 1));
+        write_durably(disk, sectors).await?;
         superblock::write(disk, after.to_superblock()).await
     }
 
@@ -101,9 +111,18 @@ async fn is_abandoned(disk: &dyn Disk, geometry: &Geometry, group: u32) -> Resul
     if !was_used(disk, geometry, group).await? {
         return Ok(false);
     }
+    Ok(!read_map(disk, geometry, group).await?.is_some_and(|map| GroupMap::contains(&map, group)))
+}
+
+/// The sector of the map that covers the group, if that is sound.
+async fn read_map(
+    disk: &dyn Disk,
+    geometry: &Geometry,
+    group: u32,
+) -> Result<Option<Bytes>, DiskError> {
     let place = geometry.map_place(group);
     let map = disk.read(place.address, geometry.length_of(place.kind)).await?;
-    Ok(geometry.verify(&map, place).is_err() || !GroupMap::contains(&map, group))
+    Ok(geometry.verify(&map, place).is_ok().then_some(map))
 }
 
 /// Whether the group may have a header or a witness of this volume's.

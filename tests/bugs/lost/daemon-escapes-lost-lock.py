@@ -4,6 +4,8 @@ from tools import *
 def serve():
     fcntl.flock(os.open(M[0] + "/lock", os.O_RDWR), fcntl.LOCK_EX)
     if os.fork(): return
+    # The argument `control` leaves the trigger out, to check the script itself. No gain was measured. It is off because the bug cannot then show.
+    # Give it if a failure looks like the script's own fault. journal/daemon-escapes-lost-lock.md covers the bug.
     if not sys.argv[1:]: os.setuid(1001)
     until(lambda: os.path.exists("/dev/shm/go")); os.write(answer, str(attempt(save, M[0] + "/data", b"old")).encode())
 def main():

@@ -6,6 +6,8 @@ def hold():
     file = os.open(M[0] + "/f", os.O_RDWR); fcntl.lockf(file, fcntl.LOCK_EX); view = mmap.mmap(file, 4096)
     def work(): open("/dev/shm/held", "w"); until(lambda: os.path.exists("/dev/shm/go")); view[:3] = b"old"; os._exit(0)
     threading.Thread(target=work).start()
+    # The argument `control` leaves the trigger out, to check the script itself. No gain was measured. It is off because the bug cannot then show.
+    # Give it if a failure looks like the script's own fault. journal/ended-first-thread-keeps-mapping.md covers the bug.
     time.sleep(999) if sys.argv[1:] else libc.syscall(60, 0)   # exit, of this thread alone
 def look():
     view = mmap.mmap(os.open(M[0] + "/f", os.O_RDWR), 4096); assert view[:3] == b"new"; open("/dev/shm/go", "w"); time.sleep(1)

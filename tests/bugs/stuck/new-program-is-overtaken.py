@@ -4,6 +4,8 @@ from watch import *
 USER = 54321
 took = Figures(1)
 def rename():
+    # The argument `known` leaves the trigger out, to check the script itself. No gain was measured. It is off because the bug cannot then show.
+    # Give it if a failure looks like the script's own fault. journal/new-program-is-overtaken.md covers the bug.
     if "known" in sys.argv: os.statvfs(M[0])
     began = time.monotonic(); answer = attempt(os.rename, M[0] + "/c/mine", M[0] + "/d/mine"); took[0] = time.monotonic() - began
     print(f"the rename gave {answer or 'no error'} after {took[0]:.1f} s")

@@ -7,6 +7,8 @@ def bloat():
     os.chdir("/dev/shm")
     for _ in range(15): os.mkdir("x" * 250); os.chdir("x" * 250)
     save("own", b"x"); file = os.open("own", os.O_RDONLY)
+    # The argument `control` leaves the trigger out, to check the script itself. No gain was measured. It is off because the bug cannot then show.
+    # Give it if a failure looks like the script's own fault. journal/long-maps-deny-others-pages.md covers the bug.
     for _ in range(5 if sys.argv[1:] else 5000): libc.mmap(None, 4096, 1, 1, file, 0)
     open("/dev/shm/bloated", "w"); time.sleep(999)
 def load(): return mmap.mmap(os.open(M[0] + "/f", os.O_RDONLY), 4096, access=mmap.ACCESS_READ)[0] != 0

@@ -6,6 +6,8 @@ import resource
 FILES, THREADS = map(int, sys.argv[1:3] or (10000, 400))
 def hold():
     file = os.open(M[0] + "/lock", os.O_CREAT | os.O_RDWR)
+    # The argument `control` leaves the trigger out, to check the script itself. No gain was measured. It is off because the bug cannot then show.
+    # Give it if a failure looks like the script's own fault. journal/lost-lock-stalls-busy-server.md covers the bug.
     if "control" not in sys.argv: fcntl.flock(file, fcntl.LOCK_SH)
     save(M[0] + "/held", b""); time.sleep(999)
 def serve():

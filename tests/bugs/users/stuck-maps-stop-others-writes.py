@@ -26,6 +26,8 @@ def change():
 def main():
     os.chmod(M[1], 0o777); save(M[1] + "/f", bytes(8 << 12)); os.chown(M[1] + "/f", 1001, 1001); fork(hold, 1001); until(lambda: os.path.exists("/dev/shm/held"))
     assert gw("fence", "node-0", "--config", DIR).returncode == 0; until(lambda: len(logged("joined", "node-0")) > 1)
+    # The argument `control` leaves the trigger out, to check the script itself. No gain was measured. It is off because the bug cannot then show.
+    # Give it if a failure looks like the script's own fault. journal/stuck-maps-stop-others-writes.md covers the bug.
     servers = [] if sys.argv[1:] else [block_own_maps(1001)]
     loads = [fork(lambda: load(page), 1002) for page in range(8)]; time.sleep(3)
     end = wait(fork(change, 1002)); signal_all(servers, signal.SIGKILL); print("the faults ended with", [wait(it) for it in loads])

@@ -4,6 +4,8 @@ program that opened the file, with no lock, in a thread that has ended. Right: b
 from tools import *
 def change(who): outcome = attempt(save, M[0] + "/data", b"x"); print(who, "got", outcome); return 77 if outcome else 0
 def hold(file):
+    # The argument `control` leaves the trigger out, to check the script itself. No gain was measured. It is off because the bug cannot then show.
+    # Give it if a failure looks like the script's own fault. journal/lost-lock-stops-new-holder.md covers the bug.
     if not sys.argv[1:]: fcntl.flock(file, fcntl.LOCK_EX)
     open("/dev/shm/held", "w"); time.sleep(999)
 def second(): fcntl.flock(os.open(M[0] + "/lock", os.O_RDWR), fcntl.LOCK_EX | fcntl.LOCK_NB); return change("the rightful holder")
