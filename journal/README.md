@@ -277,6 +277,8 @@ Each later one has a file:
 - [One block that the disk could not read stopped every recovery](unreadable-sector-stops-farm.md)
 - [An append that a crash had undone came back when its file grew](lost-append-returns-in-hole.md)
 - [A passing failure of reads left a node giving `ENOSPC`](read-outage-leaves-enospc.md)
+- [A program that closed a file during the look was taken for the holder of its lost lock](closing-reader-is-taken-for-holder.md)
+- [A dead descriptor, or an `O_PATH` one, was taken for a lost lock](dead-descriptor-is-taken-for-lost-lock.md)
 - [`grow` blanked the map that guards live groups, so a second `grow` wiped them](cut-growth-wipes-live-groups.md)
 - [After a crash, `fsync` failed for a hot file whose store another node had synced](hot-file-fails-fsync.md)
 - [A repair still called a sound volume damaged if a node woke just before the plan](repair-condemns-waking-node.md)

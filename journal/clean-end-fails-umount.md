@@ -19,4 +19,4 @@ It is reviewed once more when the node has left.
 
 ## The cost
 
-None. A file that is still open for reading and writing keeps the alarm, as after a crash.
+None.

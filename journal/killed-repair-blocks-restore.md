@@ -20,3 +20,5 @@ which is the worse bug that the key cured. What is left to try is for the store 
 ## The test
 
 [`killed-repair-blocks-restore`](../tests/bugs/wrong/killed-repair-blocks-restore.py). It also asserts that `fsck` gives the way out, and that the restore works after it.
+
+A tester found that a repair which is killed after its last write leaves a sound volume, and that a plain second repair then keeps the key, though `fsck` advises just that. `--fence-crashed` removes it. That case has no test.

@@ -21,3 +21,4 @@ and testers found that it stopped a launcher's other jobs and a lock's rightful 
 ## The test
 
 `tests/bugs/lost/restart-spares-holders-helpers.py` shows the shell.
+`tests/bugs/lost/relock-unlists-holder.py` shows a case that an independent tester of the fix found: a child locks the same description again, and so takes its parent's place on the list. A slot for each process is left to try.

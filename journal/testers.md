@@ -4,7 +4,7 @@ Four testers who had written none of the code had up to an hour each with 4bf0b2
 Each read the code behind the promises, and showed every find on the real programs, with a control. After that, each batch of fixes went to a new tester, and so did each batch of fixes for what those found.
 Every bug's own entry says who found it.
 
-**The first four found 23 bugs that were not known, and every tester of a fix found more.** So there is no reason to think that the last one has been found.
+**The first four found 23 bugs that were not known, and all nine testers of fixes found more.** So there is no reason to think that the last one has been found.
 
 - Reading found far more than load did. Only one of the 23 came from a record of faults under load, and directed scripts showed the rest.
 - The operator's tools were the weakest part, with ten of the 23.

@@ -55,6 +55,8 @@ pub struct Handles {
     to_reopen: FxHashSet<u64>,
     /// The threads and the accounts among the parties to those, as of the last fencing.
     suspects: (FxHashSet<u32>, FxHashSet<u32>),
+    /// How many handles have ever been closed.
+    pub closes: u64,
     pub losses: Losses,
     pub exposure: Exposure,
     pub holders: Holders,
@@ -91,6 +93,8 @@ impl Handle {
 #[derive(Default)]
 struct OpenFile {
     handles: BTreeSet<u64>,
+    /// What [`Handles::closes`] was after the latest of them had been closed.
+    last_close: u64,
     /// How many of those that can read are broken, and how many of the mappable ones.
     broken_readers: usize,
     broken_mappable: usize,
@@ -160,6 +164,8 @@ impl Handles {
         }
         let file = self.files.get_mut(&inode).expect("every handle is counted");
         file.handles.remove(&handle);
+        self.closes += 1;
+        file.last_close = self.closes;
         file.broken_readers -= usize::from(broken && access != Access::Write);
         file.broken_mappable -= usize::from(broken && access == Access::Both);
         file.writable -= usize::from(access != Access::Read);
@@ -280,6 +286,11 @@ impl Handles {
             *parties.of_intact.entry(handle.opened_by()).or_default() += 1;
         }
         Some(parties)
+    }
+
+    /// Whether a handle of the file has been closed since [`Self::closes`] had that value.
+    pub fn has_closed_since(&self, inode: InodeId, closes: u64) -> bool {
+        self.files.get(&inode).is_some_and(|file| file.last_close > closes)
     }
 
     /// False if the process has taken no lost lock, and had none taken for it.

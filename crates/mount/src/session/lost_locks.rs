@@ -71,9 +71,14 @@ impl<F: Operations> Session<F> {
         let Member { process, user, .. } = lineage[0];
         let list =
             async move |worker: &dyn Worker| (open_files(worker, process, device).await, turn);
+        let closes = self.handles.borrow().closes;
         let (files, turn) = in_time(machine.start_in(Lane::Memory, list)).await?;
         for (inode, times) in files.or(Err(Errno::EIO))? {
-            let Some(parties) = self.handles.borrow().parties_to_loss(inode) else { continue };
+            let Some(mut parties) = self.handles.borrow().parties_to_loss(inode) else { continue };
+            // The descriptor that was listed may have been that handle's, so its account proves nothing.
+            if self.handles.borrow().has_closed_since(inode, closes) {
+                parties.accounts.clear();
+            }
             let trace = async move |worker: &dyn Worker| Kin::of(worker, parties).await;
             let kin = in_time(machine.start(trace)).await?.or(Err(Errno::EIO))?;
             if kin.has_broken(lineage, machine.account_of(user), times) {

@@ -208,6 +208,10 @@ impl Worker for Thread {
         Box::pin(async { Vec::new() })
     }
 
+    fn device_behind(&self, _: u32, _: u32) -> Blocking<'_, Option<u64>> {
+        Box::pin(async { None })
+    }
+
     fn read_memory(&self, _: u32, _: Range<u64>) -> Blocking<'_, Option<Vec<u8>>> {
         Box::pin(async { None })
     }

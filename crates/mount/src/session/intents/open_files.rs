@@ -27,8 +27,14 @@ pub async fn open_files(
             let about = worker.read_about_descriptor(thread, descriptor).await;
             let number = |name| field_of(about.as_deref()?, name)?.parse().ok();
             let Some((inode, mount)) = number("ino:").zip(number("mnt_id:")) else { continue };
-            // A mount that is detached or outside the process's root is not listed, and may be ours.
+            if about.as_deref().is_some_and(is_only_a_path) {
+                continue;
+            }
             let found = devices.entry(mount).or_insert_with(|| device_of(&mounts, mount));
+            // A mount that is detached or outside the process's root is not listed, and may be ours.
+            if found.is_none() {
+                *found = worker.device_behind(thread, descriptor).await;
+            }
             if found.is_none_or(|found| found == device) {
                 *files.entry(InodeId(inode)).or_default() += 1;
             }
@@ -36,6 +42,12 @@ pub async fn open_files(
         break;
     }
     Ok(files)
+}
+
+/// Such a descriptor has no handle, and so no lock.
+fn is_only_a_path(about: &[u8]) -> bool {
+    let flags = field_of(about, "flags:").and_then(|it| i32::from_str_radix(it, 8).ok());
+    flags.is_some_and(|flags| flags & libc::O_PATH != 0)
 }
 
 fn device_of(mounts: &str, mount: u64) -> Option<u64> {
