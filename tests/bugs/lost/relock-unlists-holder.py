@@ -1,5 +1,5 @@
 """A program takes a `flock`, and a child of its takes it again through the same descriptor, and ends. The node's daemon is restarted.
-Only the child is listed, so the program can still change files. Right: it gets EIO. `control` leaves the child out."""
+Only the child is listed, so the program can still change files. Right: it gets EIO."""
 from tools import *
 def main():
     file = os.open(M[0] + "/lock", os.O_CREAT | os.O_RDWR); fcntl.flock(file, fcntl.LOCK_EX)
