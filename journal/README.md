@@ -277,6 +277,8 @@ Each later one has a file:
 - [One block that the disk could not read stopped every recovery](unreadable-sector-stops-farm.md)
 - [An append that a crash had undone came back when its file grew](lost-append-returns-in-hole.md)
 - [A passing failure of reads left a node giving `ENOSPC`](read-outage-leaves-enospc.md)
+- [A lock's holder in a `chroot` escaped by using a descriptor again during the look](jailed-holder-escapes-lost-lock.md)
+- [A program that polled a lock file freed a daemon that had lost the lock](polled-lock-frees-daemon.md)
 - [A program that closed a file during the look was taken for the holder of its lost lock](closing-reader-is-taken-for-holder.md)
 - [A dead descriptor, or an `O_PATH` one, was taken for a lost lock](dead-descriptor-is-taken-for-lost-lock.md)
 - [`grow` blanked the map that guards live groups, so a second `grow` wiped them](cut-growth-wipes-live-groups.md)

@@ -12,7 +12,7 @@ Its descriptors were listed first, and the file's handles afterwards. One that h
 
 ## The fix
 
-If a handle of the file is closed during the look, the account counts for nothing.
+A handle that is closed during the look still counts for the process that opened it. At first it cleared everybody, which [lost data](polled-lock-frees-daemon.md).
 
 ## The test
 
@@ -20,4 +20,4 @@ If a handle of the file is closed during the look, the account counts for nothin
 
 ## The cost
 
-By reading, a holder that is known only by its account [escapes](daemon-escapes-lost-lock.md) for up to a second after such a look.
+By reading, the false error remains if the thread that opened the file has ended too, or if over 256 of its handles are closed during one look.

@@ -19,4 +19,4 @@ The kernel is asked for the device behind such a descriptor, and `O_PATH` descri
 
 ## The cost
 
-One more call, on a worker, for each mount that is not listed.
+One more call, on a worker, for [each descriptor](jailed-holder-escapes-lost-lock.md) on a mount that is not listed.

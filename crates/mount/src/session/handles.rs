@@ -1,6 +1,6 @@
 //! The files that are open through this mount. They outlive the node's incarnations.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 use glockworks_fs::interface::InodeId;
 use nix::errno::Errno;
@@ -18,6 +18,8 @@ use crate::cache::SizeWatch;
 
 /// For each user but root. An open file keeps about 2 KiB of the daemon's memory in use.
 const MOST_HANDLES: usize = 1 << 17;
+/// Of one file, during one look at a process.
+const MOST_CLOSES: usize = 256;
 /// For each handle. To forget a thread only makes its next read slower.
 const MOST_READERS: usize = 32;
 
@@ -93,8 +95,8 @@ impl Handle {
 #[derive(Default)]
 struct OpenFile {
     handles: BTreeSet<u64>,
-    /// What [`Handles::closes`] was after the latest of them had been closed.
-    last_close: u64,
+    /// While it has a lost lock: the opener of each handle that was closed lately, and [`Handles::closes`] then.
+    closed: VecDeque<(u32, u64)>,
     /// How many of those that can read are broken, and how many of the mappable ones.
     broken_readers: usize,
     broken_mappable: usize,
@@ -156,7 +158,8 @@ impl Handles {
 
     /// Returns the inode to close.
     pub fn remove(&mut self, handle: u64) -> Option<InodeId> {
-        let Handle { inode, access, claim, user, broken, .. } = self.handles.remove(&handle)?;
+        let Handle { inode, access, claim, user, opener, broken, .. } =
+            self.handles.remove(&handle)?;
         let count = self.count_by_user.get_mut(&user).expect("every handle is counted");
         *count -= 1;
         if *count == 0 {
@@ -165,7 +168,10 @@ impl Handles {
         let file = self.files.get_mut(&inode).expect("every handle is counted");
         file.handles.remove(&handle);
         self.closes += 1;
-        file.last_close = self.closes;
+        if !broken && self.lost_locks.contains_key(&inode) {
+            file.closed.truncate(MOST_CLOSES - 1);
+            file.closed.push_front((opener, self.closes));
+        }
         file.broken_readers -= usize::from(broken && access != Access::Write);
         file.broken_mappable -= usize::from(broken && access == Access::Both);
         file.writable -= usize::from(access != Access::Read);
@@ -288,9 +294,10 @@ impl Handles {
         Some(parties)
     }
 
-    /// Whether a handle of the file has been closed since [`Self::closes`] had that value.
-    pub fn has_closed_since(&self, inode: InodeId, closes: u64) -> bool {
-        self.files.get(&inode).is_some_and(|file| file.last_close > closes)
+    /// Who opened the file's intact handles that have been closed since [`Self::closes`] had that value.
+    pub fn closed_since(&self, inode: InodeId, closes: u64) -> Vec<u32> {
+        let closed = self.files.get(&inode).into_iter().flat_map(|file| &file.closed);
+        closed.take_while(|&&(_, number)| number > closes).map(|&(opener, _)| opener).collect()
     }
 
     /// False if the process has taken no lost lock, and had none taken for it.

@@ -75,10 +75,7 @@ impl<F: Operations> Session<F> {
         let (files, turn) = in_time(machine.start_in(Lane::Memory, list)).await?;
         for (inode, times) in files.or(Err(Errno::EIO))? {
             let Some(mut parties) = self.handles.borrow().parties_to_loss(inode) else { continue };
-            // The descriptor that was listed may have been that handle's, so its account proves nothing.
-            if self.handles.borrow().has_closed_since(inode, closes) {
-                parties.accounts.clear();
-            }
+            parties.of_closed = self.handles.borrow().closed_since(inode, closes);
             let trace = async move |worker: &dyn Worker| Kin::of(worker, parties).await;
             let kin = in_time(machine.start(trace)).await?.or(Err(Errno::EIO))?;
             if kin.has_broken(lineage, machine.account_of(user), times) {

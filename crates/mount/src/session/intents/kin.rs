@@ -40,6 +40,8 @@ pub struct Parties {
     pub accounts: FxHashSet<u32>,
     /// How many intact handles each has opened.
     pub of_intact: FxHashMap<Party, usize>,
+    /// The opener of each intact handle that was closed during the look, and so may have been listed.
+    pub of_closed: Vec<u32>,
 }
 
 /// The processes among the [`Parties`] that are still running.
@@ -73,6 +75,12 @@ impl Kin {
             match process_of(thread).await? {
                 Some(process) => *kin.bystanders.entry(process).or_default() += count,
                 None => kin.is_in_doubt |= account == 0 || kin.accounts.contains(&account),
+            }
+        }
+        // One that has ended casts no doubt, or any program that polls the file would free the holder.
+        for thread in parties.of_closed {
+            if let Some(process) = process_of(thread).await? {
+                *kin.bystanders.entry(process).or_default() += 1;
             }
         }
         Ok(kin)

@@ -30,10 +30,11 @@ pub async fn open_files(
             if about.as_deref().is_some_and(is_only_a_path) {
                 continue;
             }
-            let found = devices.entry(mount).or_insert_with(|| device_of(&mounts, mount));
+            let mut found = *devices.entry(mount).or_insert_with(|| device_of(&mounts, mount));
             // A mount that is detached or outside the process's root is not listed, and may be ours.
+            // The descriptor may be another file's by now, so this answer says nothing of the mount.
             if found.is_none() {
-                *found = worker.device_behind(thread, descriptor).await;
+                found = worker.device_behind(thread, descriptor).await;
             }
             if found.is_none_or(|found| found == device) {
                 *files.entry(InodeId(inode)).or_default() += 1;
