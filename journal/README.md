@@ -186,6 +186,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 
 **False errors**
 - [A sync or a `close` gives `EIO`, mostly though nothing is lost, if another node changes a sector during or within a second of a direct read into its mapping, or a write through `/proc/PID/mem`](overwritten-late-store-gives-eio.md)
+- [After a crash, a sync gives `EIO` though nothing was lost](crash-raises-false-alarm.md)
 - [A call gives `EIO` before its 25 s in an outage of over 5 s, or beside its user's other slow calls, if some thread has been blocked in the kernel for 25 s](early-eio-in-outage.md)
 - [`cp` and `sendfile` give `EIO` while a program on that node has the file mapped through a handle that a fencing broke](stale-mapping-fails-copies.md)
 - [An `exec` gives `ETXTBSY` while an open for writing on its node is being refused](refused-writer-refuses-exec.md)

@@ -989,3 +989,8 @@ These came with [the cure for a mixture](late-store-mixes-with-write.md).
 | The unit test of `merge_into` no longer wants `ab..` merged into `...xyz` or `a...` | Those two assertions demanded the bug. The same inputs must now be refused. A store must still be kept beside an append and beside a write to the next sector, and the other two assertions are the same. |
 
 A second reader found both as strict as before, and added that the assertion about `...xyz` also stood for a rightful write to neighbouring bytes, beside which a store is now dropped with an error.
+
+## `repaired-volume-revives-groups` looks sooner
+
+This script of an open bug asserted that `fsck` was clean just after the growth, and found the damage only after some writes. Since [a growth keeps the map's sectors](cut-growth-wipes-live-groups.md), `fsck` sees it at once, and the script gave no verdict.
+Damage at either point now counts as the bug, and the script also asserts that the volume is clean before the growth.

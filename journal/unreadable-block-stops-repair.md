@@ -20,3 +20,5 @@ Nothing, for these readers. The fix that is left to try is to give them `bad_sec
 ## The test
 
 [`unreadable-block-stops-repair`](../tests/bugs/stuck/unreadable-block-stops-repair.py) is expected to fail.
+So is [`unreadable-map-stops-growth`](../tests/bugs/wrong/unreadable-map-stops-growth.py), which a tester of [a fix to `grow`](cut-growth-wipes-live-groups.md) found, and which that fix has caused.
+An unreadable sector of the map now fails a growth. To write over it regardless could blank one that lists live groups, which is worse.

@@ -1,10 +1,10 @@
 """A server that has confined itself by `chroot` to a folder of the volume takes a `flock`. One of its threads keeps pointing one descriptor at a file and at a socket in turn. Its node is fenced, and another
-node takes the lock. The server overwrites the new holder's synced data. Right: it gets EIO. With `control`, there is no `chroot`."""
+node takes the lock. The server overwrites the new holder's synced data. Right: it gets EIO."""
 from tools import *
 import socket
 def serve():
     os.chdir(M[0] + "/jail")
-    if not sys.argv[1:]: os.chroot(".")
+    os.chroot(".")
     os.setuid(1001); spare = os.dup(1); fcntl.flock(os.open("lock", os.O_RDWR), fcntl.LOCK_EX); os.write(answer, b"!"); os.read(go, 1)
     def work():
         page, it = os.open("page", os.O_RDONLY), socket.socket()
