@@ -23,3 +23,4 @@ To find this service, the same would have to be done to all users whenever root 
 ## The test
 
 `tests/bugs/lost/daemon-escapes-lost-lock.py`.
+`tests/bugs/lost/watching-supervisor-frees-daemon.py` shows a case that a later tester found: a service of the same user escapes too, if the supervisor that has adopted it opens the lock file. To count only the handles that an ancestor had opened before the child started is left to try.
