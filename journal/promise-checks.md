@@ -18,12 +18,142 @@ Known bugs are not excused. *Kept* means only that these runs did not show other
 | 9349bc0 | 51 | 37 | 197 | 5.0 million | 9 | 57 | 82 |
 | b8222f7 | 63 | 55 | 187 | 6.0 million | 18 | 47 | 83 |
 | c03de01 | 88 | 70 | 309 | 7.7 million | 17 | 50 | 81 |
+| 4bf0b25 | 114 | 99 | 464 | 9.4 million | 14 | 53 | 81 |
+| 44210d2 | 43 | 24 | 149 | 3.3 million | 21 | 46 | 81 |
 
-The rows do not compare directly, since they have different shares of runs that were aimed at one kind of call or fault.
+The rows do not compare directly, since they have different shares of runs that were aimed at one kind of call or fault. They give the recorder's own counts, and nothing else.
+Since 4bf0b25, 30 *extra checks* from outside have tried most of the promises that it cannot judge, each on a cluster of its own. Promises are judged by their first wording, and no later note excuses anything.
+
+## At 44210d2
+
+This check was made with a release build, on six cores of a heavily loaded machine. **Of the 148 promises, 55 are broken, 86 were kept, and seven were not checked.**
+The recorder broke 10, the extra checks broke 4 more, and open bugs break 41 more by reading. The bugs' own scripts were not run for this check, since `make test` runs them.
+Two later fixes, 9be11a2 and eb1d91b, changed how the holder of a lost lock is recognised. This check does not cover them.
+
+### What the recorder showed
+
+It made 43 runs with fresh seeds. Seventeen drew everything from the seed, and 15 of those were clean. Of the 26 that were aimed, nine were clean:
+19 were aimed at crashes, restarts and fencings of nodes whose programs held locks or mappings, four at names and rights, and one each at masters, growth and a full store.
+The longest call took 0.8 s with no fault, 5.4 s on a bystander of one fault, and 25.0 s in all. None of the 87,476 histories was too tangled to decide. Every kind of violation was read, and each belongs to an open bug.
+
+| Bug | Promises that it broke | Runs | A seed |
+|---|---|---|---|
+| [A store to a pinned page is seen late, or is dropped](late-store-is-merged-late.md). The dropped one was reported by `EIO` | P2, P3, P25 | 2 | 86144047 (d) |
+| [A late store that is overwritten gives `EIO`](overwritten-late-store-gives-eio.md). Each such node had logged the store | P14, P19 | 3 | 25216800 (a) |
+| [A broken handle's mapping keeps pages from its whole node](stale-mapping-fails-copies.md), so a mapping through an intact handle got `SIGBUS` after a fencing. This is the cost of [a fix](lost-lock-keeps-mapping.md) | P20, P25, P46 | 1 | 71322759 (b) |
+| [A punch's edge is not zeroed at one instant](punch-edge-is-not-atomic.md) | P25, P37 | 1 | 1316834 (c) |
+| [A lock on a directory](directory-lock-two-holders.md) | P30 | 15 | 54888376 |
+| [A refused writer refuses an `exec`](refused-writer-refuses-exec.md) | P34, P37 | 5 | 25216798 (a) |
+
+The marked seeds were aimed: (a) at files, locks and logs under crashes, stops, fencings, pauses and cuts, (b) at files, punches and logs under freezes, pauses, fencings and crashes, and (c) at masters and (d) at growth, both with three nodes.
+
+The recorder itself counts eleven more promises as broken, because of the fault that happened to be under way. One pinned store that was seen 54 ms late (seed 25216802) counts against P6, P16, P38, P40 to P42, P45 and P48, though it was not lost.
+The errors for overwritten late stores count against P17, P50 and P115. Those eleven are judged below on the other evidence.
+
+No run showed conflicting modes, a synced `write` lost, a healthy node fenced, a call of over 30 s, a panic or an unclean `fsck`.
+
+### What the extra checks showed
+
+| Promise | What was seen |
+|---|---|
+| P66 | A program outside the daemon's process namespace got `EACCES`. That is [by decision](outsiders-are-refused.md), but no promise may be weakened |
+| P71 | A fence agent that failed stopped the fencing, and a read of the dead node's file gave `EIO` after 23 s. That is [by decision](weak-reservations-late-write.md) too |
+| P110 | `down` returned while a node's undertaker was still running. A second run did not show it. By reading, the undertaker ends by itself within a quarter of a second |
+| P148 | Other users can read `formatted`, `tls/ca-cert.pem` and `tls/client-cert.pem` in the folder of `up`, and under a umask of 0 they can write to the first. None holds a secret |
+
+None of those four is on the list of open bugs.
+
+The check of power cuts after each kind of sync had passed at 4bf0b25. This time it stopped with no verdict, since a `syncfs` failed after a crash that had lost nothing. That is [a false alarm which a fix has brought](crash-raises-false-alarm.md), and it breaks P19.
+A copy of the check then took that error with a `syncfs` of its own after each restart. It got the error after all 22 power cuts, and found all 143 confirmed files intact.
+The load beside the other checks made over 60,000 synced steps, and lost none.
+
+### What open bugs break, by reading
+
+These promises were not shown broken above. The table comes from reading [the open bugs](../README.md#known-issues) against the promises and their exceptions, and does not name every bug that breaks each.
+
+| Promises | In short | Open bugs |
+|---|---|---|
+| P4, P13 | A call ends within 30 s | [A node whose three processes are killed](killed-node-leaves-unkillable-programs.md), [a frozen daemon before Linux 6.9](old-kernels-frozen-call.md), and for P13 [a queue behind another user](long-queue-outlasts-deadline.md) |
+| P6, P45, P63 | A cut-off or frozen node shows no old data | [A frozen machine](frozen-machine-stale-mapping.md), [a large cache](big-cache-stale-mapping.md), and [an old end behind a locked page](locked-page-keeps-old-end.md) |
+| P9 | Memory budgets hold | [A very fast scan](scan-exceeds-memory-budget.md) |
+| P17 | One failure costs at most 10 s | [Longer waits](failure-costs-over-ten-seconds.md), and [`ESTALE` behind a fencing](rename-behind-fencing-gives-estale.md) |
+| P18 | A failure stops only what it touches | [One file holds up a node that rejoins](slow-reopen-holds-up-node.md) |
+| P21 | Renames are atomic | [A false `EEXIST`](returning-name-gives-eexist.md), and [a false `EINVAL`](cached-source-gives-einval.md) |
+| P27 | Deleted files stay usable | [`ESTALE` before Linux 6.18](removed-inode-gives-estale.md) |
+| P29, P62 | `getcwd` is right | [On a fenced node](getcwd-on-fenced-node.md), [after a rename](getcwd-lags-behind-rename.md), and [beside moves](getcwd-fails-beside-moves.md) |
+| P33 | An unlock that fails frees its locks | [An unlock from a position that is in doubt](racing-append-position-is-wrong.md) |
+| P35 | Permissions are right | [Both owners are refused](chown-refuses-both-owners.md) |
+| P40, P48, P139 | A loss is reported | [A remount that bypasses the helper](direct-remount-hides-loss.md), and for P48 [a mapped store that a crash lost](fsync-hides-lost-store.md) |
+| P43 | No file shows another's bytes | [Damage that the disk does not report](silent-damage-is-believed.md) |
+| P47 | A broken handle stays broken | [Some mappings go on working](lost-lock-leaves-some-mappings.md) |
+| P49 | A dead daemon's calls fail | [Programs that cannot be killed](killed-node-leaves-unkillable-programs.md), and [old mappings](killed-node-stale-mapping.md) |
+| P52, P53 | A full volume or store gives only `ENOSPC` | [`EIO` in its place](full-volume-gives-eio.md), and [late nodes that use up the reserve](many-late-nodes-eat-reserve.md) |
+| P56, P98 | One user fails no other's call | [Subordinate ids fill the masters](unknown-user-numbers-deny-locks.md) |
+| P59 | `SEEK_END` is right | [A hidden end is seen](hidden-end-is-seen.md) |
+| P60 | `EAGAIN` comes in only two cases | [A write through an `io_uring`](racing-ring-write-is-in-doubt.md), which the recorder allows, and saw five times |
+| P61 | Leases work within a node | [A store breaks its own lease](store-breaks-own-lease.md) |
+| P64 | A starved program holds up only its node | [It holds up other nodes](starved-caller-holds-up-other-nodes.md), and [their appends](starved-reader-holds-up-appends.md) |
+| P72 | A dead node's locks move in seconds | [An unreadable block can stop its recovery](unreadable-block-stops-repair.md) |
+| P73 | No healthy node is fenced | [A page that stays locked](long-locked-page-fences-node.md), and [a starved program](event-loop-waits-for-starved-program.md) |
+| P75 | A node that keeps a lock is fenced | [It can be excused for ten minutes](stuck-holder-is-excused.md) |
+| P79 | A bad link is one failure | [Links that are not graded](poor-links-are-not-graded.md) |
+| P81 | No error outlasts its cause | [A saturated farm of 96 nodes](crowded-farm-stays-jammed.md) |
+| P82 | A short outage of the disk fails no call | [An append gets `SIGXFSZ`](hidden-end-kills-appender.md) |
+| P83 | An old disk is refused | [A recent copy](recent-copy-of-disk-believed.md), and [a device that goes back](device-goes-back-unnoticed.md) |
+| P85 | A backup of etcd fences nobody | [One that cannot be dated](undated-etcd-backup-fences-nodes.md) |
+| P89, P115 | `fsck` is clean, and `grow` is safe | [A growth after a repair](repaired-volume-revives-groups.md) |
+| P91 | A user gains no rights | [A loan of a processor outlives the undertaker](loan-outlives-undertaker.md) |
+| P116 | A new node can mount | [A format with fewer slots](fewer-slots-make-disk-look-old.md) |
+| P118 | A repair is safe, and leaves a clean volume | [One that has stood still](stalled-tool-cannot-be-fenced.md), and [an unreadable block](unreadable-block-stops-repair.md) |
+
+### Kept, and not checked
+
+- **Kept, 86:** P1, P5, P7, P8, P10, P12, P15, P16, P22 to P24, P26, P28, P31, P32, P36, P38, P39, P41, P42, P44, P50, P51, P54, P55, P57, P58, P65, P67, P69, P70, P74, P76 to P78, P80, P84, P86 to P88, P90, P92 to P97, P99 to P109, P111 to P114, P117, P119 to P126, P128, P131, P132, P135 to P138 and P140 to P147.
+  P24, P44 and P84 are kept only because their exceptions cover [torn long appends](uncounted-append-is-torn.md), [a failed append that shows late](failed-write-is-seen-late.md) and [a master's death without etcd](dead-master-stays-without-etcd.md).
+- **Of those, some were checked only in part.** P7 ran for 30 s, P8 for 8 s on 96 nodes, P10 at 5,000 requests a second, and P135 on eight nodes. P69, P90, P103, P113, P124, P126, P131, P136 and P137 each had only some of their clauses checked.
+  P74, P76, P78, P86 and P88 were each exercised by only one of the recorder's runs.
+- **Not checked, 7:** P11, P133 and P134 need a whole machine, and [the last measurements](../docs/performance.md) miss the latter two. P68 and P127 need outside suites and Blender. P129 and P130 need a device with reservations.
+
+## At 4bf0b25
+
+This is the code before the last set of fixes. All three kinds of evidence were gathered, with a release build on six cores of a busy machine.
+**Together they broke 53 promises and kept 88. Seven were not checked.**
+
+**The recorder** made 114 runs with fresh seeds, of which 49 were aimed at the calls and faults of known bugs, and 99 were clean. It broke 13 promises. None of its 184,265 histories was too tangled to decide.
+The longest call took 0.8 s with no fault, 6.1 s on a bystander of one fault, and 42 s on a node whose three processes had been killed. Every kind of violation was read.
+
+| Bug | Promises that it broke | Runs | A seed |
+|---|---|---|---|
+| [A store to a pinned page is dropped for another node's write](late-store-is-merged-late.md) | P2, P3, P25 | 2 | 97981112 (c) |
+| [A late store that is overwritten gives `EIO`](overwritten-late-store-gives-eio.md) | P14, P19 | 4 | 24148317 (b) |
+| [A punch's edge is not zeroed at one instant](punch-edge-is-not-atomic.md) | P25, P37 | 2 | 89169735 (a) |
+| A node whose three processes are killed [cannot exit](killed-node-leaves-unkillable-programs.md), and [shows old data](killed-node-stale-mapping.md) | P3, P4, P6, P13, P49 | 1 | 89169735 (a) |
+| [A lock on a directory](directory-lock-two-holders.md) | P30 | 5 | 63582393 |
+| [A refused writer refuses an `exec`](refused-writer-refuses-exec.md) | P34, P37 | 3 | 63582392 |
+| [`FIONREAD` during a truncate](fionread-beside-truncate.md) | P19, P37 | 2 | 63582445 |
+| [Both owners are refused during a `chown`](chown-refuses-both-owners.md) | P35 | 1 | 63582431 |
+| **New:** [`linkat` gives `ESTALE` after a fencing](fenced-link-gives-estale.md) | P37 | 1 | 63582415 |
+
+The marked seeds were aimed: (a) at files, punches and logs under freezes, pauses, fencings and crashes, (b) at files and punches under freezes, starvation, killed supervisors and an absent store, and (c) at files, frames and logs under crashes and fencings.
+The recorder itself also counts one `EIO` against P50. That is left out here, since its cause was a late store on another node.
+No run showed conflicting modes, a synced `write` lost, a healthy node fenced, a panic or an unclean `fsck`.
+
+**The 30 extra checks** broke P66, P71 and P148, in the same ways as at 44210d2. Work on them also met [a new case of an early `EIO`](early-eio-in-outage.md), after 22.3 s, which breaks P14.
+
+**The bugs' scripts** were run too. Of 68 for open bugs, 60 showed their bug, and so did 26 of 30 for bugs that had just been found. They broke 37 more promises.
+
+| Broken by a script of | Promises |
+|---|---|
+| A bug that was already open | P20, P21, P29, P53, P56, P59 to P62, P64, P79, P82, P83, P91 and P98 |
+| Both an open bug and a new one | P17 and P52 |
+| A new bug | [P27](fenced-link-gives-estale.md), [P33](failed-unlock-keeps-lock.md), [P38 and P39](sync-misses-other-nodes-changes.md), [P40, P48 and P139](umount-hides-crash.md), [P41](lost-append-returns-in-hole.md), [P43 and P118](discarded-journal-shows-other-file.md), [P46](slow-reopen-breaks-handles.md), [P47](lost-lock-keeps-mapping.md), [P54](damaged-map-gives-enospc.md), [P72](unreadable-sector-stops-farm.md), [P85](etcd-backup-of-earlier-era.md), [P89 and P115](regrown-volume-revives-groups.md), [P116](fewer-slots-make-disk-look-old.md), and [P117 and P141](repair-condemns-live-volume.md) |
+
+P11, P68, P127, P129, P130, P133 and P134 were not checked, and all the others were kept. But open bugs whose scripts did not show them this time break [P9](scan-exceeds-memory-budget.md) and [P73](long-locked-page-fences-node.md),
+so the totals do not compare with those of 44210d2, where every open bug is counted by reading.
 
 ## At c03de01
 
-This is the code after the last fix. Fifty-eight runs drew everything from a fresh seed, and 46 of those were clean. Thirty more fresh seeds were aimed at paused daemons, pinned pages, programs, names, full stores and leaving nodes, and 24 were clean.
+Fifty-eight runs drew everything from a fresh seed, and 46 of those were clean. Thirty more fresh seeds were aimed at paused daemons, pinned pages, programs, names, full stores and leaving nodes, and 24 were clean.
 Two ran at once, on four cores of a busy machine, for 34 minutes, with a release build. For about five of those minutes a third cluster shared the cores.
 The longest call took 3.0 s with no fault, 6.1 s on a bystander of one fault, and 28.3 s in all. None of the 138,583 histories was too tangled to decide.
 
@@ -102,7 +232,7 @@ This table comes from reading the open bugs against the promises and their excep
 Three more are not in that table only because their saved exceptions cover an open bug: P24 ([torn long appends](uncounted-append-is-torn.md)), P44 ([a failed append that shows late](failed-write-is-seen-late.md)),
 and P84 ([a master's death without etcd](dead-master-stays-without-etcd.md)).
 
-The record agrees with what the [README](../README.md#the-promises) says of its four promises. The first (P1) was kept in 52 runs with a trace of lock modes, and the fourth (P5) in 20. The second (P2 and P3) was broken
+The record agreed with what the README then said of its four promises. The first (P1) was kept in 52 runs with a trace of lock modes, and the fourth (P5) in 20. The second (P2 and P3) was broken
 only in ways that it names. The third (P4 and P13) was kept in 82 runs, but has the exceptions above.
 
 ### Seeds that had shown bugs
