@@ -154,6 +154,7 @@ They are in the order of the [known issues](../README.md#known-issues).
 - [A starved program's `sched_setscheduler` gives `EPERM`, and its child can shed niceness while the node is lending it a processor](loan-refuses-scheduler-calls.md)
 - [A starved program keeps real-time priority if the daemon and its undertaker are killed or frozen together while it has a loan of a processor](loan-outlives-undertaker.md)
 - [A user slows a node for its other users with many starved threads or a flood of closes](starved-threads-slow-a-node.md)
+- [Other users can read three files in the folder of `up`](up-leaves-readable-files.md)
 - [A stranger can use up a port's bandwidth, or displace a member's first handshake by flooding it](stranger-keeps-port-busy.md)
 - [A user can delay the start of a supervisor or an undertaker, or the reopening of a SAN device, by holding the lock of `/proc` itself](user-delays-supervisors-start.md)
 

@@ -14,16 +14,25 @@ None of the four promises was broken. Nothing was lost or stale, the longest wai
 
 ## The cause
 
-It has not been traced. The nodes logged 226,000 times that they were failing a call because [one behind it was out of time](long-queue-outlasts-deadline.md).
-By reading, that can keep itself going. A user's jam lasts for as long as calls are failed for that reason (`Jams::note_long_wait`), and a saturated node always has threads in the kernel's queues.
-On such a crowded machine they are also [counted less often](crowded-machine-collapses.md), so they can seem older than they are.
-
-It is not known whether a farm with a machine for each node does this, or whether the errors would have ended without the later faults. Runs with 3 to 8 nodes [did not show it](soak-runs.md#at-c03de01).
+The nodes logged 226,000 times that they were failing a call because [one behind it was out of time](long-queue-outlasts-deadline.md).
+With 32 nodes, nearly all such failures were traced to [threads that were waiting on other nodes' mounts](other-mounts-caller-fails-calls.md), which only a machine with several nodes has.
+The fencing of a healthy node and the slow recoveries have not been traced.
 
 ## What was tried
 
-Nothing yet. Two fixes are left to try: to let a jam end unless some call has really waited long, and to fail a call for another's sake only after a fresh census.
+That cause is cured. At 44210d2 the same seed then ran with 60 nodes on 20 cores, which is as crowded, for seven faults. **It still failed, but the errors no longer went on.**
+They ended within 22 s of each fault, and there were none in the 65 s that followed the last outage. No healthy node was fenced, and `fsck` was clean. The old code was not run at that size.
+
+| What still failed | |
+|---|---|
+| Errors just after a fault | About 1,400 calls gave `EIO` in the 22 s after the store's freeze, and ten around a reset of connections |
+| Outages were given up after about 5 s | 190,000 calls failed in two outages of 10 and 13 s. By reading, other mounts' threads [still count for that](early-eio-in-outage.md) |
+| Waits | One failure cost other nodes 11.0 s, and another 12.6 s. It took up to 21 s until every node worked |
+| A full volume | It [gave `EIO`](full-volume-gives-eio.md) in place of `ENOSPC` |
+| One stale load | On the frozen machine, [as it woke](frozen-machine-stale-mapping.md) |
+
+One fix is left to try: to leave other mounts' threads out when an outage is given up, too.
 
 ## The test
 
-The command above shows it. It is not part of `make test`, since it takes the whole machine for 13 minutes, and no smaller case has been looked for.
+The command above shows it. It is not part of `make test`, since it takes the whole machine for 13 minutes. The part that is cured has [a script](../tests/bugs/stuck/other-mounts-caller-fails-calls.py).

@@ -61,7 +61,7 @@ No run showed conflicting modes, a synced `write` lost, a healthy node fenced, a
 | P110 | `down` returned while a node's undertaker was still running. A second run did not show it. By reading, the undertaker ends by itself within a quarter of a second |
 | P148 | Other users can read `formatted`, `tls/ca-cert.pem` and `tls/client-cert.pem` in the folder of `up`, and under a umask of 0 they can write to the first. None holds a secret |
 
-None of those four is on the list of open bugs.
+P148 is now [an open bug](up-leaves-readable-files.md), and P110 is among [the failures that were not traced](untraced-failures.md).
 
 The check of power cuts after each kind of sync had passed at 4bf0b25. This time it stopped with no verdict, since a `syncfs` failed after a crash that had lost nothing. That is [a false alarm which a fix has brought](crash-raises-false-alarm.md), and it breaks P19.
 A copy of the check then took that error with a `syncfs` of its own after each restart. It got the error after all 22 power cuts, and found all 143 confirmed files intact.

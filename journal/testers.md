@@ -27,7 +27,6 @@ These come from reading, unless it says otherwise. None has been shown to be a b
 | `fsck` | It may check a leftover local store while the real one is down. A repair after a crash was seen to put a deleted file in `lost+found`. A repair still waits for a busy device |
 | `grow` | Past 512 TiB it was seen to give only `error 5` |
 | Crashes | A second crash just as the successor mounts, or a clean restart of that, may forget an unreported loss. An `O_TRUNC` that finds its file may mark only the directory |
-| `down` | It was seen once to return while a node's undertaker was still running, on an overloaded machine |
 | Lost locks | Broken handles that are passed over sockets, and loop devices on the volume, were not tried |
 | Names | Calls in a removed directory were each seen once to give `EACCES`, `EPERM` or `EINVAL` in place of `ENOENT`. `/proc/self/fd` says "(deleted)" after another node's rename |
 | Data | An append of under 1 MiB that spans over 256 pages may be cut short. Retained pages may exhaust a small control group. `sendfile` by a 32-bit program may give `EAGAIN` |

@@ -5,6 +5,7 @@
 ## How it shows
 
 A wait of 10.9 s, 270 broken connections, an abort of the store and a soak that did not end were each seen once under heavy load. No way round is known.
+An independent tester also saw `down` [return once while an undertaker was still running](promise-checks.md#at-44210d2), on an overloaded machine.
 
 ## The cause
 
