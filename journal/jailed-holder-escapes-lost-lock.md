@@ -20,3 +20,4 @@ The kernel is asked about each descriptor on a mount that is not listed.
 ## The cost
 
 One more call, on a worker, for each such descriptor of a suspect, and those include its sockets and pipes.
+A tester's server with 18,000 of those had its longest write take 1.8 to 2.0 s, against 1.0 to 1.2 s before, while its user had a lost lock.

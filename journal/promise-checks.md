@@ -29,6 +29,8 @@ Since 4bf0b25, 30 *extra checks* from outside have tried most of the promises th
 This check was made with a release build, on six cores of a heavily loaded machine. **Of the 148 promises, 55 are broken, 86 were kept, and seven were not checked.**
 The recorder broke 10, the extra checks broke 4 more, and open bugs break 41 more by reading. The bugs' own scripts were not run for this check, since `make test` runs them.
 Two later fixes, 9be11a2 and eb1d91b, changed how the holder of a lost lock is recognised. This check does not cover them.
+A tester of those made 16 runs of the recorder on the first and 8 on the second, all aimed at locks, files and logs under fencings, pauses and crashes, with 111 faults. Nothing was lost. They showed the lock on a directory,
+the refused `exec`, and three `EIO`s from `sendfile` after a fencing (seed 88210), which fit [an open bug](stale-mapping-fails-copies.md) but were not traced.
 
 ### What the recorder showed
 
