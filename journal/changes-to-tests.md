@@ -994,3 +994,4 @@ A second reader found both as strict as before, and added that the assertion abo
 
 This script of an open bug asserted that `fsck` was clean just after the growth, and found the damage only after some writes. Since [a growth keeps the map's sectors](cut-growth-wipes-live-groups.md), `fsck` sees it at once, and the script gave no verdict.
 Damage at either point now counts as the bug, and the script also asserts that the volume is clean before the growth.
+A second reader found it as strict, once it also asserted that this `fsck` does not fail in another way, which it now does.

@@ -31,6 +31,7 @@ The recorder broke 10, the extra checks broke 4 more, and open bugs break 41 mor
 Two later fixes, 9be11a2 and eb1d91b, changed how the holder of a lost lock is recognised. This check does not cover them.
 A tester of those made 16 runs of the recorder on the first and 8 on the second, all aimed at locks, files and logs under fencings, pauses and crashes, with 111 faults. Nothing was lost. They showed the lock on a directory,
 the refused `exec`, and three `EIO`s from `sendfile` after a fencing (seed 88210), which fit [an open bug](stale-mapping-fails-copies.md) but were not traced.
+Another then made 18 runs on eb1d91b, which is the last change to the code, with 83 faults and 1.3 million calls. Eight were clean, and the rest showed only open bugs, which broke P3, P6, P14, P19, P30, P34 and P37.
 
 ### What the recorder showed
 

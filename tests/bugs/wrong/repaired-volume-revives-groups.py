@@ -13,7 +13,8 @@ def main():
     poke(0, head)
     assert gw("up", DIR, "--only", "store,etcd-0,master-0,master-1,master-2").returncode == 0; time.sleep(2)
     assert gw("fsck", "--repair", "--yes", *CONFIG).returncode == 0 and gw("fsck", *CONFIG).returncode == 0 and gw("grow", *CONFIG).returncode == 0
-    if "damaged" in (found := gw("fsck", *CONFIG).stdout): print(found[-600:]); return True
+    if "damaged" in (found := gw("fsck", *CONFIG)).stdout: print(found.stdout[-600:]); return True
+    assert found.returncode == 0
     start()
     for n in range(4): os.mkdir(f"{M[n]}/new-{n}"), save(f"{M[n]}/new-{n}/file", bytes(50000))
     leave_only_the_store(); check = gw("fsck", *CONFIG); print(*check.stdout.splitlines()[-2:])
