@@ -31,6 +31,10 @@ They ended within 22 s of each fault, and there were none in the 65 s that follo
 | A full volume | It [gave `EIO`](full-volume-gives-eio.md) in place of `ENOSPC` |
 | One stale load | On the frozen machine, [as it woke](frozen-machine-stale-mapping.md) |
 
+**With 96 nodes on 32 cores, the seed still failed at 05f5c93**, in one run with `--seconds 240`. The audit stopped after the first fault, since one node's probe had not worked a minute after the store's freeze.
+Errors came in two bursts, about 10 and 50 s after it, and 9,333 calls failed. In the second, writes really had waited for up to 28.9 s. Nothing was lost or stale up to then, and nobody was fenced.
+That has not been traced. At c03de01 the same seed's recoveries took up to 61 s, so one run does not show whether this is better or worse.
+
 One fix is left to try: to leave other mounts' threads out when an outage is given up, too.
 
 ## The test

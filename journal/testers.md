@@ -11,6 +11,17 @@ Every bug's own entry says who found it.
 - Many fixes caused a new bug, and some of those lost data. The worst were the fixes that infer something: [who has lost a lock](fenced-sqlite-spoils-journal.md), [that a sector is bad](unreadable-sector-stops-farm.md),
   [that a group was abandoned](regrown-volume-revives-groups.md), and [where a program's position is](failed-unlock-keeps-lock.md). [One fix was taken out again](fewer-slots-make-disk-look-old.md).
 
+## What the fixes cost
+
+The two builds took turns three times, with 96 nodes on 32 cores and the loads of [performance.md](../docs/performance.md). No run had a wrong answer, an error or a hang. All the ranges overlap.
+
+| | 4bf0b25 | 05f5c93 | Ratio of the medians |
+|---|---|---|---|
+| The peak: tasks/s | 625, 1,024, 934 | 908, 889, 893 | 0.96 |
+| `render`: tasks/s | 925, 994, 1,037 | 1,008, 974, 1,125 | 1.01 |
+| `hotdir`: creates/s | 10,773, 14,198, 13,762 | 13,804, 14,116, 11,843 | 1.00 |
+| `append`: lines/s | 6,261, 7,108, 6,946 | 6,813, 6,388, 5,798 | 0.92 |
+
 ## Leads that nobody has followed
 
 These come from reading, unless it says otherwise. None has been shown to be a bug.
