@@ -142,7 +142,9 @@ fn dismantle(change: &mut Transaction, slot: Tree, inode: InodeId) -> Step<bool>
             let freed = change.inode_mut(inode)?;
             (freed.mode, freed.flags, freed.size) = (0.into(), 0.into(), 0.into());
             ORPHANS.remove(change, slot, inode.0)?;
-            PENDING_INODES.add(change, slot, inode.0)?;
+            // Not a vacant `slot`: its next holder could not get the sector out of this node's journal.
+            PENDING_INODES.add(change, change.slot_tree(), inode.0)?;
+            change.space.note_litter();
             return Ok(true);
         };
         tree.remove(change, key)?;
