@@ -14,9 +14,9 @@ use nix::errno::Errno;
 
 use crate::cache::KernelCache;
 use crate::kernel::{Device, Doorstep, OwnMount, mount_table, tuning};
-use crate::machine::{Linux, Machine, blocking, procfs, starvation};
+use crate::machine::{Linux, Machine, blocking, procfs, starvation, users};
 use crate::service::{Ended, Membership, Service};
-use crate::session::Legacy;
+use crate::session::{Legacy, LockedFiles};
 use crate::supervisor::{self, Board, Link};
 use crate::{MountError, Restrictions, identify};
 
@@ -70,6 +70,13 @@ impl Mount {
         tuning::join_the_writeback_path();
         let device = Device::open().map_err(MountError::Device)?;
         procfs::mount().map_err(failed)?;
+        let mut lost = LockedFiles::left_at(&mount_point);
+        // A connection's number is given out again only when nobody has a file open on it.
+        let mounted = mount_table::connections().map_err(failed)?;
+        lost.retain(|(it, _), _| predecessor == Some(*it) || !mounted.contains(it));
+        if !lost.is_empty() {
+            blocking::start(move || users::kill(&lost)).await;
+        }
         mount_table::mount_privately("fusectl").map_err(MountError::Controls)?;
         let board = Board::create_file().map_err(MountError::Supervisor)?;
         let doorstep = Doorstep::open(&board).map_err(MountError::Supervisor)?;
@@ -174,7 +181,7 @@ impl Mount {
             device.clone(),
             served.loop_device.take(),
         );
-        self.service.take_over_holders(&self.mount_point, connection);
+        self.service.list_locked_files(&self.mount_point, connection);
         self.service.connect(membership, &self.mount_point, connection, passes_syncs_on).await?;
         self.service.cache.background.attach(connection);
         tuning::limit_dirty_bytes(connection, self.dirty_bytes);

@@ -126,8 +126,8 @@ impl Service {
     }
 
     /// Call once mounted, before any request is served.
-    pub(crate) fn take_over_holders(&self, mount_point: &Path, connection: u64) {
-        self.handles.borrow_mut().holders.take_over(mount_point, connection);
+    pub(crate) fn list_locked_files(&self, mount_point: &Path, connection: u64) {
+        self.handles.borrow_mut().locked.keep_for(mount_point, connection);
     }
 
     /// Ends when the supervisor has freed what is left of the mount, and gone.
@@ -244,6 +244,7 @@ async fn serve_requests<F: Operations>(
     membership: &impl Membership,
 ) {
     session.reopen_files().await;
+    session.kill_the_condemned().await;
     loop {
         tokio::select! {
             biased;
@@ -267,6 +268,7 @@ async fn serve_requests<F: Operations>(
         session.note_hidden_ends();
         session.drop_refused_calls();
         session.store_kept_pages().await;
+        session.kill_the_condemned().await;
         if link.take_refusal() {
             session.end_lock_calls().await;
         }

@@ -205,11 +205,19 @@ pub fn connection_at(path: &Path) -> io::Result<Option<u64>> {
 }
 
 fn connections_at(path: &Path) -> io::Result<Vec<u64>> {
-    let number = |device: String| {
-        let (major, minor) = device.split_once(':')?;
-        Some(device_number(major.parse().ok()?, minor.parse().ok()?))
-    };
-    Ok(fields_at(path, 2)?.into_iter().filter_map(number).collect())
+    Ok(fields_at(path, 2)?.iter().filter_map(|device| parse_device(device)).collect())
+}
+
+/// The devices of all the mounts here.
+pub fn connections() -> io::Result<Vec<u64>> {
+    let table = procfs::read("self/mountinfo")?;
+    let table = String::from_utf8_lossy(&table);
+    Ok(table.lines().filter_map(|line| parse_device(line.split(' ').nth(2)?)).collect())
+}
+
+fn parse_device(device: &str) -> Option<u64> {
+    let (major, minor) = device.split_once(':')?;
+    Some(device_number(major.parse().ok()?, minor.parse().ok()?))
 }
 
 /// Where the kernel shows a connection's settings for writeback, for as long as it has the mount.

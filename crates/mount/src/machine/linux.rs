@@ -174,8 +174,8 @@ impl Worker for Linux {
         Box::pin(async move { read_about_thread(thread, &format!("fdinfo/{descriptor}")).ok() })
     }
 
-    fn device_behind(&self, thread: u32, descriptor: u32) -> Blocking<'_, Option<u64>> {
-        Box::pin(async move { procfs::device_behind(thread, descriptor).ok() })
+    fn kill_users(&self, uses: super::users::Uses) -> Blocking<'_, Vec<u32>> {
+        Box::pin(async move { super::users::kill(&uses) })
     }
 
     fn read_memory(&self, thread: u32, addresses: Range<u64>) -> Blocking<'_, Option<Vec<u8>>> {

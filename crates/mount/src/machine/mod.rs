@@ -24,6 +24,7 @@ pub mod procfs;
 mod shelves;
 pub mod starvation;
 mod subordinates;
+pub mod users;
 
 use std::io;
 use std::ops::Range;
@@ -181,8 +182,8 @@ pub trait Worker {
     /// What `fdinfo` says of one of the thread's descriptors.
     fn read_about_descriptor(&self, thread: u32, descriptor: u32) -> Blocking<'_, Option<Vec<u8>>>;
 
-    /// The device of the file behind one of the thread's descriptors, even on a detached mount.
-    fn device_behind(&self, thread: u32, descriptor: u32) -> Blocking<'_, Option<u64>>;
+    /// Kills the programs that use files in these ways, and returns their threads.
+    fn kill_users(&self, uses: users::Uses) -> Blocking<'_, Vec<u32>>;
 
     /// This can cause a page fault, and so can block for as long as the thread's process likes.
     fn read_memory(&self, thread: u32, addresses: Range<u64>) -> Blocking<'_, Option<Vec<u8>>>;

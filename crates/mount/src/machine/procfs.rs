@@ -140,32 +140,7 @@ pub fn threads_of(process: u32) -> Vec<u32> {
 }
 
 pub fn descriptors_of(thread: u32) -> Vec<u32> {
-    all_descriptors_of(thread).unwrap_or_default()
-}
-
-pub fn all_descriptors_of(thread: u32) -> io::Result<Vec<u32>> {
-    numbers_in(&format!("{thread}/task/{thread}/fdinfo"))
-}
-
-/// A process's first thread heads its list, even if it has ended. Unlike `status`, that takes no
-/// hold of the process's memory, so the event loop may ask.
-pub fn process_of(thread: u32) -> Option<u32> {
-    let threads = Dir::new(open_with(&format!("{thread}/task"), OFlags::DIRECTORY).ok()?).ok()?;
-    threads.map_while(Result::ok).find_map(|entry| entry.file_name().to_str().ok()?.parse().ok())
-}
-
-/// In ticks since boot. This waits for a process that is in the middle of an `exec`.
-pub fn start_of(process: u32) -> Result<u64, Unseen> {
-    let text = read_about_thread(process, "stat")?;
-    let after_name = text.rsplit(|&byte| byte == b')').next().unwrap_or_default();
-    let start = String::from_utf8_lossy(after_name).split_whitespace().nth(19).map(str::parse);
-    start.and_then(Result::ok).ok_or(Unseen::Unreadable)
-}
-
-/// Zero if the kernel does not say.
-pub fn inode_behind(thread: u32, descriptor: u32) -> Result<u64, Unseen> {
-    let about = read_about_thread(thread, &format!("fdinfo/{descriptor}"))?;
-    Ok(field_of(&about, "ino:").and_then(|number| number.parse().ok()).unwrap_or(0))
+    numbers_in(&format!("{thread}/task/{thread}/fdinfo")).unwrap_or_default()
 }
 
 /// This sends no request, so it works for a mount that is dead, and for one that is detached.

@@ -27,18 +27,10 @@ impl<F: Operations> Session<F> {
         let pages = call.request.pages_to_fill().ok_or(Errno::EPROTO)?;
         let TransferIn { handle, offset, length, .. } = call.request.peek()?;
         let mut read = self.cache.read_arrived(inode, pages.clone());
-        self.handles.borrow_mut().note_filler(handle, call.thread());
         self.check_handle(handle).await?;
         self.cache.readers.borrow_mut().note_use(handle, call.thread());
-        // A store to a mapping needs nothing but its page.
-        let may_be_a_holder =
-            self.may_have_lost_a_lock(call.thread()) && self.handles.borrow().can_map(handle);
         // The kernel is given nothing for our own fills.
         let is_ours = self.cache.own_calls.aim_of(call.thread()).is_some();
-        let may_be_stale = !is_ours && self.handles.borrow().has_broken_mappable(inode);
-        if may_be_a_holder || may_be_stale {
-            Box::pin(self.screen_fill(call, may_be_a_holder, may_be_stale)).await?;
-        }
         let reader = (call.thread(), self.cache.number());
         // A file has a backlog only while it can be mapped, since a release waits for it.
         if self.fills_writable(inode) {

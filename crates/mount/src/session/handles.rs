@@ -1,6 +1,6 @@
 //! The files that are open through this mount. They outlive the node's incarnations.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 
 use glockworks_fs::interface::InodeId;
 use nix::errno::Errno;
@@ -8,27 +8,25 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
 use super::exposure::{Change, Exposure, Legacy};
-use super::former_holders::Holders;
-use super::intents::{Parties, Party};
+use super::locked_files::LockedFiles;
 use super::lockers::{Locker, Lockers};
 use super::long_appends::{Refused, Unfinished};
 use super::losses::Losses;
 use super::programs::Claim;
 use crate::cache::SizeWatch;
+use crate::machine::users::{MAPPED, MAPPED_WRITABLE, Uses, opened_with};
 
 /// For each user but root. An open file keeps about 2 KiB of the daemon's memory in use.
 const MOST_HANDLES: usize = 1 << 17;
-/// Of one file, during one look at a process.
-const MOST_CLOSES: usize = 256;
 /// For each handle. To forget a thread only makes its next read slower.
 const MOST_READERS: usize = 32;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Access {
-    Read,
-    Write,
+    Read = libc::O_RDONLY as isize,
+    Write = libc::O_WRONLY as isize,
     /// The only kind through which a file can be mapped writable.
-    Both,
+    Both = libc::O_RDWR as isize,
 }
 
 impl Access {
@@ -51,17 +49,15 @@ pub struct Handles {
     files: FxHashMap<InodeId, OpenFile>,
     /// Inodes whose changes the last incarnation took with it.
     fenced_with_changes: FxHashSet<InodeId>,
-    /// Locks that went with an earlier incarnation, and that their holders have not given up.
-    lost_locks: FxHashMap<InodeId, Lockers>,
+    /// The files whose users must die before another call is served, and which uses count.
+    condemned: FxHashMap<InodeId, u8>,
+    /// Threads that have been killed, and may still have a request waiting.
+    pub killed: FxHashSet<u32>,
     /// The intact handles of an earlier incarnation that are not yet open in this one.
     to_reopen: FxHashSet<u64>,
-    /// The threads and the accounts among the parties to those, as of the last fencing.
-    suspects: (FxHashSet<u32>, FxHashSet<u32>),
-    /// How many handles have ever been closed.
-    pub closes: u64,
     pub losses: Losses,
     pub exposure: Exposure,
-    pub holders: Holders,
+    pub locked: LockedFiles,
 }
 
 struct Handle {
@@ -71,9 +67,6 @@ struct Handle {
     /// Its claim was not waited for, and may have been refused.
     is_doubted: bool,
     user: u32,
-    opener: u32,
-    /// The last thread to ask for a page through it, which shows who has it even if all else has ended.
-    filler: Option<u32>,
     _watch: SizeWatch,
     /// A store to a mapping comes with no request.
     _stores: Option<Change>,
@@ -86,20 +79,11 @@ struct Handle {
     last_reads: SmallVec<[(u32, u64); 1]>,
 }
 
-impl Handle {
-    fn opened_by(&self) -> Party {
-        Party { thread: self.opener, account: self.user }
-    }
-}
-
 #[derive(Default)]
 struct OpenFile {
     handles: BTreeSet<u64>,
-    /// While it has a lost lock: the opener of each handle that was closed lately, and [`Handles::closes`] then.
-    closed: VecDeque<(u32, u64)>,
-    /// How many of those that can read are broken, and how many of the mappable ones.
+    /// How many of those that can read are broken.
     broken_readers: usize,
-    broken_mappable: usize,
     writable: usize,
     mappable: usize,
     /// How many handles have each [`Claim`].
@@ -115,13 +99,7 @@ impl Handles {
         user == 0 || self.count_by_user.get(&user).is_none_or(|&count| count < MOST_HANDLES)
     }
 
-    pub fn add(
-        &mut self,
-        inode: InodeId,
-        flags: u32,
-        (user, opener): (u32, u32),
-        watch: SizeWatch,
-    ) -> u64 {
+    pub fn add(&mut self, inode: InodeId, flags: u32, user: u32, watch: SizeWatch) -> u64 {
         let (access, claim) = (Access::of(flags), Claim::of(flags));
         *self.count_by_user.entry(user).or_default() += 1;
         let number = self.next_number();
@@ -137,8 +115,6 @@ impl Handles {
             claim,
             is_doubted: false,
             user,
-            opener,
-            filler: None,
             _watch: watch,
             _stores: (access == Access::Both).then(|| self.exposure.begin_change(inode)),
             broken: false,
@@ -158,8 +134,7 @@ impl Handles {
 
     /// Returns the inode to close.
     pub fn remove(&mut self, handle: u64) -> Option<InodeId> {
-        let Handle { inode, access, claim, user, opener, broken, .. } =
-            self.handles.remove(&handle)?;
+        let Handle { inode, access, claim, user, broken, .. } = self.handles.remove(&handle)?;
         let count = self.count_by_user.get_mut(&user).expect("every handle is counted");
         *count -= 1;
         if *count == 0 {
@@ -167,13 +142,7 @@ impl Handles {
         }
         let file = self.files.get_mut(&inode).expect("every handle is counted");
         file.handles.remove(&handle);
-        self.closes += 1;
-        if !broken && self.lost_locks.contains_key(&inode) {
-            file.closed.truncate(MOST_CLOSES - 1);
-            file.closed.push_front((opener, self.closes));
-        }
         file.broken_readers -= usize::from(broken && access != Access::Write);
-        file.broken_mappable -= usize::from(broken && access == Access::Both);
         file.writable -= usize::from(access != Access::Read);
         file.mappable -= usize::from(access == Access::Both);
         claim.into_iter().for_each(|claim| file.claims[claim as usize] -= 1);
@@ -205,53 +174,15 @@ impl Handles {
         self.handles.get(&handle).is_some_and(|handle| handle.is_astray)
     }
 
-    pub fn add_locker(&mut self, handle: u64, locker: Locker, taker: Party) {
-        let file = self.handles.get(&handle).and_then(|handle| self.files.get_mut(&handle.inode));
-        if let Some(file) = file {
-            file.lockers.add(handle, locker, taker);
+    pub fn add_locker(&mut self, number: u64, locker: Locker) {
+        if let Some(&Handle { inode, access, .. }) = self.handles.get(&number) {
+            self.files.entry(inode).and_modify(|file| file.lockers.add(number, locker));
+            self.locked.add(inode, MAPPED | opened_with(access as i32));
         }
-    }
-
-    pub fn note_filler(&mut self, handle: u64, thread: u32) {
-        self.handles.entry(handle).and_modify(|handle| handle.filler = Some(thread));
     }
 
     pub fn has_broken_reader(&self, inode: InodeId) -> bool {
         self.files.get(&inode).is_some_and(|file| file.broken_readers > 0)
-    }
-
-    pub fn has_broken_mappable(&self, inode: InodeId) -> bool {
-        self.files.get(&inode).is_some_and(|file| file.broken_mappable > 0)
-    }
-
-    /// Those who may have mapped the file writable through a broken handle, and the bystanders.
-    pub fn parties_to_mappings(&self, inode: InodeId) -> Parties {
-        let mut parties = Parties::default();
-        let is_stale = |handle: &Handle| handle.broken && handle.access == Access::Both;
-        for (_, handle) in self.handles_of(inode) {
-            if is_stale(handle) {
-                parties.users.extend(handle.filler);
-                parties.openers.insert((handle.opener, None));
-                parties.accounts.insert(handle.user);
-            } else {
-                *parties.of_intact.entry(handle.opened_by()).or_default() += 1;
-            }
-        }
-        for (_, _, taker) in self.lost_locks_of(inode).filter(|(_, it, _)| is_stale(it)) {
-            parties.users.insert(taker.thread);
-            parties.accounts.insert(taker.account);
-        }
-        parties
-    }
-
-    fn handles_of(&self, inode: InodeId) -> impl Iterator<Item = (u64, &Handle)> {
-        let numbers = self.files.get(&inode).into_iter().flat_map(|file| &file.handles);
-        numbers.map(|number| (*number, &self.handles[number]))
-    }
-
-    fn lost_locks_of(&self, inode: InodeId) -> impl Iterator<Item = (u64, &Handle, Party)> {
-        let lost = self.lost_locks.get(&inode).into_iter().flat_map(Lockers::iter);
-        lost.filter_map(|(number, _, taker)| Some((number, self.handles.get(&number)?, taker?)))
     }
 
     pub fn has_locked_only_elsewhere(&self, inode: InodeId, locker: Locker, handle: u64) -> bool {
@@ -260,67 +191,37 @@ impl Handles {
 
     /// Returns it if it held any lock on the file.
     pub fn remove_locker(&mut self, inode: InodeId, locker: Locker) -> Option<Locker> {
-        self.files.get_mut(&inode)?.lockers.remove(locker).then_some(locker)
+        self.change_lockers(inode, |lockers| lockers.remove(locker))?.then_some(locker)
     }
 
     /// Returns those who have locked through this handle alone, as its own description does. A
     /// process that has locked through another as well keeps what it holds.
     pub fn take_lockers(&mut self, inode: InodeId, handle: u64) -> Vec<Locker> {
-        self.change_lost_locks(inode, |lost| drop(lost.close(handle)));
-        self.files.get_mut(&inode).map_or_else(Vec::new, |file| file.lockers.close(handle))
+        self.change_lockers(inode, |lockers| lockers.close(handle)).unwrap_or_default()
     }
 
-    pub fn has_lost_locks(&self) -> bool {
-        !self.lost_locks.is_empty()
-    }
-
-    /// `None` unless the file has a lost lock. Only the handles of those count as broken.
-    pub fn parties_to_loss(&self, inode: InodeId) -> Option<Parties> {
-        let (mut parties, mut lost) = (Parties::default(), FxHashSet::default());
-        for (number, handle, taker) in self.lost_locks_of(inode) {
-            lost.insert(number);
-            parties.users.insert(taker.thread);
-            parties.accounts.insert(taker.account);
-            if taker.may_lock_for(handle.opened_by()) {
-                parties.openers.insert((handle.opener, Some(taker.thread)));
-            }
+    fn change_lockers<T>(
+        &mut self,
+        inode: InodeId,
+        change: impl FnOnce(&mut Lockers) -> T,
+    ) -> Option<T> {
+        let lockers = &mut self.files.get_mut(&inode)?.lockers;
+        let outcome = change(lockers);
+        if lockers.is_empty() {
+            self.locked.remove(inode);
         }
-        if lost.is_empty() {
-            return None;
-        }
-        for (_, handle) in self.handles_of(inode).filter(|(number, _)| !lost.contains(number)) {
-            *parties.of_intact.entry(handle.opened_by()).or_default() += 1;
-        }
-        Some(parties)
+        Some(outcome)
     }
 
-    /// Who opened the file's intact handles that have been closed since [`Self::closes`] had that value.
-    pub fn closed_since(&self, inode: InodeId, closes: u64) -> Vec<u32> {
-        let closed = self.files.get(&inode).into_iter().flat_map(|file| &file.closed);
-        closed.take_while(|&&(_, number)| number > closes).map(|&(opener, _)| opener).collect()
+    pub fn condemned_on(&self, device: u64) -> Uses {
+        self.condemned.iter().map(|(inode, &uses)| ((device, inode.0), uses)).collect()
     }
 
-    /// False if the process has taken no lost lock, and had none taken for it.
-    pub fn is_suspect(&self, process: u32) -> bool {
-        self.suspects.0.contains(&process)
-    }
-
-    pub fn has_suspects_of(&self, account: u32) -> bool {
-        self.suspects.1.contains(&account)
-    }
-
-    /// The locker no longer believes that it holds anything on the file, even if a fencing cuts its unlock short.
-    pub fn give_up_lost_locks(&mut self, inode: InodeId, locker: Locker) {
-        self.files.entry(inode).and_modify(|file| file.lockers.disown(locker));
-        self.change_lost_locks(inode, |lost| _ = lost.remove(locker));
-    }
-
-    fn change_lost_locks(&mut self, inode: InodeId, change: impl FnOnce(&mut Lockers)) {
-        if let Some(lost) = self.lost_locks.get_mut(&inode) {
-            change(lost);
-            if lost.is_empty() {
-                self.lost_locks.remove(&inode);
-            }
+    /// No call may have been served since [`Self::condemned_on`].
+    pub fn note_killed(&mut self, threads: Vec<u32>) {
+        self.killed.extend(threads);
+        for inode in std::mem::take(&mut self.condemned).into_keys() {
+            self.change_lockers(inode, |_| ());
         }
     }
 
@@ -474,22 +375,12 @@ impl Handles {
         for inode in std::mem::take(&mut self.fenced_with_changes) {
             self.break_writers(inode);
         }
+        for (inode, uses) in self.locked.iter() {
+            *self.condemned.entry(inode).or_default() |= uses;
+        }
         let held =
-            self.files.iter_mut().map(|(&inode, it)| (inode, std::mem::take(&mut it.lockers)));
-        for (inode, lockers) in held.collect::<Vec<_>>() {
-            for (handle, locker, taker) in lockers.iter() {
-                self.break_handle(handle);
-                if let Some(taker) = taker {
-                    self.lost_locks.entry(inode).or_default().add(handle, locker, taker);
-                }
-            }
-        }
-        let (mut threads, mut accounts) = (FxHashSet::default(), FxHashSet::default());
-        for parties in self.lost_locks.keys().filter_map(|&inode| self.parties_to_loss(inode)) {
-            threads.extend(parties.openers.iter().map(|&(opener, _)| opener).chain(parties.users));
-            accounts.extend(parties.accounts);
-        }
-        self.suspects = (threads, accounts);
+            Vec::from_iter(self.files.values_mut().map(|it| std::mem::take(&mut it.lockers)));
+        held.iter().flat_map(Lockers::handles).for_each(|handle| self.break_handle(handle));
         let intact = self.handles.iter().filter(|(_, handle)| !handle.broken);
         let survivors = Vec::from_iter(intact.map(|(&number, handle)| (number, handle.inode)));
         self.to_reopen = survivors.iter().map(|&(number, _)| number).collect();
@@ -513,6 +404,9 @@ impl Handles {
         let writers = Vec::from_iter(all.filter(|number| is_intact_writer(&self.handles[number])));
         let open = writers.iter().filter(|number| !self.to_reopen.contains(number)).count();
         writers.iter().for_each(|&number| self.break_handle(number));
+        if self.is_mappable(inode) {
+            *self.condemned.entry(inode).or_default() |= MAPPED_WRITABLE;
+        }
         open
     }
 
@@ -522,7 +416,6 @@ impl Handles {
             handle.broken = true;
             let file = self.files.get_mut(&handle.inode).expect("every handle is counted");
             file.broken_readers += usize::from(handle.access != Access::Write);
-            file.broken_mappable += usize::from(handle.access == Access::Both);
         }
     }
 }

@@ -3,11 +3,9 @@
 //! One user can have 87,000 of them, and close them all at once. So a close finds its own entries
 //! without looking at the others.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use glockworks_cluster::records::Family;
-
-use super::intents::Party;
 
 /// Somebody who holds a record lock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -20,19 +18,13 @@ pub struct Locker {
 #[derive(Default)]
 pub struct Lockers {
     by_handle: BTreeSet<(u64, Option<Locker>)>,
-    /// With the process that last locked, unless an unlock of everything has been asked for since.
-    by_locker: BTreeMap<(Locker, u64), Option<Party>>,
+    by_locker: BTreeSet<(Locker, u64)>,
 }
 
 impl Lockers {
-    pub fn add(&mut self, handle: u64, locker: Locker, taker: Party) {
+    pub fn add(&mut self, handle: u64, locker: Locker) {
         self.by_handle.insert((handle, Some(locker)));
-        self.by_locker.insert((locker, handle), Some(taker));
-    }
-
-    pub fn disown(&mut self, locker: Locker) {
-        let entries = self.by_locker.range_mut((locker, 0)..=(locker, u64::MAX));
-        entries.for_each(|(_, taker)| *taker = None);
+        self.by_locker.insert((locker, handle));
     }
 
     /// Returns whether it had locked through any handle.
@@ -44,7 +36,7 @@ impl Lockers {
 
     /// Whether it has locked through some handle, but not through this one.
     pub fn has_only_other_handles(&self, locker: Locker, handle: u64) -> bool {
-        !self.by_locker.contains_key(&(locker, handle)) && self.handles_of(locker).next().is_some()
+        !self.by_locker.contains(&(locker, handle)) && self.handles_of(locker).next().is_some()
     }
 
     /// Forgets the handle, and returns those who have locked through no other.
@@ -60,12 +52,12 @@ impl Lockers {
         self.by_locker.is_empty()
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (u64, Locker, Option<Party>)> {
-        self.by_locker.iter().map(|(&(locker, handle), &taker)| (handle, locker, taker))
+    pub fn handles(&self) -> impl Iterator<Item = u64> {
+        self.by_locker.iter().map(|&(_, handle)| handle)
     }
 
     fn handles_of(&self, locker: Locker) -> impl Iterator<Item = u64> {
-        self.by_locker.range((locker, 0)..=(locker, u64::MAX)).map(|(&(_, handle), _)| handle)
+        self.by_locker.range((locker, 0)..=(locker, u64::MAX)).map(|&(_, handle)| handle)
     }
 
     fn forget(&mut self, handle: u64, locker: Locker) {
@@ -86,14 +78,14 @@ mod tests {
         let description = |owner| Locker { family: Family::Flock, owner };
         let mut lockers = Lockers::default();
         for handle in 0..=HANDLES {
-            lockers.add(handle, process, Party::default());
-            lockers.add(handle, description(handle), Party::default());
+            lockers.add(handle, process);
+            lockers.add(handle, description(handle));
         }
         for handle in 0..HANDLES {
             assert_eq!(lockers.close(handle), [description(handle)]);
         }
         assert!(lockers.remove(description(HANDLES)) && !lockers.remove(description(HANDLES)));
         assert_eq!(lockers.close(HANDLES), [process]);
-        assert_eq!(lockers.iter().count(), 0);
+        assert_eq!(lockers.handles().count(), 0);
     }
 }

@@ -23,8 +23,7 @@ use tokio::sync::oneshot;
 use super::Session;
 use super::call::{Call, Outcome};
 use super::deadlines::in_time;
-use super::holder_list::Tenure;
-use super::intents::{LockIntent, Party};
+use super::intents::LockIntent;
 use super::lockers::Locker;
 use crate::kernel::abi::{self, FileLock, InHeader, LockIn, opcode};
 
@@ -171,22 +170,8 @@ impl<F: Operations> Session<F> {
                 placed.await?
             };
         let locker = Locker { family: target.family, owner: owner.id };
-        let taker = Party { thread: owner.pid, account: user };
         if mode.is_some() {
-            self.part_from_namesake(
-                (call.inode, request.handle),
-                (locker, taker),
-                is_of_a_description,
-            );
-        }
-        let tenure = match target.family {
-            Family::Flock => Tenure::Flock(request.handle),
-            _ if is_of_a_description => Tenure::Description(request.handle),
-            _ => Tenure::Process(owner.id),
-        };
-        if mode.is_none() && range.first == 0 && range.last >= LAST_BYTE {
-            self.handles.borrow_mut().give_up_lost_locks(call.inode, locker);
-            self.handles.borrow_mut().holders.list.remove(call.inode, tenure);
+            self.part_from_namesake((call.inode, request.handle), locker, is_of_a_description);
         }
         let held_before = self.records.holds_any(target, owner.id);
         let outcome = match mode {
@@ -210,23 +195,17 @@ impl<F: Operations> Session<F> {
             // After fencing, the record must stay, to show which handles have lost a lock.
             if outcome != Err(RecordError::Fenced) {
                 self.handles.borrow_mut().remove_locker(call.inode, locker);
-                self.handles.borrow_mut().holders.list.remove(call.inode, tenure);
             }
         } else if mode.is_some() {
-            self.handles.borrow_mut().add_locker(request.handle, locker, taker);
+            self.handles.borrow_mut().add_locker(request.handle, locker);
         }
         outcome.map_err(errno)?;
         // An unlock may be the only call that a program makes through the handle.
         if mode.is_none() {
             self.handles.borrow().check(request.handle)?;
         }
-        if mode == Some(RecordMode::Write) {
-            let uptime = call.machine.uptime();
-            self.handles.borrow_mut().holders.list.add(call.inode, tenure, owner.pid, uptime);
-        }
         // A caller that was told of an error will not unlock, unless it held something already.
         if !call.deliver(&[], &[]) && !held_before {
-            self.handles.borrow_mut().holders.list.remove(call.inode, tenure);
             let locker = self.handles.borrow_mut().remove_locker(call.inode, locker);
             self.drop_locks(call.inode, locker).await;
         }
@@ -238,7 +217,7 @@ impl<F: Operations> Session<F> {
     fn part_from_namesake(
         &self,
         (inode, handle): (InodeId, u64),
-        (locker, taker): (Locker, Party),
+        locker: Locker,
         is_a_description: bool,
     ) {
         if !self.handles.borrow().has_locked_only_elsewhere(inode, locker, handle) {
@@ -250,7 +229,7 @@ impl<F: Operations> Session<F> {
             drop(self.drop_locks(inode, closed));
         } else {
             // The release of another handle must not undo this call.
-            self.handles.borrow_mut().add_locker(handle, locker, taker);
+            self.handles.borrow_mut().add_locker(handle, locker);
         }
     }
 

@@ -12,17 +12,15 @@ mod deadlines;
 mod entries;
 mod exposure;
 mod extended;
-mod former_holders;
 mod handles;
-mod holder_list;
 mod intents;
 mod jams;
 mod late_stores;
+mod locked_files;
 mod lockers;
 mod locks;
 mod long_appends;
 mod losses;
-mod lost_locks;
 mod moves;
 mod names;
 mod opening;
@@ -40,7 +38,6 @@ mod retries;
 mod shares;
 mod sightings;
 mod sizes;
-mod stale_mappings;
 mod stand_ins;
 mod syncing;
 mod write_back;
@@ -67,15 +64,15 @@ use self::deadlines::Timing;
 use self::entries::Departures;
 pub use self::exposure::{Legacy, may_have_lost_changes};
 pub use self::handles::Handles;
+pub use self::intents::Region;
 use self::late_stores::LateStores;
-use self::lost_locks::Cleared;
+pub use self::locked_files::LockedFiles;
 use self::moves::Attempts;
 use self::pairs::Trails;
 use self::placing::Plans;
 use self::retries::Retries;
 use self::shares::Shares;
 use self::sightings::Sightings;
-use self::stale_mappings::RefusedFills;
 use self::stand_ins::StandIns;
 use crate::cache::KernelCache;
 use crate::kernel::Request;
@@ -106,8 +103,6 @@ pub struct Session<F> {
     /// When the log last said that an outsider was refused.
     last_complaint: Cell<Option<Instant>>,
     late_stores: LateStores,
-    cleared: Cleared,
-    refused_fills: RefusedFills,
     /// By request. Sending tells the wait of a signal, and dropping the sender just ends it.
     lock_waiters: RefCell<FxHashMap<u64, oneshot::Sender<()>>>,
     /// The calls that could not be answered at once.
@@ -149,8 +144,6 @@ impl<F: Operations> Session<F> {
             stand_ins: StandIns::default(),
             last_complaint: Cell::new(None),
             late_stores: LateStores::default(),
-            cleared: Cleared::default(),
-            refused_fills: RefusedFills::default(),
             lock_waiters: RefCell::default(),
             parked: Tasks::default(),
             parked_count: Cell::new(0),
@@ -210,12 +203,12 @@ impl<F: Operations> Session<F> {
         }
 
         let changed = call.request.nodes_to_change();
-        let is_suspect = changed != [None; 2] && self.may_have_lost_a_lock(call.thread());
+        // It may have been asked for under a lock that has since gone to another node.
+        if changed != [None; 2] && self.handles.borrow().killed.contains(&call.thread()) {
+            return call.fail(Errno::EIO);
+        }
         self.list_before_reply(&mut call, changed);
         let is_transfer = call.request.is_write_back() || call.request.pages_to_fill().is_some();
-        let former_holder = (changed != [None; 2])
-            .then(|| self.handles.borrow_mut().holders.former_holder(call.thread()))
-            .flatten();
 
         let mut trail = None;
         if is_next_step {
@@ -238,17 +231,7 @@ impl<F: Operations> Session<F> {
                 let changes = changed.map(|node| Some(self.begin_change(self.cache.inode_of(node?))));
                 self.start(Some((errand, timing)), async move {
                     let _until_answered = (room, transfer, changes);
-                    let mut verdict = Ok(());
-                    if is_suspect {
-                        verdict = Box::pin(session.rule_out_lost_locks(&call)).await;
-                    }
-                    if let (Ok(()), Some(process)) = (verdict, former_holder) {
-                        verdict = Box::pin(session.rule_out_former_holder(&call, process)).await;
-                    }
-                    let outcome = match verdict {
-                        Ok(()) => session.$handler(&mut call $(, $argument)?).await,
-                        Err(refusal) => Err(refusal.into()),
-                    };
+                    let outcome = session.$handler(&mut call $(, $argument)?).await;
                     session.end_step(&mut call);
                     session.cache.answered.borrow_mut().insert(call.thread());
                     if let Err(failure) = outcome {
@@ -309,14 +292,12 @@ impl<F: Operations> Session<F> {
         self.review_exposure();
         self.handles.borrow_mut().losses.sweep(|inode| !self.filesystem.is_durable(inode));
         self.shares.sweep();
-        self.cleared.sweep();
-        self.refused_fills.sweep();
         self.fit_background_limit();
         self.trails.borrow_mut().sweep();
         self.sweep_sightings();
         self.sweep_attempts();
         self.departures.sweep();
-        self.handles.borrow_mut().holders.sweep();
+        self.handles.borrow_mut().killed.retain(|&it| self.cache.machine.turns_of(it).is_some());
         self.sweep_retries();
     }
 

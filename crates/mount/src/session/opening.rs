@@ -14,7 +14,6 @@ use super::attributes::has_type;
 use super::call::{Call, Outcome};
 use super::deadlines::in_time;
 use super::handles::Access;
-use super::holder_list::Tenure;
 use super::late_stores::WHOLE_FILE;
 use super::lockers::Locker;
 use super::names::new_inode;
@@ -153,8 +152,7 @@ impl<F: Operations> Session<F> {
         watch: SizeWatch,
     ) -> Outcome<OpenOut> {
         let access = Access::of(flags);
-        let opener = (call.account(), call.thread());
-        let handle = self.handles.borrow_mut().add(inode, flags, opener, watch);
+        let handle = self.handles.borrow_mut().add(inode, flags, call.account(), watch);
         if access != Access::Read {
             let appends = has_flag(flags, libc::O_APPEND);
             self.cache.ends().watch(inode, self.cache.size_bounds(inode), appends);
@@ -209,9 +207,7 @@ impl<F: Operations> Session<F> {
 
     pub(super) async fn flush(&self, call: &mut Call) -> Outcome {
         let FlushIn { handle, owner, .. } = call.request.take()?;
-        self.handles.borrow_mut().holders.list.remove(call.inode, Tenure::Process(owner));
         let locker = Locker { family: Family::Fcntl, owner };
-        self.handles.borrow_mut().give_up_lost_locks(call.inode, locker);
         let locker = self.handles.borrow_mut().remove_locker(call.inode, locker);
         let _the_unlock_goes_on = in_time(self.drop_locks(call.inode, locker)).await;
         if self.handles.borrow().can_map(handle) {
@@ -225,7 +221,6 @@ impl<F: Operations> Session<F> {
 
     pub(super) async fn release(&self, call: &mut Call) -> Outcome {
         let handle = call.request.take()?;
-        self.handles.borrow_mut().holders.list.release(call.inode, handle);
         let lockers = self.handles.borrow_mut().take_lockers(call.inode, handle);
         let unlocked = self.drop_locks(call.inode, lockers);
         // The file must not be freed under its backlog. No program waits for a release.

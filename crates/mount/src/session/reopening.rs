@@ -46,6 +46,15 @@ impl<F: Operations> Session<F> {
         }
     }
 
+    /// Call before any call is served again. See [`super::locked_files`].
+    pub async fn kill_the_condemned(&self) {
+        let uses = self.handles.borrow().condemned_on(self.cache.device.get());
+        if !uses.is_empty() {
+            let threads = self.cache.machine.start(async |it| it.kill_users(uses).await).await;
+            self.handles.borrow_mut().note_killed(threads);
+        }
+    }
+
     /// Call before a handle is used.
     pub(super) async fn check_handle(self: &Rc<Self>, handle: u64) -> Outcome {
         if self.handles.borrow().file_to_reopen(handle).is_some() {

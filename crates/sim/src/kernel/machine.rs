@@ -208,8 +208,8 @@ impl Worker for Thread {
         Box::pin(async { Vec::new() })
     }
 
-    fn device_behind(&self, _: u32, _: u32) -> Blocking<'_, Option<u64>> {
-        Box::pin(async { None })
+    fn kill_users(&self, _: glockworks_mount::machine::users::Uses) -> Blocking<'_, Vec<u32>> {
+        Box::pin(async { Vec::new() })
     }
 
     fn read_memory(&self, _: u32, _: Range<u64>) -> Blocking<'_, Option<Vec<u8>>> {

@@ -20,6 +20,7 @@ const SUBMISSION_ENTRIES: u64 = 0x1000_0000;
 #[derive(Debug, PartialEq, Eq)]
 pub struct Region {
     pub addresses: Range<u64>,
+    pub is_shared: bool,
     pub is_shared_and_writable: bool,
     pub device: u64,
     pub inode: InodeId,
@@ -30,7 +31,7 @@ pub struct Region {
 }
 
 impl Region {
-    pub(super) fn parse(line: &str) -> Option<Self> {
+    pub fn parse(line: &str) -> Option<Self> {
         let hexadecimal = |text| u64::from_str_radix(text, 16).ok();
         let mut fields = line.split_ascii_whitespace();
         let (start, end) = fields.next()?.split_once('-')?;
@@ -39,6 +40,7 @@ impl Region {
         let (inode, name) = (InodeId(fields.next()?.parse().ok()?), fields.next());
         Some(Self {
             addresses: hexadecimal(start)?..hexadecimal(end)?,
+            is_shared: rights.contains('s'),
             is_shared_and_writable: rights.contains('w') && rights.contains('s'),
             device: device_number(hexadecimal(major)?, hexadecimal(minor)?),
             inode,

@@ -15,10 +15,8 @@
 //! used again. So the result is a list of candidates, and it is empty if nothing is known.
 
 mod decode;
-mod kin;
 mod locks;
 mod memory;
-mod open_files;
 mod pins;
 
 use std::collections::BTreeSet;
@@ -33,11 +31,9 @@ use nix::errno::Errno;
 use rustc_hash::FxHashMap;
 
 use self::decode::{Arguments, Shape};
-pub use self::kin::{Kin, Member, Parties, Party, has_mapped, lineage_of};
 pub use self::locks::LockIntent;
 use self::memory::Process;
 pub use self::memory::Region;
-pub use self::open_files::open_files;
 pub use self::pins::{Pins, may_have_pinned};
 use super::Session;
 use super::call::Call;
