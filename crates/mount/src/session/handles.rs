@@ -13,7 +13,7 @@ use super::lockers::{Locker, Lockers};
 use super::long_appends::{Refused, Unfinished};
 use super::losses::Losses;
 use super::programs::Claim;
-use crate::cache::SizeWatch;
+use crate::cache::{AtRisk, SizeWatch};
 use crate::machine::users::{MAPPED, MAPPED_WRITABLE, Uses, opened_with};
 
 /// For each user but root. An open file keeps about 2 KiB of the daemon's memory in use.
@@ -68,8 +68,6 @@ struct Handle {
     is_doubted: bool,
     user: u32,
     _watch: SizeWatch,
-    /// A store to a mapping comes with no request.
-    _stores: Option<Change>,
     /// Not open in this incarnation, and never will be.
     broken: bool,
     /// Its last append landed elsewhere than the kernel believes, which has moved the position wrongly.
@@ -86,6 +84,8 @@ struct OpenFile {
     broken_readers: usize,
     writable: usize,
     mappable: usize,
+    /// A store to a mapping comes with no request, so these last from the first writable page on.
+    stores: Option<(Change, Option<Change>)>,
     /// How many handles have each [`Claim`].
     claims: [usize; 2],
     lockers: Lockers,
@@ -116,7 +116,6 @@ impl Handles {
             is_doubted: false,
             user,
             _watch: watch,
-            _stores: (access == Access::Both).then(|| self.exposure.begin_change(inode)),
             broken: false,
             is_astray: false,
             opened_at,
@@ -145,6 +144,7 @@ impl Handles {
         file.broken_readers -= usize::from(broken && access != Access::Write);
         file.writable -= usize::from(access != Access::Read);
         file.mappable -= usize::from(access == Access::Both);
+        file.stores.take_if(|_| file.mappable == 0);
         claim.into_iter().for_each(|claim| file.claims[claim as usize] -= 1);
         if file.handles.is_empty() {
             self.files.remove(&inode);
@@ -178,6 +178,13 @@ impl Handles {
         if let Some(&Handle { inode, access, .. }) = self.handles.get(&number) {
             self.files.entry(inode).and_modify(|file| file.lockers.add(number, locker));
             self.locked.add(inode, MAPPED | opened_with(access as i32));
+        }
+    }
+
+    pub fn expect_stores(&mut self, inode: InodeId, at_risk: &AtRisk) {
+        if let Some(file) = self.files.get_mut(&inode).filter(|file| file.mappable > 0) {
+            file.stores
+                .get_or_insert_with(|| (self.exposure.begin_change(inode), at_risk.add(inode)));
         }
     }
 
