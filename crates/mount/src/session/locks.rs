@@ -169,6 +169,7 @@ impl<F: Operations> Session<F> {
             } else {
                 placed.await?
             };
+        Box::pin(self.keep_wal_on_this_node(call, &wanted)).await?;
         let locker = Locker { family: target.family, owner: owner.id };
         if mode.is_some() {
             self.part_from_namesake((call.inode, request.handle), locker, is_of_a_description);

@@ -19,7 +19,10 @@ use super::call::{Call, Outcome};
 use super::deadlines::in_time;
 use super::handles::Access;
 use super::locks::Wanted;
+use crate::cache::Purpose;
 use crate::kernel::abi;
+
+const WAL_IN_USE: u64 = 128;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Claim {
@@ -127,6 +130,27 @@ impl<F: Operations> Session<F> {
             Err(RecordError::WouldBlock) => Err(Errno::ETXTBSY),
             Err(_) => Err(Errno::EIO),
         }
+    }
+
+    /// SQLite never syncs the index of its WAL, and trusts it while anybody has this byte locked. A
+    /// node's crash would lose part of it under the others, so only one node at a time may use it.
+    pub(super) async fn keep_wal_on_this_node(&self, call: &Call, wanted: &Wanted) -> Outcome {
+        if wanted.mode.is_none() || wanted.range != byte(WAL_IN_USE) {
+            return Ok(());
+        }
+        let (own, inode) = (self.cache.own_calls.clone(), call.inode);
+        let name = self.cache.machine.start(async move |worker| {
+            let _own = own.enter(worker, inode, Purpose::Probe);
+            worker.shown_name(inode.0).await
+        });
+        let name = in_time(name).await?.or(Err(Errno::ENOLCK))?;
+        if name.strip_suffix(b" (deleted)").unwrap_or(&name).ends_with(b"-shm") {
+            let alone = Wanted { range: wanted.range, ..Claim::Write.lock(inode) };
+            let taken = in_time(self.try_lock(&alone, !call.account())).await?;
+            self.drop_unused_claim(inode, Claim::Write);
+            taken.or(Err(Errno::ENOLCK))?;
+        }
+        Ok(())
     }
 
     /// For a truncate by path, which has no handle.
