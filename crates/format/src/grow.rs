@@ -114,6 +114,24 @@ async fn is_abandoned(disk: &dyn Disk, geometry: &Geometry, group: u32) -> Resul
     Ok(!read_map(disk, geometry, group).await?.is_some_and(|map| GroupMap::contains(&map, group)))
 }
 
+/// With every group that the map lists. A group is listed only once the superblock counts it, so any
+/// more show that both superblocks have gone back.
+pub(crate) async fn with_listed_groups(
+    disk: &dyn Disk,
+    stored: Geometry,
+) -> Result<Geometry, DiskError> {
+    let largest = stored.grown_to(disk.size_bytes());
+    for sector in stored.map_sectors() - 1..largest.map_sectors() {
+        let mut groups = largest.groups_of_map_sector(sector);
+        if let Some(map) = read_map(disk, &largest, groups.start).await?
+            && groups.any(|group| group >= stored.groups() && GroupMap::contains(&map, group))
+        {
+            return Ok(largest);
+        }
+    }
+    Ok(stored)
+}
+
 /// The sector of the map that covers the group, if that is sound.
 async fn read_map(
     disk: &dyn Disk,

@@ -103,6 +103,8 @@ pub struct Repair {
     /// Empty if the volume needs no repair.
     pub actions: Vec<Action>,
     geometry: Geometry,
+    /// As the superblock has it.
+    stored: Geometry,
     condition: Condition,
     /// Any node that joins or lives writes here.
     cluster_area: Bytes,
@@ -186,8 +188,9 @@ impl Repair {
         cluster_area: Bytes,
         on_progress: impl Fn(Progress),
     ) -> Result<Self, RepairError> {
-        let (geometry, condition) = superblock::read(disk).await??;
-        geometry.fits(disk.size_bytes(), disk.sector_bytes() as u32)?;
+        let (stored, condition) = superblock::read(disk).await??;
+        stored.fits(disk.size_bytes(), disk.sector_bytes() as u32)?;
+        let geometry = crate::grow::with_listed_groups(disk, stored).await?;
         let (meter, mut found) = (Meter::new(&on_progress), Report::default());
         check_superblocks(disk, &mut found).await?;
         let journaled = match condition {
@@ -197,12 +200,17 @@ impl Repair {
         let volume = Reader { disk, geometry: &geometry, overlay: &journaled };
         let found = check(volume, &meter, found).await?;
 
-        let (actions, writes) = if found.is_clean() && condition == Condition::Usable {
-            Default::default()
-        } else {
-            work_out(volume, &meter, &found).await?
-        };
-        Ok(Self { found, actions, geometry, condition, cluster_area, journaled, writes })
+        let (mut actions, writes): (Vec<_>, _) =
+            if found.is_clean() && condition == Condition::Usable {
+                Default::default()
+            } else {
+                work_out(volume, &meter, &found).await?
+            };
+        if geometry != stored {
+            let description = "bring back the groups that the superblock has forgotten".into();
+            actions.push(Action { loses: false, description });
+        }
+        Ok(Self { found, actions, geometry, stored, condition, cluster_area, journaled, writes })
     }
 
     /// If not, an interruption damages the trees that it rebuilds.
@@ -217,7 +225,7 @@ impl Repair {
 
     /// False if any node has been alive on the disk since the plan was begun.
     pub async fn is_current(&self, disk: &dyn Disk) -> Result<bool, DiskError> {
-        Ok(superblock::read(disk).await? == Ok((self.geometry, self.condition))
+        Ok(superblock::read(disk).await? == Ok((self.stored, self.condition))
             && read_cluster_area(disk).await? == self.cluster_area)
     }
 
