@@ -16,6 +16,8 @@ pub type Uses = FxHashMap<(u64, u64), u8>;
 pub const MAPPED: u8 = 1 << 4;
 /// One that can store.
 pub const MAPPED_WRITABLE: u8 = 1 << 5;
+/// Any mapping, as of a program that is running.
+pub const RUN: u8 = 1 << 6;
 
 /// The use of a file through a descriptor that has these flags.
 pub fn opened_with(flags: i32) -> u8 {
@@ -63,7 +65,7 @@ fn is_user(process: u32, uses: &Uses) -> bool {
     };
     let has_mapped = |it: Region| {
         let how = if it.is_shared_and_writable { MAPPED | MAPPED_WRITABLE } else { MAPPED };
-        it.is_shared && counts((it.device, it.inode.0), how)
+        counts((it.device, it.inode.0), if it.is_shared { RUN | how } else { RUN })
     };
     String::from_utf8_lossy(&maps).lines().filter_map(Region::parse).any(has_mapped)
         || procfs::descriptors_of(thread).into_iter().any(|it| has_open(it) == Some(true))

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use glockworks_fs::interface::InodeId;
+use glockworks_fs::interface::{InodeId, Timestamp};
 use nix::errno::Errno;
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
@@ -14,7 +14,7 @@ use super::long_appends::{Refused, Unfinished};
 use super::losses::Losses;
 use super::programs::Claim;
 use crate::cache::{AtRisk, SizeWatch};
-use crate::machine::users::{MAPPED, MAPPED_WRITABLE, Uses, opened_with};
+use crate::machine::users::{MAPPED, MAPPED_WRITABLE, RUN, Uses, opened_with};
 
 /// For each user but root. An open file keeps about 2 KiB of the daemon's memory in use.
 const MOST_HANDLES: usize = 1 << 17;
@@ -67,6 +67,8 @@ struct Handle {
     /// Its claim was not waited for, and may have been refused.
     is_doubted: bool,
     user: u32,
+    /// When its file had last been written, if it is being run.
+    written: Option<Timestamp>,
     _watch: SizeWatch,
     /// Not open in this incarnation, and never will be.
     broken: bool,
@@ -115,6 +117,7 @@ impl Handles {
             claim,
             is_doubted: false,
             user,
+            written: None,
             _watch: watch,
             broken: false,
             is_astray: false,
@@ -302,6 +305,11 @@ impl Handles {
         Some((handle.inode, handle.claim?, handle.user))
     }
 
+    /// False if its file has been written since the first such call.
+    pub fn runs_unchanged(&mut self, handle: u64, written: Timestamp) -> bool {
+        self.handles.get_mut(&handle).is_none_or(|it| *it.written.get_or_insert(written) == written)
+    }
+
     pub fn doubt_claim(&mut self, handle: u64) {
         self.handles.entry(handle).and_modify(|handle| handle.is_doubted = true);
     }
@@ -421,6 +429,9 @@ impl Handles {
         self.to_reopen.remove(&number);
         if let Some(handle) = self.handles.get_mut(&number).filter(|it| !it.broken) {
             handle.broken = true;
+            if handle.claim == Some(Claim::Run) {
+                *self.condemned.entry(handle.inode).or_default() |= RUN;
+            }
             let file = self.files.get_mut(&handle.inode).expect("every handle is counted");
             file.broken_readers += usize::from(handle.access != Access::Write);
         }

@@ -76,7 +76,15 @@ impl<F: Operations> Session<F> {
                 return Ok(());
             }
         }
-        Ok(self.claim(inode, claim, user).await?)
+        self.claim(inode, claim, user).await?;
+        // Another node can write to a program while the one that runs it is fenced.
+        if claim == Claim::Run {
+            let written = Box::pin(self.filesystem.attributes(inode)).await?.value.modified;
+            if !self.handles.borrow_mut().runs_unchanged(handle, written) {
+                return Err(Errno::ETXTBSY.into());
+            }
+        }
+        Ok(())
     }
 
     /// Linux keeps writers from a dynamic loader only until it is mapped, but its handle stays open.

@@ -14,7 +14,6 @@ use nix::errno::Errno;
 
 use super::Session;
 use super::call::{Failure, Outcome};
-use super::programs::Claim;
 
 const REOPENED_AT_ONCE: usize = 256;
 /// A lock that has been waited for in vain times out at once, until it moves.
@@ -101,11 +100,8 @@ impl<F: Operations> Session<F> {
         let file = self.filesystem.open(Credentials::ROOT, inode, Rights::NONE).await?;
         // This needs requests to be served, which they may not be yet, so it must not be waited for.
         drop(self.cache.follow_size(inode, file.size));
-        // Another node may have begun to run the file meanwhile.
-        let claim = self.handles.borrow().claim_of(handle);
-        if matches!(claim, Some((_, Claim::Write, _))) {
-            self.claim_for(handle).await.inspect_err(|_| self.filesystem.close(inode))?;
-        }
+        // Another node may have begun to run or to write the file meanwhile.
+        self.claim_for(handle).await.inspect_err(|_| self.filesystem.close(inode))?;
         Ok(())
     }
 
