@@ -36,7 +36,7 @@ pub use kernel::{Device, Request, abi};
 pub use mount::{Mount, MountSettings, resolve};
 pub use node::{Incarnation, NodeSettings, run};
 pub use service::{Ended, Membership, Service};
-pub use session::may_have_lost_changes;
+pub use session::{forget_losses, may_have_lost_changes};
 pub use supervisor::{abort_if_abandoned, empty_and_abort, supervise};
 
 #[derive(Debug, thiserror::Error)]

@@ -47,7 +47,6 @@ pub struct Mount {
     dirty_bytes: u64,
     /// The connection of a dead mount, which stays until this one is ready to take its place.
     predecessor: Option<u64>,
-    legacy: Legacy,
     served: Option<mount_table::Served>,
 }
 
@@ -97,7 +96,6 @@ impl Mount {
             service: Service::new(machine, link, buffer_bytes),
             dirty_bytes: buffer_bytes,
             predecessor,
-            legacy: predecessor.map(Legacy::of).unwrap_or_default(),
             served: None,
         })
     }
@@ -169,19 +167,18 @@ impl Mount {
     }
 
     async fn mount(&mut self, membership: &impl Membership) -> io::Result<mount_table::Served> {
-        let legacy = std::mem::take(&mut self.legacy);
+        let legacy = Legacy::of(&self.mount_point, self.predecessor.is_some());
         let Self { device, source, mount_point, restrictions, predecessor, .. } = &*self;
         let mut served =
             mount_table::mount(device, source, mount_point, *restrictions, *predecessor)?;
         let (connection, passes_syncs_on) = (served.connection, served.loop_device.is_some());
-        self.service.take_over(connection, legacy);
+        self.service.take_over(&self.mount_point, connection, legacy);
         self.own_mount.attach(
             &self.mount_point,
             connection,
             device.clone(),
             served.loop_device.take(),
         );
-        self.service.list_locked_files(&self.mount_point, connection);
         self.service.connect(membership, &self.mount_point, connection, passes_syncs_on).await?;
         self.service.cache.background.attach(connection);
         tuning::limit_dirty_bytes(connection, self.dirty_bytes);

@@ -118,16 +118,13 @@ impl Service {
     }
 
     /// Call once mounted, before any request is served.
-    pub(crate) fn take_over(&self, connection: u64, legacy: Legacy) {
+    pub(crate) fn take_over(&self, mount_point: &Path, connection: u64, legacy: Legacy) {
         let mut handles = self.handles.borrow_mut();
-        handles.exposure.keep_mark(connection, &self.cache.at_risk);
+        handles.exposure.keep_mark(mount_point, &self.cache.at_risk);
         handles.inherit(legacy);
         handles.review_exposure(|_| true);
-    }
-
-    /// Call once mounted, before any request is served.
-    pub(crate) fn list_locked_files(&self, mount_point: &Path, connection: u64) {
-        self.handles.borrow_mut().locked.keep_for(mount_point, connection);
+        handles.exposure.replace_the_last(mount_point);
+        handles.locked.keep_for(mount_point, connection);
     }
 
     /// Ends when the supervisor has freed what is left of the mount, and gone.

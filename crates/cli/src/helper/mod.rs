@@ -214,9 +214,8 @@ fn tell_libmount(source: &str, mount_point: &Path) -> bool {
 fn sync_and_remount(mount_point: &Path, restrictions: Restrictions) -> Result<()> {
     let name = mount_point.display();
     let found = connection_at(mount_point)?.zip(restrictions_at(mount_point)?);
-    let (connection, before) =
-        found.with_context(|| format!("no volume is on {name}; mount it first"))?;
-    let synced = if before.read_only { Ok(()) } else { sync(mount_point, connection) };
+    let (_, before) = found.with_context(|| format!("no volume is on {name}; mount it first"))?;
+    let synced = if before.read_only { Ok(()) } else { sync(mount_point) };
     with_any_loss(mount_point, synced, remount(mount_point, restrictions))
 }
 
@@ -241,8 +240,11 @@ fn unmount(arguments: &UnmountArguments) -> Result<()> {
         return outcome.with_context(|| format!("cannot unmount {name}"));
     }
     let deadline = Instant::now() + LEAVING_TIME;
-    let synced = if arguments.lazy { Ok(()) } else { sync(&mount_point, connection) };
+    let synced = if arguments.lazy { Ok(()) } else { sync(&mount_point) };
     let unmounted = unmount_and_wait(arguments, &mount_point, connection, restrictions, deadline);
+    if synced.is_err() && unmounted.is_ok() {
+        glockworks_mount::forget_losses(&mount_point);
+    }
     with_any_loss(&mount_point, synced, unmounted)
 }
 
@@ -263,16 +265,23 @@ fn with_any_loss(
 }
 
 /// A node that has been fenced and has rejoined leaves cleanly, so only this shows what it lost.
-fn sync(mount_point: &Path, connection: u64) -> std::io::Result<()> {
+fn sync(mount_point: &Path) -> std::io::Result<()> {
     match File::open(mount_point).and_then(|root| Ok(nix::unistd::syncfs(&root)?)) {
         // The node has died, and unmounting is how an operator clears up after it. No other node
         // will then take its place and report what it lost.
         Err(error) if error.kind() == ErrorKind::NotConnected => {
-            if glockworks_mount::may_have_lost_changes(connection) {
+            if glockworks_mount::may_have_lost_changes(mount_point) {
                 Err(error)
             } else {
                 Ok(())
             }
+        }
+        // Linux passes no `syncfs` of a read-only mount on.
+        Ok(())
+            if restrictions_at(mount_point)?.is_some_and(|it| it.read_only)
+                && glockworks_mount::may_have_lost_changes(mount_point) =>
+        {
+            Err(nix::errno::Errno::EIO.into())
         }
         outcome => outcome,
     }

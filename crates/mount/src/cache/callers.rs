@@ -158,7 +158,7 @@ pub enum SystemCall {
     Open,
     /// It makes a name, and fails if that exists.
     Make,
-    /// `sync`, which tells its caller of no error.
+    /// `sync` or a remount, which tells its caller of no error.
     Sync,
     Other,
     /// It may be any of these.
@@ -176,7 +176,7 @@ const NUMBERS: &[(SystemCall, &[u64])] = &[
     (SystemCall::Stat, &[4, 5, 6, 262, 332, 106, 107, 108, 195, 196, 197, 300, 383]),
     (SystemCall::Open, &[2, 85, 257, 437, 8, 295]),
     (SystemCall::Make, &[49, 83, 86, 88, 133, 258, 259, 265, 266]),
-    (SystemCall::Sync, &[162, 36]),
+    (SystemCall::Sync, &[162, 165, 431, 36]),
 ];
 #[cfg(target_arch = "aarch64")]
 const NUMBERS: &[(SystemCall, &[u64])] = &[
@@ -186,7 +186,7 @@ const NUMBERS: &[(SystemCall, &[u64])] = &[
     (SystemCall::Stat, &[79, 80, 291, 106, 107, 108, 195, 196, 197, 327, 397]),
     (SystemCall::Open, &[56, 437, 5, 8, 322]),
     (SystemCall::Make, &[33, 34, 36, 37, 200]),
-    (SystemCall::Sync, &[81]),
+    (SystemCall::Sync, &[81, 431]),
 ];
 #[cfg(not(any(target_arch = "x86_64", target_arch = "aarch64")))]
 const NUMBERS: &[(SystemCall, &[u64])] = &[];

@@ -4,13 +4,14 @@
 //! fails. Its `syncfs` or `umount` must then not confirm what the dead node took with it.
 //!
 //! The mark is the length of a file, which needs no space to change. The file is named after the
-//! connection, whose number the dead mount keeps. Only a length of [`SAFE`] clears the dead node,
+//! mount point, so it lasts through any number of restarts. Only a length of [`SAFE`] clears the dead node,
 //! so a mark that could not be made counts against it.
 //!
 //! Beside it lies the list of the inodes that are [`AtRisk`], for `fsync`.
 
 use std::fs::{self, DirBuilder, File};
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 
@@ -18,6 +19,7 @@ use glockworks_fs::interface::InodeId;
 use rustc_hash::FxHashMap;
 
 use crate::cache::AtRisk;
+use crate::machine::procfs;
 
 pub const FOLDER: &str = "/run/glockworks";
 const EXPOSED: u64 = 0;
@@ -41,15 +43,19 @@ pub struct Legacy {
     pub inodes: Vec<InodeId>,
 }
 
-fn path_of(connection: u64) -> PathBuf {
-    Path::new(FOLDER).join(format!("connection-{connection}"))
+/// Containers may share the folder. A namespace's number is used again, but not with the same start.
+pub fn path_of(mount_point: &Path, kind: &str) -> PathBuf {
+    let namespace =
+        procfs::open("self/ns/pid").and_then(|it| it.metadata()).map_or(0, |it| it.ino());
+    let first = String::from_utf8_lossy(&procfs::read("1/stat").unwrap_or_default()).into_owned();
+    let start = first.rsplit(')').next().and_then(|it| it.split_whitespace().nth(19)).unwrap_or("");
+    // The next daemon may be of another version, so no library's hash will do.
+    let mix = |hash: u64, &byte: &u8| hash.wrapping_mul(1_000_003) ^ u64::from(byte);
+    let place = mount_point.as_os_str().as_bytes().iter().fold(0, mix);
+    Path::new(FOLDER).join(format!("{namespace}-{start}-{place:x}.{kind}"))
 }
 
-fn path_of_list(connection: u64) -> PathBuf {
-    path_of(connection).with_extension("inodes")
-}
-
-fn make_anew(path: &Path, otherwise: &str) -> Option<File> {
+pub fn make_anew(path: &Path, otherwise: &str) -> Option<File> {
     let _is_there = DirBuilder::new().mode(0o700).create(FOLDER);
     // Its last owner may still be running, and have it open.
     let _is_absent = fs::remove_file(path);
@@ -57,26 +63,43 @@ fn make_anew(path: &Path, otherwise: &str) -> Option<File> {
     File::create_new(path).inspect_err(complain).ok()
 }
 
-/// For the connection of a dead mount.
-pub fn may_have_lost_changes(connection: u64) -> bool {
-    !fs::metadata(path_of(connection)).is_ok_and(|mark| mark.len() == SAFE)
+/// For a mount point that has had a node.
+pub fn may_have_lost_changes(mount_point: &Path) -> bool {
+    !fs::metadata(path_of(mount_point, "mark")).is_ok_and(|mark| mark.len() == SAFE)
+}
+
+/// Call once an unmount has reported them.
+pub fn forget_losses(mount_point: &Path) {
+    for kind in ["inodes", "mark"] {
+        let _is_absent = fs::remove_file(path_of(mount_point, kind));
+    }
 }
 
 impl Legacy {
-    /// For the connection of a dead mount.
-    pub fn of(connection: u64) -> Self {
-        let inodes = AtRisk::read(&path_of_list(connection));
-        Self { may_have_lost_changes: may_have_lost_changes(connection), inodes }
+    pub fn of(mount_point: &Path, has_dead_mount: bool) -> Self {
+        let has_had_a_node = has_dead_mount || path_of(mount_point, "mark").exists();
+        let inodes = AtRisk::read(&path_of(mount_point, "inodes"));
+        Self { may_have_lost_changes: has_had_a_node && may_have_lost_changes(mount_point), inodes }
     }
 }
 
 impl Exposure {
-    /// The files are never removed at the end, when the number may be another mount's already.
-    pub fn keep_mark(&mut self, connection: u64, at_risk: &Rc<AtRisk>) {
-        self.mark = make_anew(&path_of(connection), "a `syncfs` will fail after any crash");
+    /// The last daemon's files stay until [`Self::replace_the_last`].
+    pub fn keep_mark(&mut self, mount_point: &Path, at_risk: &Rc<AtRisk>) {
+        let make = |kind, otherwise| make_anew(&path_of(mount_point, kind), otherwise);
+        self.mark = make("mark.new", "a `syncfs` will fail after any crash");
         (self.is_safe, self.at_risk) = (false, Rc::clone(at_risk));
-        if let Some(list) = make_anew(&path_of_list(connection), "no `fsync` will report a crash") {
+        if let Some(list) = make("inodes.new", "no `fsync` will report a crash") {
             at_risk.keep_in(list);
+        }
+    }
+
+    /// Call once the [`Legacy`] has been inherited.
+    pub fn replace_the_last(&self, mount_point: &Path) {
+        for kind in ["inodes", "mark"] {
+            let path = path_of(mount_point, kind);
+            let renamed = fs::rename(path_of(mount_point, &format!("{kind}.new")), &path);
+            let _was_logged = renamed.or_else(|_| fs::remove_file(path));
         }
     }
 

@@ -4,19 +4,16 @@
 //! incarnation or a daemon takes with it every program that has its file open in the same way, or
 //! mapped. That is done once, before any call is served again, so nothing has to be inferred later.
 
-use std::fs::{self, DirBuilder, File};
-use std::io;
-use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
-use std::path::{Path, PathBuf};
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
 
 use glockworks_fs::interface::InodeId;
 use rustc_hash::FxHashMap;
 use slab::Slab;
 use zerocopy::{FromBytes, IntoBytes};
 
-use super::exposure::FOLDER;
-use crate::machine::procfs;
+use super::exposure::{FOLDER, make_anew, path_of};
 use crate::machine::users::Uses;
 
 /// A connection, an inode and its uses, of which a free slot has none.
@@ -29,32 +26,17 @@ pub struct LockedFiles {
     slots: FxHashMap<InodeId, usize>,
 }
 
-/// It is named after the mount point, since a clean stop leaves no mount to go by.
-fn path_for(mount_point: &Path) -> io::Result<PathBuf> {
-    let namespace = procfs::open("self/ns/pid")?.metadata()?.ino();
-    // The next daemon may be of another version, so no library's hash will do.
-    let mix = |hash: u64, &byte: &u8| hash.wrapping_mul(1_000_003) ^ u64::from(byte);
-    let place = mount_point.as_os_str().as_bytes().iter().fold(0, mix);
-    Ok(Path::new(FOLDER).join(format!("locked-{namespace}-{place:x}")))
-}
-
 impl LockedFiles {
     pub fn left_at(mount_point: &Path) -> Uses {
-        let bytes = path_for(mount_point).and_then(fs::read).unwrap_or_default();
+        let bytes = fs::read(path_of(mount_point, "locked")).unwrap_or_default();
         let slots = bytes.chunks_exact(size_of::<Slot>()).flat_map(Slot::read_from_bytes);
         let listed = slots.filter(|&[.., uses]| uses != 0);
         listed.map(|[connection, inode, uses]| ((connection, inode), uses as u8)).collect()
     }
 
     pub fn keep_for(&mut self, mount_point: &Path, connection: u64) {
-        let _is_there = DirBuilder::new().mode(0o700).create(FOLDER);
-        let made = path_for(mount_point).and_then(|path| {
-            // The list's last owner may still be running, and have it open.
-            let _is_absent = fs::remove_file(&path);
-            File::create_new(path)
-        });
-        let complain = |error: &_| tracing::warn!(%error, "cannot list locked files in {FOLDER}");
-        self.file = made.inspect_err(complain).ok().map(|file| (file, connection));
+        let made = make_anew(&path_of(mount_point, "locked"), "holders will outlive their locks");
+        self.file = made.map(|file| (file, connection));
     }
 
     /// Call before the holder hears that it has the lock.

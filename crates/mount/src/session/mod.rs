@@ -62,7 +62,7 @@ use self::counts::Recounts;
 pub use self::deadlines::Deadlines;
 use self::deadlines::Timing;
 use self::entries::Departures;
-pub use self::exposure::{Legacy, may_have_lost_changes};
+pub use self::exposure::{Legacy, forget_losses, may_have_lost_changes};
 pub use self::handles::Handles;
 pub use self::intents::Region;
 use self::late_stores::LateStores;
