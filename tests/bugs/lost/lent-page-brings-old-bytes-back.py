@@ -23,7 +23,7 @@ def main():
     mapping = mmap.mmap(file, 2 * PAGE)
     child, punches = fork(lambda: store_and_load(mapping, end)), 0
     while not (ended := os.waitpid(child, os.WNOHANG))[0]:
-        assert libc.fallocate(file, PUNCH, ctypes.c_long(0), ctypes.c_long(PAGE + 2048)) == 0
+        assert libc.fallocate(file, PUNCH, ctypes.c_long(0), ctypes.c_long(PAGE + 2048)) == 0 or ctypes.get_errno() == errno.EBUSY
         punches += 1
     code = os.waitstatus_to_exitcode(ended[1])
     print(punches, "punches")

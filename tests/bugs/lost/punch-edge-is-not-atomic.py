@@ -13,7 +13,7 @@ def main():
     child = fork(load)
     while not (ended := os.waitpid(child, os.WNOHANG))[0]:
         os.pwrite(file, b"a" * 2 * PAGE, 0); turn[0] += 1
-        assert libc.fallocate(file, 3, START, 2 * PAGE - START) == 0; turn[0] += 1
+        assert libc.fallocate(file, 3, START, 2 * PAGE - START) == 0 or ctypes.get_errno() == errno.EBUSY; turn[0] += 1
     code = os.waitstatus_to_exitcode(ended[1]); print(turn[0] // 2, "punches"); assert code in (0, 1, -signal.SIGBUS)
     return code == 1
 run(main)

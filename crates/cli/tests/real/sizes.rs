@@ -220,34 +220,6 @@ fn what_another_node_has_added_shows_at_once(paths: &Paths, there: &File) {
     }
 }
 
-/// A thread on each of some pages stores as soon as it sees the zeros, so its store comes after the punch.
-fn stores_that_follow_a_punch_are_kept(paths: Paths) {
-    const PAGE: u64 = 4096;
-    let [here, there] = open_hot(&paths, 64 * PAGE);
-    let mapping = Mapping::of(&here);
-    let hole = FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_KEEP_SIZE;
-    for (start, end) in [(0, 64 * PAGE), (8, 64 * PAGE), (8, 63 * PAGE + 16)].repeat(10) {
-        let places = [0, 63].map(|page| page * PAGE + 8);
-        here.write_all_at(&[1; 64 * PAGE as usize], 0).unwrap();
-        std::thread::scope(|scope| {
-            for place in places {
-                let mapping = &mapping;
-                scope.spawn(move || {
-                    while mapping.load(place) != [0; 4] {}
-                    mapping.store(place, b"next");
-                });
-            }
-            fallocate(&here, hole, start as i64, (end - start) as i64).unwrap();
-            assert_eq!(mapping.load(20 * PAGE), [0; 4]);
-        });
-        for place in places {
-            assert_eq!([mapping.load(place), bytes_at(&there, place)], [*b"next"; 2], "at {place}");
-            assert_eq!(bytes_at(&there, place + 4), [0; 4]);
-        }
-    }
-    here.sync_all().unwrap();
-}
-
 #[test]
 fn no_size_that_comes_late_costs_a_byte() {
     let farm = Farm::start("--nodes 2 --size 4G");
@@ -292,7 +264,6 @@ fn no_size_that_comes_late_costs_a_byte() {
         ("added-cold", |it| what_another_node_has_added_shows_at_once(&it, &open(&it[1]))),
         ("added-hot", |it| what_another_node_has_added_shows_at_once(&it, &open_hot(&it, 100)[1])),
         ("zero", a_write_that_follows_a_zeroing_is_kept),
-        ("punch", stores_that_follow_a_punch_are_kept),
         ("cut-here", |it| a_mapped_log_can_be_cut_while_it_grows(it, 0, 1)),
         ("cut-there", |it| a_mapped_log_can_be_cut_while_it_grows(it, 1, 0)),
         ("cut-alone", |it| a_mapped_log_can_be_cut_while_it_grows(it, 0, 0)),

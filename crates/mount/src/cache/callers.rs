@@ -92,6 +92,15 @@ impl Watch {
 }
 
 impl KernelCache {
+    /// One of the counts that the kernel keeps of a thread's input and output.
+    pub async fn io_count(&self, thread: u32, name: &'static str) -> Option<u64> {
+        let look = async move |worker: &dyn Worker| {
+            let counts = worker.read_about_thread(thread, "io").await.ok()?;
+            crate::machine::procfs::field_of(&counts, name)?.parse().ok()
+        };
+        self.machine.start(look).await
+    }
+
     /// Ends when the thread has run, or `gives_up` holds. True in the first case.
     ///
     /// It pauses on a timer. A user can make any number of threads late, so none may keep one of ours.

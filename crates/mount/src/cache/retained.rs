@@ -188,12 +188,6 @@ impl Retained {
         self.frames.range_mut(ids(inode, &pages)).for_each(|(id, it)| it.excuse(id.page, bytes));
     }
 
-    /// The same, but only for those among `pages` that have just been written back.
-    pub fn excuse_cached(&mut self, inode: InodeId, pages: &Range<u64>, bytes: &Range<u64>) {
-        let cached = self.frames.range_mut(ids(inode, pages)).filter(|(_, it)| it.may_be_cached);
-        cached.for_each(|(id, entry)| entry.excuse(id.page, bytes));
-    }
-
     /// For a fill, which must merge the result or report its loss. A page's oldest come first.
     pub fn take_late_stores(&mut self, inode: InodeId, pages: &Range<u64>) -> Vec<LateStore> {
         let take = |(id, entry): (&FrameId, &mut Entry)| {

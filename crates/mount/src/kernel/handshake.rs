@@ -32,8 +32,6 @@ pub struct Kernel {
     pub passes_syncs_on: bool,
     /// Since Linux 6.5: a name can be made to expire without being detached.
     pub expires_names: bool,
-    /// Seen on Linux 7.3: the wipe of a punched range starts over even after dropping its last page.
-    pub wipe_always_starts_over: bool,
     /// Seen on Linux 7.3: a cached name whose check is refused is not discarded.
     pub refusal_leaves_entry: bool,
 }
@@ -71,7 +69,6 @@ pub fn answer(
     Ok(Kernel {
         passes_syncs_on,
         expires_names: offered & capability::EXPIRE_ONLY != 0,
-        wipe_always_starts_over: machine.release().is_some_and(|release| release >= (7, 3)),
         refusal_leaves_entry: machine.release().is_some_and(|release| release >= (7, 3)),
     })
 }

@@ -95,7 +95,6 @@ impl<F: Operations> Session<F> {
         if let Some(guard) = self.cache.guard_of(call.inode, call.thread()) {
             in_time(guard).await?;
         }
-        self.await_punches(Some(call.inode)).await?;
         if let Some(lapsed) = self.cache.lapsed_in(call.inode) {
             Box::pin(self.see_past(call.inode, lapsed)).await?;
         }

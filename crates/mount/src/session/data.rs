@@ -15,7 +15,7 @@ use super::Session;
 use super::appends::{Placed, Write};
 use super::call::{Call, Outcome};
 use super::deadlines::in_time;
-use crate::cache::{Found, Purpose};
+use crate::cache::{Found, Phase, Purpose};
 use crate::kernel::abi::{self, LengthOut, SeekIn, TransferIn};
 
 /// A raise of the kernel's size that takes longer is waiting for a caller that has no processor.
@@ -29,9 +29,9 @@ impl<F: Operations> Session<F> {
         let mut read = self.cache.read_arrived(inode, pages.clone());
         self.check_handle(handle).await?;
         self.cache.readers.borrow_mut().note_use(handle, call.thread());
+        self.handles.borrow_mut().note_fill(handle);
         // The kernel is given nothing for our own fills.
         let is_ours = self.cache.own_calls.aim_of(call.thread()).is_some();
-        let reader = (call.thread(), self.cache.number());
         // A file has a backlog only while it can be mapped, since a release waits for it.
         if self.fills_writable(inode) {
             if !is_ours {
@@ -43,11 +43,16 @@ impl<F: Operations> Session<F> {
             self.read_ahead(inode, &pages);
         }
         let mut passed = Vec::new();
-        let mut loan = None;
         let (mut parts, writable) = loop {
-            self.pass_punches((inode, &pages), reader, &mut loan).await?;
+            Box::pin(self.wait_for_punch((inode, handle), &pages)).await?;
+            let punch =
+                self.cache.punch_over(inode, &pages).filter(|it| it.has_reached(Phase::Held));
             let (parts, writable) = self.fetch_pages(inode, &pages).await?;
-            if self.cache.punch_in_the_way((inode, &pages), writable, loan.as_ref()).is_some() {
+            // Pages that were fetched as a punch began may be from before it.
+            let is_known = |it| punch.as_ref().is_some_and(|known| Rc::ptr_eq(known, &it));
+            if !(self.cache.punch_over(inode, &pages).is_none_or(is_known)
+                && self.pass_punch(inode, &pages, writable))
+            {
                 continue;
             }
             let given = (parts[0].len() + parts[1].len()).min(length as usize) as u64;

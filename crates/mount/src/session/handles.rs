@@ -74,6 +74,8 @@ struct Handle {
     broken: bool,
     /// Its last append landed elsewhere than the kernel believes, which has moved the position wrongly.
     is_astray: bool,
+    /// It can be mapped writable, and the kernel has asked for a page through it.
+    has_faulted: bool,
     /// The count of write-backs when it was opened, and when each thread last read through it.
     opened_at: u64,
     last_reads: SmallVec<[(u32, u64); 1]>,
@@ -121,6 +123,7 @@ impl Handles {
             _watch: watch,
             broken: false,
             is_astray: false,
+            has_faulted: false,
             opened_at,
             last_reads,
         };
@@ -189,6 +192,16 @@ impl Handles {
             file.stores
                 .get_or_insert_with(|| (self.exposure.begin_change(inode), at_risk.add(inode)));
         }
+    }
+
+    pub fn note_fill(&mut self, handle: u64) {
+        self.handles.entry(handle).and_modify(|it| it.has_faulted = it.access == Access::Both);
+    }
+
+    /// Whether a handle that can be mapped writable has ever asked for a page.
+    pub fn has_faulted(&self, inode: InodeId) -> bool {
+        let mut handles = self.files.get(&inode).into_iter().flat_map(|file| &file.handles);
+        handles.any(|handle| self.handles[handle].has_faulted)
     }
 
     pub fn has_broken_reader(&self, inode: InodeId) -> bool {

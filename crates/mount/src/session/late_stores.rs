@@ -27,7 +27,7 @@ use super::Session;
 use super::call::Outcome;
 use super::deadlines::in_time;
 use super::intents::{Pins, may_have_pinned};
-use crate::cache::{Difference, FrameId, Purpose, Retained};
+use crate::cache::{Difference, FrameId, Phase, Purpose, Retained};
 use crate::machine::{Frame, Lane, OwnFile};
 
 pub const WHOLE_FILE: Range<u64> = 0..u64::MAX;
@@ -83,13 +83,7 @@ impl<F: Operations> Session<F> {
 
     /// Call as pages come from the kernel. Returns those that need [`Self::retain`].
     pub(super) fn note_written(&self, inode: InodeId, offset: u64, data: &[u8]) -> Vec<FrameId> {
-        let pages = offset / PAGE_BYTES..(offset + data.len() as u64).div_ceil(PAGE_BYTES);
-        let wanted = self.retained().note_written(inode, pages.start, data);
-        // These were lent. The kernel is about to zero them, or to drop them with their stores.
-        if let Some(bytes) = self.cache.punch_over(inode, &pages).and_then(|it| it.being_wiped()) {
-            self.retained().excuse_cached(inode, &pages, &bytes);
-        }
-        wanted
+        self.retained().note_written(inode, offset / PAGE_BYTES, data)
     }
 
     /// Call before their write-back is answered, which keeps the pages in the cache until then.
@@ -187,7 +181,7 @@ impl<F: Operations> Session<F> {
         parts: &mut [Bytes; 2],
     ) -> Outcome {
         self.retained().note_handed_out(inode, pages, (parts[0].len() + parts[1].len()) as u64);
-        // A page that is lent must not be written before the kernel sends it.
+        // The wipe could take the store from the page, and leave it in the file.
         if self.cache.punch_over(inode, pages).is_some() {
             return Ok(());
         }
@@ -255,8 +249,12 @@ impl<F: Operations> Session<F> {
             if differences.is_empty() {
                 break;
             }
-            self.await_punches(Some(inode)).await?;
             let pages = Vec::from_iter(differences.iter().map(|it| it.id.page));
+            if let Some(punch) = self.cache.punch_of(inode)
+                && pages.iter().any(|page| punch.pages.contains(page))
+            {
+                in_time(punch.reach(Phase::Over)).await?;
+            }
             // A newer frame may be in the way. A page that stays has only had ordinary stores.
             let dropped = differences.iter().filter(|&&it| self.retained().awaits_a_merge(it));
             let recalls = dropped.map(|it| it.id.page..it.id.page + 1);

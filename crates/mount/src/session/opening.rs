@@ -211,6 +211,7 @@ impl<F: Operations> Session<F> {
         let locker = self.handles.borrow_mut().remove_locker(call.inode, locker);
         let _the_unlock_goes_on = in_time(self.drop_locks(call.inode, locker)).await;
         if self.handles.borrow().can_map(handle) {
+            self.await_punches(Some(call.inode)).await?;
             self.merge_late_stores(call.inode, WHOLE_FILE).await?;
             in_time(self.cache.backlog.landed(call.inode, &ALL_PAGES)).await?;
         }

@@ -1,21 +1,29 @@
 //! `fallocate`. A punch or a zeroing keeps the file's lock until the kernel has wiped the range from
-//! its cache, and where the file may be mapped, takes effect only then. [`Punch`] says why.
+//! its cache. `cache::punches` has the rules.
 
 use std::ops::Range;
 use std::rc::Rc;
+use std::time::Duration;
 
-use futures::future::join_all;
-use glockworks_fs::interface::{Error, InodeId, Operations, SizeHold, SpaceChange, UpperCache};
-use glockworks_runtime::{spawn, timeout};
+use futures::future::{OptionFuture, join_all};
+use glockworks_fs::interface::{Error, InodeId, Operations, SpaceChange, UpperCache};
+use glockworks_runtime::{sleep, spawn, timeout};
 use nix::errno::Errno;
-use scopeguard::ScopeGuard;
 
 use super::Session;
 use super::call::{Call, Outcome};
 use super::deadlines::in_time;
 use super::sizes::LONGEST_HOLD;
-use crate::cache::{Effect, Loan, Order, Phase, Punch};
+use crate::cache::{Effect, Phase};
 use crate::kernel::abi::AllocateIn;
+use crate::runs::overlap;
+
+/// For a thread that is using a page to ask for it again, once it has been recalled.
+const USUAL_RETURN: Duration = Duration::from_millis(1);
+/// A wipe that takes longer may be waiting for a fill.
+const USUAL_WIPE: Duration = Duration::from_millis(20);
+/// The kernel adds each dirty page that a thread drops to this count of the thread's.
+const DROPPED: &str = "cancelled_write_bytes:";
 
 impl<F: Operations> Session<F> {
     pub(super) async fn change_space(self: &Rc<Self>, call: &mut Call) -> Outcome {
@@ -30,10 +38,6 @@ impl<F: Operations> Session<F> {
             libc::FALLOC_FL_ZERO_RANGE => SpaceChange::Zero { keep_size },
             _ => return Err(Errno::EOPNOTSUPP.into()),
         };
-        let defers = !matches!(change, SpaceChange::Allocate { .. }) && self.fills_writable(inode);
-        if defers && !in_time(self.cache.can_follow_wipe(thread)).await? {
-            return Err(Errno::EOPNOTSUPP.into());
-        }
         self.merge_late_stores(inode, bytes.clone()).await?;
         self.drop_privileges(call).await?;
         let admit_size = async || match keep_size {
@@ -45,121 +49,102 @@ impl<F: Operations> Session<F> {
             return call.reply(&());
         };
 
-        // However this ends, even by a fencing, the range stays closed until any wipe is over.
-        let cache = Rc::clone(&self.cache);
+        let earlier = self.cache.punch_of(inode);
+        in_time(OptionFuture::from(earlier.as_ref().map(|it| it.reach(Phase::Over)))).await?;
+        let (cache, may_be_mapped) = (Rc::clone(&self.cache), self.fills_writable(inode));
         let punch = scopeguard::guard(cache.begin_punch(inode, &bytes, thread), move |punch| {
-            punch.enter(Phase::Released);
-            if !cache.is_pending(inode, |it| it.effect == Effect::Wipe) {
-                return cache.end_punch(&punch);
-            }
-            spawn(async move {
-                cache.see_landed(inode, |it| it.effect == Effect::Wipe).await;
-                cache.end_punch(&punch);
-            });
+            cache.end_punch(&punch);
         });
         in_time(self.cache.recall_pages(inode, punch.pages.clone(), false)).await?;
-        if !defers {
-            in_time(self.filesystem.clear(&hold, bytes.clone(), change)).await??;
-            punch.enter(Phase::Held);
-        } else if punch.is_crowded() {
-            return Err(Errno::EBUSY.into());
+        let mut dropped = None;
+        if may_be_mapped {
+            dropped = in_time(self.cache.io_count(thread, DROPPED)).await?;
+            if self.handles.borrow().has_faulted(inode) {
+                sleep(USUAL_RETURN).await;
+            }
+            if punch.is_in_use.get() {
+                return Err(Errno::EBUSY.into());
+            }
         }
+        in_time(self.filesystem.clear(&hold, bytes.clone(), change)).await??;
+        punch.enter(Phase::Held);
         admit_size().await?;
-        self.cache.send_size(inode, thread, 0, Effect::Wipe);
-        self.cache.answer_punch(&punch);
-        let unfinished = (self.begin_change(inode), self.cache.at_risk.add(inode));
-        call.reply(&())?;
-        let session = Rc::clone(self);
-        self.start(None, async move {
-            session.follow_wipe(&punch, hold, bytes, change).await;
-            drop(unfinished);
-        });
-        Ok(())
-    }
-
-    async fn follow_wipe(
-        &self,
-        punch: &Punch,
-        hold: SizeHold,
-        bytes: Range<u64>,
-        change: SpaceChange,
-    ) {
-        let inode = hold.attributes.inode;
-        let recall = || self.cache.recall_pages(inode, punch.pages.clone(), false);
-        let wiped = self.cache.see_landed(inode, |it| it.effect == Effect::Wipe);
-        if punch.has_taken_effect() {
-            let _in_time = timeout(LONGEST_HOLD, wiped).await;
-            return drop(recall());
-        }
-        // The call has succeeded, so a fencing or damage is reported as it is for a write.
-        let mut loss = scopeguard::guard(Error::Fenced, |error| {
-            tracing::warn!(inode = inode.0, %error, "a punch is lost");
-            let mut handles = self.handles.borrow_mut();
-            handles.note_loss(inode, Errno::from_raw(error.errno()));
-            if error == Error::Fenced {
-                handles.note_fenced_with_changes(inode);
+        let wipe = self.cache.send_size(inode, thread, 0, Effect::Wipe);
+        let cache = Rc::clone(&self.cache);
+        let held = scopeguard::guard(Rc::clone(&punch), |punch| {
+            if !punch.has_reached(Phase::Over) {
+                punch.enter(Phase::Released);
             }
         });
-        if timeout(LONGEST_HOLD, wiped).await.is_ok() {
-            // Those that must follow the punch join the backlog only in the next phase.
-            let earlier_stores = self.cache.backlog.landed(inode, &punch.pages);
-            punch.enter(Phase::Wiped);
-            earlier_stores.await;
-            punch.await_loans().await;
-        } else {
-            punch.enter(Phase::Overdue);
-            recall().await;
-        }
-        match self.filesystem.clear(&hold, bytes, change).await {
-            Ok(()) => _ = ScopeGuard::into_inner(loss),
-            Err(error) => *loss = error,
-        }
-        self.cache.attributes_changed(inode);
-        drop(recall());
+        self.parked.spawn(async move {
+            let _in_time = timeout(LONGEST_HOLD, held.reach(Phase::Over)).await;
+            drop(cache.recall_pages(inode, held.pages.clone(), false));
+            drop((held, hold));
+        });
+        // This outlives a fencing, as the wipe can.
+        let (cache, handles) = (Rc::clone(&self.cache), Rc::clone(&self.handles));
+        spawn(async move {
+            cache.see_landed(inode, |it| it.number == wipe).await;
+            if punch.may_drop_stores.get()
+                && (dropped.is_none() || cache.io_count(thread, DROPPED).await != dropped)
+            {
+                tracing::warn!(inode = inode.0, "a punch has wiped stores that raced with it");
+                handles.borrow_mut().note_loss(inode, Errno::EIO);
+            }
+        });
+        call.reply(&())
     }
 
-    /// For a read, with its thread and the number that it came with. Ends when no punch keeps its pages back.
-    pub(super) async fn pass_punches(
+    /// For a fill through a handle. Ends when it is worth fetching the pages.
+    pub(super) async fn wait_for_punch(
         &self,
-        (inode, pages): (InodeId, &Range<u64>),
-        reader: (u32, u64),
-        loan: &mut Option<Loan>,
+        (inode, handle): (InodeId, u64),
+        pages: &Range<u64>,
     ) -> Outcome {
-        while let Some(punch) =
-            self.cache.punch_in_the_way((inode, pages), self.fills_writable(inode), loan.as_ref())
+        let Some(punch) = self.cache.punch_over(inode, pages) else { return Ok(()) };
+        let may_be_dropped = overlap(&punch.whole, pages) && self.fills_writable(inode);
+        if !punch.has_reached(Phase::Held) && self.handles.borrow().can_map(handle) {
+            // The kernel also reads around a fault that is outside the range.
+            if pages.end - pages.start > 1 {
+                return Err(Error::OnePageAtATime.into());
+            }
+            punch.is_in_use.set(true);
+        }
+        in_time(punch.reach(Phase::Held)).await?;
+        if may_be_dropped {
+            let _or_it_waits_for_us = timeout(USUAL_WIPE, punch.reach(Phase::Over)).await;
+        }
+        // A late wipe would undo what has followed the punch.
+        while punch.has_reached(Phase::Released)
+            && in_time(timeout(USUAL_WIPE, punch.reach(Phase::Over))).await?.is_err()
         {
-            loan.take();
-            *loan = in_time(Box::pin(self.cache.wait_to_fill(punch, pages, reader))).await??;
+            if self.cache.is_blocked_on_a_page(punch.thread).await {
+                return Err(Error::Unavailable("a punch of this page is late".into()).into());
+            }
         }
         Ok(())
     }
 
-    /// The punch that must take effect before these dirty pages go to the file.
-    pub(super) async fn punch_to_follow(
-        &self,
-        inode: InodeId,
-        pages: &Range<u64>,
-    ) -> Option<Rc<Punch>> {
-        let punch = self.cache.punch_over(inode, pages).filter(|it| !it.has_taken_effect())?;
-        let order = Box::pin(self.cache.order_of_store(&punch, pages)).await;
-        // While the supervisor answers writes in our place, the wipe does not wait for them.
-        if order == Order::Unknown || !self.cache.link.has_caught_up() {
-            tracing::warn!(inode = inode.0, "a late punch may have wiped stores that followed it");
-            self.handles.borrow_mut().note_loss(inode, Errno::EIO);
+    /// Whether a punch lets these pages be handed out in this poll.
+    pub(super) fn pass_punch(&self, inode: InodeId, pages: &Range<u64>, writable: bool) -> bool {
+        let Some(punch) = self.cache.punch_over(inode, pages) else { return true };
+        let passes = punch.has_reached(Phase::Held) && !punch.has_reached(Phase::Released);
+        if passes && writable && overlap(&punch.whole, pages) {
+            punch.may_drop_stores.set(true);
         }
-        (order == Order::After).then_some(punch)
+        passes
     }
 
-    /// For a call that takes no lock, and must see what has been punched in `inode`, or in any file.
-    /// A `syncfs` waits only for punches that have been answered, since another may be waiting for it.
+    /// For a sync or a close, which must hear of the stores that a wipe has dropped from `inode`, or
+    /// from any file.
     pub(super) async fn await_punches(&self, inode: Option<InodeId>) -> Result<(), Errno> {
         let mut punches = match inode {
             Some(inode) => Vec::from_iter(self.cache.punch_of(inode)),
             None => self.cache.all_punches(),
         };
-        punches.retain(|punch| inode.is_some() || punch.being_wiped().is_some());
+        punches.retain(|punch| punch.may_drop_stores.get());
         if !punches.is_empty() {
-            in_time(Box::pin(join_all(punches.iter().map(|punch| punch.effect())))).await?;
+            in_time(Box::pin(join_all(punches.iter().map(|it| it.reach(Phase::Over))))).await?;
         }
         Ok(())
     }

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{OptionFuture, join_all};
+use futures::future::join_all;
 use glockworks_fs::interface::{Deadline, Error, InodeId, Operations, PAGE_BYTES};
 use glockworks_runtime::{sleep, timeout};
 use nix::errno::Errno;
@@ -80,11 +80,9 @@ impl<F: Operations> Session<F> {
             handles.note_fenced_with_changes(inode);
             handles.note_loss(inode, Errno::EIO);
         });
-        let punch = self.punch_to_follow(inode, &pages).await;
         let earlier = self.cache.backlog.landed(inode, &pages);
         let mut store = Box::pin(async move {
             earlier.await;
-            OptionFuture::from(punch.as_deref().map(|punch| punch.effect())).await;
             let stored = session.outwait_outages(inode, offset, data).await;
             let outcome = stored.clone().map_err(|error| session.lose_stores(inode, &error));
             if stored != Err(Error::Fenced) {

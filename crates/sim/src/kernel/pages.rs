@@ -283,10 +283,14 @@ impl Thread {
 
     async fn go_over_pages(&self, inode: &Inode, bytes: Range<u64>) {
         let whole = bytes.start.div_ceil(PAGE_BYTES)..bytes.end / PAGE_BYTES;
+        let remove = |page: &Page| {
+            self.activity.dirty_pages_dropped.update(|it| it + u64::from(page.is_dirty.get()));
+            inode.pages.remove(page);
+        };
         for page in inode.pages.within(whole.clone()) {
             page.mapped_by.take();
             if page.is_idle() {
-                inode.pages.remove(&page);
+                remove(&page);
             }
         }
         let touched = pages_under(&bytes);
@@ -300,7 +304,7 @@ impl Thread {
                 {
                     self.within("truncate_inode_partial_folio", self.wait_for_write(&page)).await;
                     match whole.contains(&index) {
-                        true => inode.pages.remove(&page),
+                        true => remove(&page),
                         false => page.zero(&bytes),
                     }
                     break;
@@ -319,7 +323,7 @@ impl Thread {
             for page in batch {
                 if let Some(_locked) = self.lock_page(&page).await {
                     self.wait_for_write(&page).await;
-                    inode.pages.remove(&page);
+                    remove(&page);
                 }
             }
         }

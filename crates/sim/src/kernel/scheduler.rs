@@ -75,6 +75,7 @@ pub struct Activity {
     pub starved_with_a_page: Cell<Option<Duration>>,
     /// A script has it show no stack, as on a kernel that is built without them.
     pub hides_stack: Cell<bool>,
+    pub dirty_pages_dropped: Cell<u64>,
     state: Cell<State>,
     waker: Cell<Option<Waker>>,
     computed: Cell<Duration>,
@@ -95,6 +96,7 @@ impl Activity {
             starved_after,
             starved_with_a_page: Cell::default(),
             hides_stack: Cell::default(),
+            dirty_pages_dropped: Cell::default(),
             state,
             waker,
             computed,
@@ -158,7 +160,8 @@ impl Activity {
             "syscall" => {
                 format!("{} 0x0 0x0 0x0 0x0 0x0 0x0 0x7000 0x4000\n", self.system_call.get())
             }
-            "maps" | "io" => String::new(),
+            "maps" => String::new(),
+            "io" => format!("cancelled_write_bytes: {}\n", self.dirty_pages_dropped.get() << 12),
             "stack" if self.hides_stack.get() => String::new(),
             "stack" if self.state.get() == State::Runnable => {
                 let frames = self.frames.borrow();

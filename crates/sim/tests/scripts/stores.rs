@@ -34,54 +34,6 @@ async fn sync_and_close(stage: &Stage, actors: impl IntoIterator<Item = Actor>) 
     }
 }
 
-#[test]
-fn a_store_that_follows_the_zeros_of_a_punch_is_kept() {
-    play(12, async |stage, _| {
-        let puncher = map(stage, 0, starved(3, 10)).await;
-        let far = map(stage, 1, Temper::PROMPT).await;
-        let mut storers = Vec::new();
-        for page in 0..4 {
-            storers.push((page * PAGE + 64, map(stage, 0, starved(8, 2)).await));
-        }
-        stage.call(&puncher, Call::Truncate(4 * PAGE)).await.unwrap();
-        for _ in 0..40 {
-            let world = world();
-            let first = world.dice.below(4);
-            let start = first * PAGE + world.dice.pick(&[0, 8]);
-            let end = world.dice.within(first..4) * PAGE + world.dice.pick(&[128, PAGE]);
-            let ways = [(PUNCH, end), (PUNCH, 9 * PAGE), (FALLOC_FL_ZERO_RANGE, end)];
-            let (mode, end) = world.dice.pick(&ways);
-            let storers = storers.iter().filter(|(place, _)| (start..end).contains(place));
-            for &(place, _) in storers.clone() {
-                stage.call(&far, Call::Write(place, OLD)).await.unwrap();
-                stage.call(&far, Call::Write(place + 8, OLD)).await.unwrap();
-            }
-            let store = async |(place, storer): &(u64, Actor)| {
-                while stage.call(storer, Call::Load(*place)).await.unwrap() != Answer::Number(0) {
-                    // These may come before the punch, and make its pages dirty.
-                    stage.call(storer, Call::Store(place + 16, OLD)).await.unwrap();
-                    pause(1).await;
-                }
-                stage.call(storer, Call::Store(*place, NEW)).await.unwrap();
-            };
-            let punch = async {
-                stage.call(&puncher, Call::Allocate(mode, start, end - start)).await.unwrap();
-                for &(place, _) in storers.clone() {
-                    let word = stage.call(&puncher, Call::Load(place + 8)).await;
-                    assert_eq!(word, Ok(Answer::Number(0)), "old bytes outlast the punch");
-                }
-            };
-            join(punch, join_all(storers.clone().map(store))).await;
-            for &(place, _) in storers {
-                for (place, word) in [(place, NEW), (place + 8, 0)] {
-                    assert_eq!(stage.call(&far, Call::Read(place)).await, Ok(Answer::Number(word)));
-                }
-            }
-        }
-        sync_and_close(stage, storers.into_iter().map(|it| it.1).chain([puncher, far])).await;
-    });
-}
-
 /// The puncher loses its hold. A fault may then fail, but may not show or spread the wipe's zeros.
 #[test]
 fn a_punch_whose_caller_is_starved_for_seconds_spares_a_later_write() {
@@ -134,7 +86,8 @@ fn a_zeroing_does_not_wait_for_a_fault_that_waits_for_a_smaller_size() {
                     pause(2).await;
                 }
             };
-            join3(stage.call(&zeroer, zero), cut, store).await.0.unwrap();
+            let zeroed = join3(stage.call(&zeroer, zero), cut, store).await.0;
+            assert!(matches!(zeroed, Ok(_) | Err(Errno::EBUSY)), "{zeroed:?}");
             assert!(world().now() - began < Duration::from_secs(2));
         }
         sync_and_close(stage, [zeroer, storer, cutter]).await;

@@ -34,7 +34,7 @@ impl KernelCache {
             if matches!(code, opcode::READ | opcode::WRITE) {
                 self.sizes.ledger.borrow_mut().doubt_extension(file, |it| it.thread == thread);
             }
-            // A read ahead can be from before the call. A punch takes effect on this proof.
+            // A read ahead can be from before the call.
             let may_be_early = request.may_be_in_background();
             self.land(file, |it| {
                 it.thread == thread && !(may_be_early && it.effect == Effect::Wipe)
@@ -116,10 +116,7 @@ impl KernelCache {
 
     async fn see_run(&self, inode: InodeId, entry: Pending) {
         let Pending { thread, effect, .. } = entry;
-        if effect == Effect::Wipe {
-            return self.see_wipe_end(inode, thread).await;
-        }
-        if effect == Effect::Cut {
+        if matches!(effect, Effect::Cut | Effect::Wipe) {
             // It can be busy or blocked long before it is done, but it will not rest.
             while !self.is_at_rest(thread).await {
                 sleep(USUAL_SILENCE).await;

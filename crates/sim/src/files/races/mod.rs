@@ -154,7 +154,14 @@ impl Stage {
     pub async fn end(self) {
         let actors = self.actors.take();
         join_all(actors.iter().map(|actor| self.call(actor, Call::Close))).await;
-        let history = self.history.take();
+        let mut history = self.history.take();
+        // A punch may be refused beside a fault, and must then have changed no byte.
+        history.retain(|it| {
+            !matches!(
+                (&it.call, &it.answer),
+                (Call::Allocate(1.., ..), Err(nix::errno::Errno::EBUSY))
+            )
+        });
         if let Err(verdict) = judge::judge(&history) {
             verdict.story.iter().for_each(|event| note(format_args!("{event}")));
             panic!("no order of the calls explains {}", verdict.culprit);
