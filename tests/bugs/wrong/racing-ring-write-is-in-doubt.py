@@ -1,5 +1,5 @@
 """A program writes through an io_uring at the end of a file, just as another node appends. The write gives EAGAIN. If its entry is at once filled in
-with an append of the same bytes, it is appended. Right: as on Linux, it goes to its offset both times."""
+with an append of the same bytes, it is appended. Right: it goes to its offset, or is refused."""
 from tools import *
 def race(name, is_used_again):
     here, there, ring = os.open(M[0] + name, os.O_CREAT | os.O_WRONLY), os.open(M[1] + name, os.O_WRONLY | os.O_APPEND), Ring()
@@ -11,5 +11,5 @@ def race(name, is_used_again):
     time.sleep(0.3), os.kill(pid("node-0"), signal.SIGCONT), other.join()
     result, found = ring.result(), open(M[2] + name, "rb").read(); print(f"the write gave {errno.errorcode.get(-result, result)}, and the file has {found}")
     assert result in (4, -errno.EAGAIN) and (b"ours" in found) == (result == 4)
-    return not found.startswith(b"headours")
+    return result > 0 and not found.startswith(b"headours")
 run(lambda: any([race("/intact", False), race("/used-again", True)]))

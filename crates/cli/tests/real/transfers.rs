@@ -76,7 +76,10 @@ fn appends_that_race_are_all_kept_or_refused(paths: Paths, way: Way, may_refuse:
         let log = open(path);
         for _ in 0..200 {
             while let Err(error) = way.write(&log, record, 0, RWF_APPEND) {
-                assert!(may_refuse && error == Errno::EAGAIN, "{way:?}: {error}");
+                assert!(
+                    (may_refuse || way.is_a_ring()) && error == Errno::EAGAIN,
+                    "{way:?}: {error}"
+                );
             }
         }
     };

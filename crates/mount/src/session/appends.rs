@@ -10,9 +10,8 @@
 //! | No size that the kernel had | By the intent | It is no append |
 //! | A size that is out of date | By the intent | By the intent |
 //!
-//! An entry of a submission queue may be another write's, so it is never believed where that could
-//! destroy bytes. One that has the write's own bytes is believed if it says to append. A write that
-//! stays in doubt is done only if the file ends at its offset.
+//! An entry of a submission queue may be another write's, so it never makes a write append, nor puts
+//! one over other bytes. A write that stays in doubt is done only if the file ends at its offset.
 
 use bytes::Bytes;
 use futures::future::OptionFuture;
@@ -21,8 +20,9 @@ use nix::errno::Errno;
 
 use super::Session;
 use super::call::{Call, Outcome};
+use super::deadlines::in_time;
 use super::intents::{Direction, Intent, Piece, Proof};
-use super::long_appends::{SEGMENTS_IN_A_PIECE, Share, Unfinished};
+use super::long_appends::{SEGMENTS_IN_A_PIECE, Unfinished, WRITTEN};
 use crate::supervisor::HIDDEN_END;
 
 pub struct Write {
@@ -39,55 +39,56 @@ pub struct Placed {
     pub may_be_an_append: bool,
 }
 
-/// That of the whole call, if all the intents that have some proof agree on it.
-fn length_of(intents: &[Intent]) -> Option<u64> {
-    let mut lengths = intents.iter().filter(|it| it.proof != Proof::Fits).map(|it| it.length);
-    let length = lengths.next()?;
-    length.filter(|_| lengths.all(|other| other == length))
+fn is_certain(intents: &[Intent]) -> bool {
+    intents.iter().any(|it| it.proof == Proof::Certain)
 }
 
 impl<F: Operations> Session<F> {
     pub(super) async fn place_write(&self, call: &Call, write: &Write) -> Outcome<Placed> {
         let (inode, thread, offset) = (call.inode, call.thread(), write.offset);
         let previous = self.handles.borrow_mut().replace_append(inode, None);
-        let mut previous = previous.filter(|it| it.leads_to(thread, offset));
+        let mut previous = previous.filter(|it| (it.thread, it.next) == (thread, offset));
         let may_be_the_end = offset >= HIDDEN_END || self.cache.ends().contains(inode, offset);
         let length = write.data.len() as u64;
-        let mut share = Share { thread, offset, length, total: None, call: None };
+        let mut may_go_on = length >= SEGMENTS_IN_A_PIECE;
         let direction = Direction::Write { handle_appends: write.handle_appends };
-        let written = Some((write.data.clone(), previous.and_then(|it| it.done).unwrap_or(0)));
-        let piece =
-            || Piece { direction, bytes: offset..offset + length, written: written.clone() };
-        let look = || Box::pin(self.intents_behind(call, piece()));
+        let look = || {
+            Box::pin(self.intents_behind(call, Piece { direction, bytes: offset..offset + length }))
+        };
         let was_refused = write.is_direct
             && self.handles.borrow_mut().refused(inode).is_some_and(|it| it.take(&write.data));
-        // If no call begins with it, the kernel has sent it again, and would go on after `EAGAIN`.
-        if was_refused && look().await?.iter().all(|it| it.proof == Proof::Fits) {
+        // A ring has sent it again, and would go on after `EAGAIN`.
+        if was_refused && !is_certain(&look().await?) {
             return Err(Errno::EBUSY.into());
         }
-        // Whether this is a call's first piece can be learnt only now, though it matters only later.
-        let is_counted = write.handle_appends && share.length >= SEGMENTS_IN_A_PIECE;
-        let seen = if is_counted { look().await.ok() } else { None };
+        let is_counted = write.handle_appends && may_go_on
+            || previous.is_some_and(|it| it.call.is_some() || it.end != offset);
         let at = match (may_be_the_end, write.handle_appends) {
-            _ if seen.is_some() || previous.is_some_and(|it| !it.needs_no_look()) => None,
+            _ if is_counted => None,
             (true, _) => Some(WriteAt::ExpectedEnd(offset)),
             (false, false) => Some(WriteAt::Offset(offset)),
             (false, true) => None,
         };
+        let mut count = None;
         let placed = match OptionFuture::from(at.map(|at| self.write_at(inode, at, write))).await {
             None | Some(Err(Error::Misplaced)) => {
-                let intents = if let Some(seen) = seen { seen } else { look().await? };
-                share.total = length_of(&intents);
-                if share.total > Some(length) {
-                    share.call = Box::pin(self.writes_before(call)).await?;
+                let intents = look().await?;
+                let may_be_repeated = write.is_direct && !is_certain(&intents);
+                let is_whole =
+                    |it: &Intent| it.proof == Proof::Certain && it.length == Some(length);
+                if !intents.is_empty() && intents.iter().all(is_whole) {
+                    (previous, may_go_on) = (None, false);
+                } else if may_go_on || previous.is_some() {
+                    count = in_time(Box::pin(self.cache.io_count(thread, WRITTEN))).await?;
+                    previous = previous
+                        .filter(|it| it.call.zip(count).is_none_or(|(one, other)| one == other));
                 }
-                previous = previous.filter(|it| it.may_go_on_with(share));
                 let end = previous.map_or(WriteAt::End, |it| WriteAt::ExactEnd(it.end));
                 let placed = self.place_by_intent(inode, write, &intents, may_be_the_end, end);
                 Box::pin(placed).await.inspect_err(|_| {
                     if let Some(refused) = self.handles.borrow_mut().refused(inode)
-                        && write.is_direct
-                        && previous.and_then(|it| it.done).and(share.total).is_some()
+                        && may_be_repeated
+                        && previous.is_some()
                     {
                         refused.note(&write.data);
                     }
@@ -95,10 +96,11 @@ impl<F: Operations> Session<F> {
             }
             Some(placed) => placed?,
         };
-        let unfinished = Unfinished::after(previous, share, placed.offset + share.length);
-        self.handles
-            .borrow_mut()
-            .replace_append(inode, unfinished.filter(|_| placed.may_be_an_append));
+        let (next, end) = (offset + length, placed.offset + length);
+        if may_go_on && placed.may_be_an_append {
+            let unfinished = Unfinished { thread, next, end, call: count };
+            self.handles.borrow_mut().replace_append(inode, Some(unfinished));
+        }
         Ok(placed)
     }
 
@@ -114,9 +116,8 @@ impl<F: Operations> Session<F> {
         let &Write { offset, handle_appends, .. } = write;
         let direction = Direction::Write { handle_appends };
         let all_say = |appends| intents.iter().all(|it| it.appends(direction) == appends);
-        let has = |proof| intents.iter().any(|it| it.proof == proof);
-        let is_known = has(Proof::Certain);
-        let is_likely = may_be_the_end && (handle_appends || has(Proof::HasTheBytes));
+        let is_known = is_certain(intents);
+        let is_likely = may_be_the_end && handle_appends;
         let at = if all_say(true) && (is_known || is_likely) {
             end
         } else if all_say(false) && (is_known || !intents.is_empty() && !may_be_the_end) {
@@ -137,13 +138,10 @@ impl<F: Operations> Session<F> {
             placed => return Ok(placed?),
         }
         let file = self.filesystem.attributes(inode).await?.value;
-        // We have made that size up, so the offset has come from the kernel and not from the program.
-        if file.size < HIDDEN_END && write.offset >= HIDDEN_END {
-            return Ok(self.write_at(inode, WriteAt::End, write).await?);
-        }
         self.admit_shown(&file).await?;
         self.cache.forget_old_ends(inode);
-        Err(Errno::EAGAIN.into())
+        // An offset that could be a hidden end would be in doubt at every try.
+        Err(if write.offset >= HIDDEN_END { Errno::EFBIG } else { Errno::EAGAIN }.into())
     }
 
     async fn write_at(&self, inode: InodeId, at: WriteAt, write: &Write) -> Result<Placed, Error> {

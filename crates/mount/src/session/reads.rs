@@ -108,7 +108,7 @@ impl<F: Operations> Session<F> {
         began: u64,
     ) -> Outcome {
         let bytes = offset..offset + data.len() as u64;
-        let piece = Piece { direction: Direction::Read, bytes, written: None };
+        let piece = Piece { direction: Direction::Read, bytes };
         let arguments = self.callers_arguments(call, piece.direction).await?;
         let device = self.cache.device.get();
         let find = async move |look: &Look| find_destination(look, device).await;

@@ -19,12 +19,10 @@ mod locks;
 mod memory;
 mod pins;
 
-use std::collections::BTreeSet;
 use std::collections::hash_map::Entry;
 use std::ops::Range;
 use std::time::Duration;
 
-use bytes::Bytes;
 use glockworks_fs::interface::{Deadline, InodeId, Operations};
 use glockworks_runtime::now;
 use nix::errno::Errno;
@@ -38,14 +36,11 @@ pub use self::pins::{Pins, may_have_pinned};
 use super::Session;
 use super::call::Call;
 use super::deadlines::in_time;
-use super::long_appends::fill_a_piece;
 use crate::machine::{Lane, Unseen, Worker};
 
 /// A program decides how much there is to look through. Beyond these, its intents count as unknown.
 const LONGEST_BATCH: u64 = 4096;
 const MOST_QUEUES: usize = 256;
-/// Of a write's data, with each entry's buffers.
-const BYTES_COMPARED: usize = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Direction {
@@ -57,8 +52,6 @@ pub enum Direction {
 pub struct Piece {
     pub direction: Direction,
     pub bytes: Range<u64>,
-    /// For a write, its data, and how far into its call that is unless it is at the start.
-    pub written: Option<(Bytes, u64)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -78,8 +71,6 @@ pub struct Intent {
 pub enum Proof {
     /// It is such an entry.
     Fits,
-    /// It is such an entry, names the request's file, and has the request's bytes as a piece of its own.
-    HasTheBytes,
     Certain,
 }
 
@@ -164,14 +155,7 @@ impl Look<'_> {
                 if regions.is_empty() {
                     return vec![Intent::OF_THE_KERNEL];
                 }
-                let queued = self.queued(&regions).await.unwrap_or_default();
-                let mut intents = self.those_that_fit(queued).await;
-                for intent in &mut intents {
-                    if let Some(length) = self.length_if_it_has_the_bytes(intent).await {
-                        (intent.length, intent.proof) = (Some(length), Proof::HasTheBytes);
-                    }
-                }
-                intents
+                self.those_that_fit(self.queued(&regions).await.unwrap_or_default()).await
             }
         }
     }
@@ -205,27 +189,6 @@ impl Look<'_> {
             }
         }
         Some(queued)
-    }
-
-    async fn length_if_it_has_the_bytes(&self, intent: &Intent) -> Option<u64> {
-        let (data, done) = self.piece.written.as_ref()?;
-        let buffers = intent.buffers_in(&self.process).await?;
-        let (whole, length) = (data.len() as u64, length_of(&buffers));
-        let data = &data[..data.len().min(BYTES_COMPARED)];
-        let could_be_a_piece = |&start: &u64| {
-            let parts = part_of(&buffers, start..start + whole);
-            parts.is_some_and(|parts| start + whole == length || fill_a_piece(&parts))
-        };
-        'starts: for start in BTreeSet::from([0, *done]).into_iter().filter(could_be_a_piece) {
-            let mut rest = data;
-            for part in part_of(&buffers, start..start + data.len() as u64)? {
-                let found = self.process.read(part).await?;
-                let Some(after) = rest.strip_prefix(&found[..]) else { continue 'starts };
-                rest = after;
-            }
-            return Some(length);
-        }
-        None
     }
 
     async fn batch(&self, address: u64, count: u64, word: usize) -> Option<Vec<Intent>> {
@@ -331,15 +294,6 @@ impl<F: Operations> Session<F> {
         }
         self.look_into_caller(call, arguments, piece, async |look: &Look| look.intents().await)
             .await
-    }
-
-    /// How many `write`s and the like the caller has finished. `None` if the kernel does not count them.
-    pub(super) async fn writes_before(&self, call: &Call) -> Result<Option<u64>, Errno> {
-        let thread = call.thread();
-        let look = async move |worker: &dyn Worker| {
-            Process { worker, thread }.field("io", "syscw:").await?.parse().ok()
-        };
-        in_time(self.cache.machine.start(look)).await
     }
 
     /// Fails if `/proc` cannot be read, since any guess could lose data.
