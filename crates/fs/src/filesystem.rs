@@ -403,6 +403,10 @@ impl Operations for Filesystem {
         call!(self.sync(inode))
     }
 
+    async fn gather_stores(&self, inode: InodeId) -> Result<()> {
+        call!(self.gather_stores(inode))
+    }
+
     async fn sync_own(&self, inode: InodeId) -> Result<()> {
         call!(self.sync_own(inode))
     }

@@ -371,6 +371,11 @@ pub trait UpperCache {
         Box::pin(async {})
     }
 
+    /// Whether it has writable pages of `inode`, or is waiting for any pages.
+    fn may_store(&self, _inode: InodeId) -> bool {
+        true
+    }
+
     /// A count that rises while a long recall of the file's pages is getting on.
     fn recall_progress(&self, _inode: InodeId) -> u64 {
         0
@@ -531,6 +536,11 @@ pub trait Operations: 'static {
 
     /// Makes durable every node's changes to `inode`, except other nodes' stores to a hot file.
     async fn sync(&self, inode: InodeId) -> Result<()>;
+
+    /// Makes durable the stores that [`Operations::sync`] leaves out.
+    async fn gather_stores(&self, _inode: InodeId) -> Result<()> {
+        Ok(())
+    }
 
     /// Makes durable all that was written to `inode`, or read from it, through this node. It waits
     /// for no lock.

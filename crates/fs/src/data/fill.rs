@@ -148,6 +148,9 @@ impl Node {
         let Some(deferred) = held.deferred() else {
             return self.read_pages(&held, pages, None).await;
         };
+        if writable {
+            self.become_storer(&held, &deferred).await?;
+        }
         deferred.pages.note_fill();
         let (guesses, count) = (&deferred.guesses, pages.end - pages.start);
         let wanted = match count {

@@ -14,6 +14,7 @@ mod open;
 mod read;
 mod seek;
 mod shape;
+mod storers;
 mod straddles;
 mod unwritten;
 mod watchers;

@@ -115,7 +115,12 @@ impl Node {
         let upper_tenures = || upper_locks.map(|lock| self.member.tenure(lock));
         let tenures_before = upper_tenures();
         let held = self.lock(inode, mode).await?;
-        held.deferred().inspect(|deferred| deferred.pages.note_fill());
+        if let Some(deferred) = held.deferred() {
+            if mode == Mode::Exclusive {
+                self.become_storer(&held, &deferred).await?;
+            }
+            deferred.pages.note_fill();
+        }
         let _pages = self.lock_pages(&held, page..page + 2, mode).await?;
         let data = self.read_pages(&held, page..page + 1, None).await?;
         if upper_tenures() == tenures_before {

@@ -72,6 +72,8 @@ pub(crate) struct Watching {
 #[derive(Default)]
 pub(crate) struct Watchers {
     members: RefCell<BTreeMap<Incarnation, Watcher>>,
+    /// See [`super::storers`]. Each has the number that its latest word was given.
+    pub(crate) storers: RefCell<BTreeMap<Incarnation, u64>>,
     /// The greatest size that they are to be told.
     wanted: Cell<u64>,
     /// The greatest size that a host has read or written, which may not be durable yet.
@@ -115,9 +117,11 @@ impl Node {
         known.take_if(|(known, _)| *known != tenure);
         let from_the_grant = || {
             let own = state.is_deferred().then(|| self.member.incarnation());
-            let members = self.member.watchers(lock).into_iter().chain(own);
-            let members = RefCell::new(members.map(|it| (it, Watcher::default())).collect());
-            (tenure, Rc::new(Watchers { members, ..Watchers::default() }))
+            let all = Vec::from_iter(self.member.watchers(lock).into_iter().chain(own));
+            let storers =
+                RefCell::new(all.iter().filter(|_| own.is_some()).map(|&it| (it, 0)).collect());
+            let members = RefCell::new(all.iter().map(|&it| (it, Watcher::default())).collect());
+            (tenure, Rc::new(Watchers { members, storers, ..Watchers::default() }))
         };
         Rc::clone(&known.get_or_insert_with(from_the_grant).1)
     }
@@ -235,7 +239,7 @@ impl Node {
 
     /// Returns whether `to` is still a watcher. A node that is marked dead can answer from its
     /// caches until its lease has run out, which is certain only once it has left the view.
-    async fn tell(&self, to: Incarnation, inode: InodeId, message: Message<()>) -> bool {
+    pub(super) async fn tell(&self, to: Incarnation, inode: InodeId, message: Message<()>) -> bool {
         while self.member.view().members.contains_key(&to) {
             let answer =
                 timeout(ANSWER_PATIENCE, self.member.call_about(inode.0, to, message.encode()));

@@ -86,6 +86,12 @@ impl<'a> Site<'a> {
             Work::Locate(pages) => self.locate(pages).await.map(Answer::Layout),
             Work::Move(work) => Box::pin(self.move_name(work)).await,
             Work::Attract(directory) => Box::pin(self.attract(*directory)).await,
+            Work::Gather => {
+                let watchers = self.enter().map(|_pass| self.node.watchers(self.state))?;
+                self.stay.take();
+                Box::pin(self.node.call_storers(self.inode(), &watchers)).await;
+                Ok(Answer::Done)
+            }
             Work::Find(name) if self.hosting.is_some() => {
                 self.find_settled(name).await.map(Answer::Found)
             }
@@ -119,6 +125,11 @@ impl<'a> Site<'a> {
                 self.node.watchers(self.state).add(self.caller, attributes.size);
                 Answer::Description(attributes)
             }
+            Work::MayStore => {
+                let number = self.node.next_number() + 1;
+                self.node.watchers(self.state).storers.borrow_mut().insert(self.caller, number);
+                Answer::Done
+            }
             Work::SetAttributes { changes, last_page, serial } => {
                 self.once(at, *serial, |at| {
                     attributes::change_hosted(at, inode, changes, *last_page).map(|()| 0)
@@ -148,6 +159,7 @@ impl<'a> Site<'a> {
             | Work::Append { .. }
             | Work::Write(_)
             | Work::Move(_)
+            | Work::Gather
             | Work::Attract(_) => {
                 unreachable!("this is not one transaction")
             }

@@ -63,6 +63,8 @@ pub(crate) struct Deferred {
     pub(crate) last_seen: LastSeen,
     /// The host knows that this node is a watcher. See [`crate::data::Watchers`].
     pub(crate) is_watched: Cell<bool>,
+    /// The host knows that this node may have writable pages.
+    pub(crate) is_storer: Cell<bool>,
     /// When the host last described the inode to this node.
     pub(crate) described_at: Cell<Instant>,
     pub(crate) since: Instant,
@@ -90,6 +92,7 @@ impl Deferred {
             guesses: Guesses::default(),
             last_seen: LastSeen::default(),
             is_watched: Cell::default(),
+            is_storer: Cell::default(),
             described_at: Cell::new(now()),
             since: now(),
             last_cold_move: Cell::default(),

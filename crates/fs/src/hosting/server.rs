@@ -64,6 +64,9 @@ impl Node {
                         node.upper.review_size(inode).await;
                         return encode(&node.upper.is_watching(inode));
                     }
+                    (Some(node), Ok(Message::SendStores(inode))) => {
+                        return encode(&node.send_stores(inode).await);
+                    }
                     (Some(node), Ok(Message::ReportCloses(target))) => {
                         node.report_closes(target).await;
                         return Bytes::new();

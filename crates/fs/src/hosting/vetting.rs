@@ -61,6 +61,7 @@ impl Message<Work> {
             Self::ProtectionChanged(inode)
             | Self::HeardInTime { directory: inode, .. }
             | Self::Shrunk(inode)
+            | Self::SendStores(inode)
             | Self::Removing(inode)
             | Self::Removed(inode) => is_inode(*inode, geometry),
             Self::ReportCloses(target) => is_inode(InodeId(target.file), geometry),
@@ -115,7 +116,7 @@ impl Work {
             }
             (Self::Insert { .. } | Self::Remove { .. } | Self::Rename { .. }, Answer::Done)
             | (Self::Move(_), Answer::Done | Answer::Declined)
-            | (Self::Attract(_), Answer::Done) => true,
+            | (Self::Attract(_) | Self::MayStore | Self::Gather, Answer::Done) => true,
             (Self::Locate(pages), Answer::Layout(layout)) => layout.fits(pages, geometry),
             (Self::Read { length, .. }, Answer::Bytes(data)) => data.len() <= *length as usize,
             (Self::Append { data, .. }, Answer::Offset(offset)) => {

@@ -37,6 +37,8 @@ pub(crate) enum Message<W> {
     ReportCloses(Target),
     /// For every node, from `space::census`, with orphans that it may be using.
     Count(Vec<InodeId>),
+    /// For a storer, which answers whether it still is one.
+    SendStores(InodeId),
 }
 
 impl<W: Serialize> Message<W> {
@@ -141,6 +143,10 @@ pub(crate) enum Work {
         serial: Option<Serial>,
     },
     Write(Vec<Segment>),
+    /// The sender is about to hand out writable pages.
+    MayStore,
+    /// Is answered once all stores that any node has made to mappings are durable.
+    Gather,
 }
 
 impl Work {

@@ -372,6 +372,10 @@ impl UpperCache for KernelCache {
         Box::pin(async move { cache.await_releases(inode).await })
     }
 
+    fn may_store(&self, inode: InodeId) -> bool {
+        self.has_writable_pages(inode) || self.has_unanswered_reads(inode)
+    }
+
     fn recall_progress(&self, inode: InodeId) -> u64 {
         self.slices_recalled(inode)
     }

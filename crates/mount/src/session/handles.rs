@@ -204,6 +204,10 @@ impl Handles {
         handles.any(|handle| self.handles[handle].has_faulted)
     }
 
+    pub fn is_mapped(&self, handle: u64) -> bool {
+        self.handles.get(&handle).is_some_and(|it| it.has_faulted)
+    }
+
     pub fn has_broken_reader(&self, inode: InodeId) -> bool {
         self.files.get(&inode).is_some_and(|file| file.broken_readers > 0)
     }

@@ -11,6 +11,7 @@ use super::deadlines::in_time;
 use super::exposure::Change;
 use super::late_stores::WHOLE_FILE;
 use crate::cache::{ALL_PAGES, SystemCall};
+use crate::kernel::abi::opcode;
 use crate::machine::procfs::field_of;
 use crate::machine::{Unseen, Worker};
 
@@ -24,8 +25,13 @@ async fn process_of(worker: &dyn Worker, thread: u32) -> Option<u32> {
 
 impl<F: Operations> Session<F> {
     pub(super) async fn sync(self: &Rc<Self>, call: &mut Call) -> Outcome {
-        let handle = call.request.take()?;
+        let (handle, flags): (u64, u32) = (call.request.take()?, call.request.take().unwrap_or(0));
         self.check_handle(handle).await?;
+        // An `msync` covers this node's stores. It comes as an `fdatasync` through the mapped handle.
+        let may_be_msync = flags & 1 != 0 && self.handles.borrow().is_mapped(handle);
+        if call.request.header.opcode == opcode::FSYNC && !may_be_msync {
+            Box::pin(self.filesystem.gather_stores(call.inode)).await?;
+        }
         self.merge_late_stores(call.inode, WHOLE_FILE).await?;
         let synced = self.make_durable(call.inode, F::sync).await;
         // Afterwards, since it may be another call that learns of a loss meanwhile.
