@@ -72,6 +72,15 @@ impl RecordLocks {
         !self.core.is_over() && self.core.locks.client.borrow().holds_records(target, owner)
     }
 
+    pub fn own(&self, target: Target, owner: u64, range: Range) -> Option<(Range, RecordMode)> {
+        self.core
+            .locks
+            .client
+            .borrow()
+            .own_record((target, owner), range)
+            .filter(|_| !self.core.is_over())
+    }
+
     fn start(&self, target: Target, owner: Owner, operation: Operation) -> RecordCall {
         let core = Rc::clone(&self.core);
         let (caller, outcome) = oneshot::channel();

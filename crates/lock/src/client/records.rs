@@ -107,6 +107,11 @@ impl Client {
         self.records.held.contains_key(&(target, owner))
     }
 
+    /// The first of the owner's own locks that touches the range.
+    pub fn own_record(&self, key: (Target, u64), range: Range) -> Option<(Range, RecordMode)> {
+        self.records.held.get(&key)?.overlapping(range).next()
+    }
+
     pub fn held_records(&self) -> impl Iterator<Item = HeldRecord> {
         self.records.held.iter().flat_map(|(&(target, id), holding)| holding.lines(target, id))
     }

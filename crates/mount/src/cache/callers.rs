@@ -169,6 +169,7 @@ pub enum SystemCall {
     Make,
     /// `sync` or a remount, which tells its caller of no error.
     Sync,
+    Chown,
     Other,
     /// It may be any of these.
     Unknown,
@@ -186,6 +187,7 @@ const NUMBERS: &[(SystemCall, &[u64])] = &[
     (SystemCall::Open, &[2, 85, 257, 437, 8, 295]),
     (SystemCall::Make, &[49, 83, 86, 88, 133, 258, 259, 265, 266]),
     (SystemCall::Sync, &[162, 165, 431, 36]),
+    (SystemCall::Chown, &[92, 93, 94, 260, 16, 95, 182, 198, 207, 212, 298]),
 ];
 #[cfg(target_arch = "aarch64")]
 const NUMBERS: &[(SystemCall, &[u64])] = &[
@@ -196,6 +198,7 @@ const NUMBERS: &[(SystemCall, &[u64])] = &[
     (SystemCall::Open, &[56, 437, 5, 8, 322]),
     (SystemCall::Make, &[33, 34, 36, 37, 200]),
     (SystemCall::Sync, &[81, 431]),
+    (SystemCall::Chown, &[54, 55]),
 ];
 #[cfg(not(any(target_arch = "x86_64", target_arch = "aarch64")))]
 const NUMBERS: &[(SystemCall, &[u64])] = &[];

@@ -237,7 +237,7 @@ impl<F: Operations> Session<F> {
         };
         let SetAttributesIn { accessed, accessed_nanoseconds, .. } = wanted;
         let SetAttributesIn { modified, modified_nanoseconds, .. } = wanted;
-        let changes = AttributeChanges {
+        let mut changes = AttributeChanges {
             permissions: has(change::MODE).then_some(wanted.mode & !libc::S_IFMT),
             user: has(change::USER).then_some(wanted.user),
             group: has(change::GROUP).then_some(wanted.group),
@@ -249,6 +249,15 @@ impl<F: Operations> Session<F> {
             drop_privileges: has(change::USER | change::GROUP | change::SIZE),
             through_handle: has(change::HANDLE),
         };
+        // An allocation sends the same change of nothing, and must leave root the set-id bits.
+        if wanted.valid == 0
+            && let file = self.filesystem.protection(call.inode).await?
+            && file.mode & (libc::S_ISUID | libc::S_ISGID) != 0
+            && file.mode & libc::S_IFMT == libc::S_IFREG
+            && call.system_call().await? == SystemCall::Chown
+        {
+            (changes.group, changes.drop_privileges) = (Some(file.group), true);
+        }
         if has(change::HANDLE) {
             self.check_handle(wanted.handle).await?;
             self.settle_claim(wanted.handle).await?;

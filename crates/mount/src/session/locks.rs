@@ -78,12 +78,19 @@ impl<F: Operations> Session<F> {
     pub(super) async fn test_lock(&self, call: &mut Call) -> Outcome {
         let request = call.request.take()?;
         let (wanted, _) = self.place_lock(call, request).await?;
-        let Some(conflict) = self.find_conflict(&wanted).await.map_err(errno)? else {
+        let found = match wanted.mode {
+            // A description asks for its own locks in this way.
+            None => self.records.own(wanted.target, wanted.owner.id, wanted.range).zip(Some(0)),
+            Some(_) => {
+                let conflict = self.find_conflict(&wanted).await.map_err(errno)?;
+                conflict.map(|it| ((it.range, it.mode), it.pid))
+            }
+        };
+        let Some(((Range { first, last }, mode), process)) = found else {
             return call.reply(&FileLock { kind: libc::F_UNLCK as u32, ..FileLock::default() });
         };
-        let kind = if conflict.mode == RecordMode::Read { libc::F_RDLCK } else { libc::F_WRLCK };
-        let Range { first, last } = conflict.range;
-        call.reply(&FileLock { first, last, kind: kind as u32, process: conflict.pid })
+        let kind = if mode == RecordMode::Read { libc::F_RDLCK } else { libc::F_WRLCK };
+        call.reply(&FileLock { first, last, kind: kind as u32, process })
     }
 
     /// The lock that the caller means, and whether it is a description's. The kernel keeps no record

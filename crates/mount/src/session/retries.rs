@@ -130,6 +130,7 @@ impl SecondPass {
             SystemCall::Rename
             | SystemCall::Remove
             | SystemCall::Sync
+            | SystemCall::Chown
             | SystemCall::Other
             | SystemCall::Unknown => {}
         }
