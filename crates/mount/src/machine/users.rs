@@ -1,8 +1,10 @@
 //! Killing the programs that have certain files open or mapped.
 
-use nix::sys::signal::{self, Signal};
-use nix::unistd::Pid;
+use std::os::fd::OwnedFd;
+
 use rustc_hash::{FxHashMap, FxHashSet};
+use rustix::io::Errno;
+use rustix::process::{Pid, PidfdFlags, Signal, kill_process, pidfd_open, pidfd_send_signal};
 
 use super::procfs::{self, field_of};
 use crate::session::Region;
@@ -24,6 +26,33 @@ pub fn opened_with(flags: i32) -> u8 {
     u8::from(flags & libc::O_PATH == 0) << (flags & libc::O_ACCMODE)
 }
 
+/// Make it before the look that condemns it, so that no later owner of its number is killed.
+struct Suspect {
+    process: u32,
+    /// `None` if we lack a descriptor, which must spare nobody.
+    identity: Option<OwnedFd>,
+}
+
+impl Suspect {
+    fn new(process: u32) -> Option<Self> {
+        match pidfd_open(Pid::from_raw(process as i32)?, PidfdFlags::empty()) {
+            Err(Errno::SRCH | Errno::NOENT | Errno::INVAL) => None,
+            identity => Some(Self { process, identity: identity.ok() }),
+        }
+    }
+
+    fn kill(&self) -> Option<()> {
+        match &self.identity {
+            Some(identity) => pidfd_send_signal(identity, Signal::KILL).ok(),
+            None => kill_process(Pid::from_raw(self.process as i32)?, Signal::KILL).ok(),
+        }
+    }
+}
+
+fn parent_of(process: u32) -> Option<u32> {
+    procfs::status_of(process, ["PPid:"]).ok()?[0].parse().ok()
+}
+
 /// Their descendants work for them, and die too. Returns all their threads, each of which may still
 /// have a request waiting.
 pub fn kill(uses: &Uses) -> Vec<u32> {
@@ -36,13 +65,20 @@ pub fn kill(uses: &Uses) -> Vec<u32> {
         }
         let mut children = FxHashMap::<u32, Vec<u32>>::default();
         for &process in &new {
-            let [parent] = procfs::status_of(process, ["PPid:"]).unwrap_or_default();
-            children.entry(parent.parse().unwrap_or(0)).or_default().push(process);
+            children.entry(parent_of(process).unwrap_or(0)).or_default().push(process);
         }
-        new.retain(|&process| process != 1 && is_user(process, uses));
-        while let Some(process) = new.pop() {
-            new.extend(children.remove(&process).unwrap_or_default());
-            if signal::kill(Pid::from_raw(process as i32), Signal::SIGKILL).is_ok() {
+        let suspects = new.into_iter().filter(|&process| process != 1).filter_map(Suspect::new);
+        let mut found = Vec::from_iter(suspects.filter(|it| is_user(it.process, uses)));
+        // All are found before any dies, since that gives its children another parent.
+        let mut condemned = Vec::new();
+        while let Some(parent) = found.pop() {
+            let listed = children.remove(&parent.process).unwrap_or_default();
+            let listed = listed.into_iter().filter_map(Suspect::new);
+            found.extend(listed.filter(|it| parent_of(it.process) == Some(parent.process)));
+            condemned.push(parent);
+        }
+        for suspect @ Suspect { process, .. } in condemned {
+            if suspect.kill().is_some() {
                 tracing::warn!(process, "killed a program that has lost a lock or mapped stores");
                 threads.extend(procfs::threads_of(process));
             }
