@@ -72,7 +72,7 @@ impl Mount {
         let mut lost = LockedFiles::left_at(&mount_point);
         // A connection's number is given out again only when nobody has a file open on it.
         let mounted = mount_table::connections().map_err(failed)?;
-        lost.retain(|(it, _), _| predecessor == Some(*it) || !mounted.contains(it));
+        lost.retain(|(it, ..), _| predecessor == Some(*it) || !mounted.contains(it));
         if !lost.is_empty() {
             blocking::start(move || users::kill(&lost)).await;
         }

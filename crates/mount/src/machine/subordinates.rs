@@ -17,10 +17,15 @@ type Ranges = BTreeMap<u32, (u32, u32)>;
 pub struct Subordinates(Arc<Mutex<Ranges>>);
 
 impl Subordinates {
-    /// A thread keeps them up to date, since a read of the file can block.
-    pub fn follow() -> Self {
+    pub fn at_present() -> Self {
         let all = Self::default();
         all.read();
+        all
+    }
+
+    /// A thread keeps them up to date, since a read of the file can block.
+    pub fn follow() -> Self {
+        let all = Self::at_present();
         let shared = Arc::downgrade(&all.0);
         let follow = move || {
             while let Some(ranges) = shared.upgrade() {

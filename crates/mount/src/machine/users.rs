@@ -7,13 +7,22 @@ use rustix::io::Errno;
 use rustix::process::{Pid, PidfdFlags, Signal, kill_process, pidfd_open, pidfd_send_signal};
 
 use super::procfs::{self, field_of};
+use super::subordinates::Subordinates;
 use crate::session::Region;
 
 /// A program can keep forking, and the later rounds look only at new processes.
 const MOST_ROUNDS: usize = 100;
 
+/// The programs that a use of a file counts against.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Whose {
+    Anybody,
+    Account(u32),
+    Process(u32),
+}
+
 /// For each device and inode, the uses that condemn a program.
-pub type Uses = FxHashMap<(u64, u64), u8>;
+pub type Uses = FxHashMap<(u64, u64, Whose), u8>;
 /// A shared mapping.
 pub const MAPPED: u8 = 1 << 4;
 /// One that can store.
@@ -57,6 +66,7 @@ fn parent_of(process: u32) -> Option<u32> {
 /// have a request waiting.
 pub fn kill(uses: &Uses) -> Vec<u32> {
     let (mut seen, mut threads) = (FxHashSet::from_iter([std::process::id()]), Vec::new());
+    let subordinates = Subordinates::at_present();
     for _ in 0..MOST_ROUNDS {
         let mut new = procfs::processes().unwrap_or_default();
         new.retain(|&process| seen.insert(process));
@@ -68,7 +78,8 @@ pub fn kill(uses: &Uses) -> Vec<u32> {
             children.entry(parent_of(process).unwrap_or(0)).or_default().push(process);
         }
         let suspects = new.into_iter().filter(|&process| process != 1).filter_map(Suspect::new);
-        let mut found = Vec::from_iter(suspects.filter(|it| is_user(it.process, uses)));
+        let mut found =
+            Vec::from_iter(suspects.filter(|it| is_user(it.process, uses, &subordinates)));
         // All are found before any dies, since that gives its children another parent.
         let mut condemned = Vec::new();
         while let Some(parent) = found.pop() {
@@ -87,12 +98,18 @@ pub fn kill(uses: &Uses) -> Vec<u32> {
     threads
 }
 
-fn is_user(process: u32, uses: &Uses) -> bool {
-    let counts = |file, how| uses.get(&file).is_some_and(|listed| listed & how != 0);
+fn is_user(process: u32, uses: &Uses, subordinates: &Subordinates) -> bool {
     // A thread that has ended shows nothing, and the first may end before the others.
     let maps_of = |thread| Some((thread, procfs::read_about_thread(thread, "maps").ok()?));
     let mut threads = procfs::threads_of(process).into_iter().filter_map(maps_of);
     let (thread, maps) = threads.find(|(_, maps)| !maps.is_empty()).unwrap_or((process, vec![]));
+    let [users] = procfs::status_of(thread, ["Uid:"]).unwrap_or_default();
+    let users = users.split_whitespace().flat_map(str::parse);
+    let mut names = vec![Whose::Anybody, Whose::Process(process)];
+    names.extend(users.map(|user| Whose::Account(subordinates.account_of(user))));
+    let counts = |(device, inode), how| {
+        names.iter().filter_map(|&name| uses.get(&(device, inode, name))).any(|it| it & how != 0)
+    };
     let has_open = |descriptor| {
         let about = procfs::read_about_thread(thread, &format!("fdinfo/{descriptor}")).ok()?;
         let flags = i32::from_str_radix(field_of(&about, "flags:")?, 8).ok()?;

@@ -8,13 +8,13 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
 use super::exposure::{Change, Exposure, Legacy};
-use super::locked_files::LockedFiles;
+use super::locked_files::{Holder, LockedFiles};
 use super::lockers::{Locker, Lockers};
 use super::long_appends::{Refused, Unfinished};
 use super::losses::Losses;
 use super::programs::Claim;
 use crate::cache::{AtRisk, SizeWatch};
-use crate::machine::users::{MAPPED, MAPPED_WRITABLE, RUN, Uses, opened_with};
+use crate::machine::users::{MAPPED, MAPPED_WRITABLE, RUN, Uses, Whose, opened_with};
 
 /// For each user but root. An open file keeps about 2 KiB of the daemon's memory in use.
 const MOST_HANDLES: usize = 1 << 17;
@@ -50,7 +50,7 @@ pub struct Handles {
     /// Inodes whose changes the last incarnation took with it.
     fenced_with_changes: FxHashSet<InodeId>,
     /// The files whose users must die before another call is served, and which uses count.
-    condemned: FxHashMap<InodeId, u8>,
+    condemned: FxHashMap<(InodeId, Whose), u8>,
     /// Threads that have been killed, and may still have a request waiting.
     pub killed: FxHashSet<u32>,
     /// The intact handles of an earlier incarnation that are not yet open in this one.
@@ -180,10 +180,11 @@ impl Handles {
         self.handles.get(&handle).is_some_and(|handle| handle.is_astray)
     }
 
-    pub fn add_locker(&mut self, number: u64, locker: Locker) {
+    pub fn add_locker(&mut self, number: u64, locker: Locker, account: u32, process: u32) {
         if let Some(&Handle { inode, access, .. }) = self.handles.get(&number) {
             self.files.entry(inode).and_modify(|file| file.lockers.add(number, locker));
-            self.locked.add(inode, MAPPED | opened_with(access as i32));
+            let uses = MAPPED | opened_with(access as i32);
+            self.locked.add(inode, number, Holder { uses, account, process });
         }
     }
 
@@ -224,6 +225,7 @@ impl Handles {
     /// Returns those who have locked through this handle alone, as its own description does. A
     /// process that has locked through another as well keeps what it holds.
     pub fn take_lockers(&mut self, inode: InodeId, handle: u64) -> Vec<Locker> {
+        self.locked.remove(inode, handle..=handle);
         self.change_lockers(inode, |lockers| lockers.close(handle)).unwrap_or_default()
     }
 
@@ -235,19 +237,19 @@ impl Handles {
         let lockers = &mut self.files.get_mut(&inode)?.lockers;
         let outcome = change(lockers);
         if lockers.is_empty() {
-            self.locked.remove(inode);
+            self.locked.remove(inode, 0..=u64::MAX);
         }
         Some(outcome)
     }
 
     pub fn condemned_on(&self, device: u64) -> Uses {
-        self.condemned.iter().map(|(inode, &uses)| ((device, inode.0), uses)).collect()
+        self.condemned.iter().map(|(&(inode, whose), &it)| ((device, inode.0, whose), it)).collect()
     }
 
     /// No call may have been served since [`Self::condemned_on`].
     pub fn note_killed(&mut self, threads: Vec<u32>) {
         self.killed.extend(threads);
-        for inode in std::mem::take(&mut self.condemned).into_keys() {
+        for (inode, _) in std::mem::take(&mut self.condemned).into_keys() {
             self.change_lockers(inode, |_| ());
         }
     }
@@ -407,8 +409,8 @@ impl Handles {
         for inode in std::mem::take(&mut self.fenced_with_changes) {
             self.break_writers(inode);
         }
-        for (inode, uses) in self.locked.iter() {
-            *self.condemned.entry(inode).or_default() |= uses;
+        for (suspects, uses) in self.locked.iter() {
+            *self.condemned.entry(suspects).or_default() |= uses;
         }
         let held =
             Vec::from_iter(self.files.values_mut().map(|it| std::mem::take(&mut it.lockers)));
@@ -437,7 +439,7 @@ impl Handles {
         let open = writers.iter().filter(|number| !self.to_reopen.contains(number)).count();
         writers.iter().for_each(|&number| self.break_handle(number));
         if self.is_mappable(inode) {
-            *self.condemned.entry(inode).or_default() |= MAPPED_WRITABLE;
+            *self.condemned.entry((inode, Whose::Anybody)).or_default() |= MAPPED_WRITABLE;
         }
         open
     }
@@ -447,7 +449,7 @@ impl Handles {
         if let Some(handle) = self.handles.get_mut(&number).filter(|it| !it.broken) {
             handle.broken = true;
             if handle.claim == Some(Claim::Run) {
-                *self.condemned.entry(handle.inode).or_default() |= RUN;
+                *self.condemned.entry((handle.inode, Whose::Anybody)).or_default() |= RUN;
             }
             let file = self.files.get_mut(&handle.inode).expect("every handle is counted");
             file.broken_readers += usize::from(handle.access != Access::Write);

@@ -179,7 +179,7 @@ impl<F: Operations> Session<F> {
         Box::pin(self.keep_wal_on_this_node(call, &wanted)).await?;
         let locker = Locker { family: target.family, owner: owner.id };
         if mode.is_some() {
-            self.part_from_namesake((call.inode, request.handle), locker, is_of_a_description);
+            self.part_from_namesake(call, request, locker, is_of_a_description);
         }
         let held_before = self.records.holds_any(target, owner.id);
         let outcome = match mode {
@@ -205,7 +205,12 @@ impl<F: Operations> Session<F> {
                 self.handles.borrow_mut().remove_locker(call.inode, locker);
             }
         } else if mode.is_some() {
-            self.handles.borrow_mut().add_locker(request.handle, locker);
+            self.handles.borrow_mut().add_locker(
+                request.handle,
+                locker,
+                user,
+                request.lock.process,
+            );
         }
         outcome.map_err(errno)?;
         // An unlock may be the only call that a program makes through the handle.
@@ -224,10 +229,12 @@ impl<F: Operations> Session<F> {
     /// the caller's has taken. The caller must neither inherit its locks, nor lose one to its release.
     fn part_from_namesake(
         &self,
-        (inode, handle): (InodeId, u64),
+        call: &Call,
+        LockIn { handle, lock, .. }: LockIn,
         locker: Locker,
         is_a_description: bool,
     ) {
+        let inode = call.inode;
         if !self.handles.borrow().has_locked_only_elsewhere(inode, locker, handle) {
             return;
         }
@@ -237,7 +244,7 @@ impl<F: Operations> Session<F> {
             drop(self.drop_locks(inode, closed));
         } else {
             // The release of another handle must not undo this call.
-            self.handles.borrow_mut().add_locker(handle, locker);
+            self.handles.borrow_mut().add_locker(handle, locker, call.account(), lock.process);
         }
     }
 
