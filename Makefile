@@ -1,6 +1,6 @@
 # Each target first installs whatever it needs and the machine lacks (Debian 12, with Rust).
 
-.PHONY: build lint build-tests test bugs soak races fuzz demo deb studio clean
+.PHONY: build lint build-tests test lists bugs soak races fuzz demo deb studio clean
 
 build:
 	@scripts/install-missing build run
@@ -17,10 +17,15 @@ build-tests: lint
 # Side by side, because the release build spends most of its minutes on one core.
 test:
 	@scripts/install-missing build run lint test
+	scripts/lists --check
 	@$(MAKE) --no-print-directory --jobs=2 build build-tests
 	scripts/isolated cargo test --workspace --locked --offline --no-fail-fast
 	scripts/isolated target/release/audit short
 	scripts/isolated tests/bugs/run target/release
+
+# The known issues and the journal's index, from the keys of the journal's files.
+lists:
+	scripts/lists
 
 # The scripts that show bugs, fixed and open (tests/bugs/README.md). ONLY names folders or scripts.
 bugs: build

@@ -1,3 +1,7 @@
++++
+topic = "speed"
++++
+
 # A busy host goes first
 
 **The problem.** At the peak, the output directory's host ran 46% of the time and waited for a core 42%. Every node's

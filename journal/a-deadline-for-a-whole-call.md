@@ -1,3 +1,7 @@
++++
+topic = "locks"
++++
+
 # A deadline for a whole call
 
 How calls are ended has changed since: see [one deadline](one-deadline.md). The head starts are as told here.

@@ -1,3 +1,7 @@
++++
+topic = "kernel"
++++
+
 # A FUSE layer of our own, on the node's one thread
 
 **The problem.** The mount needs interrupts, the `flock` flag, 64-bit capabilities and notifications

@@ -1,3 +1,7 @@
++++
+topic = "running"
++++
+
 # A hostile user
 
 **Four of thirteen attacks by a user with no rights did harm, and two of them got a healthy node fenced. The daemon now limits what one
@@ -40,10 +44,10 @@ A fault holds its page's lock until the thread has run again, and the kernel's p
 - *Give it ordinary priority and all processors.* The user can undo that.
 - *Lend it real-time priority*, chosen: for 100 µs at a time, at first only while a recall has stood still for 400 ms or
   an answer has not been taken in for a second. We cannot tell who holds the lock, so every thread that has been starved for 100 ms gets a loan,
-  [if it may hold one](loan-resets-niceness.md).
+  [if it may hold one](bugs/loan-resets-niceness.md).
 
 An attacker once kept a loan, in 1 of 232 tries, by starting another program from a second thread while the first thread had a loan too. We had taken the first thread's
-policy for its own, and so left its number alone. Now that number is [always checked](loan-kept-for-good.md).
+policy for its own, and so left its number alone. Now that number is [always checked](bugs/loan-kept-for-good.md).
 
 A thread that changes its own policy during a loan gets `EPERM`, because the loan is marked so that children do not inherit it. The attack's
 own script met that, in 28 of its 40 threads, so its result above is weaker than it looks. The audit's version does not.
@@ -94,8 +98,8 @@ So the queue did also move too slowly, and the first four tries had failed becau
 ## What is left
 
 - A loan reaches any starved thread that is in the kernel's code for files, even one that never uses the mount. That thread's own `sched_setscheduler` then gives `EPERM`:
-  82,654 of 86,201 such calls did, in a program that made them in a loop beside an attacker. If the daemon is killed during a loan, [the undertaker now ends it](loan-outlives-daemon.md).
-- Limits are for each user number. A range that `/etc/subuid` lists [now counts as one user](many-user-numbers-deny-locks.md) for locks and open files, but [other ranges](unknown-user-numbers-deny-locks.md) multiply the limits.
+  82,654 of 86,201 such calls did, in a program that made them in a loop beside an attacker. If the daemon is killed during a loan, [the undertaker now ends it](bugs/loan-outlives-daemon.md).
+- Limits are for each user number. A range that `/etc/subuid` lists [now counts as one user](bugs/many-user-numbers-deny-locks.md) for locks and open files, but [other ranges](bugs/unknown-user-numbers-deny-locks.md) multiply the limits.
 - A user can slow the node for others. Each new starved thread can hold a directory's kernel lock for about half a second before it is noticed.
 - **Helping every starved thread for 10 s made an overloaded machine collapse.** At the main job's peak, with 96 nodes on one machine, one run in three fell to
   150 tasks/s and gave six `EIO`s (d0324bb). Each daemon found the same thousands of honest threads, and watched them all at real-time priority. So lasting help now goes only

@@ -1,3 +1,7 @@
++++
+topic = "files"
++++
+
 # A lock for each page
 
 **The problem.** Many nodes map one frame, and each writes a tile of 4 to 28 pages. Neighbouring tiles

@@ -1,3 +1,8 @@
++++
+topic = "proof"
+about = "the simulator runs the real mount under it"
++++
+
 # A model of the kernel
 
 **The simulator now runs the real mount and its supervisor, under a model of Linux. From random seeds, with no script for any
@@ -114,8 +119,8 @@ An `ESTALE` from the mount fails the seed at any time.
 
 ## Fresh seeds at 18e4d50
 
-These are the seeds from 70000 on. The failures have since been taken up as bugs: [wrong refusals](permission-refused-wrongly.md), [a slow disk](slow-disk-outlasts-deadline.md),
-[early errors](early-eio-in-outage.md) and [a punch that failed late](punch-undone-by-outage.md).
+These are the seeds from 70000 on. The failures have since been taken up as bugs: [wrong refusals](bugs/permission-refused-wrongly.md), [a slow disk](bugs/slow-disk-outlasts-deadline.md),
+[early errors](bugs/early-eio-in-outage.md) and [a punch that failed late](bugs/punch-undone-by-outage.md).
 
 | Subject | Fail | Seeds | What |
 |---|---|---|---|

@@ -1,3 +1,7 @@
++++
+topic = "kernel"
++++
+
 # A second pass that cannot lose
 
 **Conclusion.** A rename that has lost a race starts over, and its second pass *freezes* each directory that it looks into. Every change of a name holds its
@@ -82,4 +86,4 @@ is not frozen. With 4 nodes the victim then made 78 creates a second, and waited
 
 - A caller that gets no processor for 3 s in its second pass loses the freeze, and can then get `ESTALE`.
 - By reasoning, a user who starves their own second passes, again and again, can hold up changes in a directory that they name, for up to 3 s each time. It was 1 s before. Nothing limits one user's share of turns.
-- [A name that leaves and comes back](returning-name-gives-eexist.md) between our reads can still let the kernel judge two different inodes that were never there together. That gives a wrong error at worst.
+- [A name that leaves and comes back](bugs/returning-name-gives-eexist.md) between our reads can still let the kernel judge two different inodes that were never there together. That gives a wrong error at worst.

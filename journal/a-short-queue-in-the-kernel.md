@@ -1,3 +1,7 @@
++++
+topic = "running"
++++
+
 # A short queue in the kernel
 
 **The kernel's limit on requests in the background now follows the number that the daemon holds, so that about 500 can be queued in
@@ -31,6 +35,6 @@ queue behind them.
 
 ## What is left
 
-- The limit is set through `fusectl`. Where that cannot be mounted, the node [refuses to start](flood-without-fusectl.md).
-- Raising the limit does not itself start a request that was held back, so the daemon [causes a release](held-writeback-may-wait.md). The supervisor does not.
+- The limit is set through `fusectl`. Where that cannot be mounted, the node [refuses to start](bugs/flood-without-fusectl.md).
+- Raising the limit does not itself start a request that was held back, so the daemon [causes a release](bugs/held-writeback-may-wait.md). The supervisor does not.
 - Closes are not made to wait for room, and a user with thousands of threads can still queue one request for each.

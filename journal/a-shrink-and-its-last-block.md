@@ -1,3 +1,7 @@
++++
+topic = "files"
++++
+
 # A shrink and its last block
 
 **The problem.** The bytes past a file's end in its last block are cleared when that block is next

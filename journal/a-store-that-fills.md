@@ -1,3 +1,7 @@
++++
+topic = "store"
++++
+
 # A store that fills
 
 **Nodes ask the store how much room it has, and refuse new data before it runs out. The store keeps a reserve for what is already on its way,

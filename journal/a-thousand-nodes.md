@@ -1,3 +1,8 @@
++++
+topic = "fencing"
+about = "what was measured, what only simulated, and what gives out first"
++++
+
 # A thousand nodes
 
 The design is for 1,000 nodes, 200,000 lock requests a second and 5 million locks on a master. The question was what

@@ -1,3 +1,7 @@
++++
+topic = "speed"
++++
+
 # An inode's sector comes with its lock
 
 **The problem.** The main job's p99 is its first second, in which every node meets 60 files that it has never seen.
@@ -15,7 +19,7 @@ Each cost a round trip for the lock, one for the inode and one for the data, and
 
 A copy is dropped at any grant but a shared one, and when the last holder goes. It belongs to one epoch of a shard, and
 a node takes it only in the current session. So no rebuild or recovery knows of it. A shard keeps at most 1 MiB.
-A repair takes no locks, so a copy also says [which edition of the volume](repair-undone-by-master.md) it is from.
+A repair takes no locks, so a copy also says [which edition of the volume](bugs/repair-undone-by-master.md) it is from.
 
 **Measured** with 96 nodes on one 32-core machine, at the peak for 8 s, one build with a switch. The first of three
 rounds lost a fifth of its processor time to other tenants, and its waits say nothing.

@@ -1,3 +1,7 @@
++++
+topic = "disk"
++++
+
 # A witness for each group
 
 **Each group's header has its version written to a second sector, and a header that is older than that is damaged.**
@@ -53,7 +57,7 @@ too, wherever a node below it has changed since. `fsck` reports the mismatch, an
 ## Inodes
 
 An inode that goes back has a good checksum, and if it has been truncated since, its extents may be another file's. Five ways to catch that were weighed.
-A mixture of the second and the third [has since been built](old-inode-shows-other-file.md).
+A mixture of the second and the third [has since been built](bugs/old-inode-shows-other-file.md).
 
 | Could catch it | Drawback |
 |---|---|

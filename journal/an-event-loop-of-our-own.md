@@ -1,3 +1,7 @@
++++
+topic = "speed"
++++
+
 # An event loop of our own
 
 **The problem.** A task of the main job is about 130 wakes of some daemon, each with cold caches

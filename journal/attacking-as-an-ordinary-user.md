@@ -1,3 +1,8 @@
++++
+topic = "running"
+about = "a second attack, by somebody who wrote none of the code"
++++
+
 # Attacking as an ordinary user
 
 **No way past a file's permissions was shown. A user could fail another's call, stall a master, stall a node and keep a real-time

@@ -1,3 +1,7 @@
++++
+topic = "proof"
++++
+
 # Auditing separate machines
 
 Until now every process that the audit judged had shared one kernel, one clock and a loopback network, and a power

@@ -1,3 +1,7 @@
++++
+topic = "speed"
++++
+
 # The baseline
 
 Commit `9095360` is the first at which the main job runs from start to finish with right answers.

@@ -1,3 +1,7 @@
++++
+topic = "locks"
++++
+
 # Who is to blame for a late demote
 
 ## The problem

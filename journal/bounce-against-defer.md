@@ -1,3 +1,7 @@
++++
+topic = "speed"
++++
+
 # Bounce against defer
 
 `bounce` is the yardstick for `defer`, and every inode goes through it before it turns hot. At

@@ -1,3 +1,7 @@
++++
+topic = "locks"
++++
+
 # Bounding record locks, and not losing them
 
 **Conclusion.** Each user has one allowance on each node, which pays for ranges and for unanswered calls. No message carries more

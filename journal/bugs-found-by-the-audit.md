@@ -1,3 +1,7 @@
++++
+topic = "proof"
++++
+
 # Bugs found by the audit
 
 `judging-from-outside.md` has the runs and their figures. These are the causes.

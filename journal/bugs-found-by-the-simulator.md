@@ -1,3 +1,7 @@
++++
+topic = "proof"
++++
+
 # Bugs found by the simulator
 
 The file system was first run here, minutes after it first compiled. Seeds are not given where the

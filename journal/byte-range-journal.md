@@ -1,3 +1,7 @@
++++
+topic = "disk"
++++
+
 # Journal byte ranges, and cancel them with Forget records
 
 ## The problem
@@ -50,7 +54,7 @@ one left a half-written record, nor with a file's inline bytes that are made to 
 the header has a random salt, which each replay draws anew, even when the journal is empty.
 
 The plan was for an empty journal to cost two reads. It costs eight requests: the superblock, the header, both
-places where the first record could be in [each half](rot-in-last-record.md), and the new header and its copy.
+places where the first record could be in [each half](bugs/rot-in-last-record.md), and the new header and its copy.
 
 A bad record followed by a good one is rot, not a torn write. Stopping there could lose a `Forget` and overwrite
 another file, so unless the record's copy is whole, replay refuses the journal, and the dead node's locks stay where they are

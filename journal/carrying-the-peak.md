@@ -1,3 +1,7 @@
++++
+topic = "speed"
++++
+
 # Carrying the peak
 
 **The problem.** At `95643a6`, 96 nodes on one 32-core machine did 1,600 to 1,930 of the peak's 2,000 tasks a second,
@@ -128,7 +132,7 @@ Nothing was done about it.
 
 ## What came of the next ideas
 
-1. *No commit before asking the host*: built, and [taken out again](crash-in-big-directory.md).
+1. *No commit before asking the host*: built, and [taken out again](bugs/crash-in-big-directory.md).
 2. *A host's receiving and decrypting on other threads*: not built. It was [waiting for a core](a-busy-host-goes-first.md)
    as long as it ran, so that came first.
 3. *The host's name in the master's grant*: [built](round-trips-on-separate-machines.md), with no gain beyond the noise.

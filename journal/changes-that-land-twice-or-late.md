@@ -1,3 +1,7 @@
++++
+topic = "running"
++++
+
 # Changes that land twice, late, or in the wrong place
 
 **Three ways to destroy synced data were shown on real mounts, and closed.** A reader who had written none of the code started from an
@@ -20,7 +24,7 @@ only 37. A volume with fixed delays did (`a_create_that_meets_a_rival_empties_it
 
 The first fix started over *before* emptying anything, but only for a file that the kernel already had, since a second pass costs more and a whole farm
 may race to make one file. The kernel can also learn of the file during the call, by another name, and the test showed that too once it tried.
-So every such create now starts over first. [So does one in its second pass](create-empties-and-fails.md).
+So every such create now starts over first. [So does one in its second pass](bugs/create-empties-and-fails.md).
 
 ## `RWF_APPEND` overwrote other nodes' appends
 

@@ -1,4 +1,11 @@
++++
+topic = "proof"
+about = "a closed record"
++++
+
 # Changes to tests, checked by someone else
+
+**This record is closed.** A later change to a test, and its check, are told in the file of the bug or decision that caused it.
 
 When a fault test fails, the system is what gets fixed. A test may be replaced only if it is itself wrong,
 only by one as strict, and only if someone who did not write the change checks it. These are those checks,
@@ -463,7 +470,7 @@ No exception was removed. None of the new ones allows lost data, a way past perm
 
 ## Programs outside the daemon's process namespace
 
-These are [now refused](outsiders-are-refused.md), so the tests of what they were served have lost their subject.
+These are [now refused](bugs/outsiders-are-refused.md), so the tests of what they were served have lost their subject.
 
 | Change | Verdict |
 |---|---|
@@ -477,7 +484,7 @@ These are [now refused](outsiders-are-refused.md), so the tests of what they wer
 ## A test that fails on a noisy host, and stays
 
 **`no_size_that_comes_late_costs_a_byte` could fail with "a store to the header was lost", and it was right to.** It writes its counter through `/proc/self/mem`. By reading, the kernel
-pins the page for such a write and then copies, and a recall in between drops the page. That was the loss of [a pinned page](pinned-page-loses-store.md), which is fixed.
+pins the page for such a write and then copies, and a recall in between drops the page. That was the loss of [a pinned page](bugs/pinned-page-loses-store.md), which is fixed.
 It seems to need the thread to lose its processor just then, as when a virtual machine's host is busy.
 
 | Trial | Through `/proc` | By a page fault |
@@ -491,7 +498,7 @@ So the change was taken back, and the test is as it was.
 
 ## An idle reader
 
-`an_idle_reader_soon_costs_appends_nothing…` became `an_idle_reader_is_told_of_every_append…` when [idle files' ends ceased to be hidden](fionread-of-idle-reader.md).
+`an_idle_reader_soon_costs_appends_nothing…` became `an_idle_reader_is_told_of_every_append…` when [idle files' ends ceased to be hidden](bugs/fionread-of-idle-reader.md).
 A second reader found it as strict. The old test demanded that an append not wait for a reader that is cut off, which was the deleted mechanism. The new one demands that it
 does wait, and then succeeds. Its seeds, its starved reader and its checks of the file's end are unchanged.
 
@@ -510,7 +517,7 @@ of names can, the failing of everybody's record locks when a master is two third
 |---|---|
 | `an_operator_fences_a_node…` and `a_bad_checksum_fails_only_its_own_file` wait up to 5 s for their line in the log | As strict. Each still needs the same line with the same fields, and nothing promises a line before a call returns. |
 | `scripts/isolated` unmounts with `--internal-only` | It clears up after the verdict, and judges nothing. |
-| The semantics let a node with neither supervisor nor lease write nothing back | A weaker promise. It was taken out, and [the node mended](supervisor-dies-in-short-outage.md). |
+| The semantics let a node with neither supervisor nor lease write nothing back | A weaker promise. It was taken out, and [the node mended](bugs/supervisor-dies-in-short-outage.md). |
 
 ## Retained pages
 
@@ -539,7 +546,7 @@ Read by someone who wrote none of the changes.
 
 **The stand-in kernel's limit on the second half of a punch (511f8fe) was replaced by a weaker one.** Seed 10 of `files` failed because that half outlasted 30 s in an outage, and its time was made to start again for as long as one lasts.
 The old limit was wrong in form: the caller has had its answer by then, and to meet it the punch would have to be lost. But it stood for something real, since programs wait behind that half, and nothing took over that check.
-On real mounts they did [wait for a whole outage](punch-holds-up-writeback.md). The mount is fixed, and `no_call_waits_for_as_long_as_an_outage_holds_up_a_punch` holds a program's sync and another node's read
+On real mounts they did [wait for a whole outage](bugs/punch-holds-up-writeback.md). The mount is fixed, and `no_call_waits_for_as_long_as_an_outage_holds_up_a_punch` holds a program's sync and another node's read
 to 30 s, through the real mount's code. Outside an outage the stand-in's limit is as it was. A second reader undid the fix, and saw that script fail.
 
 **These stand.** The kernel's model lost its parallel writes, which the mount no longer asks for (3c434c5). The simulator hears of lost stores from the mount as well as from the kernel, which is no longer told of them (8e24e72).
@@ -582,11 +589,11 @@ all tests of bugs fixed since 5eb8357, on that commit with two cores each. Every
 ## Locks from a hidden end
 
 `a_hidden_end_misplaces_no_lock_and_does_not_stay_in_a_writers_way` expected `ENOLCK` at the first try and the right lock at the second.
-It now demands [the right lock](lock-from-end-two-holders.md) at the first.
+It now demands [the right lock](bugs/lock-from-end-two-holders.md) at the first.
 
 ## Journals with two halves
 
-Since [records and headers are written twice](rot-in-last-record.md), damage to one copy is no longer fatal.
+Since [records and headers are written twice](bugs/rot-in-last-record.md), damage to one copy is no longer fatal.
 
 | Change | Why |
 |---|---|
@@ -600,7 +607,7 @@ The refusals are checked as before, and a single damaged copy must now lose noth
 
 ## Writes through an `io_uring` at an old end
 
-The daemon [no longer believes a submission queue](reused-ring-entry-overwrites-append.md), which three cases of `real/transfers.rs` relied on. For the ways that use a ring, a write at an
+The daemon [no longer believes a submission queue](bugs/reused-ring-entry-overwrites-append.md), which three cases of `real/transfers.rs` relied on. For the ways that use a ring, a write at an
 old end may now give `EAGAIN` once, and appends that race may give it as those with a wiped entry always could. That is a weaker demand on errors. The files must end up byte for byte as before,
 and the other ways may still get no error.
 
@@ -611,10 +618,10 @@ for a victim who is not the poser: that a younger call is spared, that a blocked
 
 ## An append behind a starved reader
 
-The daemon [no longer gives up on a reader](starved-reader-sees-zeros.md), so an append can now run into its deadline. `starved-reader-holds-up-appends`, which is expected to fail,
+The daemon [no longer gives up on a reader](bugs/starved-reader-sees-zeros.md), so an append can now run into its deadline. `starved-reader-holds-up-appends`, which is expected to fail,
 counts an `EIO` after more than 20 s as showing its bug. Any other error still fails the run.
 
-A second reader found that this hid a new bug, [which is fixed](starved-reader-fails-appends.md). `starved-reader-fails-appends` now has that case, a daemon without `CAP_SYS_NICE`, and allows no error.
+A second reader found that this hid a new bug, [which is fixed](bugs/starved-reader-fails-appends.md). `starved-reader-fails-appends` now has that case, a daemon without `CAP_SYS_NICE`, and allows no error.
 `starved-reader-holds-up-appends` shows what is left, with loans that are cut short, and counts a wait of 0.3 s where it used to need 1 s.
 
 ## Excuses that were taken away
@@ -625,17 +632,17 @@ Each of these only tightens. None was run more than a few times, so a soak may y
 |---|---|---|
 | The audit's age at which a change is safe | 5 s, and not 10 | |
 | Saturated processors | They excuse waits, and no error | |
-| A wait with no fault under `bounce` | Over 10 s makes the run overloaded | 96 nodes, where [calls used to fail](bounce-gives-eio.md) |
-| Overlapping faults | No daemon may end by itself | [Any node may be fenced](overlapping-faults-fence-nodes.md) |
+| A wait with no fault under `bounce` | Over 10 s makes the run overloaded | 96 nodes, where [calls used to fail](bugs/bounce-gives-eio.md) |
+| Overlapping faults | No daemon may end by itself | [Any node may be fenced](bugs/overlapping-faults-fence-nodes.md) |
 | A late `EIO` from `syncfs` in the audit | The fault must have met a change on that node that was not yet safe. `sync-fails-with-nothing-lost` fences a node that has none, and allows no error | The record cannot show that such a change was really lost. `mounts` still allows each inode's first sync after a fencing to fail |
 | An `ESTALE` in `mounts`, from a call that outlives its incarnation | It counts as an interruption only if an inode that the call names can no longer be found. It used to fail the seed even then | `ESTALE` for an inode that has no name, since the workloads name inodes by number |
 | `glockworks demo` | It offers at least 12 tasks a second for each of the first eight cores, whatever its trial carried | It is still no evidence for any promise |
 
-`audit races` stays out of `make test`, and keeps its excuse. With `--strict`, 8 of about 650 races failed at d1a19aa, all because [`getcwd` lags behind a rename](getcwd-lags-behind-rename.md).
+`audit races` stays out of `make test`, and keeps its excuse. With `--strict`, 8 of about 650 races failed at d1a19aa, all because [`getcwd` lags behind a rename](bugs/getcwd-lags-behind-rename.md).
 
 ## A process that outlived its trial
 
-`fencing-hides-end-at-once` now ends its asking process after every trial, since [one that lived on spoiled the next](fencing-hides-end-at-once.md#attempts-to-break-it). Its limit and its workload are the same.
+`fencing-hides-end-at-once` now ends its asking process after every trial, since [one that lived on spoiled the next](bugs/fencing-hides-end-at-once.md#attempts-to-break-it). Its limit and its workload are the same.
 
 ## A verdict on a line of its own
 
@@ -647,7 +654,7 @@ could run into it, and the run then failed for want of a verdict. With a child t
 Read by someone who wrote neither change. `a_hidden_end_misplaces_no_lock_and_does_not_stay_in_a_writers_way` is stricter than it was.
 The record tests of `protocol` and `processes` say `Waiting` where they said true or false, and assert what they did.
 
-In `split-lock-hangs-farm`, the process that keeps the waiter waiting now lives for 400 s, and not 150. The unlocks [have become slower](lock-from-end-two-holders.md#the-cost),
+In `split-lock-hangs-farm`, the process that keeps the waiter waiting now lives for 400 s, and not 150. The unlocks [have become slower](bugs/lock-from-end-two-holders.md#the-cost),
 and on a slow machine it could have ended before them, which would have let the script pass without its fault.
 
 ## A second reading of the tests of names, and of the audit
@@ -670,15 +677,15 @@ With its daemon paused for 20 ms at a time it failed in 4 of 6 runs. It now stor
 ## `EAGAIN` through a ring
 
 A second reader checked `real/transfers.rs`. **It is less strict than it was**: it allows a ring `EAGAIN` at an old end and in a race. The old checks cannot pass together with `ring-append-races-growth`,
-[since the daemon sees the same in both](racing-ring-write-is-in-doubt.md#what-was-tried). The checks of the files' bytes are unchanged.
+[since the daemon sees the same in both](bugs/racing-ring-write-is-in-doubt.md#what-was-tried). The checks of the files' bytes are unchanged.
 
-[A later fix](ring-write-gives-eagain.md) restored all the old checks but one: a ring's `RWF_NOAPPEND` write at an old end of a log may still give `EAGAIN` once.
+[A later fix](bugs/ring-write-gives-eagain.md) restored all the old checks but one: a ring's `RWF_NOAPPEND` write at an old end of a log may still give `EAGAIN` once.
 A second reader agrees: the file is stricter than it was before that fix, and that one allowance is no wider than it was. The open bug describes it.
 
 ## A second reading of the tests of syncs and purges
 
 Someone who wrote none of them read the changes to `old-kernel-recall-goes-on`, `syncfs-without-loop-device`, `flood-without-fusectl`, `frozen-daemon-keeps-page`, `big-cache-stale-mapping`, `can_confirm_syncfs` and the audit's `syncfs`,
-and agrees with the verdicts above. The first is as strict only because such kernels now [refuse writable mappings](old-kernels-refuse-mappings.md). The unit test of a stranger on the sentry's port now shares its rig with another, and its check is the same.
+and agrees with the verdicts above. The first is as strict only because such kernels now [refuse writable mappings](bugs/old-kernels-refuse-mappings.md). The unit test of a stranger on the sentry's port now shares its rig with another, and its check is the same.
 
 ## A hung node stays out
 
@@ -731,7 +738,7 @@ For the same reason, `getcwd-fails-beside-moves` now pauses its node for 1.3 s d
 
 ## A renewal is late at half of the lease
 
-`a_path_is_bad_only_while_one_renewal_after_another_is_late` had renewals of 1.4 and 1.6 s, on either side of the old limit. It now has 0.95 and 1.05 s, on either side of [the new one](slow-data-connection-is-kept.md), and the same checks.
+`a_path_is_bad_only_while_one_renewal_after_another_is_late` had renewals of 1.4 and 1.6 s, on either side of the old limit. It now has 0.95 and 1.05 s, on either side of [the new one](bugs/slow-data-connection-is-kept.md), and the same checks.
 
 Checked by another: as strict. The limit itself has moved, and the test pins it to within 0.05 s, where it allowed 0.1 s. The simulator's story only gains a case.
 
@@ -760,7 +767,7 @@ At 5eb8357, fifteen tests or groups of tests were known to be eased, to fail now
 
 | The test | How it stands |
 |---|---|
-| `no_size_that_comes_late_costs_a_byte` failed now and then | It met [a real loss](pinned-page-loses-store.md), which was fixed. The test is unchanged. |
+| `no_size_that_comes_late_costs_a_byte` failed now and then | It met [a real loss](bugs/pinned-page-loses-store.md), which was fixed. The test is unchanged. |
 | Fixed seeds are dealt anew by any change of timing | That is still so. But `mounts` failed 5 of 300 fresh seeds then, and has now failed none of over 2,100. |
 | Two of the mount's tests of deadlines failed once under overload | Unchanged. At b8222f7 each passed 18 of 18 runs, six at a time on four cores beside 8, 100 and 400 spinning programs. Stopping all of a test's processes does fail them, and is the likely cause, though the old log is gone. `a_call_ends_in_time_though…` needs three lookups of 8 s to fit into 25 s, so a stop of 2 s across the end of one failed it, and one of 1 s did not. The mount was right then, but a judge that allowed for it would also pass a mount that wastes a second. `each_call_ends_in_time…` passed with stops of up to 4 s, and a call took 30.3 s with one of 7 s. |
 | `audit short` fails if a wait without a fault passes 3 s | It keeps that limit, since a slow machine must not be a way to pass. At b8222f7 it passed on four cores that it shared with two more clusters and four spinning programs. Those two ran its bad links six times, and passed. No wait without a fault took over 0.4 s, and the audit noted no stall of the machine. The one old failure is still unexplained, and its record is gone. |
@@ -768,14 +775,14 @@ At 5eb8357, fifteen tests or groups of tests were known to be eased, to fail now
 | `queues` excused its bystander in a long outage | The excuse has gone. |
 | Three checks of `ages` were dropped | They are back, for a victim who is not the poser. |
 | A slight delay could slow 1 call in 6 | `a_slight_delay_leaves_hardly_a_call_slow_where_nothing_else_is_late` is added, and allows 1 in 20. It has the same faults and load on a network where no packet straggles, and in 432 runs no call was slow. The old test is unchanged, since only it counts slow calls among stragglers. Its limit is within their noise: with a delay of zero up to 22% of the calls in a run are slow, just as under the faults, and it failed on 2 of 8 fresh sets of seeds. It replays exactly, but a change of timing can fail it with no bug. |
-| The starved grower's test starves one reply | Mended in part. It is unchanged, and `a_caller_that_is_starved_anywhere_causes_no_early_end` adds a random form, with up to 4 s at every other waking. That passed 3,000 seeds, and runs 8. The first random form was never committed, and starved for longer. With 5.5 s or more, the waits of one `chmod` add up to more than the 30 s that the simulator allows a call. By reading, a page that is locked for that long would also still get a simulated node fenced: [its excuse](locked-page-fences-node.md) comes from a thread that only the real daemon has, and `locked-page-fences-node` tests that. |
-| The audit's excuses | *New:* it no longer excuses a stale page after a freeze, nor the fencing of an untouched node while the masters are away or faults overlap. Two freezes then failed a run, on [the known bug](frozen-machine-stale-mapping.md). `audit short` has none of these faults. The excuses for the age of a safe change, saturated processors, `bounce` and a daemon that ends went earlier. |
-| `audit races` is not in `make test` | It stays out. At b8222f7, none of 2,303 races failed in five minutes. But its schedules are the machine's, and open bugs lie in plain renames, links, appends, stores and `chown`, so no choice of pairs is sure never to meet one. It keeps its excuse for `getcwd`, which [does lag](getcwd-lags-behind-rename.md), and which `--strict` takes away. The simulator's races are in, and replay exactly. |
+| The starved grower's test starves one reply | Mended in part. It is unchanged, and `a_caller_that_is_starved_anywhere_causes_no_early_end` adds a random form, with up to 4 s at every other waking. That passed 3,000 seeds, and runs 8. The first random form was never committed, and starved for longer. With 5.5 s or more, the waits of one `chmod` add up to more than the 30 s that the simulator allows a call. By reading, a page that is locked for that long would also still get a simulated node fenced: [its excuse](bugs/locked-page-fences-node.md) comes from a thread that only the real daemon has, and `locked-page-fences-node` tests that. |
+| The audit's excuses | *New:* it no longer excuses a stale page after a freeze, nor the fencing of an untouched node while the masters are away or faults overlap. Two freezes then failed a run, on [the known bug](bugs/frozen-machine-stale-mapping.md). `audit short` has none of these faults. The excuses for the age of a safe change, saturated processors, `bounce` and a daemon that ends went earlier. |
+| `audit races` is not in `make test` | It stays out. At b8222f7, none of 2,303 races failed in five minutes. But its schedules are the machine's, and open bugs lie in plain renames, links, appends, stores and `chown`, so no choice of pairs is sure never to meet one. It keeps its excuse for `getcwd`, which [does lag](bugs/getcwd-lags-behind-rename.md), and which `--strict` takes away. The simulator's races are in, and replay exactly. |
 | `mounts` accepted `ESTALE`, and misjudged calls that outlive a fencing | *New:* any `ESTALE` from the mount fails the seed. A late call is excused only if it succeeds, or the workload finds no path to its inode. |
 | The judge of races did not end on one seed | *New:* it forgets words that nobody reads again, and a unit test has 60 such races. That this was the seed's trouble is a guess, since it has been dealt anew, and over 5,000 others all ended. |
 | The kernel's model differed from Linux in 7 of 4,000 scripts | *New:* [corrected](a-model-of-the-kernel.md#checking-the-model). All 4,000 agreed at the first try. A script still gets five, since Linux may reclaim or write back at any time. |
 | The second half of a punch had its 30 s anew after each outage | *New:* it has 30 s in all, and only the seconds of an outage are not counted. No limit can count those, since the punch must not be lost. Its callers are held to 30 s under the real mount. |
-| The test of `getcwd` beside renames, and the lock simulation's second of quiet | Both are unchanged, and were run under load at b8222f7. The first failed 1 of 336 runs, with 8 or 12 copies and four spinning programs on four cores: it met [an open bug](getcwd-fails-beside-moves.md). With three copies and nothing else, it failed none of 135, some of them on later code. The second passed over 200 fresh seeds. Its second is simulated, so load cannot change its verdict. |
+| The test of `getcwd` beside renames, and the lock simulation's second of quiet | Both are unchanged, and were run under load at b8222f7. The first failed 1 of 336 runs, with 8 or 12 copies and four spinning programs on four cores: it met [an open bug](bugs/getcwd-fails-beside-moves.md). With three copies and nothing else, it failed none of 135, some of them on later code. The second passed over 200 fresh seeds. Its second is simulated, so load cannot change its verdict. |
 | `glockworks demo` lowered its load | It has a least load. It prints how it chose its load, and that a pass is no evidence for any promise. The README says so too. |
 | Runs that had never been made | The two attacks are scripts, `starved-second-pass-holds-directory` and `starved-reader-holds-up-appends`. [Soaks](soak-runs.md) and [outside suites](outside-suites.md) have their own records. |
 
@@ -784,7 +791,7 @@ At 5eb8357, fifteen tests or groups of tests were known to be eased, to fail now
 | Change | As strict? |
 |---|---|
 | The posers in `mounts/deadlines.rs` wait for a pipe's lock, not in `vfork` | Yes. The census now leaves out the parent of a `vfork`, so they would have posed in vain. Their times and checks are the same. |
-| `an_overdue_call_suspects_the_inode_that_it_asked_about_and_later_any_slow_call` expects a thread to be given up after 30 s of silence, not at an age of 30 s | It checks both sides of the new limit. The old limit was a cause of [a bug](slow-disk-outlasts-deadline.md), but suspects are now failed for longer. |
+| `an_overdue_call_suspects_the_inode_that_it_asked_about_and_later_any_slow_call` expects a thread to be given up after 30 s of silence, not at an age of 30 s | It checks both sides of the new limit. The old limit was a cause of [a bug](bugs/slow-disk-outlasts-deadline.md), but suspects are now failed for longer. |
 | The seeds of `slow-disk-outlasts-deadline` and `early-eio-in-outage` are off the list | All pass, and only 71232 did not before. Scripted tests pin their causes. |
 
 ## A share for each block of user numbers
@@ -810,12 +817,12 @@ Read by someone who wrote none of the changes.
 | Change | As strict? |
 |---|---|
 | The posers wait for a pipe's lock | Yes. If the `splice` is 100 ms late they pose in vain, which cannot fail a good run. |
-| The limit in the test of `ages` | It tests the new rule on both sides. The rule is harsher on bystanders, and helped [fail a busy file's calls](busy-node-fails-returning-thread.md). |
+| The limit in the test of `ages` | It tests the new rule on both sides. The rule is harsher on bystanders, and helped [fail a busy file's calls](bugs/busy-node-fails-returning-thread.md). |
 | The users of `blocked-looks-hold-up-chown` lie apart | Yes. It still fills the pool, and its limit is the same. |
 | `event-loop-waits-for-starved-program` became two scripts | Stricter, since one of them must now pass. |
 | Eight seeds of `queues` left the list | No, since nothing ran them any more. `the_seeds_of_queues_that_once_failed_pass` now does, though any change of timing deals them anew. |
 | docs/security.md says that a flood's refusals are only counted | It promises less than a line for each, which was the bug. P92 now says so too. |
-| docs/failures.md excuses a starved program's page | The minute that it gives for all excuses holds for this one. What happens then [is listed again](long-locked-page-fences-node.md). |
+| docs/failures.md excuses a starved program's page | The minute that it gives for all excuses holds for this one. What happens then [is listed again](bugs/long-locked-page-fences-node.md). |
 
 ## A second reading of the tests of rings, hosts and queues
 
@@ -850,7 +857,7 @@ Read by someone who wrote none of the changes.
 | Change | As strict? |
 |---|---|
 | The audit excuses no stale page after a freeze, and no untouched node's fencing while the masters are away or faults overlap | Stricter. It cannot change a verdict of `audit short`: none of its scenarios lets faults overlap, or draws `freeze-machine` or an outage of the masters, and the changed lines apply to nothing else. |
-| `mounts` fails on `ESTALE`, and excuses a sync only after an unsafe change | Stricter. The translator still tries each call twice, as it did, so it is an `ESTALE` on the second try that fails the seed. [An open bug](rename-behind-fencing-gives-estale.md) could fail a fixed seed when they are dealt anew, but then every time. |
+| `mounts` fails on `ESTALE`, and excuses a sync only after an unsafe change | Stricter. The translator still tries each call twice, as it did, so it is an `ESTALE` on the second try that fails the seed. [An open bug](bugs/rename-behind-fencing-gives-estale.md) could fail a fixed seed when they are dealt anew, but then every time. |
 | The second half of a punch has 30 s in all | Stricter. It counts the same seconds, and no longer starts again. |
 | The judge of races forgets words that nobody reads again | As strict. A word is kept until the last read of its offset has ended, and the new unit test rejects a wrong value. |
 | Four corrections to the model of the kernel, and `AGREEMENT_SCRIPTS` takes a range | As strict. The same scripts are compared in the same way. |
@@ -868,10 +875,10 @@ Read by someone who wrote none of the changes. Nothing was run.
 |---|---|
 | `stopped-node-gives-old-end` hides `/proc` while a supervisor dies | Stricter, since that node stops again. Its times and its check are the same. It does not assert that the node stopped, so a daemon that is a second late makes that trial prove less, but cannot fail it. |
 | `user-delays-supervisors-start` uses `proc_lock.py` | Yes. The same steps come in the same order, with the same waits. |
-| `short-pin-is-merged-late` is removed | No, and rightly so. It had to pass, and tested the waits for pins, which [were taken out](waiting-for-pins-stalls-a-node.md). Its stale read and its false `EIO` are listed as open, and `late-store-is-merged-late` and `overwritten-late-store-gives-eio` show them. Its third case, a stale load on the same node, has no script now. |
+| `short-pin-is-merged-late` is removed | No, and rightly so. It had to pass, and tested the waits for pins, which [were taken out](bugs/waiting-for-pins-stalls-a-node.md). Its stale read and its false `EIO` are listed as open, and `late-store-is-merged-late` and `overwritten-late-store-gives-eio` show them. Its third case, a stale load on the same node, has no script now. |
 | `queued-read-is-merged-late` is removed | It was expected to fail, so it guarded nothing. The same two scripts show its symptoms, with a plain read in place of AIO. |
 | The bystander of `queues` has its old workload, and `EIO` is excused while its lock is shared | Less strict than at b241d8f in that one case, where the test asked for more than P88 promises. The judge does not check that another node asked for the lock, so it would excuse a node that made it shared for no reason. Nothing counts how often the excuse is taken. |
-| `late_writes` lets a write that failed on its own host be there or not | The old check was wrong for that case: `docs/semantics.md` says that a call which gives `EIO` may have taken effect. Only a host holds the lock that the excuse asks for, so writes that are sent to a host are judged as before. That a host's own failed write does not show later is left to the story of [the open bug](failed-write-is-seen-late.md). |
+| `late_writes` lets a write that failed on its own host be there or not | The old check was wrong for that case: `docs/semantics.md` says that a call which gives `EIO` may have taken effect. Only a host holds the lock that the excuse asks for, so writes that are sent to a host are judged as before. That a host's own failed write does not show later is left to the story of [the open bug](bugs/failed-write-is-seen-late.md). |
 | The two stories about zeros past the end and about an append that is seen late | Stricter. Each must now panic for its own bug's reason. The other test in `zeros.rs` has the same assertion as before. |
 | `fenced-writer-changes-running-program` waits until its `exec` succeeds | Yes. It could only have shown the bug falsely before, and it must now pass. |
 | The story of a 32-bit removal must pass | Stricter. Its steps and its assertion are the same, and it covers a ring too. |
@@ -939,7 +946,7 @@ Two scripts call a folder `shot` in place of `work`.
 `purging_many_dirty_pages_takes_few_threads` once counted no threads, on a busy machine. It looked only at the children of the daemon's first thread, and by reading a supervisor is the child of the thread that started it until that has ended.
 The tests of mounts now look at the children of every thread. Their limits are the same.
 
-`a_reset_gets_no_node_fenced_while_two_masters_pass_only_small_packets` had to pass for a while, with the same steps. That [cure was undone](large-probes-stopped-the-farm.md), and the two stories that came with it have gone. The story is expected to fail again, exactly as before.
+`a_reset_gets_no_node_fenced_while_two_masters_pass_only_small_packets` had to pass for a while, with the same steps. That [cure was undone](bugs/large-probes-stopped-the-farm.md), and the two stories that came with it have gone. The story is expected to fail again, exactly as before.
 
 ## Dated leaves and starved callers: a second reading
 
@@ -949,13 +956,13 @@ Read and run by someone who wrote none of the changes.
 |---|---|
 | `repair-outgrows-reserve` insists after a refusal | Yes, and stricter. The second run must still find the damage, repair it and warn, so the first cannot have made the repair. |
 | `a_caller_that_is_starved_anywhere_causes_no_early_end` was added | Yes, since the older test is unchanged. Its seeds are fixed, so it cannot fail by chance. |
-| The simulator's test of scale was not changed by [dated leaves](copy-from-clean-stop-believed.md) | No. It allowed each of 300 nodes half as many bytes again as each of 75, and those now read the whole ledger. So the limit had risen from 28 kB to 120 kB. |
+| The simulator's test of scale was not changed by [dated leaves](bugs/copy-from-clean-stop-believed.md) | No. It allowed each of 300 nodes half as many bytes again as each of 75, and those now read the whole ledger. So the limit had risen from 28 kB to 120 kB. |
 
 The reader therefore replaced that ratio by the former limit of 28 kB, and holds the 75 nodes to it too, apart from one reading of the ledger. A further reader agrees that this is as strict as the test was before.
 
 ## A growth now reads before it writes
 
-`a_growth_that_is_cut_short_leaves_a_sound_volume_of_either_size` cuts a growth at every request. A growth [now reads twice for each new group](regrown-volume-revives-groups.md), which there makes tens of thousands of cuts that all leave the disk untouched.
+`a_growth_that_is_cut_short_leaves_a_sound_volume_of_either_size` cuts a growth at every request. A growth [now reads twice for each new group](bugs/regrown-volume-revives-groups.md), which there makes tens of thousands of cuts that all leave the disk untouched.
 So the test makes the plan first, and cuts at every request that follows. Its sizes and assertions are the same, and a new test cuts a smaller growth at its reads too. A second reader found it as strict, by reading: the plan only reads, so every cut that was dropped equals the first that is kept.
 
 ## Supervisors, large packets and shared code: a second reading
@@ -965,7 +972,7 @@ Read and run by someone who wrote none of the changes.
 | Change | Is it as strict? |
 |---|---|
 | `Farm::supervisors` reads the children of every thread | Yes. It can only find more, the daemons start nothing but supervisors, and both of its users have one node. A count of zero still fails. Its cause remains a reading. |
-| The story of two masters that pass only small packets had to pass | It was stricter. The reader [undid its cure](large-probes-stopped-the-farm.md), and with that the story is again word for word what it was. |
+| The story of two masters that pass only small packets had to pass | It was stricter. The reader [undid its cure](bugs/large-probes-stopped-the-farm.md), and with that the story is again word for word what it was. |
 | `a_disk_that_is_slow_for_all_does_not_excuse_a_hung_recall` has twelve runs | Yes. Its first seed is the same, and it must still panic with the same words. The bug now needs to show in only one run, and a fix must pass in all. |
 | `late-journals-eat-reserve` stores its time in one step | Yes, and stricter. A time of zero ended the watch early, which could hide the bug. Its load, limits and verdict are the same. |
 | Five pieces of repeated code are shared, and two scripts call a folder `shot` | Yes. Each piece was compared with the copies that it replaced, and the ranges of user numbers are the same. All ten scripts and the tests of mounts gave an allowed verdict. |
@@ -977,11 +984,11 @@ The two tables that say what became of the eased tests change no test. Their cou
 
 ## `late-store-is-merged-late` has a second case
 
-It now also shows [a later write that is mixed with the store](late-store-is-merged-late.md). The first case has the same steps and the same assertion as before, and the bug shows if either case does. Nobody else has read this change.
+It now also shows [a later write that is mixed with the store](bugs/late-store-is-merged-late.md). The first case has the same steps and the same assertion as before, and the bug shows if either case does. Nobody else has read this change.
 
 ## Late stores are judged by sectors
 
-These came with [the cure for a mixture](late-store-mixes-with-write.md).
+These came with [the cure for a mixture](bugs/late-store-mixes-with-write.md).
 
 | Change | Why |
 |---|---|
@@ -992,6 +999,6 @@ A second reader found both as strict as before, and added that the assertion abo
 
 ## `repaired-volume-revives-groups` looks sooner
 
-This script of an open bug asserted that `fsck` was clean just after the growth, and found the damage only after some writes. Since [a growth keeps the map's sectors](cut-growth-wipes-live-groups.md), `fsck` sees it at once, and the script gave no verdict.
+This script of an open bug asserted that `fsck` was clean just after the growth, and found the damage only after some writes. Since [a growth keeps the map's sectors](bugs/cut-growth-wipes-live-groups.md), `fsck` sees it at once, and the script gave no verdict.
 Damage at either point now counts as the bug, and the script also asserts that the volume is clean before the growth.
 A second reader found it as strict, once it also asserted that this `fsck` does not fail in another way, which it now does.

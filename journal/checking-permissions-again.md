@@ -1,3 +1,7 @@
++++
+topic = "kernel"
++++
+
 # Checking permissions again
 
 **Conclusion.** The kernel goes on checking permissions, and three things make its verdicts right across nodes.

@@ -1,3 +1,7 @@
++++
+topic = "proof"
++++
+
 # Checking the lock machines
 
 ## The problem

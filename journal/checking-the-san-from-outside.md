@@ -1,3 +1,7 @@
++++
+topic = "proof"
++++
+
 # Checking the SAN from outside
 
 The audit runs only on the block store, so nobody but its author had tried the SAN backend, and the default

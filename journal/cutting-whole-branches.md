@@ -1,3 +1,8 @@
++++
+topic = "disk"
+about = "with what `statfs` shows"
++++
+
 # Cutting whole branches
 
 **A truncate, a punch or a deletion is one short transaction, whatever the size of the file.** It takes whole branches out of the file's
@@ -69,7 +74,7 @@ punch of 20,000 extents each, crashes at eight moments of both, and a truncate o
 true enough for that node, since a write of its own that finds no room waits for the reaper. A slot inode's `blocks` includes all that the slot
 lists, so this needs no new counter. A deleted file is left out while it is open anywhere.
 
-Other nodes' changes at first showed up to 3 s late. [Now every node is asked](statfs-is-late.md).
+Other nodes' changes at first showed up to 3 s late. [Now every node is asked](bugs/statfs-is-late.md).
 
 | To be exact | Why not |
 |---|---|

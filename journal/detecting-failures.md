@@ -1,3 +1,7 @@
++++
+topic = "fencing"
++++
+
 # Detecting failures without fencing the healthy
 
 ## The problem

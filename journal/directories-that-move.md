@@ -1,3 +1,7 @@
++++
+topic = "kernel"
++++
+
 # Directories that move
 
 **Conclusion.** A node that is about to rename a directory tells every other node first. Each node whose kernel knows the directory then holds
@@ -21,7 +25,7 @@ parent always did, since it holds that lock itself.
 | Rename it through our own mount | A rename waits its turn. **Chosen** |
 
 `session/placing.rs` renames the entry from its real old name, and exchanges two entries that have swapped names. An entry that is in the way is moved
-first. The mover waits only briefly for the other kernels, since their locks may be held by calls that wait for it. That is why `getcwd` can [show the old path for a moment](getcwd-lags-behind-rename.md).
+first. The mover waits only briefly for the other kernels, since their locks may be held by calls that wait for it. That is why `getcwd` can [show the old path for a moment](bugs/getcwd-lags-behind-rename.md).
 
 ## Keeping the entry
 
@@ -95,7 +99,7 @@ With 8 to 14 copies of the test on real mounts side by side, 8 of 96 runs failed
   So moves went unconfirmed, walks were not spared, and removed directories were freed while they were held. A thread now knows that it has run. With both, 3 of 331 runs failed.
 - **A rename overtook the answer to a lookup.** A check of the old name was answered by a hot parent's host just before a rename here, and reached the kernel just after it.
   We took that for a lookup that moves the entry back, so our record had the wrong name, and the next move spared no walk. Such a lookup now looks again.
-  With all three, none of 159 runs failed. That is too few to prove the third cure, which rests on two logs. At b8222f7, [1 of 336 failed](getcwd-fails-beside-moves.md#the-test).
+  With all three, none of 159 runs failed. That is too few to prove the third cure, which rests on two logs. At b8222f7, [1 of 336 failed](bugs/getcwd-fails-beside-moves.md#the-test).
 
 The simulator cannot show the second, because it gives each job a new thread. Only that one has a test of its own.
 

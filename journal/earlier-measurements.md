@@ -1,3 +1,7 @@
++++
+topic = "speed"
++++
+
 # Earlier measurements
 
 **None of these figures is of the present code.** Each is true only of the commit that it names, and [later fixes](what-the-fixes-cost.md) have made Glockworks much slower.
@@ -123,7 +127,7 @@ At saturation, with 4 processes on each node (`counter`: 1). `render` ran for 8 
 | | 48 | 33,841 | 41.9 | 207 | 0.67 | 27,655 | 45.8 | 179 | 0.48 |
 | | 96 | 15,960 | 108 | 421 | 0.77 | 16,331 | 111 | 385 | 0.80 |
 
-`bounce` has since come to [defer a lock whose round takes 3 s](bounce-gives-eio.md). From 48 nodes on, `texture` measures the store's link: in 4 s the nodes had not yet read the library. `bounce` appends only to a cache, and
+`bounce` has since come to [defer a lock whose round takes 3 s](bugs/bounce-gives-eio.md). From 48 nodes on, `texture` measures the store's link: in 4 s the nodes had not yet read the library. `bounce` appends only to a cache, and
 with 96 nodes it starved some of them in every workload that writes. With `defer`, `counter` misses its longest wait of 1 s from 48 nodes on.
 
 **What limits `render`** seems to be the way to the store. In two more runs on 48 nodes, at 501 and 745 tasks a second, a bare round trip to its machine

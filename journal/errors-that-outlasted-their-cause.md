@@ -1,3 +1,7 @@
++++
+topic = "fencing"
++++
+
 # Errors that outlasted their cause
 
 **Conclusion.** Only an authenticated refusal is final. Whatever else comes from the network is either retried or ends the
@@ -22,7 +26,7 @@ The masters had a fuzz test, and the members had none. Reading every assertion t
   incarnation (`ImpossibleGrant`), and the model checker still fails on either.
 - A host's answer of the wrong kind was a panic. It is now `EIO`.
 - A call with an empty name aborted its host. Reading had missed that; a test that makes calls up found it in its 21st seed.
-  Hosts now vet what they are asked (`fs::hosting::vetting`). [Answers are vetted too](members-message-aborts-node.md).
+  Hosts now vet what they are asked (`fs::hosting::vetting`). [Answers are vetted too](bugs/members-message-aborts-node.md).
 - A call that named a view from the far future held up every relayed call behind it for good. It is dropped after 15 s.
 - A master relayed calls to a slow member until 256 MB were queued for it, and could be made to close a third member's
   connection with a call that fitted only on the way in. It refuses both.

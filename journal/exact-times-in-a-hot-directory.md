@@ -1,3 +1,7 @@
++++
+topic = "kernel"
++++
+
 # Exact times in a hot directory
 
 **Conclusion.** A `stat` of a hot directory always asks its host. A mere check of its permissions never does. The two are the same request, and are told

@@ -1,3 +1,8 @@
++++
+topic = "store"
+about = "a SAN has no store"
++++
+
 # Fencing on a real SAN
 
 ## The problem
@@ -27,7 +32,7 @@ Reasoned, not measured against each other, unless a figure is given.
 - **A path that is down does not stop a join.** It keeps the machine's last key, though, which would be a way round a later fence.
   So a node that registers also preempts any key that has just lost some of its paths.
 - **Weak devices must be asked for by name.** Without the abort, a write that the target has accepted may land after the preempt, and only time
-  protects against that. Such a device [now needs a fence agent too](weak-reservations-late-write.md). The mode is never detected, because two machines that detected differently would be worse than a refusal.
+  protects against that. Such a device [now needs a fence agent too](bugs/weak-reservations-late-write.md). The mode is never detected, because two machines that detected differently would be worse than a refusal.
 - **Threads, with one asynchronous write each.** The first version used plain `O_DSYNC` writes. The device's counters then showed 200 flushes
   for 200 such writes by `dd`: the kernel forces the write and then flushes the whole cache too. That took 5.9 ms against 2.3 ms for an
   unforced write in a busy emulated guest. It does not do so after an asynchronous write. `io_uring` would spare the threads, but is often switched off.

@@ -1,3 +1,7 @@
++++
+topic = "speed"
++++
+
 # Fewer requests for each task
 
 **The problem.** The main job is bound by sleeps and wakes ([where-the-main-jobs-time-goes.md](where-the-main-jobs-time-goes.md)),

@@ -1,3 +1,7 @@
++++
+topic = "disk"
++++
+
 # Fixed inode tables that are never initialised
 
 ## The problem

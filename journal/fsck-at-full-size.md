@@ -1,3 +1,7 @@
++++
+topic = "disk"
++++
+
 # fsck at full size
 
 The aim is 30 million files on 40 TB, made in 50 GB of the host's disk, and checked in 10 minutes and 4 GiB.

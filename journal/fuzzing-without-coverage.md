@@ -1,3 +1,7 @@
++++
+topic = "proof"
++++
+
 # Fuzzing without coverage
 
 The fuzzers had to run on stable Rust, in `make test`, with the same cases each time. libFuzzer was reasoned

@@ -1,3 +1,7 @@
++++
+topic = "disk"
++++
+
 # Growing without telling anyone
 
 Groups are all one size and need nothing written until used, so on the disk a growth is a few sectors. The

@@ -1,3 +1,7 @@
++++
+topic = "fencing"
++++
+
 # A link's health is its progress
 
 **Conclusion.** Each end of a link grades it from the kernel's own TCP counters, and probes it when they look wrong. A
@@ -116,7 +120,7 @@ A limit of 1,450 bytes is no test of the MTU's bug at all: TLS cannot shake hand
 ## What is left
 
 - The aim of 3 s is met only for a master's link. A node costs 2 s to be sure and 2 s of lease, or the 5 s of silence.
-- The link to a SAN is judged only by [the time that renewals take](slow-data-connection-is-kept.md).
+- The link to a SAN is judged only by [the time that renewals take](bugs/slow-data-connection-is-kept.md).
 - Any limit has links just under it. One with less than 70 ms of delay, or under 0.1 s while its node streams, still slows those who share
   that node's files, by a few of its round trips for each call. Fencing costs a node its unsynced data, so we leave that to the operator.
 - The padding does not find an MTU fault above 16 KiB. By reading, its stuck connections would count as a link that keeps

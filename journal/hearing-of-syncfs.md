@@ -1,7 +1,11 @@
++++
+topic = "kernel"
++++
+
 # Hearing of syncfs
 
 **The mount is of the kind that has a block device, `fuseblk`, on an empty loop device. That is the only way that we found
-to hear of `syncfs`, and it needs Linux 6.18.** Elsewhere the node [commits each change before it answers](syncfs-without-loop-device.md).
+to hear of `syncfs`, and it needs Linux 6.18.** Elsewhere the node [commits each change before it answers](bugs/syncfs-without-loop-device.md).
 
 ## The problem
 
@@ -43,4 +47,4 @@ A machine's plain `sync` now waits for the volume too, as it does for NFS, for a
 
 **`SYNCFS` names no handle**, so at first a loss was told only to the first caller and to the threads that had made the lost changes. A job
 whose children wrote its files then got success, if anybody else had synced first. Now each process that was running at that first
-report gets the error once. Processes outside the daemon's process namespace cannot be told apart, so [they always get it](outsiders-are-refused.md).
+report gets the error once. Processes outside the daemon's process namespace cannot be told apart, so [they always get it](bugs/outsiders-are-refused.md).

@@ -1,3 +1,7 @@
++++
+topic = "store"
++++
+
 # Hiding the store's restarts, and refusing one that went back in time
 
 The options here were reasoned about, not measured. The tests named are in `crates/disk`.

@@ -1,3 +1,7 @@
++++
+topic = "locks"
++++
+
 # Holding and blaming
 
 Two decisions about time: how long a node may keep a lock that has been called back, and when

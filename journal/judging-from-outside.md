@@ -1,3 +1,7 @@
++++
+topic = "proof"
++++
+
 # Judging the promises from outside
 
 The audit has to say, from nothing but calls and replies, whether a read was stale. That is hard under

@@ -1,3 +1,7 @@
++++
+topic = "kernel"
++++
+
 # Late replies and old modes
 
 **Conclusion.** A thread that got no processor could put an old mode back into the kernel, and another user was then let in by it.
@@ -36,7 +40,7 @@ Only the fenced node's catching up has a test on real mounts.
 | Option | Why not |
 |---|---|
 | Let the recall wait for the thread, however late | It costs no request. But wherever we cannot lend a processor, any user could then get their node fenced with a lookup. |
-| Give a lookup a timeout if the kernel has asked about the inode since it last forgot it | This was built first. But the notice that it has forgotten one [can arrive after the next lookup](slow-lookup-sees-old-attributes.md). |
+| Give a lookup a timeout if the kernel has asked about the inode since it last forgot it | This was built first. But the notice that it has forgotten one [can arrive after the next lookup](bugs/slow-lookup-sees-old-attributes.md). |
 | Evict some other inode, which makes Linux 6.13 and later distrust all lookups in flight | It does nothing for creates or for older kernels, and needs a directory's kernel lock in the middle of a recall. |
 | Put a mode of 000 into replies that nobody is shown | A late one could then only refuse. But it would also refuse in ordinary races, with nobody starved. |
 
@@ -45,7 +49,7 @@ So no lookup gives attributes a timeout. That costs one more request for each in
 
 ## Knowing that a reply has been taken in
 
-The proofs are those that names already use: the thread's next request, or a look at it in `/proc`. A thread outside our process namespace has neither, and is [refused](outsiders-are-refused.md).
+The proofs are those that names already use: the thread's next request, or a look at it in `/proc`. A thread outside our process namespace has neither, and is [refused](bugs/outsiders-are-refused.md).
 
 The same wait serves an announcement of new owners. It used to give a lookup 100 ms to bring the inode in.
 
@@ -61,5 +65,5 @@ The daemon now lists such replies in the memory that it shares with its supervis
   now waits, for up to 3 s, until the kernel has the new owner. For two nodes I know no way.
 - A node that has been fenced catches up just after it serves again, and not before. It does not catch up on `O_PATH` descriptors until they are used for a `stat`.
   Either can only refuse a new owner, and never lets an old one through.
-- A node that hung, but kept its lease and held up no lock, made a `chown` take effect and give `EIO`. Such a node [now gives up](hung-node-holds-up-chown.md).
+- A node that hung, but kept its lease and held up no lock, made a `chown` take effect and give `EIO`. Such a node [now gives up](bugs/hung-node-holds-up-chown.md).
 - If a whole machine is frozen past its lease, supervisor included, a reply that was on its way is still believed when the machine wakes.

@@ -1,3 +1,7 @@
++++
+topic = "fencing"
++++
+
 # Leases from the disk
 
 ## The problem

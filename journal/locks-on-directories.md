@@ -1,9 +1,13 @@
++++
+topic = "running"
++++
+
 # Locks on directories
 
 **A `flock` on a directory holds only within one node, and we found no acceptable way to change that.** It needs a change to Linux.
 GFS2 does not share the fault: its directories have the same lock operations as its files.
 
-A second reader has since found that a BPF hook may wait after all, so what is said of that below is wrong. [Their design](what-fuse-leaves-no-way-to-do.md) has [been tried in part](directory-lock-two-holders.md#what-was-tried).
+A second reader has since found that a BPF hook may wait after all, so what is said of that below is wrong. [Their design](what-fuse-leaves-no-way-to-do.md) has [been tried in part](bugs/directory-lock-two-holders.md#what-was-tried).
 
 ## What the kernel tells us
 

@@ -1,3 +1,7 @@
++++
+topic = "running"
++++
+
 # Looking into a stuck farm
 
 `locks` used to print `Inode/4574405977243157706/0` and node names, which is the lock dump that admins already

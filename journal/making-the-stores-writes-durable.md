@@ -1,3 +1,7 @@
++++
+topic = "store"
++++
+
 # Making the store's writes durable
 
 A render task waits for about four commits, each a write, a flush and a forced journal record. At the

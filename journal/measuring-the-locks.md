@@ -1,3 +1,7 @@
++++
+topic = "locks"
++++
+
 # Measuring the locks
 
 `bench locks` has to show that the lock service is fast, and that it is right while it is fast.

@@ -1,3 +1,7 @@
++++
+topic = "running"
++++
+
 # Mounting from fstab
 
 mount(8) expects a helper that returns once the file system is there, and umount(8) one that is finished

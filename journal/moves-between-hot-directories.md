@@ -1,3 +1,7 @@
++++
+topic = "speed"
++++
+
 # Moves between directories: one host for both
 
 **The problem.** Varying the mix of calls, with 24 nodes and 48 processes on 8 cores of a busy machine, showed one cliff.
@@ -24,7 +28,7 @@ done about that.
    a node's own directory would stay local. But it is a new doubt on the disk, that every reader of a directory must heed,
    and it does nothing when both directories are hot.
 3. *Send the move to one directory's host, which becomes the other's too.* One transaction, and nothing new on the disk.
-   The hosts soon converge, [if the right one is asked](hot-moves-give-eio.md), and then no lock moves. A directory that is not hot is made so: at a node's second move in
+   The hosts soon converge, [if the right one is asked](bugs/hot-moves-give-eio.md), and then no lock moves. A directory that is not hot is made so: at a node's second move in
    2 s, the host takes its lock for a moment, and the master sees a fight. The price is that one node then does the work
    of all those directories.
 

@@ -1,3 +1,7 @@
++++
+topic = "files"
++++
+
 # Names in a hot directory: two journals, exactly once
 
 **The problem.** A create changes a directory and an inode. In a hot directory the first belongs to

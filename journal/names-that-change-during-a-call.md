@@ -1,3 +1,7 @@
++++
+topic = "kernel"
++++
+
 # Names that change during a call
 
 **Conclusion.** A rename or a removal acts on what its names really stand for. If the kernel was wrong about a *file*, the call goes
@@ -46,7 +50,7 @@ request, and the directory's attributes are withheld to make sure that a second 
 Threads outside the daemon's process namespace all have the number 0, so any request of one wiped the trail of another. With one racer and
 one bystander the new test failed in only 1 of 6 runs. With six of each it failed in 3 of 3 within a second: two winners, or a wrong `EEXIST`.
 
-A rule that needed no trail stopped the two winners, but could still give wrong errors. Such threads are now [refused](outsiders-are-refused.md).
+A rule that needed no trail stopped the two winners, but could still give wrong errors. Such threads are now [refused](bugs/outsiders-are-refused.md).
 
 ## The hold
 

@@ -1,3 +1,7 @@
++++
+topic = "kernel"
++++
+
 # Notice of a truncate
 
 **Conclusion.** We tell the kernel that every file has capabilities. It then asks us to remove them before each truncate, under its

@@ -1,3 +1,7 @@
++++
+topic = "locks"
++++
+
 # One deadline, passed down with the call
 
 **A system call has 25 s. Each of its requests gets what is left, as a `Deadline` that every wait beneath it finds. When a call that is
@@ -72,7 +76,7 @@ call, which one failure does not cause and a user cannot feign. Then they can fa
 
 ## What is left
 
-- In seed 1230 of that last run, a healthy node gave up during the outage, because a dirty page could not be written back. Such pages are [now kept](stores-lost-while-masters-away.md).
+- In seed 1230 of that last run, a healthy node gave up during the outage, because a dirty page could not be written back. Such pages are [now kept](bugs/stores-lost-while-masters-away.md).
 - None of this had been run with 96 nodes when it was built.
-- A loop of lookups or `stat`s that each take over 3 s can still be taken for one call, and then one of them fails. That has since been [narrowed](slow-loop-taken-for-overdue-call.md).
+- A loop of lookups or `stat`s that each take over 3 s can still be taken for one call, and then one of them fails. That has since been [narrowed](bugs/slow-loop-taken-for-overdue-call.md).
 - A node without a lease fails all its calls together. They do all wait for the same thing.

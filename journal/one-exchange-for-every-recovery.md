@@ -1,3 +1,7 @@
++++
+topic = "locks"
++++
+
 # One exchange for every recovery
 
 ## The problem

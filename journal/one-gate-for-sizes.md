@@ -1,3 +1,7 @@
++++
+topic = "kernel"
++++
+
 # One gate for sizes
 
 **Conclusion.** No reply may make the kernel's size of a file greater: a notification does that first. A reply makes it smaller only
@@ -78,7 +82,7 @@ A stress of mappers, readers, appenders and truncaters on three nodes found each
   file systems block faults meanwhile. We can only leave a fault's read unanswered, and the wipe waits for that read.
   Such a read is [now given the old page](punching-beside-stores.md).
 - **A direct read into a mapping** pins the page. A recall drops it all the same, and reports success. If the read is from another file
-  system, we never hear of it, so its store is [merged later](pinned-page-loses-store.md). A read from our own has [since been made exact](what-a-request-leaves-out.md#reads-into-mappings).
+  system, we never hear of it, so its store is [merged later](bugs/pinned-page-loses-store.md). A read from our own has [since been made exact](what-a-request-leaves-out.md#reads-into-mappings).
 - **A write that is answered just before another node shortens the file** extends the kernel's size afterwards, when its caller runs. A
   `sendfile` or a cached `read` that [already holds the last page](readers-of-a-growing-file.md#zeros-past-the-end) can then show zeros past the end. The simulator found
   that once in 600 seeds. The fill cannot wait for that caller, which may be waiting to drop the same page. Nothing that is stored is affected.

@@ -1,3 +1,7 @@
++++
+topic = "disk"
++++
+
 # One B+tree for each inode, for everything
 
 ## The problem

@@ -1,3 +1,7 @@
++++
+topic = "locks"
++++
+
 # Outages and jams
 
 **When a master or the disk has been silent for as long as a call may wait, no call waits for it until it is back. Without such an
@@ -21,7 +25,7 @@ after the outage. On the old code 64 seeds had a call of over 30 s, 13 of them r
    then. From then on a call that would wait for a lock at the lost master fails at once, and any other wait but one for the disk gets about 0.5 s, or all get 20 ms if
    it is the disk that is silent. So the kernel's queues drain in whatever order they are in, and no age needs to be right.
 2. **A guess needs a jam** (`session::jams`). A user is in one when, for 11 s, no 3 s have passed without one of their requests having
-   waited for a second. Only then may their requests be failed for an overdue call, [which must be their own](reader-fails-others-calls.md).
+   waited for a second. Only then may their requests be failed for an overdue call, [which must be their own](bugs/reader-fails-others-calls.md).
 3. **The supervisor holds calls for at least 3 s**, however old the oldest is said to be, so a poser cannot expose a restart of the store.
 
 The rules for who may be behind whom are gone. One guess remains: an overdue call is behind the requests about the inode that it last
@@ -62,7 +66,7 @@ After other work on names had been merged, 2 of 2,500 new seeds failed.
 
 - On a farm that is slow with no outage, the 30 s still rest on ages. In the last 2,500 seeds there was one miss (31496, with the disk 195 ms away).
   A fault was given its page seven times and lost it each time before it could use it. After four alike, `ages` takes such reads for a loop, and starts the call afresh.
-  [Later seeds were traced](slow-disk-outlasts-deadline.md) to other causes, which are mended.
+  [Later seeds were traced](bugs/slow-disk-outlasts-deadline.md) to other causes, which are mended.
 - A user who is in a jam can lose a slow call that was not really in the way, since FUSE does not tell what a thread is queued for.
 - `docs/semantics.md` was at first reworded to allow these errors. A second reader objected, and the promise is as it was. They are known bugs.
-- Writeback is never hurried, since it would lose data. One that is held up is answered, and goes on [in a backlog](writebacks-wait-in-turn.md).
+- Writeback is never hurried, since it would lose data. One that is held up is answered, and goes on [in a backlog](bugs/writebacks-wait-in-turn.md).

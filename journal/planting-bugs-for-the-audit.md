@@ -1,3 +1,7 @@
++++
+topic = "proof"
++++
+
 # Planting bugs for the audit
 
 The audit's judges had tests that feed them bad records. That does not show that its *load* would ever

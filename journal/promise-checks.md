@@ -1,8 +1,13 @@
++++
+topic = "proof"
+about = "by an outside recorder"
++++
+
 # Checks of the numbered promises
 
 An outside recorder checks [the numbered promises](../docs/numbered-promises.md). It was written without sight of the code, and is not part of this project.
 Each run starts a cluster of 3 to 9 nodes, loads it for 25 s while parts of it fail, and judges what every client sent and got back. It can judge 67 of the 148 promises.
-Known bugs are not excused. *Kept* means only that these runs did not show otherwise, and the [known issues](../README.md#known-issues) break several promises that are kept here.
+Known bugs are not excused. *Kept* means only that these runs did not show otherwise, and the [known issues](../docs/known-issues.md) break several promises that are kept here.
 
 | Commit | Runs | Clean | Faults | Calls | Broken | Kept | Not checked |
 |---|---|---|---|---|---|---|---|
@@ -30,7 +35,7 @@ This check was made with a release build, on six cores of a heavily loaded machi
 The recorder broke 10, the extra checks broke 4 more, and open bugs break 41 more by reading. The bugs' own scripts were not run for this check, since `make test` runs them.
 Two later fixes, 9be11a2 and eb1d91b, changed how the holder of a lost lock is recognised. This check does not cover them.
 A tester of those made 16 runs of the recorder on the first and 8 on the second, all aimed at locks, files and logs under fencings, pauses and crashes, with 111 faults. Nothing was lost. They showed the lock on a directory,
-the refused `exec`, and three `EIO`s from `sendfile` after a fencing (seed 88210), which fit [an open bug](stale-mapping-fails-copies.md) but were not traced.
+the refused `exec`, and three `EIO`s from `sendfile` after a fencing (seed 88210), which fit [an open bug](bugs/stale-mapping-fails-copies.md) but were not traced.
 Another then made 18 runs on eb1d91b, which is the last change to the code, with 83 faults and 1.3 million calls. Eight were clean, and the rest showed only open bugs, which broke P3, P6, P14, P19, P30, P34 and P37.
 
 ### What the recorder showed
@@ -41,12 +46,12 @@ The longest call took 0.8 s with no fault, 5.4 s on a bystander of one fault, an
 
 | Bug | Promises that it broke | Runs | A seed |
 |---|---|---|---|
-| [A store to a pinned page is seen late, or is dropped](late-store-is-merged-late.md). The dropped one was reported by `EIO` | P2, P3, P25 | 2 | 86144047 (d) |
-| [A late store that is overwritten gives `EIO`](overwritten-late-store-gives-eio.md). Each such node had logged the store | P14, P19 | 3 | 25216800 (a) |
-| [A broken handle's mapping keeps pages from its whole node](stale-mapping-fails-copies.md), so a mapping through an intact handle got `SIGBUS` after a fencing. This is the cost of [a fix](lost-lock-keeps-mapping.md) | P20, P25, P46 | 1 | 71322759 (b) |
-| [A punch's edge is not zeroed at one instant](punch-edge-is-not-atomic.md) | P25, P37 | 1 | 1316834 (c) |
-| [A lock on a directory](directory-lock-two-holders.md) | P30 | 15 | 54888376 |
-| [A refused writer refuses an `exec`](refused-writer-refuses-exec.md) | P34, P37 | 5 | 25216798 (a) |
+| [A store to a pinned page is seen late, or is dropped](bugs/late-store-is-merged-late.md). The dropped one was reported by `EIO` | P2, P3, P25 | 2 | 86144047 (d) |
+| [A late store that is overwritten gives `EIO`](bugs/overwritten-late-store-gives-eio.md). Each such node had logged the store | P14, P19 | 3 | 25216800 (a) |
+| [A broken handle's mapping keeps pages from its whole node](bugs/stale-mapping-fails-copies.md), so a mapping through an intact handle got `SIGBUS` after a fencing. This is the cost of [a fix](bugs/lost-lock-keeps-mapping.md) | P20, P25, P46 | 1 | 71322759 (b) |
+| [A punch's edge is not zeroed at one instant](bugs/punch-edge-is-not-atomic.md) | P25, P37 | 1 | 1316834 (c) |
+| [A lock on a directory](bugs/directory-lock-two-holders.md) | P30 | 15 | 54888376 |
+| [A refused writer refuses an `exec`](bugs/refused-writer-refuses-exec.md) | P34, P37 | 5 | 25216798 (a) |
 
 The marked seeds were aimed: (a) at files, locks and logs under crashes, stops, fencings, pauses and cuts, (b) at files, punches and logs under freezes, pauses, fencings and crashes, and (c) at masters and (d) at growth, both with three nodes.
 
@@ -59,60 +64,60 @@ No run showed conflicting modes, a synced `write` lost, a healthy node fenced, a
 
 | Promise | What was seen |
 |---|---|
-| P66 | A program outside the daemon's process namespace got `EACCES`. That is [by decision](outsiders-are-refused.md), but no promise may be weakened |
-| P71 | A fence agent that failed stopped the fencing, and a read of the dead node's file gave `EIO` after 23 s. That is [by decision](weak-reservations-late-write.md) too |
+| P66 | A program outside the daemon's process namespace got `EACCES`. That is [by decision](bugs/outsiders-are-refused.md), but no promise may be weakened |
+| P71 | A fence agent that failed stopped the fencing, and a read of the dead node's file gave `EIO` after 23 s. That is [by decision](bugs/weak-reservations-late-write.md) too |
 | P110 | `down` returned while a node's undertaker was still running. A second run did not show it. By reading, the undertaker ends by itself within a quarter of a second |
 | P148 | Other users can read `formatted`, `tls/ca-cert.pem` and `tls/client-cert.pem` in the folder of `up`, and under a umask of 0 they can write to the first. None holds a secret |
 
-P148 is now [an open bug](up-leaves-readable-files.md), and P110 is among [the failures that were not traced](untraced-failures.md).
+P148 is now [an open bug](bugs/up-leaves-readable-files.md), and P110 is among [the failures that were not traced](bugs/untraced-failures.md).
 
-The check of power cuts after each kind of sync had passed at 4bf0b25. This time it stopped with no verdict, since a `syncfs` failed after a crash that had lost nothing. That is [a false alarm which a fix has brought](crash-raises-false-alarm.md), and it breaks P19.
+The check of power cuts after each kind of sync had passed at 4bf0b25. This time it stopped with no verdict, since a `syncfs` failed after a crash that had lost nothing. That is [a false alarm which a fix has brought](bugs/crash-raises-false-alarm.md), and it breaks P19.
 A copy of the check then took that error with a `syncfs` of its own after each restart. It got the error after all 22 power cuts, and found all 143 confirmed files intact.
 The load beside the other checks made over 60,000 synced steps, and lost none.
 
 ### What open bugs break, by reading
 
-These promises were not shown broken above. The table comes from reading [the open bugs](../README.md#known-issues) against the promises and their exceptions, and does not name every bug that breaks each.
+These promises were not shown broken above. The table comes from reading [the open bugs](../docs/known-issues.md) against the promises and their exceptions, and does not name every bug that breaks each.
 
 | Promises | In short | Open bugs |
 |---|---|---|
-| P4, P13 | A call ends within 30 s | [A node whose three processes are killed](killed-node-leaves-unkillable-programs.md), [a frozen daemon before Linux 6.9](old-kernels-frozen-call.md), and for P13 [a queue behind another user](long-queue-outlasts-deadline.md) |
-| P6, P45, P63 | A cut-off or frozen node shows no old data | [A frozen machine](frozen-machine-stale-mapping.md), [a large cache](big-cache-stale-mapping.md), and [an old end behind a locked page](locked-page-keeps-old-end.md) |
-| P9 | Memory budgets hold | [A very fast scan](scan-exceeds-memory-budget.md) |
-| P17 | One failure costs at most 10 s | [Longer waits](failure-costs-over-ten-seconds.md), and [`ESTALE` behind a fencing](rename-behind-fencing-gives-estale.md) |
-| P18 | A failure stops only what it touches | [One file holds up a node that rejoins](slow-reopen-holds-up-node.md) |
-| P21 | Renames are atomic | [A false `EEXIST`](returning-name-gives-eexist.md), and [a false `EINVAL`](cached-source-gives-einval.md) |
-| P27 | Deleted files stay usable | [`ESTALE` before Linux 6.18](removed-inode-gives-estale.md) |
-| P29, P62 | `getcwd` is right | [On a fenced node](getcwd-on-fenced-node.md), [after a rename](getcwd-lags-behind-rename.md), and [beside moves](getcwd-fails-beside-moves.md) |
-| P33 | An unlock that fails frees its locks | [An unlock from a position that is in doubt](racing-append-position-is-wrong.md) |
-| P35 | Permissions are right | [Both owners are refused](chown-refuses-both-owners.md) |
-| P40, P48, P139 | A loss is reported | [A remount that bypasses the helper](direct-remount-hides-loss.md), and for P48 [a mapped store that a crash lost](fsync-hides-lost-store.md) |
-| P43 | No file shows another's bytes | [Damage that the disk does not report](silent-damage-is-believed.md) |
-| P47 | A broken handle stays broken | [Some mappings go on working](lost-lock-leaves-some-mappings.md) |
-| P49 | A dead daemon's calls fail | [Programs that cannot be killed](killed-node-leaves-unkillable-programs.md), and [old mappings](killed-node-stale-mapping.md) |
-| P52, P53 | A full volume or store gives only `ENOSPC` | [`EIO` in its place](full-volume-gives-eio.md), and [late nodes that use up the reserve](many-late-nodes-eat-reserve.md) |
-| P56, P98 | One user fails no other's call | [Subordinate ids fill the masters](unknown-user-numbers-deny-locks.md) |
-| P59 | `SEEK_END` is right | [A hidden end is seen](hidden-end-is-seen.md) |
-| P60 | `EAGAIN` comes in only two cases | [A write through an `io_uring`](racing-ring-write-is-in-doubt.md), which the recorder allows, and saw five times |
-| P61 | Leases work within a node | [A store breaks its own lease](store-breaks-own-lease.md) |
-| P64 | A starved program holds up only its node | [It holds up other nodes](starved-caller-holds-up-other-nodes.md), and [their appends](starved-reader-holds-up-appends.md) |
-| P72 | A dead node's locks move in seconds | [An unreadable block can stop its recovery](unreadable-block-stops-repair.md) |
-| P73 | No healthy node is fenced | [A page that stays locked](long-locked-page-fences-node.md), and [a starved program](event-loop-waits-for-starved-program.md) |
-| P75 | A node that keeps a lock is fenced | [It can be excused for ten minutes](stuck-holder-is-excused.md) |
-| P79 | A bad link is one failure | [Links that are not graded](poor-links-are-not-graded.md) |
-| P81 | No error outlasts its cause | [A saturated farm of 96 nodes](crowded-farm-stays-jammed.md) |
-| P82 | A short outage of the disk fails no call | [An append gets `SIGXFSZ`](hidden-end-kills-appender.md) |
-| P83 | An old disk is refused | [A recent copy](recent-copy-of-disk-believed.md), and [a device that goes back](device-goes-back-unnoticed.md) |
-| P85 | A backup of etcd fences nobody | [One that cannot be dated](undated-etcd-backup-fences-nodes.md) |
-| P89, P115 | `fsck` is clean, and `grow` is safe | [A growth after a repair](repaired-volume-revives-groups.md) |
-| P91 | A user gains no rights | [A loan of a processor outlives the undertaker](loan-outlives-undertaker.md) |
-| P116 | A new node can mount | [A format with fewer slots](fewer-slots-make-disk-look-old.md) |
-| P118 | A repair is safe, and leaves a clean volume | [One that has stood still](stalled-tool-cannot-be-fenced.md), and [an unreadable block](unreadable-block-stops-repair.md) |
+| P4, P13 | A call ends within 30 s | [A node whose three processes are killed](bugs/killed-node-leaves-unkillable-programs.md), [a frozen daemon before Linux 6.9](bugs/old-kernels-frozen-call.md), and for P13 [a queue behind another user](bugs/long-queue-outlasts-deadline.md) |
+| P6, P45, P63 | A cut-off or frozen node shows no old data | [A frozen machine](bugs/frozen-machine-stale-mapping.md), [a large cache](bugs/big-cache-stale-mapping.md), and [an old end behind a locked page](bugs/locked-page-keeps-old-end.md) |
+| P9 | Memory budgets hold | [A very fast scan](bugs/scan-exceeds-memory-budget.md) |
+| P17 | One failure costs at most 10 s | [Longer waits](bugs/failure-costs-over-ten-seconds.md), and [`ESTALE` behind a fencing](bugs/rename-behind-fencing-gives-estale.md) |
+| P18 | A failure stops only what it touches | [One file holds up a node that rejoins](bugs/slow-reopen-holds-up-node.md) |
+| P21 | Renames are atomic | [A false `EEXIST`](bugs/returning-name-gives-eexist.md), and [a false `EINVAL`](bugs/cached-source-gives-einval.md) |
+| P27 | Deleted files stay usable | [`ESTALE` before Linux 6.18](bugs/removed-inode-gives-estale.md) |
+| P29, P62 | `getcwd` is right | [On a fenced node](bugs/getcwd-on-fenced-node.md), [after a rename](bugs/getcwd-lags-behind-rename.md), and [beside moves](bugs/getcwd-fails-beside-moves.md) |
+| P33 | An unlock that fails frees its locks | [An unlock from a position that is in doubt](bugs/racing-append-position-is-wrong.md) |
+| P35 | Permissions are right | [Both owners are refused](bugs/chown-refuses-both-owners.md) |
+| P40, P48, P139 | A loss is reported | [A remount that bypasses the helper](bugs/direct-remount-hides-loss.md), and for P48 [a mapped store that a crash lost](bugs/fsync-hides-lost-store.md) |
+| P43 | No file shows another's bytes | [Damage that the disk does not report](bugs/silent-damage-is-believed.md) |
+| P47 | A broken handle stays broken | [Some mappings go on working](bugs/lost-lock-leaves-some-mappings.md) |
+| P49 | A dead daemon's calls fail | [Programs that cannot be killed](bugs/killed-node-leaves-unkillable-programs.md), and [old mappings](bugs/killed-node-stale-mapping.md) |
+| P52, P53 | A full volume or store gives only `ENOSPC` | [`EIO` in its place](bugs/full-volume-gives-eio.md), and [late nodes that use up the reserve](bugs/many-late-nodes-eat-reserve.md) |
+| P56, P98 | One user fails no other's call | [Subordinate ids fill the masters](bugs/unknown-user-numbers-deny-locks.md) |
+| P59 | `SEEK_END` is right | [A hidden end is seen](bugs/hidden-end-is-seen.md) |
+| P60 | `EAGAIN` comes in only two cases | [A write through an `io_uring`](bugs/racing-ring-write-is-in-doubt.md), which the recorder allows, and saw five times |
+| P61 | Leases work within a node | [A store breaks its own lease](bugs/store-breaks-own-lease.md) |
+| P64 | A starved program holds up only its node | [It holds up other nodes](bugs/starved-caller-holds-up-other-nodes.md), and [their appends](bugs/starved-reader-holds-up-appends.md) |
+| P72 | A dead node's locks move in seconds | [An unreadable block can stop its recovery](bugs/unreadable-block-stops-repair.md) |
+| P73 | No healthy node is fenced | [A page that stays locked](bugs/long-locked-page-fences-node.md), and [a starved program](bugs/event-loop-waits-for-starved-program.md) |
+| P75 | A node that keeps a lock is fenced | [It can be excused for ten minutes](bugs/stuck-holder-is-excused.md) |
+| P79 | A bad link is one failure | [Links that are not graded](bugs/poor-links-are-not-graded.md) |
+| P81 | No error outlasts its cause | [A saturated farm of 96 nodes](bugs/crowded-farm-stays-jammed.md) |
+| P82 | A short outage of the disk fails no call | [An append gets `SIGXFSZ`](bugs/hidden-end-kills-appender.md) |
+| P83 | An old disk is refused | [A recent copy](bugs/recent-copy-of-disk-believed.md), and [a device that goes back](bugs/device-goes-back-unnoticed.md) |
+| P85 | A backup of etcd fences nobody | [One that cannot be dated](bugs/undated-etcd-backup-fences-nodes.md) |
+| P89, P115 | `fsck` is clean, and `grow` is safe | [A growth after a repair](bugs/repaired-volume-revives-groups.md) |
+| P91 | A user gains no rights | [A loan of a processor outlives the undertaker](bugs/loan-outlives-undertaker.md) |
+| P116 | A new node can mount | [A format with fewer slots](bugs/fewer-slots-make-disk-look-old.md) |
+| P118 | A repair is safe, and leaves a clean volume | [One that has stood still](bugs/stalled-tool-cannot-be-fenced.md), and [an unreadable block](bugs/unreadable-block-stops-repair.md) |
 
 ### Kept, and not checked
 
 - **Kept, 86:** P1, P5, P7, P8, P10, P12, P15, P16, P22 to P24, P26, P28, P31, P32, P36, P38, P39, P41, P42, P44, P50, P51, P54, P55, P57, P58, P65, P67, P69, P70, P74, P76 to P78, P80, P84, P86 to P88, P90, P92 to P97, P99 to P109, P111 to P114, P117, P119 to P126, P128, P131, P132, P135 to P138 and P140 to P147.
-  P24, P44 and P84 are kept only because their exceptions cover [torn long appends](uncounted-append-is-torn.md), [a failed append that shows late](failed-write-is-seen-late.md) and [a master's death without etcd](dead-master-stays-without-etcd.md).
+  P24, P44 and P84 are kept only because their exceptions cover [torn long appends](bugs/uncounted-append-is-torn.md), [a failed append that shows late](bugs/failed-write-is-seen-late.md) and [a master's death without etcd](bugs/dead-master-stays-without-etcd.md).
 - **Of those, some were checked only in part.** P7 ran for 30 s, P8 for 8 s on 96 nodes, P10 at 5,000 requests a second, and P135 on eight nodes. P69, P90, P103, P113, P124, P126, P131, P136 and P137 each had only some of their clauses checked.
   P74, P76, P78, P86 and P88 were each exercised by only one of the recorder's runs.
 - **Not checked, 7:** P11, P133 and P134 need a whole machine, and [the last measurements](../docs/performance.md) miss the latter two. P68 and P127 need outside suites and Blender. P129 and P130 need a device with reservations.
@@ -127,21 +132,21 @@ The longest call took 0.8 s with no fault, 6.1 s on a bystander of one fault, an
 
 | Bug | Promises that it broke | Runs | A seed |
 |---|---|---|---|
-| [A store to a pinned page is dropped for another node's write](late-store-is-merged-late.md) | P2, P3, P25 | 2 | 97981112 (c) |
-| [A late store that is overwritten gives `EIO`](overwritten-late-store-gives-eio.md) | P14, P19 | 4 | 24148317 (b) |
-| [A punch's edge is not zeroed at one instant](punch-edge-is-not-atomic.md) | P25, P37 | 2 | 89169735 (a) |
-| A node whose three processes are killed [cannot exit](killed-node-leaves-unkillable-programs.md), and [shows old data](killed-node-stale-mapping.md) | P3, P4, P6, P13, P49 | 1 | 89169735 (a) |
-| [A lock on a directory](directory-lock-two-holders.md) | P30 | 5 | 63582393 |
-| [A refused writer refuses an `exec`](refused-writer-refuses-exec.md) | P34, P37 | 3 | 63582392 |
-| [`FIONREAD` during a truncate](fionread-beside-truncate.md) | P19, P37 | 2 | 63582445 |
-| [Both owners are refused during a `chown`](chown-refuses-both-owners.md) | P35 | 1 | 63582431 |
-| **New:** [`linkat` gives `ESTALE` after a fencing](fenced-link-gives-estale.md) | P37 | 1 | 63582415 |
+| [A store to a pinned page is dropped for another node's write](bugs/late-store-is-merged-late.md) | P2, P3, P25 | 2 | 97981112 (c) |
+| [A late store that is overwritten gives `EIO`](bugs/overwritten-late-store-gives-eio.md) | P14, P19 | 4 | 24148317 (b) |
+| [A punch's edge is not zeroed at one instant](bugs/punch-edge-is-not-atomic.md) | P25, P37 | 2 | 89169735 (a) |
+| A node whose three processes are killed [cannot exit](bugs/killed-node-leaves-unkillable-programs.md), and [shows old data](bugs/killed-node-stale-mapping.md) | P3, P4, P6, P13, P49 | 1 | 89169735 (a) |
+| [A lock on a directory](bugs/directory-lock-two-holders.md) | P30 | 5 | 63582393 |
+| [A refused writer refuses an `exec`](bugs/refused-writer-refuses-exec.md) | P34, P37 | 3 | 63582392 |
+| [`FIONREAD` during a truncate](bugs/fionread-beside-truncate.md) | P19, P37 | 2 | 63582445 |
+| [Both owners are refused during a `chown`](bugs/chown-refuses-both-owners.md) | P35 | 1 | 63582431 |
+| **New:** [`linkat` gives `ESTALE` after a fencing](bugs/fenced-link-gives-estale.md) | P37 | 1 | 63582415 |
 
 The marked seeds were aimed: (a) at files, punches and logs under freezes, pauses, fencings and crashes, (b) at files and punches under freezes, starvation, killed supervisors and an absent store, and (c) at files, frames and logs under crashes and fencings.
 The recorder itself also counts one `EIO` against P50. That is left out here, since its cause was a late store on another node.
 No run showed conflicting modes, a synced `write` lost, a healthy node fenced, a panic or an unclean `fsck`.
 
-**The 30 extra checks** broke P66, P71 and P148, in the same ways as at 44210d2. Work on them also met [a new case of an early `EIO`](early-eio-in-outage.md), after 22.3 s, which breaks P14.
+**The 30 extra checks** broke P66, P71 and P148, in the same ways as at 44210d2. Work on them also met [a new case of an early `EIO`](bugs/early-eio-in-outage.md), after 22.3 s, which breaks P14.
 
 **The bugs' scripts** were run too. Of 68 for open bugs, 60 showed their bug, and so did 26 of 30 for bugs that had just been found. They broke 37 more promises.
 
@@ -149,9 +154,9 @@ No run showed conflicting modes, a synced `write` lost, a healthy node fenced, a
 |---|---|
 | A bug that was already open | P20, P21, P29, P53, P56, P59 to P62, P64, P79, P82, P83, P91 and P98 |
 | Both an open bug and a new one | P17 and P52 |
-| A new bug | [P27](fenced-link-gives-estale.md), [P33](failed-unlock-keeps-lock.md), [P38 and P39](sync-misses-other-nodes-changes.md), [P40, P48 and P139](umount-hides-crash.md), [P41](lost-append-returns-in-hole.md), [P43 and P118](discarded-journal-shows-other-file.md), [P46](slow-reopen-breaks-handles.md), [P47](lost-lock-keeps-mapping.md), [P54](damaged-map-gives-enospc.md), [P72](unreadable-sector-stops-farm.md), [P85](etcd-backup-of-earlier-era.md), [P89 and P115](regrown-volume-revives-groups.md), [P116](fewer-slots-make-disk-look-old.md), and [P117 and P141](repair-condemns-live-volume.md) |
+| A new bug | [P27](bugs/fenced-link-gives-estale.md), [P33](bugs/failed-unlock-keeps-lock.md), [P38 and P39](bugs/sync-misses-other-nodes-changes.md), [P40, P48 and P139](bugs/umount-hides-crash.md), [P41](bugs/lost-append-returns-in-hole.md), [P43 and P118](bugs/discarded-journal-shows-other-file.md), [P46](bugs/slow-reopen-breaks-handles.md), [P47](bugs/lost-lock-keeps-mapping.md), [P54](bugs/damaged-map-gives-enospc.md), [P72](bugs/unreadable-sector-stops-farm.md), [P85](bugs/etcd-backup-of-earlier-era.md), [P89 and P115](bugs/regrown-volume-revives-groups.md), [P116](bugs/fewer-slots-make-disk-look-old.md), and [P117 and P141](bugs/repair-condemns-live-volume.md) |
 
-P11, P68, P127, P129, P130, P133 and P134 were not checked, and all the others were kept. But open bugs whose scripts did not show them this time break [P9](scan-exceeds-memory-budget.md) and [P73](long-locked-page-fences-node.md),
+P11, P68, P127, P129, P130, P133 and P134 were not checked, and all the others were kept. But open bugs whose scripts did not show them this time break [P9](bugs/scan-exceeds-memory-budget.md) and [P73](bugs/long-locked-page-fences-node.md),
 so the totals do not compare with those of 44210d2, where every open bug is counted by reading.
 
 ## At c03de01
@@ -161,34 +166,34 @@ Two ran at once, on four cores of a busy machine, for 34 minutes, with a release
 The longest call took 3.0 s with no fault, 6.1 s on a bystander of one fault, and 28.3 s in all. None of the 138,583 histories was too tangled to decide.
 
 The violations of every run were read, up to three of each kind, and all belong to six open bugs. Two of those proved worse than had been written:
-a late store [can be mixed with a later write that was synced](late-store-mixes-with-write.md), and a refused `exec` [can refuse an open for writing](refused-writer-refuses-exec.md). Earlier code shows both.
+a late store [can be mixed with a later write that was synced](bugs/late-store-mixes-with-write.md), and a refused `exec` [can refuse an open for writing](bugs/refused-writer-refuses-exec.md). Earlier code shows both.
 
 | Bug | Runs | The evidence | A seed |
 |---|---|---|---|
-| [A store to a pinned page is merged late](late-store-is-merged-late.md) | 4 | In three, a read that came within 50 ms after such a store missed it. In one, the store replaced a later one | 78254551 |
-| [A late store that is overwritten gives `EIO`](overwritten-late-store-gives-eio.md) | 5 | Each node whose error was read had logged such a store | 78254553 |
-| [A frozen machine shows old pages](frozen-machine-stale-mapping.md) | 3 | `sendfile` or a load, within about 10 ms of waking | 99392905 |
-| [A lock on a directory](directory-lock-two-holders.md) | 6 | The holders were on different nodes | 78254556 |
-| [A refused writer refuses an `exec`](refused-writer-refuses-exec.md) | 4 | Each refusal overlapped a call of the other kind that was refused too | 96571474 |
-| [`FIONREAD` during a truncate](fionread-beside-truncate.md) | 1 | One node gave the old size 1 ms after another had given the new | 78254554 |
+| [A store to a pinned page is merged late](bugs/late-store-is-merged-late.md) | 4 | In three, a read that came within 50 ms after such a store missed it. In one, the store replaced a later one | 78254551 |
+| [A late store that is overwritten gives `EIO`](bugs/overwritten-late-store-gives-eio.md) | 5 | Each node whose error was read had logged such a store | 78254553 |
+| [A frozen machine shows old pages](bugs/frozen-machine-stale-mapping.md) | 3 | `sendfile` or a load, within about 10 ms of waking | 99392905 |
+| [A lock on a directory](bugs/directory-lock-two-holders.md) | 6 | The holders were on different nodes | 78254556 |
+| [A refused writer refuses an `exec`](bugs/refused-writer-refuses-exec.md) | 4 | Each refusal overlapped a call of the other kind that was refused too | 96571474 |
+| [`FIONREAD` during a truncate](bugs/fionread-beside-truncate.md) | 1 | One node gave the old size 1 ms after another had given the new | 78254554 |
 
 No run showed conflicting modes, a synced `write` lost, a healthy node fenced, a call of over 30 s, a panic or an unclean `fsck`.
-The recorder allows two errors that Linux would not give. Four writes through an `io_uring` [gave `EAGAIN`](racing-ring-write-is-in-doubt.md), which breaks P60.
+The recorder allows two errors that Linux would not give. Four writes through an `io_uring` [gave `EAGAIN`](bugs/racing-ring-write-is-in-doubt.md), which breaks P60.
 And two opens gave `ETXTBSY` just after a program had ended on a node that was being fenced, and so could not give up its claim.
 
 ### The promises that were broken
 
 | Promise | Broken in | Of the runs that exercised it | By |
 |---|---|---|---|
-| P2, synced data survives | 4 | 45 | [The late store](late-store-is-merged-late.md) |
-| P3, no read is stale | 7 | 59 | The late store in 4, and [the frozen machine](frozen-machine-stale-mapping.md) in 3 |
+| P2, synced data survives | 4 | 45 | [The late store](bugs/late-store-is-merged-late.md) |
+| P3, no read is stale | 7 | 59 | The late store in 4, and [the frozen machine](bugs/frozen-machine-stale-mapping.md) in 3 |
 | P6, no stale data on a cut-off node | 4 | 27 | The frozen machine in 3, and the late store in 1\* |
-| P14, no early `EIO` | 5 | 82 | [The overwritten late store](overwritten-late-store-gives-eio.md) |
+| P14, no early `EIO` | 5 | 82 | [The overwritten late store](bugs/overwritten-late-store-gives-eio.md) |
 | P16, late writes never land | 1 | 24 | The late store\* |
-| P19, like one Linux machine | 4 | 88 | The overwritten late store in all, and [`FIONREAD`](fionread-beside-truncate.md) in 1 of them |
+| P19, like one Linux machine | 4 | 88 | The overwritten late store in all, and [`FIONREAD`](bugs/fionread-beside-truncate.md) in 1 of them |
 | P25, mappings are coherent | 3 | 50 | The late store |
-| P30, file locks | 6 | 56 | [The lock on a directory](directory-lock-two-holders.md) |
-| P34, `ETXTBSY` | 4 | 16 | [The refused writer](refused-writer-refuses-exec.md) |
+| P30, file locks | 6 | 56 | [The lock on a directory](bugs/directory-lock-two-holders.md) |
+| P34, `ETXTBSY` | 4 | 16 | [The refused writer](bugs/refused-writer-refuses-exec.md) |
 | P37, only answers that Linux could give | 5 | 88 | The refused writer in 4, and `FIONREAD` in 1 |
 | P38, what `fsync` covers | 1 | 42 | The late store\* |
 | P40, what `syncfs` covers | 1 | 40 | The late store\* |
@@ -212,28 +217,28 @@ This table comes from reading the open bugs against the promises and their excep
 
 | Promise | Open bugs |
 |---|---|
-| P4, 30 s for a lock request | [A frozen daemon before Linux 6.9](old-kernels-frozen-call.md) |
-| P13, 30 s for every call | The same, [a queue behind another user](long-queue-outlasts-deadline.md), and [a node whose three processes are killed](killed-node-leaves-unkillable-programs.md) |
-| P17, one failure costs 10 s | [Longer waits](failure-costs-over-ten-seconds.md) |
-| P20, changes are seen everywhere | [An old end behind a locked page](locked-page-keeps-old-end.md), [a killed node's mappings](killed-node-stale-mapping.md), and [zeros in place of an append](unknown-reader-sees-zeros.md) |
-| P21, renames are atomic | [A false `EEXIST`](returning-name-gives-eexist.md), and [a false `EINVAL`](cached-source-gives-einval.md) |
-| P27, deleted files stay usable | [`ESTALE` for a removed inode](removed-inode-gives-estale.md) |
-| P29 and P62, `getcwd` | [On a fenced node](getcwd-on-fenced-node.md), [after a rename](getcwd-lags-behind-rename.md), and [beside moves](getcwd-fails-beside-moves.md) |
-| P35, permissions | [Both owners are refused](chown-refuses-both-owners.md) |
-| P43, no other file's bytes | [An inode that goes back to an older copy](silent-damage-is-believed.md) |
-| P49, a daemon dies | [Programs that cannot be killed](killed-node-leaves-unkillable-programs.md), and [old mappings](killed-node-stale-mapping.md) |
-| P52, a full volume | [`EIO` in place of `ENOSPC`](full-volume-gives-eio.md) |
-| P53, a full store | [Late nodes use up the reserve](many-late-nodes-eat-reserve.md) |
-| P59, `SEEK_END` | [A hidden end is seen](hidden-end-is-seen.md) |
-| P63, a frozen machine | [A large cache stays old for as long as its purge takes](frozen-machine-stale-mapping.md) |
-| P64, a starved program | [It holds up other nodes](starved-caller-holds-up-other-nodes.md), and [their appends](starved-reader-holds-up-appends.md) |
-| P73, no healthy node is fenced | [A page that stays locked](long-locked-page-fences-node.md), [a starved program](event-loop-waits-for-starved-program.md), and [many members that leave](overlapping-faults-fence-nodes.md) |
-| P79, a bad link is one failure | [Links that are not graded](poor-links-are-not-graded.md) |
-| P82, the disk is away | [An append gets `SIGXFSZ`](hidden-end-kills-appender.md) |
-| P89, no daemon ends by itself | [One abort of the store, not traced](untraced-failures.md) |
+| P4, 30 s for a lock request | [A frozen daemon before Linux 6.9](bugs/old-kernels-frozen-call.md) |
+| P13, 30 s for every call | The same, [a queue behind another user](bugs/long-queue-outlasts-deadline.md), and [a node whose three processes are killed](bugs/killed-node-leaves-unkillable-programs.md) |
+| P17, one failure costs 10 s | [Longer waits](bugs/failure-costs-over-ten-seconds.md) |
+| P20, changes are seen everywhere | [An old end behind a locked page](bugs/locked-page-keeps-old-end.md), [a killed node's mappings](bugs/killed-node-stale-mapping.md), and [zeros in place of an append](bugs/unknown-reader-sees-zeros.md) |
+| P21, renames are atomic | [A false `EEXIST`](bugs/returning-name-gives-eexist.md), and [a false `EINVAL`](bugs/cached-source-gives-einval.md) |
+| P27, deleted files stay usable | [`ESTALE` for a removed inode](bugs/removed-inode-gives-estale.md) |
+| P29 and P62, `getcwd` | [On a fenced node](bugs/getcwd-on-fenced-node.md), [after a rename](bugs/getcwd-lags-behind-rename.md), and [beside moves](bugs/getcwd-fails-beside-moves.md) |
+| P35, permissions | [Both owners are refused](bugs/chown-refuses-both-owners.md) |
+| P43, no other file's bytes | [An inode that goes back to an older copy](bugs/silent-damage-is-believed.md) |
+| P49, a daemon dies | [Programs that cannot be killed](bugs/killed-node-leaves-unkillable-programs.md), and [old mappings](bugs/killed-node-stale-mapping.md) |
+| P52, a full volume | [`EIO` in place of `ENOSPC`](bugs/full-volume-gives-eio.md) |
+| P53, a full store | [Late nodes use up the reserve](bugs/many-late-nodes-eat-reserve.md) |
+| P59, `SEEK_END` | [A hidden end is seen](bugs/hidden-end-is-seen.md) |
+| P63, a frozen machine | [A large cache stays old for as long as its purge takes](bugs/frozen-machine-stale-mapping.md) |
+| P64, a starved program | [It holds up other nodes](bugs/starved-caller-holds-up-other-nodes.md), and [their appends](bugs/starved-reader-holds-up-appends.md) |
+| P73, no healthy node is fenced | [A page that stays locked](bugs/long-locked-page-fences-node.md), [a starved program](bugs/event-loop-waits-for-starved-program.md), and [many members that leave](bugs/overlapping-faults-fence-nodes.md) |
+| P79, a bad link is one failure | [Links that are not graded](bugs/poor-links-are-not-graded.md) |
+| P82, the disk is away | [An append gets `SIGXFSZ`](bugs/hidden-end-kills-appender.md) |
+| P89, no daemon ends by itself | [One abort of the store, not traced](bugs/untraced-failures.md) |
 
-Three more are not in that table only because their saved exceptions cover an open bug: P24 ([torn long appends](uncounted-append-is-torn.md)), P44 ([a failed append that shows late](failed-write-is-seen-late.md)),
-and P84 ([a master's death without etcd](dead-master-stays-without-etcd.md)).
+Three more are not in that table only because their saved exceptions cover an open bug: P24 ([torn long appends](bugs/uncounted-append-is-torn.md)), P44 ([a failed append that shows late](bugs/failed-write-is-seen-late.md)),
+and P84 ([a master's death without etcd](bugs/dead-master-stays-without-etcd.md)).
 
 The record agreed with what the README then said of its four promises. The first (P1) was kept in 52 runs with a trace of lock modes, and the fourth (P5) in 20. The second (P2 and P3) was broken
 only in ways that it names. The third (P4 and P13) was kept in 82 runs, but has the exceptions above.
@@ -244,9 +249,9 @@ These are not in the totals. A seed does not fix the scheduling, so a clean run 
 
 | Seed | What it had shown | Now |
 |---|---|---|
-| 10759713 | [An old end on a paused node](stuck-purge-leaves-old-ends.md) | Clean |
-| 56848333 | [`EIO` after 15 s](early-eio-in-outage.md#a-second-outage-soon-after-the-first) | Clean, and so were three more runs |
-| 56848373 | [A full store that `status` missed](status-misses-full-store.md) | The load still fills the store's host, so the recorder still reports `ENOSPC`. This time the cluster recovered, and the read-backs and `fsck` were clean. The recorder does not judge that warning |
+| 10759713 | [An old end on a paused node](bugs/stuck-purge-leaves-old-ends.md) | Clean |
+| 56848333 | [`EIO` after 15 s](bugs/early-eio-in-outage.md#a-second-outage-soon-after-the-first) | Clean, and so were three more runs |
+| 56848373 | [A full store that `status` missed](bugs/status-misses-full-store.md) | The load still fills the store's host, so the recorder still reports `ENOSPC`. This time the cluster recovered, and the read-backs and `fsck` were clean. The recorder does not judge that warning |
 
 In the first run of 56848333, something took 34.6 s while a paused node could not be fenced, which the recorder excuses. A clean run's record is not kept, so the three more were made to find it.
 One of them had a step of 35.9 s, and that was two calls: a page fault that failed after 25 s, and the read with which the recorder then tests its handle. That the first was the same is a guess.
@@ -259,12 +264,12 @@ The longest call took 0.9 s with no fault, 7.7 s on a bystander of one fault, an
 
 | Bug | Promises that it broke | Runs | A seed |
 |---|---|---|---|
-| **New:** [`sendfile` stops at an old end on a paused node](stuck-purge-leaves-old-ends.md) | P3, P20 | 1 | 10759713 |
-| [A store to a pinned page is merged late](late-store-is-merged-late.md), and so outlives a truncate | P2, P3; and P6, P16, P38, P40 to P42, P45 and P48, since a fault had come before | 1 | 6575811 |
-| [A late store that is overwritten gives `EIO`](overwritten-late-store-gives-eio.md) | P14; and P52, by the fault that happened to be under way | 1 | 6575811 |
-| [A punch's edge is not zeroed at one instant](punch-edge-is-not-atomic.md) | P25, P37 | 2 | 10759726 |
-| [A lock on a directory](directory-lock-two-holders.md) | P30 | 4 | 10759714 |
-| [A node whose three processes are killed cannot exit](killed-node-leaves-unkillable-programs.md) | P13, P49 | 1 | 10759735 |
+| **New:** [`sendfile` stops at an old end on a paused node](bugs/stuck-purge-leaves-old-ends.md) | P3, P20 | 1 | 10759713 |
+| [A store to a pinned page is merged late](bugs/late-store-is-merged-late.md), and so outlives a truncate | P2, P3; and P6, P16, P38, P40 to P42, P45 and P48, since a fault had come before | 1 | 6575811 |
+| [A late store that is overwritten gives `EIO`](bugs/overwritten-late-store-gives-eio.md) | P14; and P52, by the fault that happened to be under way | 1 | 6575811 |
+| [A punch's edge is not zeroed at one instant](bugs/punch-edge-is-not-atomic.md) | P25, P37 | 2 | 10759726 |
+| [A lock on a directory](bugs/directory-lock-two-holders.md) | P30 | 4 | 10759714 |
+| [A node whose three processes are killed cannot exit](bugs/killed-node-leaves-unkillable-programs.md) | P13, P49 | 1 | 10759735 |
 
 No run showed conflicting modes, a synced `write` lost, a healthy node fenced, a call of over 30 s, a panic or an unclean `fsck`.
 
@@ -275,13 +280,13 @@ The longest call took 1.2 s with no fault, 5.6 s on a bystander of one fault, an
 
 | Bug | Promises that it broke | Runs | A seed |
 |---|---|---|---|
-| **A new case:** [a paused node gives `EIO` after 15 s](early-eio-in-outage.md#a-second-outage-soon-after-the-first), just after another outage | P14 | 1 | 56848333 |
-| **New:** [`status` says that all is well while the store counts as full](status-misses-full-store.md) | P37 and P81, as explained below | 1 | 56848373 |
-| [A store to a pinned page is seen late](late-store-is-merged-late.md), though within 0.13 s | P3, P25 | 1 | 56848339 |
-| [An old page 3 ms after a frozen machine wakes](frozen-machine-stale-mapping.md) | P3, P6 | 1 | 56848344 |
-| [A lock on a directory](directory-lock-two-holders.md) | P30 | 8 | 56848328 |
-| [A refused writer refuses an `exec`](refused-writer-refuses-exec.md) | P34, P37 | 4 | 56848334 |
-| [`FIONREAD` during a truncate](fionread-beside-truncate.md) | P19, P37 | 1 | 56848348 |
+| **A new case:** [a paused node gives `EIO` after 15 s](bugs/early-eio-in-outage.md#a-second-outage-soon-after-the-first), just after another outage | P14 | 1 | 56848333 |
+| **New:** [`status` says that all is well while the store counts as full](bugs/status-misses-full-store.md) | P37 and P81, as explained below | 1 | 56848373 |
+| [A store to a pinned page is seen late](bugs/late-store-is-merged-late.md), though within 0.13 s | P3, P25 | 1 | 56848339 |
+| [An old page 3 ms after a frozen machine wakes](bugs/frozen-machine-stale-mapping.md) | P3, P6 | 1 | 56848344 |
+| [A lock on a directory](bugs/directory-lock-two-holders.md) | P30 | 8 | 56848328 |
+| [A refused writer refuses an `exec`](bugs/refused-writer-refuses-exec.md) | P34, P37 | 4 | 56848334 |
+| [`FIONREAD` during a truncate](bugs/fionread-beside-truncate.md) | P19, P37 | 1 | 56848348 |
 
 With the seed 56848373, the load itself filled the store's small host, up to the room that nodes keep for their journals. The recorder did not expect that, so it counted each `ENOSPC` as impossible, and the cluster as not recovered.
 The errors are as [documented](../docs/block-store.md#when-its-own-disk-fills), but nothing told the operator their cause. That run is the only violation of P81, and it ended without its read-backs and `fsck`.
@@ -295,8 +300,8 @@ No violation showed a new bug. So few runs say little about the bugs that b241d8
 
 | Bug | Promises that it broke | Runs | A seed |
 |---|---|---|---|
-| [A lock on a directory](directory-lock-two-holders.md) | P30 | 4 | 99367364 |
-| [A refused writer refuses an `exec`](refused-writer-refuses-exec.md) | P34, P37 | 1 | 52889053 |
+| [A lock on a directory](bugs/directory-lock-two-holders.md) | P30 | 4 | 99367364 |
+| [A refused writer refuses an `exec`](bugs/refused-writer-refuses-exec.md) | P34, P37 | 1 | 52889053 |
 
 ## At b241d8f
 
@@ -305,14 +310,14 @@ The longest call took 0.7 s with no fault, 7.6 s on a bystander of one fault, an
 
 | Bug | Promises that it broke | Runs | A seed |
 |---|---|---|---|
-| **New:** [`FIONREAD` on two nodes disagrees during a write](fionread-beside-growth.md) | P19, P37 | 1 | 2715292 |
-| [A store to a pinned page is seen late](late-store-is-merged-late.md) | P3, P25 | 1 | 2715305 |
-| [A punch's edge is not zeroed at one instant](punch-edge-is-not-atomic.md) | P25, P37 | 1 | 2715283 |
-| [A late store that is overwritten gives `EIO`](overwritten-late-store-gives-eio.md) | P14, P19 | 2 | 2715289 |
-| [A write through an `io_uring` gives `EAGAIN`](ring-write-gives-eagain.md) | P37 | 29 | 2715277 |
-| [A lock on a directory](directory-lock-two-holders.md) | P30 | 11 | 2715267 |
-| [A refused writer refuses an `exec`](refused-writer-refuses-exec.md) | P34, P37 | 4 | 2715284 |
-| [`FIONREAD` during a truncate](fionread-beside-truncate.md) | P19, P37 | 1 | 2715303 |
+| **New:** [`FIONREAD` on two nodes disagrees during a write](bugs/fionread-beside-growth.md) | P19, P37 | 1 | 2715292 |
+| [A store to a pinned page is seen late](bugs/late-store-is-merged-late.md) | P3, P25 | 1 | 2715305 |
+| [A punch's edge is not zeroed at one instant](bugs/punch-edge-is-not-atomic.md) | P25, P37 | 1 | 2715283 |
+| [A late store that is overwritten gives `EIO`](bugs/overwritten-late-store-gives-eio.md) | P14, P19 | 2 | 2715289 |
+| [A write through an `io_uring` gives `EAGAIN`](bugs/ring-write-gives-eagain.md) | P37 | 29 | 2715277 |
+| [A lock on a directory](bugs/directory-lock-two-holders.md) | P30 | 11 | 2715267 |
+| [A refused writer refuses an `exec`](bugs/refused-writer-refuses-exec.md) | P34, P37 | 4 | 2715284 |
+| [`FIONREAD` during a truncate](bugs/fionread-beside-truncate.md) | P19, P37 | 1 | 2715303 |
 
 No run showed conflicting modes, a synced `write` lost, a healthy node fenced, a call of over 30 s, a panic or an unclean `fsck`.
 
@@ -323,15 +328,15 @@ The longest call took 3.0 s with no fault, 6.1 s on a bystander of one fault, an
 
 | Bug | Promises that it broke | Runs | A seed |
 |---|---|---|---|
-| **New:** [a read gives `EIO` beside a `chown`](read-behind-chown-gives-eio.md) | P14, P46 | 1 | 54642626 |
-| **New:** [`symlink` gives `ESTALE`](symlink-gives-estale.md) | P37 | 1 | 54642654 |
-| [A store to a pinned page is seen late](late-store-is-merged-late.md) | P2, P3, P25; and P6, P16, P38, P40 to P42, P45 and P48, as explained below | 2 | 54642702 |
-| [A late store that is overwritten gives `EIO`](overwritten-late-store-gives-eio.md) | P14; and P112, by the fault that happened to be under way | 1 | 54642698 |
-| [A write through an `io_uring` gives `EAGAIN`](ring-write-gives-eagain.md) | P37; and P19 in one run | 46 | 54642611 |
-| [A lock on a directory](directory-lock-two-holders.md) | P30 | 16 | 54642609 |
-| [A refused writer refuses an `exec`](refused-writer-refuses-exec.md) | P34, P37 | 3 | 54642632 |
-| [`FIONREAD` gives zero](dead-mount-gives-false-fionread.md), on a live node that had no lease or had just rejoined | P19, P37 | 2 | 54642672 |
-| [`FIONREAD` during a truncate](fionread-beside-truncate.md) | P19, P37 | 1 | 54642632 |
+| **New:** [a read gives `EIO` beside a `chown`](bugs/read-behind-chown-gives-eio.md) | P14, P46 | 1 | 54642626 |
+| **New:** [`symlink` gives `ESTALE`](bugs/symlink-gives-estale.md) | P37 | 1 | 54642654 |
+| [A store to a pinned page is seen late](bugs/late-store-is-merged-late.md) | P2, P3, P25; and P6, P16, P38, P40 to P42, P45 and P48, as explained below | 2 | 54642702 |
+| [A late store that is overwritten gives `EIO`](bugs/overwritten-late-store-gives-eio.md) | P14; and P112, by the fault that happened to be under way | 1 | 54642698 |
+| [A write through an `io_uring` gives `EAGAIN`](bugs/ring-write-gives-eagain.md) | P37; and P19 in one run | 46 | 54642611 |
+| [A lock on a directory](bugs/directory-lock-two-holders.md) | P30 | 16 | 54642609 |
+| [A refused writer refuses an `exec`](bugs/refused-writer-refuses-exec.md) | P34, P37 | 3 | 54642632 |
+| [`FIONREAD` gives zero](bugs/dead-mount-gives-false-fionread.md), on a live node that had no lease or had just rejoined | P19, P37 | 2 | 54642672 |
+| [`FIONREAD` during a truncate](bugs/fionread-beside-truncate.md) | P19, P37 | 1 | 54642632 |
 
 The recorder counts a stale read after a fault against every promise about a loss too. Neither late store was lost: each was read back within 35 ms of its call's return.
 No run showed a wrong lock from `SEEK_END`, conflicting modes, a synced `write` lost, a call of over 30 s, a panic or an unclean `fsck`.
@@ -342,10 +347,10 @@ Every run drew everything from a fresh seed. Two ran at once, on four cores. No 
 
 | Bug | Promises that it broke | Runs | A seed |
 |---|---|---|---|
-| [A late store that is overwritten](overwritten-late-store-gives-eio.md) was lost, and the `close` said so | P2, P3, P14, P25 | 1 | 28006242 |
-| [A write through an `io_uring` gives `EAGAIN`](ring-write-gives-eagain.md) | P37 | 5 | 28006241 |
-| [A lock on a directory](directory-lock-two-holders.md) | P30 | 2 | 28006245 |
-| [A refused writer refuses an `exec`](refused-writer-refuses-exec.md) | P34, P37 | 1 | 28006242 |
+| [A late store that is overwritten](bugs/overwritten-late-store-gives-eio.md) was lost, and the `close` said so | P2, P3, P14, P25 | 1 | 28006242 |
+| [A write through an `io_uring` gives `EAGAIN`](bugs/ring-write-gives-eagain.md) | P37 | 5 | 28006241 |
+| [A lock on a directory](bugs/directory-lock-two-holders.md) | P30 | 2 | 28006245 |
+| [A refused writer refuses an `exec`](bugs/refused-writer-refuses-exec.md) | P34, P37 | 1 | 28006242 |
 
 ## At deb9a2b
 
@@ -354,9 +359,9 @@ The longest call took 1.0 s with no fault, 6.0 s on a bystander of one fault, an
 
 | Bug | Promises that it broke | Runs | A seed |
 |---|---|---|---|
-| [A write through an `io_uring` gives `EAGAIN`](ring-write-gives-eagain.md). No run showed it before [the cure for a reused entry](reused-ring-entry-overwrites-append.md), and now it needs no fault | P37 | 13 | 18721911 |
-| **New:** [`FIONREAD` on a dead mount](dead-mount-gives-false-fionread.md), which d1a19aa has too | P19, P37 | 2 | 18721912 |
-| [A lock on a directory](directory-lock-two-holders.md) | P30 | 3 | 18721921 |
+| [A write through an `io_uring` gives `EAGAIN`](bugs/ring-write-gives-eagain.md). No run showed it before [the cure for a reused entry](bugs/reused-ring-entry-overwrites-append.md), and now it needs no fault | P37 | 13 | 18721911 |
+| **New:** [`FIONREAD` on a dead mount](bugs/dead-mount-gives-false-fionread.md), which d1a19aa has too | P19, P37 | 2 | 18721912 |
+| [A lock on a directory](bugs/directory-lock-two-holders.md) | P30 | 3 | 18721921 |
 
 ## At d1a19aa
 
@@ -365,14 +370,14 @@ The longest call took 0.8 s with no fault, 6.0 s on a bystander of one fault, an
 
 | Bug | Promises that it broke | Runs | A seed |
 |---|---|---|---|
-| **New:** [`mkdir` gives `ESTALE`](mkdir-gives-estale.md) | P37 | 1 | 81915829 |
-| [A rename gives `ESTALE` as its node is fenced](fenced-rename-gives-estale.md) | P37 | 1 | 81915801 |
-| [A late store that is overwritten gives `EIO`](overwritten-late-store-gives-eio.md) | P14; and P17, P49, P51 and P74, by the fault that happened to be under way | 2 | 81915821 |
-| [Old data once a node's three processes are killed](killed-node-stale-mapping.md) | P3, P6, P20, P49 | 1 | 81915798 |
-| [A lock from `SEEK_END`](lock-from-end-two-holders.md) | P30 | 7 | 81915814 |
-| [A lock on a directory](directory-lock-two-holders.md) | P30 | 4 | 81915819 |
-| [`FIONREAD` gives an old size](fionread-gives-old-size.md) | P19, P37 | 4 | 81915815 |
-| [A refused writer refuses an `exec`](refused-writer-refuses-exec.md) | P34, P37 | 1 | 81915826 |
+| **New:** [`mkdir` gives `ESTALE`](bugs/mkdir-gives-estale.md) | P37 | 1 | 81915829 |
+| [A rename gives `ESTALE` as its node is fenced](bugs/fenced-rename-gives-estale.md) | P37 | 1 | 81915801 |
+| [A late store that is overwritten gives `EIO`](bugs/overwritten-late-store-gives-eio.md) | P14; and P17, P49, P51 and P74, by the fault that happened to be under way | 2 | 81915821 |
+| [Old data once a node's three processes are killed](bugs/killed-node-stale-mapping.md) | P3, P6, P20, P49 | 1 | 81915798 |
+| [A lock from `SEEK_END`](bugs/lock-from-end-two-holders.md) | P30 | 7 | 81915814 |
+| [A lock on a directory](bugs/directory-lock-two-holders.md) | P30 | 4 | 81915819 |
+| [`FIONREAD` gives an old size](bugs/fionread-gives-old-size.md) | P19, P37 | 4 | 81915815 |
+| [A refused writer refuses an `exec`](bugs/refused-writer-refuses-exec.md) | P34, P37 | 1 | 81915826 |
 
 None of these three checks showed conflicting modes, a synced `write` lost, a healthy node fenced, a call of over 30 s, a panic or an unclean `fsck`.
 
@@ -383,16 +388,16 @@ One of 176,656 histories was too tangled to decide. The longest call took 3.0 s 
 
 | Bug | Promises that it broke | Runs | A seed |
 |---|---|---|---|
-| [A late store that is overwritten gives `EIO`](overwritten-late-store-gives-eio.md) | P14, P19, P52 | 3 | 17107051 |
+| [A late store that is overwritten gives `EIO`](bugs/overwritten-late-store-gives-eio.md) | P14, P19, P52 | 3 | 17107051 |
 | The same, where the pinned store was lost and the `close` said so | P2, P3, P25 | 1 of those | 17107078 |
-| [Old data once a node's three processes are killed](killed-node-stale-mapping.md) | P3, P6, P49 | 1 | 17107161 |
-| [Such a node cannot exit](killed-node-leaves-unkillable-programs.md) | P13, P49 | 1 | 17107152 |
-| [An old end just after a frozen machine wakes](frozen-machine-stale-mapping.md) | P3, P6 | 2 | 17107082 |
-| [A lock from `SEEK_END`](lock-from-end-two-holders.md) | P30 | 24 | 17107054 |
-| [A lock on a directory](directory-lock-two-holders.md) | P30 | 17 | 17107061 |
-| [`FIONREAD` gives an old size](fionread-gives-old-size.md) | P19, P37 | 18 | 17107064 |
-| [A refused writer refuses an `exec`](refused-writer-refuses-exec.md) | P34, P37 | 6 | 17107049 |
-| [Writing a frame of 6 MB took 11.3 s, on a volume that was kept full](full-volume-gives-eio.md) | P17, P52 | 1 | 17107117 |
+| [Old data once a node's three processes are killed](bugs/killed-node-stale-mapping.md) | P3, P6, P49 | 1 | 17107161 |
+| [Such a node cannot exit](bugs/killed-node-leaves-unkillable-programs.md) | P13, P49 | 1 | 17107152 |
+| [An old end just after a frozen machine wakes](bugs/frozen-machine-stale-mapping.md) | P3, P6 | 2 | 17107082 |
+| [A lock from `SEEK_END`](bugs/lock-from-end-two-holders.md) | P30 | 24 | 17107054 |
+| [A lock on a directory](bugs/directory-lock-two-holders.md) | P30 | 17 | 17107061 |
+| [`FIONREAD` gives an old size](bugs/fionread-gives-old-size.md) | P19, P37 | 18 | 17107064 |
+| [A refused writer refuses an `exec`](bugs/refused-writer-refuses-exec.md) | P34, P37 | 6 | 17107049 |
+| [Writing a frame of 6 MB took 11.3 s, on a volume that was kept full](bugs/full-volume-gives-eio.md) | P17, P52 | 1 | 17107117 |
 
 The last row has since been traced. The recorder times all of a frame's writes as one call, and holds it to the 10 s of P17, which does not cover a full volume.
 It is the only violation of P17. No run showed conflicting modes, a synced `write` lost, a healthy node fenced, a panic or an unclean `fsck`.
@@ -406,19 +411,19 @@ The longest call took 1.5 s with no fault, 6.0 s on a bystander of one fault, an
 
 | Bug | Promises that it broke | Runs | A seed |
 |---|---|---|---|
-| **New:** [readers pass a host lock round, and are fenced](readers-pass-host-lock-round.md) | P73, P80 | 1 | 25944063 |
-| **New:** [a punch brings a mapping's old bytes back](lent-page-brings-old-bytes-back.md) | P25, P37 | 1 | 25944056 |
-| **New:** [a late store that is overwritten gives `EIO`](overwritten-late-store-gives-eio.md) | P14, P19; and P17, P49 to P53, P79 and P112, by the fault that happened to be under way | 7 | 99580046 |
-| [A store to a pinned page is seen late](late-store-is-merged-late.md) | P3, P25; and P2, P6, P16, P38, P40 to P42, P45 and P48, as explained below | 2 | 25944036 |
-| [`sendfile` keeps an old end once a node's three processes are killed](killed-node-stale-mapping.md) | P3, P6, P20, P49 | 1 | 25944048 |
-| [A punch's edge is not zeroed at one instant](punch-edge-is-not-atomic.md) | P25, P37 | 1 | 99580057 |
-| [A lock from `SEEK_END`](lock-from-end-two-holders.md) | P30 | 5 | 99580049 |
-| [A lock on a directory](directory-lock-two-holders.md) | P30 | 3 | 99580054 |
-| [`FIONREAD` gives an old size](fionread-gives-old-size.md) | P19, P37 | 7 | 99580045 |
-| [A refused writer refuses an `exec`](refused-writer-refuses-exec.md) | P34, P37 | 1 | 99580066 |
+| **New:** [readers pass a host lock round, and are fenced](bugs/readers-pass-host-lock-round.md) | P73, P80 | 1 | 25944063 |
+| **New:** [a punch brings a mapping's old bytes back](bugs/lent-page-brings-old-bytes-back.md) | P25, P37 | 1 | 25944056 |
+| **New:** [a late store that is overwritten gives `EIO`](bugs/overwritten-late-store-gives-eio.md) | P14, P19; and P17, P49 to P53, P79 and P112, by the fault that happened to be under way | 7 | 99580046 |
+| [A store to a pinned page is seen late](bugs/late-store-is-merged-late.md) | P3, P25; and P2, P6, P16, P38, P40 to P42, P45 and P48, as explained below | 2 | 25944036 |
+| [`sendfile` keeps an old end once a node's three processes are killed](bugs/killed-node-stale-mapping.md) | P3, P6, P20, P49 | 1 | 25944048 |
+| [A punch's edge is not zeroed at one instant](bugs/punch-edge-is-not-atomic.md) | P25, P37 | 1 | 99580057 |
+| [A lock from `SEEK_END`](bugs/lock-from-end-two-holders.md) | P30 | 5 | 99580049 |
+| [A lock on a directory](bugs/directory-lock-two-holders.md) | P30 | 3 | 99580054 |
+| [`FIONREAD` gives an old size](bugs/fionread-gives-old-size.md) | P19, P37 | 7 | 99580045 |
+| [A refused writer refuses an `exec`](bugs/refused-writer-refuses-exec.md) | P34, P37 | 1 | 99580066 |
 
 The recorder cannot tell a stale read from a loss once there has been a fault, so it counts such a read against every promise about either. Eight promises are broken for that reason alone.
 In one of those two runs the store was seen within 0.2 s, and in the other the file was truncated 14 ms after it.
 
-The first two new bugs show at 5eb8357 too. The third came with [a fix](pinned-page-loses-store.md), in place of a silent loss.
+The first two new bugs show at 5eb8357 too. The third came with [a fix](bugs/pinned-page-loses-store.md), in place of a silent loss.
 No run showed conflicting modes, a synced change lost, a call of over 30 s, a panic or an unclean `fsck`.

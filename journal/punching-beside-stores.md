@@ -1,3 +1,7 @@
++++
+topic = "kernel"
++++
+
 # Punching beside stores
 
 **Conclusion.** Where a file may be mapped for writing, a punch or a zeroing takes effect only after the kernel has wiped the range from
@@ -20,7 +24,7 @@ one that tried had been taken out with a failed cure, and the simulator's progra
 | Fail the fault that the wipe waits for | The faulting thread locks the page again before the wipe wakes, so it uses up its retries and gets `SIGBUS`. |
 | Give it zeros, and keep a reference to the page so as to save its stores | A reference can be taken only after the page is filled, which races with the wipe. An edge is zeroed in place. |
 | Punch first, and keep a copy of the old bytes | The range can be of any size. |
-| **Punch after the wipe, and lend old pages** | The second half comes after the call has succeeded, so it [must not fail](punch-undone-by-outage.md). |
+| **Punch after the wipe, and lend old pages** | The second half comes after the call has succeeded, so it [must not fail](bugs/punch-undone-by-outage.md). |
 
 Only the last was built. All that commonly fails is done before the reply: the lock, the times, the size, and a zeroing's allocation.
 Calls that take the file's lock wait for the second half anyway, and `stat` and the syncs are made to.

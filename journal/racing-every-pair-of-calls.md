@@ -1,3 +1,7 @@
++++
+topic = "proof"
++++
+
 # Racing every pair of calls
 
 `audit races` makes two calls meet on real mounts, and asks whether one local Linux file system could have given the same answers.
@@ -82,7 +86,7 @@ one setting, so it takes many passes to say that a rare bug is gone.
 ## At c03de01
 
 In ten minutes on four cores, **1 of 5,078 races failed**. With the seed 897316070, `getcwd` gave the old path while its own node's rename was still running, though another node had seen that rename.
-That is [an open bug](getcwd-lags-behind-rename.md). The races made 1.4 million calls, and the longest took 3.0 s. The sections below are about earlier commits.
+That is [an open bug](bugs/getcwd-lags-behind-rename.md). The races made 1.4 million calls, and the longest took 3.0 s. The sections below are about earlier commits.
 
 ## Where it stood at 6de2d30
 

@@ -1,3 +1,7 @@
++++
+topic = "kernel"
++++
+
 # Readers of a growing file
 
 **Conclusion.** Before the kernel's size of a file rises, we wait until each thread that reads it through the page cache has run or
@@ -43,7 +47,7 @@ Its last page could lie outside the write, and stay cached under the wrong size 
 asks for them one by one, and only a page that the writer is about to drop is handed out.
 
 What is left needs a reader that loses its processor between taking that page and looking at the size, or a writer that we cannot see. Refusing that page too
-[was tried](zeros-past-the-end.md), and gave `EIO` far more often than a reader now sees zeros.
+[was tried](bugs/zeros-past-the-end.md), and gave `EIO` far more often than a reader now sees zeros.
 
 ## `SEEK_END` after a truncate
 

@@ -1,3 +1,7 @@
++++
+topic = "kernel"
++++
+
 # Recalling names from the kernel
 
 **The problem.** Removing a name from the kernel's cache needs the directory's kernel lock, and a local
@@ -36,7 +40,7 @@ Removing the name, or starting a new epoch, is safe against a late reply but det
 first can block. What was built: the lock goes, and the directory is *guarded*. Each walk checks the
 directory's permissions before it looks at a name, so holding back that answer holds back every use of the
 name, on this node only, until the thread has run and the name is expired. Callers that we cannot see in
-`/proc` used to get 50 ms on trust, and are now [refused](outsiders-are-refused.md).
+`/proc` used to get 50 ms on trust, and are now [refused](bugs/outsiders-are-refused.md).
 
 **A rename into a hot directory.** A rename carries the kernel's entry, with its timeout, into another
 directory. We expire it as the rename returns, but that queues for the directory's kernel lock, and a hot
@@ -60,7 +64,7 @@ have expired. The catch is that the holder of the kernel lock asks for those att
 reasoning: `ESTALE` to make it start over (`fstat` does not), a new epoch (it detaches mounts), and reading its stack from `/proc`.
 What was built: if the expiry takes over 2 ms, each lapsed name is checked against the directory, and the caller goes on if all are
 still right. So only a name that really changed makes anyone wait, and only on this node. Over 1,024 names are
-[not checked](busy-threads-fence-node.md), and the caller waits for their expiry. One run each, on a busy machine:
+[not checked](bugs/busy-threads-fence-node.md), and the caller waits for their expiry. One run each, on a busy machine:
 
 | | Before | After |
 |---|---|---|

@@ -1,3 +1,7 @@
++++
+topic = "locks"
++++
+
 # Record locks only rise at the master
 
 ## The problem
@@ -35,5 +39,5 @@ that was free. Now it has the usual deadline until a master says that it is queu
 
 ## Limits
 
-Deadlocks are [found among processes](fcntl-deadlock-of-two-files.md), and [not among descriptions](description-lock-gives-edeadlk.md), as on Linux. Record locks are
+Deadlocks are [found among processes](bugs/fcntl-deadlock-of-two-files.md), and [not among descriptions](bugs/description-lock-gives-edeadlk.md), as on Linux. Record locks are
 bounded by [each user's allowance](bounding-record-locks.md) on a node, and by [a share of each master's memory](bounding-record-locks.md#a-share-of-each-master).

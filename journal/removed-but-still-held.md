@@ -1,3 +1,7 @@
++++
+topic = "kernel"
++++
+
 # Inodes that are removed but still held
 
 **Conclusion.** An inode that a working directory or an `O_PATH` descriptor holds is kept like an open file, by the open lock. To learn that a file is held,
@@ -47,4 +51,4 @@ Removing 311 directories that two other nodes had seen took 2.2 s, where it had 
   It now goes with the others, and none of 740 has shown it since.
 - Before Linux 6.18 the kernel cannot be asked, so such inodes are freed as before. So are those of a fenced node, and any past 65,536 on one node.
   `stat` is then answered from the kernel's copy of the attributes.
-- [Slow nodes, and a remover that crashes](getcwd-keeps-removed-path.md), were dealt with later.
+- [Slow nodes, and a remover that crashes](bugs/getcwd-keeps-removed-path.md), were dealt with later.

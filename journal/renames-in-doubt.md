@@ -1,3 +1,7 @@
++++
+topic = "files"
++++
+
 # A rename in doubt
 
 Work on a hot directory rests on one rule: whoever holds an inode's lock can trust its names. Creates

@@ -1,3 +1,7 @@
++++
+topic = "disk"
++++
+
 # Repairing a volume
 
 fsck could name damage and do nothing about it. Worse, a rotten journal stopped recovery for good, and the
@@ -20,7 +24,7 @@ blocks and the inode switches to it, and all else can be derived again.
 It rests on one fact of the format: a sector that passes for a live inode is one. A creation reaches the table
 only once it is durable, and a freed inode is written before its bit is cleared. So a lost bitmap loses nothing.
 
-A journal that is damaged in [both its halves](rot-in-last-record.md) is discarded whole, which loses up to 30 s of one node's changes. Replaying the records
+A journal that is damaged in [both its halves](bugs/rot-in-last-record.md) is discarded whole, which loses up to 30 s of one node's changes. Replaying the records
 before the bad one looked kinder, but a lost *forget* would lay an old tree node over a file's data. Salvage
 block by block was not tried.
 
@@ -38,4 +42,4 @@ block by block was not tried.
 - A node that dies before it is admitted leaves its key on the disk, so "no keys" is too strict a test for
   "unmounted". Hence `--fence-crashed`, which first watches the leases stand still.
 
-A volume with no free block at all could still be refused. That has since been [mended](repair-of-full-volume.md), apart from [very large repairs](repair-outgrows-reserve.md).
+A volume with no free block at all could still be refused. That has since been [mended](bugs/repair-of-full-volume.md), apart from [very large repairs](bugs/repair-outgrows-reserve.md).

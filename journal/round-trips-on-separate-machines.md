@@ -1,3 +1,7 @@
++++
+topic = "speed"
++++
+
 # Round trips on separate machines
 
 **The problem.** On one machine a round trip costs processor time, and we had been saving that. Between machines it

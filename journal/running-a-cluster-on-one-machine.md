@@ -1,3 +1,7 @@
++++
+topic = "fencing"
++++
+
 # Running a cluster on one machine
 
 Every fault test, and everyone's first try, goes through `up` and `down`. They have to work from any
@@ -58,7 +62,7 @@ answers came from the empty folder underneath. At first the benchmark was change
 The hazard was real: a program on a dead node saw an empty folder, not an error, and its
 writes went to the local disk. So the supervisor now cuts the connection and leaves the mount, which gives
 `ENOTCONN`. It forces an unmount while it holds the mount point open, which needs no `fusectl`. The next
-daemon [attaches its mount beneath the dead one](bare-mount-point.md), so that the folder is never bare.
+daemon [attaches its mount beneath the dead one](bugs/bare-mount-point.md), so that the folder is never bare.
 
 ## Leaving nothing behind
 

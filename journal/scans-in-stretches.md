@@ -1,3 +1,7 @@
++++
+topic = "files"
++++
+
 # Scans in stretches
 
 **A scan whose length a user controls reads 32 blocks, notes how far it got, and lets the lock go.** Three rules in the transaction

@@ -1,3 +1,7 @@
++++
+topic = "files"
++++
+
 # Searching a full volume
 
 **The problem.** The audit's `exhaustion` run under bounce (dacab82) got a healthy node fenced. Its log

@@ -1,3 +1,7 @@
++++
+topic = "fencing"
++++
+
 # Shortening the stall
 
 ## The problem

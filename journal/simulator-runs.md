@@ -1,3 +1,7 @@
++++
+topic = "proof"
++++
+
 # The simulator: how it judges, and what it has run
 
 ## Judging a crash

@@ -1,3 +1,7 @@
++++
+topic = "kernel"
++++
+
 # Sizes that come late
 
 These fixes were not enough, and [one gate for sizes](one-gate-for-sizes.md) has replaced them.

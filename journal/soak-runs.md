@@ -1,3 +1,7 @@
++++
+topic = "proof"
++++
+
 # The soak runs
 
 ## At c03de01
@@ -11,9 +15,9 @@ An hour in all, with a release build and fresh seeds. **Three of 16 runs failed.
 
 | Seed | What was seen | Open bug |
 |---|---|---|
-| 1582926143 | One stale load from a mapping, just as a frozen machine woke | [A frozen machine shows old pages](frozen-machine-stale-mapping.md) |
+| 1582926143 | One stale load from a mapping, just as a frozen machine woke | [A frozen machine shows old pages](bugs/frozen-machine-stale-mapping.md) |
 | 1819845242 | 82 violations. The 17 that the timeline prints are all of such loads, within 4 ms of the waking. The judge files most under the fourth promise, since a write was missed and then seen | The same |
-| 817691798 | Errors on healthy nodes for eleven minutes, slow recoveries, and a healthy node fenced | [A saturated farm stays jammed](crowded-farm-stays-jammed.md) |
+| 817691798 | Errors on healthy nodes for eleven minutes, slow recoveries, and a healthy node fenced | [A saturated farm stays jammed](bugs/crowded-farm-stays-jammed.md) |
 
 ## At 18e4d50
 

@@ -1,3 +1,7 @@
++++
+topic = "speed"
++++
+
 # Streaming one file
 
 **The problem.** One node wrote a large file at 0.38 of the speed of the store's own disk, and another read it at 0.32.

@@ -1,6 +1,10 @@
++++
+topic = "kernel"
++++
+
 # Telling readers of growth
 
-**Conclusion.** A node that has a file open, [even just for writing](append-position-is-wrong.md), is a *watcher*, and nobody can see the file grow until every watcher has raised its
+**Conclusion.** A node that has a file open, [even just for writing](bugs/append-position-is-wrong.md), is a *watcher*, and nobody can see the file grow until every watcher has raised its
 kernel's size. The master names the watchers when it grants the right to grow the file, so a file that nobody else has open costs nothing. A watcher
 that has lost its lease *hides* the end of each file that it can read instead: its kernel gets a size of 2^62, so that every read comes to us.
 The code is in `fs/src/data/watchers.rs`, `mount/src/cache/sizes/watches.rs`, and `supervisor/ends.rs`.
@@ -34,7 +38,7 @@ Only the last was built. The others were reasoned about.
 - **A host commits first, and then tells**, once for a group of appends. A watcher that heard sooner would take the host's answers for a shrink.
   Every answer that shows the size waits, or a third node could see the growth, and signal a program that then faults.
 - **The grower's own kernel** takes a write's size in only when the writer next runs. So we raise it before the lock leaves, and before a direct read shows the bytes.
-- **An idle watcher** is told like any other. It [no longer hides the end](fionread-of-idle-reader.md).
+- **An idle watcher** is told like any other. It [no longer hides the end](bugs/fionread-of-idle-reader.md).
 - **A watcher that fails** holds growth up until it has been fenced, which took 4.9 s for a paused one. Its supervisor hides the ends just before the lease
   ends, or 125 ms after the daemon has died or has learnt that it is fenced. So `sendfile` waits or fails there, and does not report an old end.
 - **A starved thread on a watcher** is lent a processor. If that does not help within 3.2 s, the size is raised ahead of its reply, and pages beyond the old size wait.
@@ -75,7 +79,7 @@ While that log is open, each group of appends waits for one round trip after its
 A review found that `fcntl` is one more call that reads the kernel's size unasked. The kernel turns a range from `SEEK_END` into offsets, and does not tell us that it did.
 An idle reader's lock on the last 100 bytes landed at 2^62 - 100, and another node then got a write lock on the same bytes.
 
-Such a range is now [counted from the true size](lock-from-end-two-holders.md), whatever size the kernel has.
+Such a range is now [counted from the true size](bugs/lock-from-end-two-holders.md), whatever size the kernel has.
 
 The same review paused a daemon for 3.5 s. Files that were open for reading and writing kept their hidden ends until the next `stat`, so an append 3 s later
 was killed by `SIGXFSZ` under a limit of 1 TiB. The daemon now shows the end of each file that has a writer as soon as it has caught up.
@@ -92,7 +96,7 @@ A review starved one reader of a log beside four busy threads, with twelve appen
 | With loans | 350 | 0.95 s |
 | With loans, and one watch for each thread | 290 | 0.56 s |
 
-A loan comes only after 20 ms, so that much is still added to each growth. A daemon that may not lend [now opens files past the page cache](starved-reader-fails-appends.md).
+A loan comes only after 20 ms, so that much is still added to each growth. A daemon that may not lend [now opens files past the page cache](bugs/starved-reader-fails-appends.md).
 
 Each such wait also kept one of the threads that we have for blocking calls. One starved thread with 2,000 growing files open took them all, and stalled other users'
 calls on unrelated files. Loans only hid that. Now a growth takes one look at its readers, and all that must wait for a thread share one watch of it, which pauses on a timer.
@@ -108,10 +112,10 @@ No test of the suite covers this, since it took 2,000 threads to show.
 
 Each of these needs a fault, or a thread that no loan of a processor reaches. The README lists them.
 
-- A host that dies between its commit and its telling leaves its last, unconfirmed appends missing on watchers until [they have asked](crashed-host-leaves-old-end.md).
+- A host that dies between its commit and its telling leaves its last, unconfirmed appends missing on watchers until [they have asked](bugs/crashed-host-leaves-old-end.md).
 - When an overtaken reply lands, the kernel has the old size until we notice, which takes up to 50 ms.
 - The supervisor cannot wait for threads. So a `stat` or `SEEK_END` that stands still in the kernel for over 125 ms, just as the lease ends, can show 2^62.
   An append that starts then is placed rightly, but the kernel judges it by that size against `RLIMIT_FSIZE`.
   The same holds for any append that starts before the daemon is back and has shown the end again.
 
-`FIONREAD` goes by the kernel's size too, and [counts from the last true size](dead-mount-gives-false-fionread.md) while an end is hidden. `statx` with `AT_STATX_DONT_SYNC` shows the kernel's size as it is, which may be old or hidden. That flag asks for no more.
+`FIONREAD` goes by the kernel's size too, and [counts from the last true size](bugs/dead-mount-gives-false-fionread.md) while an end is hidden. `statx` with `AT_STATX_DONT_SYNC` shows the kernel's size as it is, which may be old or hidden. That flag asks for no more.

@@ -1,3 +1,8 @@
++++
+topic = "proof"
+about = "what they found, and the leads that are left"
++++
+
 # Independent testers
 
 Four testers who had written none of the code had up to an hour each with 4bf0b25. They took the core, the clients, the operator's tools and [the promises](promise-checks.md).
@@ -8,8 +13,8 @@ Every bug's own entry says who found it.
 
 - Reading found far more than load did. Only one of the 23 came from a record of faults under load, and directed scripts showed the rest.
 - The operator's tools were the weakest part, with ten of the 23.
-- Many fixes caused a new bug, and some of those lost data. The worst were the fixes that infer something: [who has lost a lock](fenced-sqlite-spoils-journal.md), [that a sector is bad](unreadable-sector-stops-farm.md),
-  [that a group was abandoned](regrown-volume-revives-groups.md), and [where a program's position is](failed-unlock-keeps-lock.md). [One fix was taken out again](fewer-slots-make-disk-look-old.md).
+- Many fixes caused a new bug, and some of those lost data. The worst were the fixes that infer something: [who has lost a lock](bugs/fenced-sqlite-spoils-journal.md), [that a sector is bad](bugs/unreadable-sector-stops-farm.md),
+  [that a group was abandoned](bugs/regrown-volume-revives-groups.md), and [where a program's position is](bugs/failed-unlock-keeps-lock.md). [One fix was taken out again](bugs/fewer-slots-make-disk-look-old.md).
 
 ## What the fixes cost
 

@@ -1,3 +1,7 @@
++++
+topic = "kernel"
++++
+
 # The kernel's own truncate
 
 **A truncate through a handle is refused unless the kernel has first given notice of it.** Without that rule,

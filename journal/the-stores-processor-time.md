@@ -1,3 +1,7 @@
++++
+topic = "store"
++++
+
 # The store's processor time
 
 The render job is bound by processor time on our virtual machines, and the store took 3.5 ms or so of it for each

@@ -1,3 +1,7 @@
++++
+topic = "store"
++++
+
 # The store's threads, and their priority
 
 Conditions are as in `making-the-stores-writes-durable.md`: a saturated machine, and short runs.

@@ -1,3 +1,7 @@
++++
+topic = "kernel"
++++
+
 # The supervisor
 
 **The problem.** Mappings and `sendfile` use cached pages without asking. If the daemon is frozen or cut
@@ -28,7 +32,7 @@ daemon, which knows nothing of that, gets the lock later. The daemon now ends an
 before it hears their owners again, and a close or unlock that was failed is still passed on
 (`calls_that_failed_in_an_outage_leave_no_lock_behind`).
 
-A supervisor that dies [is replaced](supervisor-is-not-replaced.md), unless it was covering.
+A supervisor that dies [is replaced](bugs/supervisor-is-not-replaced.md), unless it was covering.
 
 ## When both are killed
 

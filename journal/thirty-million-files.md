@@ -1,3 +1,7 @@
++++
+topic = "disk"
++++
+
 # Thirty million files
 
 The volume was really built: 30 million files on 40 TiB, in 37 minutes through 16 nodes and in 23 GB of the host's disk. The figures are in
@@ -36,12 +40,12 @@ Both marks now follow what the last group gave (51506cd). A fixed lower mark, on
 
 A node that scanned for 43 minutes reached 245 MiB early on and stayed there, so nothing leaks. It reached 270 when the scan was paused and resumed beside the main job. By reading, the one
 part that grows with the *rate* of lookups, and not with the budget, is the mount's record of what the kernel caches, which lasts 4 to 8 s. Its entries are now boxed (d1d24f3), so that the
-table's spare room is small. That gain was not measured by itself, and a node several times as fast could still pass its limit. Empty records [now go with their locks](scan-exceeds-memory-budget.md).
+table's spare room is small. That gain was not measured by itself, and a node several times as fast could still pass its limit. Empty records [now go with their locks](bugs/scan-exceeds-memory-budget.md).
 
 ## A key that was left behind
 
 A node that was stopped while it waited to be admitted left its key on the disk, and a running cluster did not remove it. Two did so here, having the wrong protocol
-version. fsck then said that the volume was in use by that many nodes. Such a node [now withdraws its key](errors-that-outlasted-their-cause.md), and if it is killed, [`--fence-crashed` removes it](key-outlives-its-node.md).
+version. fsck then said that the volume was in use by that many nodes. Such a node [now withdraws its key](errors-that-outlasted-their-cause.md), and if it is killed, [`--fence-crashed` removes it](bugs/key-outlives-its-node.md).
 
 ## What did not help
 

@@ -1,3 +1,7 @@
++++
+topic = "store"
++++
+
 # Which cryptography, and how it is fed
 
 Every byte that a node reads is encrypted once and decrypted once, at over 1 GB/s in the main job.

@@ -1,3 +1,7 @@
++++
+topic = "files"
++++
+
 # Transactions that never wait
 
 **The problem.** A change such as a rename touches several blocks, any of which may have to be read

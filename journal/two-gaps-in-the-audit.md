@@ -1,3 +1,7 @@
++++
+topic = "proof"
++++
+
 # Two gaps in the audit: syncs of names, and slow runs
 
 The audit now catches a sync that confirms a name or an attribute which a fence undid, and it no longer counts a run as clean if

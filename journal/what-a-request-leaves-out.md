@@ -1,9 +1,14 @@
++++
+topic = "running"
+about = "`RWF_APPEND`, and reads into mappings"
++++
+
 # What a request leaves out
 
 **When the right answer to a read or write depends on something that its request does not carry, the mount looks up what the
 caller asked for. If that cannot be found, it does what destroys nothing, or fails with `EAGAIN`.** This ended overwrites by
 `RWF_APPEND`, made `RWF_NOAPPEND` work, and made our own reads into shared mappings exact. Direct reads from *other* file systems into
-our mappings needed [another cure](pinned-page-loses-store.md), and the last section shows why.
+our mappings needed [another cure](bugs/pinned-page-loses-store.md), and the last section shows why.
 
 ## The problem
 
@@ -26,7 +31,7 @@ We do not ask for `FUSE_ASYNC_DIO`, so the thread that sends a request always wa
 - **32-bit programs** need no detection. No call that reads or writes has the number of one from the other table that does.
 - **A batch** can hold several intents that fit a request. They are used only if they agree.
 - **A submission queue** is weaker evidence, since a program may use an entry again once it is submitted. If no entry fits, the intent is unknown.
-  An entry that fits may be another's, so it [never puts a write over other bytes](reused-ring-entry-overwrites-append.md). It is believed only if it [appends the very same bytes](ring-write-gives-eagain.md).
+  An entry that fits may be another's, so it [never puts a write over other bytes](bugs/reused-ring-entry-overwrites-append.md). It is believed only if it [appends the very same bytes](bugs/ring-write-gives-eagain.md).
 - **The call that `/proc` shows may be over.** An `io_uring` does linked work in its submitter's thread, at the end of whatever call that is in. The first version took that
   for too rare to matter. A reviewer then made an append overwrite another node's, and made us write a ring's data into the buffer of a `read` from a pipe.
   The kernel's stack for the thread now tells the two apart. On a kernel that shows no stacks, no call is believed.
@@ -71,7 +76,7 @@ handle was opened, or since the same thread last read through it. If the buffer 
 
 ## Callers that `/proc` does not show
 
-They used to get the cautious answer wherever there was one, but their reads into mappings could still be lost. They are now [refused](outsiders-are-refused.md).
+They used to get the cautious answer wherever there was one, but their reads into mappings could still be lost. They are now [refused](bugs/outsiders-are-refused.md).
 
 ## Reads from other file systems
 
@@ -92,7 +97,7 @@ of a mapping, and its neighbour was the control. This was on Linux 7.3, as root.
 So a recall could find a pin only in a page that at most one process maps, and only by finding that process. That would not be enough, as the last row shows. The kernel's own
 drop tells us nothing but an ordinary write-back, and goes ahead however that is answered.
 
-So the page is now [retained at its write-back](pinned-page-loses-store.md), as the pipe's row suggests.
+So the page is now [retained at its write-back](bugs/pinned-page-loses-store.md), as the pipe's row suggests.
 
 GFS2 loses such a read too, by its source. When a node gives up a file's lock, `inode_go_inval` calls `truncate_inode_pages`, which
 takes no notice of pins. That was not run.

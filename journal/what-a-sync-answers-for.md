@@ -1,3 +1,7 @@
++++
+topic = "kernel"
++++
+
 # What a sync answers for
 
 **The file system says which inodes were not durable when a node was fenced, and the mount keeps each such loss until

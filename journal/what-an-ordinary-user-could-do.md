@@ -1,3 +1,7 @@
++++
+topic = "running"
++++
+
 # What an ordinary user could do
 
 The aim: a user of a node gets what file permissions allow, and no way to the disk, etcd or the operator's

@@ -1,3 +1,8 @@
++++
+topic = "kernel"
+about = "and what only seemed so"
++++
+
 # What FUSE leaves no way to do
 
 This is a reading of the bugs that were open at the time. Many of its cures have since been tried, and some of its verdicts proved wrong.
@@ -5,7 +10,7 @@ For how a bug stands now, see its own file in [the index](README.md#open-bugs).
 
 **Conclusion.** Most of what a first reading found has been mended. Of the grave bugs that are left, only two have no cure: a direct read from another
 file system into a shared mapping, and the killing of all of a node's processes at once. The first loses data, so it stays a bug although GFS2 has it too.
-**Locks on directories and locks counted from the end of a file both seemed curable.** The second has been cured, and [the first has not](directory-lock-two-holders.md). One rule would end parts of five more entries: serve no caller that the daemon cannot see.
+**Locks on directories and locks counted from the end of a file both seemed curable.** The second has been cured, and [the first has not](bugs/directory-lock-two-holders.md). One rule would end parts of five more entries: serve no caller that the daemon cannot see.
 
 A difference from a local file system may stay only if FUSE leaves no way round it, or if GFS2 differs in the same way. Even then it may
 never be lost data, a way past permissions, or two winners. "It would be slow" does not count as having no way.
@@ -36,7 +41,7 @@ A function marked † was not read, and the last section says [what was](#what-w
 `fuse_dir_operations` has no entry for locks, so the `flock` call grants them by itself. GFS2 is right here, since `gfs2_dir_fops` has one.
 [The earlier study](locks-on-directories.md) says that only a change to Linux will do, and that a BPF hook cannot wait for other nodes. Both claims are too strong.
 
-Both ways below have since [been tried](directory-lock-two-holders.md#what-was-tried), and neither could be used.
+Both ways below have since [been tried](bugs/directory-lock-two-holders.md#what-was-tried), and neither could be used.
 
 - **An exact way, where BPF security hooks are on.** `flock` calls `security_file_lock` first, for unlocks too, and a program on that hook may sleep. It may call
   `bpf_get_file_xattr` (since Linux 6.8), which sends us an ordinary `GETXATTR` and waits. So let it ask for a reserved name on our directories, and return our error.
@@ -52,14 +57,14 @@ Both ways below have since [been tried](directory-lock-two-holders.md#what-was-t
 `flock64_to_posix_lock` adds the kernel's cached size, and asks for no newer one. `fuse_lk_fill` sends only the resulting range. So a lock can cover
 the wrong bytes. GFS2 has the stale size too, since `gfs2_lock` gets the same finished range, but this is two winners.
 
-`fuse_setlk` keeps no record in the kernel, so the range is ours to correct, and [that is now done](lock-from-end-two-holders.md).
+`fuse_setlk` keeps no record in the kernel, so the range is ours to correct, and [that is now done](bugs/lock-from-end-two-holders.md).
 Only one wrong error is beyond us: a range that would start before zero by the old size gets `EINVAL` before we are asked.
 
 ### A direct read from elsewhere into a shared mapping: the page cannot be kept, but its store can
 
 `invalidate_inode_pages2_range` drops a page whoever has pinned it, and `fuse_launder_folio` lets it go whatever we answer. `fuse_file_mmap` drops all pages at
 every mapping of a direct handle, and `fuse_direct_io` those in the range of every write. A backing file would keep its pages, but we would hear of no fault on it, and so could not keep nodes coherent.
-But a pinned page passes through write-back before it is dropped, and [is retained then](pinned-page-loses-store.md).
+But a pinned page passes through write-back before it is dropped, and [is retained then](bugs/pinned-page-loses-store.md).
 
 ### Killing all of a node's processes at once: there is no way without a survivor
 
@@ -73,12 +78,12 @@ A forced unmount does not change that. The survivor would have to kill the progr
 ### An inode that the disk puts back: this is not FUSE's doing
 
 It is no difference from a local file system, since it needs a disk that undoes a confirmed write, and ext4† and XFS† believe such an inode too. So does GFS2: `gfs2_dinode_in` checks its address
-and its shape, and no version. A way exists, which is [a witness for each inode](a-witness-for-each-group.md#inodes). It has since been [built for inodes that have given up blocks](old-inode-shows-other-file.md).
+and its shape, and no version. A way exists, which is [a witness for each inode](a-witness-for-each-group.md#inodes). It has since been [built for inodes that have given up blocks](bugs/old-inode-shows-other-file.md).
 
 ## One rule for callers that we cannot see
 
 `fuse_fill_creds` gives a thread the number zero only if it is outside the mounter's process namespace and all those beneath it. A daemon in the machine's own namespace sees every container.
-**So such callers are [refused](outsiders-are-refused.md).** That ends their lost reads into mappings, their misplaced appends,
+**So such callers are [refused](bugs/outsiders-are-refused.md).** That ends their lost reads into mappings, their misplaced appends,
 their zeros, their `ESTALE` and their `ENOENT` from `getcwd`.
 
 ## The other bugs
@@ -97,7 +102,7 @@ their zeros, their `ESTALE` and their `ENOENT` from `getcwd`.
 | `getcwd` differs between nodes for a moment | **No.** It sends no request†, and two kernels cannot change at once. | It tells other nodes nothing until their next lookup†. |
 | `sched_setscheduler` gives `EPERM` during a loan | **Yes.** The loan is ours. Lend only to threads that have used the mount, or let the starved caller's wait end in `EIO`. | It lends nothing. |
 | A removed inode gives `ESTALE` before Linux 6.18 | **Probably.** Keep it until `fuse_evict_inode` reports it, and hurry that with `fuse_reverse_inval_entry`. Space would come back later. | It keeps the inode, by a lock that each cached copy holds. |
-| `ETXTBSY` is missed when execute bits change | **Yes, and [it is done](running-program-opened-for-writing.md).** Take the cluster lock at every open for writing, whatever the mode. | `gfs2_open` does nothing about it across nodes. |
+| `ETXTBSY` is missed when execute bits change | **Yes, and [it is done](bugs/running-program-opened-for-writing.md).** Take the cluster lock at every open for writing, whatever the mode. | `gfs2_open` does nothing about it across nodes. |
 | Stores are lost when all masters are away | **Yes.** Answer the write-back, and keep the pages in the daemon until a master is back. | It waits without end†. |
 | A hidden end makes `FIONREAD` wrong, or gives `SIGXFSZ` | **Yes for an idle file**, whose end is hidden only for speed. **No once the lease is lost**, since `generic_write_checks`† runs before any request, and the other choice is a false end of file. | It has no hidden size. Its `FIONREAD` goes by an old one†. |
 | A starved reader slows appends on all nodes | **Only by giving up the page cache for such readers.** Otherwise the wait is what keeps the zeros away. | It does not wait, and has the race above. |
@@ -112,8 +117,8 @@ The first three rows are the differences that `docs/semantics.md` has gained, an
 | Two rare transfers give `EAGAIN`, and `RWF_NOAPPEND` can give `EOPNOTSUPP` | A request carries neither the call's flags nor its buffer's address. These are clear errors. |
 | A starved caller holds up growth, a `chown`, or changes of names | `fuse_do_setattr` and `fuse_lookup`† install a reply when its thread next runs, and nothing can withdraw it. On GFS2 a starved holder of a lock holds up other nodes too. |
 | After a loss, `syncfs` keeps failing for callers in another process namespace | They cannot be told apart. It is a clear error. |
-| A long append is [cut short](long-append-is-torn.md) | `fuse_direct_io` sends one piece at a time, and none is marked as the last. The next piece can wait without end for a fault in the user's buffer, so other nodes cannot be kept out meanwhile. |
-| The file position after [appends that race](racing-append-position-is-wrong.md) | `fuse_direct_write_iter` fixes the position before it sends anything, and the reply carries only a length. |
+| A long append is [cut short](bugs/long-append-is-torn.md) | `fuse_direct_io` sends one piece at a time, and none is marked as the last. The next piece can wait without end for a fault in the user's buffer, so other nodes cannot be kept out meanwhile. |
+| The file position after [appends that race](bugs/racing-append-position-is-wrong.md) | `fuse_direct_write_iter` fixes the position before it sends anything, and the reply carries only a length. |
 | inotify, leases, FIFOs and sockets stay within a node | No request is sent for them, and `fuse_notify` has no message for a file's events. |
 | `F_GETLK` gives a process id of another machine | The answer has no room for a machine's name. |
 | A frozen machine shows cached pages as it wakes | A load from a mapped page runs no code at all, and programs can be scheduled before we are. |

@@ -1,3 +1,7 @@
++++
+topic = "speed"
++++
+
 # What the fixes cost
 
 Every run of each comparison, newest first. [performance.md](../docs/performance.md#what-the-fixes-cost) sums up the newest, and describes the workloads.
@@ -25,7 +29,7 @@ The host was busiest in each build's first turn. Of the four rates, only `hotdir
 | `append`: p99, ms | 58, 53, 41 | 385, 295, 270 | 5.55 |
 | Seconds that the cores waited for the host, in a turn of about 85 s | 143, 56, 24 | 94, 13, 9 | 0.23 |
 
-This has not been profiled. The peak's rate is higher than 9349bc0's below, perhaps because [crowded nodes now rest between searches](crowded-machine-collapses.md), but those two builds were not run in turn.
+This has not been profiled. The peak's rate is higher than 9349bc0's below, perhaps because [crowded nodes now rest between searches](bugs/crowded-machine-collapses.md), but those two builds were not run in turn.
 The loss in `append` looks smaller than ae57eeb's below mostly because 5eb8357 was slower this time, so it is no sign of a gain.
 
 ## From b241d8f to 9349bc0
@@ -45,7 +49,7 @@ The builds took turns three times, and no run had a wrong answer, an error, a ha
 | `append`: p99, ms | 201, 189, 173 | 278, 295, 247 | 1.47 |
 | Seconds that the cores waited for the host, in a turn | 151, 32, 19 | 11, 40, 18 | 0.55 |
 
-This has not been profiled. One suspect is that a busy node now [looks at the machine's threads more often](long-queue-outlasts-deadline.md), which 96 nodes on one machine each do.
+This has not been profiled. One suspect is that a busy node now [looks at the machine's threads more often](bugs/long-queue-outlasts-deadline.md), which 96 nodes on one machine each do.
 
 ## From 5eb8357 to ae57eeb
 
@@ -72,7 +76,7 @@ No run had a wrong answer, an error, a hang or a member marked dead.
 The last column compares 88de691, which lies between the two, with 5eb8357 in an earlier sitting on a busier host; `git show ae57eeb:docs/performance.md` has those runs.
 
 Processor time is the whole machine's, with the load's own start and its check afterwards. At the peak it is divided by the 40,000 tasks expected, less those missed.
-The cost has not been profiled. The likely cause of the loss in `append` is that a log's growth now [waits for every node that has it open](append-position-is-wrong.md), even if only for writing.
+The cost has not been profiled. The likely cause of the loss in `append` is that a log's growth now [waits for every node that has it open](bugs/append-position-is-wrong.md), even if only for writing.
 
 ## From 49bafaa to 18e4d50
 

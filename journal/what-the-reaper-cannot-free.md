@@ -1,3 +1,7 @@
++++
+topic = "files"
++++
+
 # What the reaper cannot free
 
 Two faults, both found by reading, and then shown by the scripts in `crates/sim/tests/scripts/reaping.rs`.

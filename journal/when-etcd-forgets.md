@@ -1,3 +1,7 @@
++++
+topic = "fencing"
++++
+
 # When etcd, or the disk, comes back from the past
 
 ## The problem
@@ -52,7 +56,7 @@ record until the mark is late enough, copy it, and confirm the view as before. T
 and it could hide one of the other line's. After 0.5 s they read everything themselves, so a frozen elder only delays them.
 
 The first version still moved 271 MB for an unmount. The elder had left with the rest, and they were waiting for a mark later than the first removal.
-A leave anchors only the last move of shards, and now asks for no more. The boot moves 36 MB, and the unmount moved 5. Since then, [each of up to 256 members reads the whole ledger as it leaves](copy-from-clean-stop-believed.md), to date the disk.
+A leave anchors only the last move of shards, and now asks for no more. The boot moves 36 MB, and the unmount moved 5. Since then, [each of up to 256 members reads the whole ledger as it leaves](bugs/copy-from-clean-stop-believed.md), to date the disk.
 
 The random seeds have at most 12 nodes, so they do not come this way. They were run once with the 32 set to 0, and 300 seeds of `locks` and 500 of `files` passed.
 A script takes 40 nodes through forks and a power cut.

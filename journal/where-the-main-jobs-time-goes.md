@@ -1,3 +1,7 @@
++++
+topic = "speed"
++++
+
 # Where the main job's time goes
 
 **The problem.** At the baseline, 96 nodes on one 32-core virtual machine did about 1,000 of the 2,000 tasks

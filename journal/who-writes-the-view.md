@@ -1,3 +1,7 @@
++++
+topic = "fencing"
++++
+
 # Who writes the view, and how it spreads
 
 ## The problem
@@ -60,5 +64,5 @@ when run alone, with a different trace hash each time. It is a plain `Notify` no
 
 ## What it costs
 
-- A master that cannot reach etcd cannot act on a holder that ignores its callbacks, and must [ask to be relieved](stuck-holder-without-etcd.md).
+- A master that cannot reach etcd cannot act on a holder that ignores its callbacks, and must [ask to be relieved](bugs/stuck-holder-without-etcd.md).
 - Each change still costs each node a copy of the view, which is linear in nodes.

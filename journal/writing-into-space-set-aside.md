@@ -1,3 +1,7 @@
++++
+topic = "files"
++++
+
 # Writing into space that was set aside
 
 **If there is no room to split an unwritten extent, it is filled with zeros and becomes a written one in place.**

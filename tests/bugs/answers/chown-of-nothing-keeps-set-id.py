@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=3
 """`chown(-1, -1)` leaves a program's set-id bits. Right: as on a local disk, it clears them."""
 from tools import *
 def mode_after_chown(path):

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=3
 """`F_GETLK` gives a process id for an open file description's lock, and `F_OFD_GETLK` with `F_UNLCK` does not find the caller's own.
 Right: as on a local disk, the first gives -1, and the second finds the lock."""
 from tools import *

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=3
 """A write through an `io_uring` at offset 2^62 is appended. Right: it does what `pwrite` does at that offset."""
 from tools import *
 def main():

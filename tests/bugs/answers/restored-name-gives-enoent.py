@@ -1,3 +1,4 @@
+# needs: kind=busy cores=4 seconds=6
 """One program looks a name up, and keeps busy. Another on its node removes the name, and finds it missing. A second node then links the same file under that
 name again, and the first still gives ENOENT for it. Right: the name is there once the link has returned."""
 from tools import *

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=10
 """`format`, without `--force`, is pointed at a blank device that something on this machine holds for itself, as multipath or LVM does.
 It waited for ever without a word, and formatted the device whenever that let go. Right: it fails, and says why."""
 from rig import *

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=4
 """A `syncfs` waits for a punch that has not been answered. If that needs a private mount, which waits for any `syncfs`, neither ends before its deadline.
 Here the punch is held up in its recall instead. Right: the `syncfs` returns meanwhile."""
 from tools import *

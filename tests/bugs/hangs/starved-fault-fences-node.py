@@ -1,3 +1,4 @@
+# needs: kind=busy cores=4 seconds=42
 """Guards the loans. A user's idle-priority processes fault on a page, on a busy core, while another node writes to it.
 It shows if the loans are removed. Right: nobody is fenced."""
 from rig import *

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=78
 """The store is away, and a node with a change that it has not committed is unmounted. `umount` takes 85 s or more. Right: it fails within 80 s, and the volume is unmounted."""
 from rig import *
 def main():

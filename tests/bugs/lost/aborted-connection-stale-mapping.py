@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=3
 """Root aborts a mount's connection without asking its node, as `umount --internal-only -f` does. Nothing can then be taken out of the kernel's cache,
 so a mapping shows old data for good. Right: it faults, once another node's fsynced write has returned."""
 from tools import *

@@ -1,3 +1,4 @@
+# needs: kind=busy cores=4 seconds=65
 """`umount /mnt/farm` succeeds while a container has a bind of it, and the node serves on (as after `umount -l`). But it reaches
 its own kernel by that path, which now leads elsewhere. In the container, a file that another node rewrites gives EIO, `..` and
 getcwd are wrong, and another node's fsynced appends turn to zeros. A mount that is still served must be as right as before."""
@@ -55,7 +56,7 @@ def main():
     assert helper("mount.glockworks", DIR, HOST, "-o", "log=/run/node.log")
     subprocess.run(["mount", "--bind", HOST, HERE], check=True)
     # The argument `control` leaves the folder mounted, to check the script itself. No gain was measured. It is off because the bug cannot
-    # then show. Give it if a failure looks like the script's own fault. journal/old-node-renames-for-real.md covers the bug.
+    # then show. Give it if a failure looks like the script's own fault. journal/bugs/old-node-renames-for-real.md covers the bug.
     if "control" not in sys.argv and not helper("umount.glockworks", HOST):
         return print("the unmount was refused, which loses nothing")
     wrong, end, zeros = [rewritten(), moved(), given(), synced()], time.time() + 60, []

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=12
 """A page is pinned for nine seconds, by a call that no search can find. Only the kernel's count of all pins shows it.
 Right: the store is kept."""
 from pins import *

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=4
 """A service starts as root, takes a `flock`, forks into the background and gives up root, as daemons do. Its node is fenced, and another node takes the lock.
 The service goes on changing what the lock guards. Right: it gets EIO. With `control`, it stays root."""
 from tools import *
@@ -5,7 +6,7 @@ def serve():
     fcntl.flock(os.open(M[0] + "/lock", os.O_RDWR), fcntl.LOCK_EX)
     if os.fork(): return
     # The argument `control` leaves the trigger out, to check the script itself. No gain was measured. It is off because the bug cannot then show.
-    # Give it if a failure looks like the script's own fault. journal/daemon-escapes-lost-lock.md covers the bug.
+    # Give it if a failure looks like the script's own fault. journal/bugs/daemon-escapes-lost-lock.md covers the bug.
     if not sys.argv[1:]: os.setuid(1001)
     until(lambda: os.path.exists("/dev/shm/go")); os.write(answer, str(attempt(save, M[0] + "/data", b"old")).encode())
 def main():

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=6
 """A shared device goes back by a moment, between two renewals of the leases, as when an array fails over to a replica with no pause.
 The nodes check the device only when they renew, so a read gives old data in place of fsynced data. Right: the new data, or an error."""
 from shared_device import *

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=4
 """Two nodes both get an exclusive `flock` on one directory. Right: one holder at a time."""
 from tools import *
 def main():

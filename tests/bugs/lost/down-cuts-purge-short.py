@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=56
 """`down` finds a node whose kernel is slow to drop its pages, after its daemon has died, or its supervisor too. It aborts the connection
 before the purge has ended, so mappings show old data for good. Right: no page is left when it returns."""
 from tools import *

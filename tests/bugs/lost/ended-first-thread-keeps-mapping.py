@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=4
 """A program locks a file and maps it, and leaves the work to a second thread: its first calls `pthread_exit`. Its node is fenced, and another node takes the lock
 and writes. Once a bystander has mapped the file, the old holder's store succeeds, and replaces the new holder's synced data.
 Right: its mapping gives SIGBUS. With `control`, the first thread stays."""
@@ -7,7 +8,7 @@ def hold():
     def work(): open("/dev/shm/held", "w"); until(lambda: os.path.exists("/dev/shm/go")); view[:3] = b"old"; os._exit(0)
     threading.Thread(target=work).start()
     # The argument `control` leaves the trigger out, to check the script itself. No gain was measured. It is off because the bug cannot then show.
-    # Give it if a failure looks like the script's own fault. journal/ended-first-thread-keeps-mapping.md covers the bug.
+    # Give it if a failure looks like the script's own fault. journal/bugs/ended-first-thread-keeps-mapping.md covers the bug.
     time.sleep(999) if sys.argv[1:] else libc.syscall(60, 0)   # exit, of this thread alone
 def look():
     view = mmap.mmap(os.open(M[0] + "/f", os.O_RDWR), 4096); assert view[:3] == b"new"; open("/dev/shm/go", "w"); time.sleep(1)

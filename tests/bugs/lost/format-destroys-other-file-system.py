@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=3
 """`glockworks format`, without `--force`, is pointed at a device that holds GFS2, btrfs, or a member of a RAID set. These leave the first 4 KiB empty,
 and that was all that `format` looked at, so it called the disk blank and destroyed it.
 Right (`format --help`: "--force: Destroy what the disk holds"): it refuses, as it does for ext4 and XFS, and writes nothing."""

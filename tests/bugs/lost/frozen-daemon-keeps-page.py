@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=12
 """A daemon freezes just as it has read a page's writeback from the kernel, and is fenced. The supervisor cannot drop that page, so `sendfile` shows it after
 another node's fsynced write. Right: it waits or fails. And if the daemon wakes in time, the page's store is kept."""
 from tools import *

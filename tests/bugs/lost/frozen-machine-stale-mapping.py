@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=4
 """A whole machine is frozen past its lease, as a paused virtual machine is, and is fenced. If a program runs before the node's processes do when it wakes,
 its mapping shows old data. Right: it waits or faults, once another node's fsynced write has returned."""
 from tools import *

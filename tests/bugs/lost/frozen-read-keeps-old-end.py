@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=12
 """A daemon freezes just as it has read a request to fill a log's last page, and is fenced. That page stayed locked, so the log's end was never hidden, and `sendfile` said
 "end of file" after another node's append and fsync. Right: it waits or fails. The read itself is served when the daemon wakes."""
 from tools import *

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=10
 """Node 1 opens a file. Within two seconds, a program on node 0 stores to a mapping of it, which is enough to make it hot. Node 1 then syncs it, and node 0 crashes.
 Right: as on one machine, the store is kept."""
 from tools import *

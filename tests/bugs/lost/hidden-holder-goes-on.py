@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=4
 """Programs that are hard to trace lose a lock in a fencing: an orphan that has changed its root, the first of two that locked through one descriptor, the child
 of a holder whose first thread has ended, and a daemon that has given up root and has the file mapped. Right: changes give EIO, and the store SIGBUS."""
 from tools import *

@@ -1,3 +1,4 @@
+# needs: kind=busy cores=4 seconds=30
 """A server that has confined itself by `chroot` to a folder of the volume takes a `flock`. One of its threads keeps pointing one descriptor at a file and at a socket in turn. Its node is fenced, and another
 node takes the lock. The server overwrites the new holder's synced data. Right: it gets EIO."""
 from tools import *

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=4
 """A node's daemon, supervisor and undertaker are killed together, as the end of a container does. Nobody is left to empty the kernel's cache,
 so a mapping shows old data for good. Right: it faults, once another node's fsynced write has returned."""
 from tools import *

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=4
 """Another node reads old bytes after a direct read into a shared mapping has returned, if the mapped page left the cache during that read.
 And if that node then writes a whole page there and syncs it, the file can end up with a mixture of the two, with no error.
 The other disk is a second mount, paused for a moment. Right: every node sees the bytes at once, and the later write wins."""

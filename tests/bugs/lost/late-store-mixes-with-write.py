@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=4
 """A direct read into a shared mapping returns, after the mapped page has left the cache. Another node then writes a record there and syncs it.
 The file ended up with a mixture of the two, or with the earlier one, and no call failed. The pins are direct reads from a tiny FUSE server, which answers when it is told to.
 Right: the file has the later record. And a store is still kept, with no error, beside a write to the next sector or an append."""

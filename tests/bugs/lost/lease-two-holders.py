@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=4
 """Two nodes both get a write lease (F_SETLEASE) on one file, which tells each that nobody else has it open. Right: at most one does."""
 from tools import *
 def main():

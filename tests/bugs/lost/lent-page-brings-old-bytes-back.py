@@ -1,3 +1,4 @@
+# needs: kind=busy cores=4 seconds=5
 """While one process punches a range, another stores to it through a mapping, and then loads an older value from the same word.
 Right: each load gives the last store, or the punch's zeros."""
 from tools import *

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=4
 """A program appends a record, and locks it with `lockf`, which counts from the file position. Another node has appended before it, so that
 position is wrong, and another node gets a write lock on the same record. Right: one holder at a time."""
 from tools import *

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=4
 """A program locks the last 100 bytes of a file, counting from SEEK_END, after another node has changed its size. The kernel counts from
 its own old size, so another node gets a write lock on the same bytes. Right: one holder at a time."""
 from tools import *

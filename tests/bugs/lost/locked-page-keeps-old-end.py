@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=12
 """As locked-page-leaves-old-ends, but the page that cannot be dropped is the log's own."""
 import pathlib, runpy, sys
 sys.argv.append("own")

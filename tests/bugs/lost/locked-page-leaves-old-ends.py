@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=12
 """A daemon is frozen and fenced, and its supervisor cannot drop a page of one file. A filter holds the notification here, as a thread that had the page locked would.
 No file's end was hidden, so `sendfile` on another file said "end of file" after another node's append and fsync. Right: it waits or fails."""
 from tools import *
@@ -7,7 +8,7 @@ def main():
     stop("node-0"), intercept_recalls(lambda answer: held.append(answer) if is_locked.is_set() else answer()); assert gw("up", DIR).returncode == 0
     log, scene, out = os.open(M[0] + "/log", os.O_RDONLY), os.open(M[0] + "/scene", os.O_RDONLY), os.memfd_create("out")
     # The argument `own` tries the file whose own page is held. No gain was measured. It is off because that is a test of its own,
-    # locked-page-keeps-old-end.py, which gives it. journal/locked-page-keeps-old-end.md covers the bug.
+    # locked-page-keeps-old-end.py, which gives it. journal/bugs/locked-page-keeps-old-end.md covers the bug.
     assert os.pread(log if "own" in sys.argv else scene, 1, 0) and os.sendfile(out, log, 4, 100) == 0   # only that file has a page to drop
     is_locked.set(), os.kill(pid("node-0"), signal.SIGSTOP), until(lambda: held)
     writer = os.open(M[1] + "/log", os.O_WRONLY | os.O_APPEND); os.write(writer, b"two\n"); os.fsync(writer)

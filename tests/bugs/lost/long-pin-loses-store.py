@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=25
 """A store to a pinned page must outlast all that makes the daemon let go of pages: time, and a flood of other stores.
 Nor may keeping it undo another node's write. The pins are direct reads from a tiny FUSE server, which answers when it is told to.
 Right: each store is kept, and the flood meets no error. `msync` fails only if another node has written the same bytes, or too much is pinned."""

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=6
 """Programs hold a `flock` on one file to change another, and their node is fenced. They go on changing it, though the lock may be another's by now.
 Right: each gets EIO until it has given the lock up, however it came by it. Other programs on that node go on, and can take the lock."""
 from tools import *

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=8
 """A program locks a file and maps it. Its node is fenced, and another node takes the lock and writes. Another program on the first node reads the file,
 which puts its pages back into the kernel's cache. The old holder's mapping uses those, and its stores overwrite the new holder's synced data.
 Right: a handle that has lost its lock gives EIO, and its mappings SIGBUS, whatever others do. They can read the file, and map it if no such mapping is left."""

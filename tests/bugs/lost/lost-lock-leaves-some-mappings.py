@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=4
 """A program locks one file and maps another, and its node is fenced. A second program on that node maps the same page, and so brings it back into the
 kernel's cache, where the first can store to it without its lock. Right: the store gives SIGBUS."""
 from tools import *

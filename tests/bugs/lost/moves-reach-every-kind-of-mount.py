@@ -1,3 +1,4 @@
+# needs: kind=busy cores=4 seconds=4
 """A node follows another's move of a directory by a rename through its own mount. The mount point may by then lead elsewhere, or be read-only,
 or the directory's parent may be covered. Right: a program inside the directory has the new `..` and path in each case, with a loop device or without."""
 from rig import *

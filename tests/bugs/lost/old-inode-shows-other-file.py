@@ -1,3 +1,4 @@
+# needs: kind=busy cores=4 seconds=10
 """The disk puts an inode's sector back to a copy from before a truncate. The inode is believed, and shows the data of the file that has its blocks now.
 Right: it gives EIO."""
 from tools import *

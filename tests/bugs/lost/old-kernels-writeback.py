@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=3
 """Before Linux 6.16 a recall does not wait for a page's writeback, so a store to a mapping could be lost when its lock moves. The nodes are told here that
 their kernel is old. Right: no page can be changed through a mapping, by any route, and the other mappings follow another node's writes."""
 from tools import *

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=5
 """The daemon cannot see a program outside its process namespace, and used to guess for it. Right: such a program gets EACCES, the log says what to do,
 and nothing changes for those inside. A container beneath the daemon is not outside: it is served, with its supplementary groups and the flags of its calls."""
 from rig import *

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=5
 """The daemon pauses while a page is pinned. The supervisor takes the page's write-back and retains nothing, and the store lands before the daemon is back.
 Right: the store is kept, or `msync` fails."""
 from pins import *

@@ -1,3 +1,4 @@
+# needs: kind=busy cores=4 seconds=30
 """A service takes a `flock` and forks into the background, as the same user. Its node is fenced, and another node takes the lock. Another user's program on the first node
 keeps reading the lock file, and so the service can overwrite the new holder's synced data. Right: it gets EIO."""
 from tools import *

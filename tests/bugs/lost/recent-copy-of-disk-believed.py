@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=4
 """After a power cut the store is started on a copy that is a moment old. No process that saw the later state is left, and etcd had not yet heard of it.
 So the copy is believed, and an fsynced file is gone. Right: the copy is refused."""
 from tools import *

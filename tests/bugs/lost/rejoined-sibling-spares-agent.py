@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=50
 """A farm has a fence agent that fails for now, and one machine has two mounts. The first mount's three processes are killed together, and its locks rightly stay.
 Then the second mount stalls past its lease, is fenced, and joins again. It names the first as its predecessor, so the locks move, and a mapping shows old data for good.
 Right: the locks stay until the agent succeeds."""

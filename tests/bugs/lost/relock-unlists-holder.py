@@ -1,3 +1,4 @@
+# needs: kind=busy cores=4 seconds=30
 """A program takes a `flock`, and a child of its takes it again through the same descriptor, and ends. The node's daemon is restarted.
 Only the child is listed, so the program can still change files. Right: it gets EIO."""
 from tools import *

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=10
 """A node loses files in a fencing. The operator makes the mount read-only, and then runs `syncfs` and `umount`. All three succeeded.
 Right: one of them fails. The remount takes effect all the same."""
 from tools import *

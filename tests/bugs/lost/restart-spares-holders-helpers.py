@@ -1,3 +1,4 @@
+# needs: kind=busy cores=4 seconds=30
 """A shell has had `flock` lock one of its descriptors when its node's daemon is killed and started again. A program on another node takes the lock and
 writes to the file that it guards. The shell goes on, and writes over that. Right: its write fails, as it does after a fencing."""
 from tools import *

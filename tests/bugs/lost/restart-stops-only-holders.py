@@ -1,3 +1,4 @@
+# needs: kind=busy cores=4 seconds=30
 """Programs have used locks in many ways, and all still have their files open, when their node's daemon is killed and started again. Then each makes a change.
 Right: those that held a write lock get EIO, in any thread, until they close the file. Nobody else is refused."""
 from tools import *

@@ -1,3 +1,4 @@
+# needs: kind=busy cores=4 seconds=30
 """A program has begun a transaction in SQLite when its node's daemon is killed, or stopped, and started again. A program on another node takes the locks and
 begins its own. The first goes on, opens the journal by its path, which leads into the new mount, and spoils it: it is the other's by now.
 Right: the second program can undo its transaction, and the database is as it was last committed. The first can work again once it has opened it anew."""

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=4
 """A program submits a write with RWF_APPEND through an io_uring, and at once fills the same entry with its next write, as it may. That one is at the
 file's old end. The daemon takes it for the first, which then overwrites another node's fsynced append. Right: both appends are in the file, or the write fails."""
 from tools import *

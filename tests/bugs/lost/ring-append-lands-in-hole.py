@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=4
 """A program submits a write with RWF_APPEND through an io_uring, and clears the entry, as it may. Another node has made the file longer with a truncate.
 The write lands at the old end, in the hole. Right: it lands at the end, or fails."""
 from tools import *

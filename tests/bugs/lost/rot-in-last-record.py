@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=4
 """One flipped bit in a journal's last record is taken for a torn write. The fsynced file that it holds is lost, and nothing says so.
 Right: the file survives, or the replay reports the damage."""
 from tools import *

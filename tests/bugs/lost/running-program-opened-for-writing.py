@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=4
 """A program that has lost its execute bits while it runs can be opened for writing on another node. Right: that gives ETXTBSY."""
 from tools import *
 def main():

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=12
 """A farm has a fence agent, and one machine has the volume mounted twice, under one name and address. The first mount's three processes are killed together.
 The second mount is taken for the first one's return, so the locks move with no run of the agent, and a mapping shows old data for good.
 Right: the agent has run before another node can write."""

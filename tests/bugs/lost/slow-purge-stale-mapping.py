@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=25
 """A fenced node's kernel takes longer than the lease to drop its pages, as it does with gigabytes mapped. Here each notification is made to take 50 ms.
 Its locks move all the same. Right: another node's write waits until no page is left, whether the daemon was killed or is frozen."""
 from tools import *

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=10
 """A format stands still after its first writes, so the operator formats again, and the farm works. The first format woke while the volume was unmounted,
 and wrote its empty volume over the new one. Right: the first format fails, and synced files stay."""
 from stalled_tool import *

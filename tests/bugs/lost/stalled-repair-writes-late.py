@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=15
 """A repair stands still after its first writes. Everything then says "a repair has not finished; run `fsck --repair`", so the operator does that, and the
 farm works on. The first repair woke while the volume was unmounted, wrote its old plan over the new files, and said "Repaired."
 Right: the first repair fails, and synced files stay."""

@@ -1,3 +1,4 @@
+# needs: kind=busy cores=4 seconds=30
 """On a device that only an agent fences, a format stands still just before its first write. The operator formats again from another machine, and a node syncs a file.
 The first format wakes, and writes its empty volume over that. Right: the first format fails, and the file stays."""
 from shared_device import *

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=10
 """A daemon freezes just as it has read a request to fill a page of one file, and is fenced. Its supervisor's purge never ends, so it hides no file's end, and
 `sendfile` on another file says "end of file" after another node's append and fsync. Right: it waits or fails."""
 from tools import *

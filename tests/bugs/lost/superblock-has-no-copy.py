@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=4
 """One flipped bit in the superblock loses the whole volume: it cannot be mounted, and `fsck --repair` cannot mend it. Right: a repair brings it back."""
 from tools import *
 def main():

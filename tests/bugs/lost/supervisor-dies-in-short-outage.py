@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=8
 """The store is away for 3.5 s. Node 0's supervisor dies as that begins, while a call waits for the store, and node 1's dies while it is covering. Node 2's dies while
 its daemon is paused for 2.3 s. Each node has changes that it has not synced, and can start no other supervisor. Right: it writes everything back, and its mount stays."""
 from tools import *

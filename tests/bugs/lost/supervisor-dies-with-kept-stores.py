@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=6
 """A daemon is paused for 2.5 s. Its supervisor takes the kernel's dirty pages to keep them for the daemon, and then dies. Stores to a mapping that had not
 been synced are lost. Right: a node whose supervisor dies writes everything back."""
 from tools import *

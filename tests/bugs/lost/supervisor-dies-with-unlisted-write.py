@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=6
 """A daemon freezes just as it has read a page's writeback. Its supervisor answers that in its place, and then dies. The store is lost, though the daemon
 wakes unfenced. Right: a node whose supervisor dies writes everything back."""
 from tools import *

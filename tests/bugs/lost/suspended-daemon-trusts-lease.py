@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=15
 """A node's machine is suspended to RAM, during which CLOCK_MONOTONIC stands still, and is fenced. Its daemon wakes, takes its lease for good, and answers
 from its caches. Here its processes are paused, and a library turns that clock back. Right: the call waits for the node to rejoin, or fails."""
 from tools import *

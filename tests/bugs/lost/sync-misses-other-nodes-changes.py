@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=10
 """Node 1 has a directory and a file open. Node 0 renames in the one and changes the other, node 1 then syncs both, and node 0 crashes.
 Right: as on one machine, a sync covers the changes that had returned before it, so all are kept."""
 from tools import *

@@ -1,3 +1,4 @@
+# needs: kind=busy cores=4 seconds=12
 """On a machine with no loop devices, as on any before Linux 6.18, `syncfs` returns 0 without asking the node. A crash then loses the changes that it covered.
 Right: they survive. Each kind of change is the last on a node of its own, since committing it would cover all before it."""
 from tools import *

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=3
 """systemd suspends a machine that has a volume mounted, which then wakes with old names and pages. No test may suspend, so this runs the unit's command itself.
 Right: the unit that sleep.target requires fails while the volume is mounted, and only then."""
 from tools import *

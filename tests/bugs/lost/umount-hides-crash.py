@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=25
 """A node that mount(8) started crashes just after files were copied to it, and its parent starts another. The job then runs `syncfs` or `umount`,
 which succeeds though the files are gone. Right: the first of them fails, even after a second crash. A crash with nothing to lose fails neither."""
 from tools import *

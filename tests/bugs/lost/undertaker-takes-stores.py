@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=5
 """A daemon is paused for 2.5 s, and its supervisor dies at once. The undertaker then takes the kernel's dirty pages.
 Right: a node whose supervisor dies writes everything back, those stores too."""
 from tools import *

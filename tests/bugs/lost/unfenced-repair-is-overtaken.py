@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=12
 """On a device that only an agent fences, nothing can stop an earlier repair that is only paused, and a second one went ahead all the same.
 Right: the second is refused until the operator says, with `--fence-crashed`, that the first has ended."""
 from shared_device import *

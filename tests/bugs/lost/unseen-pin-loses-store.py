@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=4
 """A page is pinned by a call that no search can find, while a flood of other stores makes the daemon let go of pages.
 Right: the store is kept, or `msync` fails."""
 from pins import *

@@ -1,3 +1,4 @@
+# needs: kind=busy cores=4 seconds=30
 """A service takes a `flock` and forks into the background, and its supervisor adopts it. Its node is fenced, and another node takes the lock. The supervisor
 keeps opening the lock file, as it would a pid file, and so the service can overwrite the new holder's synced data. Right: it gets EIO."""
 from tools import *

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=4
 """A file is open for writing on one node, and another node makes it executable and runs it. A running program that has lost its execute bits
 is truncated from another node. Right: both give ETXTBSY."""
 from tools import *

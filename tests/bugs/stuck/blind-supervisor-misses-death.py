@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=5
 """A daemon is killed while its supervisor has no descriptor to look at it with. Its socket stays open, as when one of its threads is stuck in the kernel,
 and its undertaker is paused. The supervisor took the signal for a false alarm, and held calls for a daemon that was dead. Right: once it can look, it ends the mount."""
 from tools import *

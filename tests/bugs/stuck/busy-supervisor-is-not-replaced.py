@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=5
 """A node's supervisor is killed while it covers for a daemon that has no lease. The node stops, and its programs get ENOTCONN. Right: another supervisor is started."""
 from tools import *
 def main():

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=13
 """A fencing cuts a writeback short. The kernel keeps its error for the file's next close, which then sends no flush, so an fcntl lock that was taken
 after the fencing outlives it. Right: a close frees the process's locks, even if it fails."""
 from tools import *

@@ -1,3 +1,4 @@
+# needs: kind=busy cores=4 seconds=22
 """Sixteen nodes share two cores with 4,000 idle threads, and each stores to a new page of a mapping now and then. Each daemon then reads about
 all of those threads every second, which under load leaves no processor for the farm. Right: after its first search, a daemon seldom does.
 The script counts the daemons' reads and not their time, so a busy machine cannot make it show."""

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=8
 """A lock client takes a free slot whose journal header has one bad bit, and is killed. It never wrote to that journal, but the replay
 refuses the header, so the dead member stays, with its locks, until the whole farm is unmounted for a repair. Right: it is removed."""
 from tools import *

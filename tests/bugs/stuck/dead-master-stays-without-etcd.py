@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=27
 """While etcd is away, a master dies. Its shards stay where they are, so calls that need them get EIO, though two masters and all nodes are well.
 Right: the calls succeed."""
 from tools import *

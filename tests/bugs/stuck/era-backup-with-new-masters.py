@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=20
 """The machines of the masters and etcd are lost. They are started again, and etcd from a backup of an earlier era. The nodes have run throughout.
 They passed over etcd's view as outlived, and the masters knew no other, so no node ever found a master again.
 Right (P81, P88): the nodes work again within a minute, fenced or not."""

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=22
 """Two of etcd's three members lose their data. If only those are started empty, the third still knows them, and etcd never has a quorum again.
 Right: the runbook's steps, which empty all three, bring etcd back, so that a node can be fenced."""
 from tools import *

@@ -1,3 +1,4 @@
+# needs: kind=busy cores=4 seconds=30
 """A node is fenced while a program has a file locked and mapped, so the file's pages are kept from that node. Another program, whose timer ticks every
 millisecond, loads from the file. Each refusal took longer than a tick, so the fault began afresh for ever. Right: it ends with SIGBUS."""
 from watch import *

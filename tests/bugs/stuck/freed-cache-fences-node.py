@@ -1,8 +1,9 @@
+# needs: kind=busy cores=4 seconds=8
 """As idle-lookup-fences-node, but the daemons may not lend a processor to the program that frees the inode. The daemon's one thread
 waits for that program in the kernel, and the node is fenced. Right: only that program is slow."""
 from watch import *
 # The argument `small` uses a file of 15 MiB. No gain was measured. It is off because that is a test of its own,
-# event-loop-waits-for-starved-program.py, which gives it. journal/event-loop-waits-for-starved-program.md covers the bug.
+# event-loop-waits-for-starved-program.py, which gives it. journal/bugs/event-loop-waits-for-starved-program.md covers the bug.
 USER, CORE, SIZE = 54321, [max(os.sched_getaffinity(0))], (15 if "small" in sys.argv else 500) << 20
 cached = Figures(1)
 def cache():

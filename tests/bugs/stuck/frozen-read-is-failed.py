@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=5
 """A daemon freezes just as it has read a request that the kernel will not make again, and wakes once its supervisor has been emptying the cache for a while.
 A debugger's read of a mapping makes such a request here. The supervisor failed it. Right: it waits, and gets its page."""
 from tools import *

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=12
 """The store's own disk takes no write for 10 s, while the host's cache goes on answering reads. The one node that is syncing reports a stalled
 flush. The idle nodes have nothing to make durable, so their flushes succeed at once, and the writer is fenced for standing out.
 A disk that has stopped for all should get nobody fenced."""

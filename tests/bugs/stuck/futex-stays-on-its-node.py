@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=40
 """A program waits on a process-shared semaphore in a mapped file, and one on another node posts it. Right: as on one machine, the waiter wakes."""
 from tools import *
 def wakes(here, there):

@@ -1,3 +1,4 @@
+# needs: kind=busy cores=4 seconds=20
 """Two nodes keep storing to each page of a mapping, and take a moment to give one up. A third node's write gathers the pages' locks one by one, and keeps
 the first for over 5 s, though it never waits a second for any. It is fenced for that. Right: a node that is getting on is not fenced."""
 from tools import *

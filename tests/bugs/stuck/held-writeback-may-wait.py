@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=4
 """Reads ahead that need a master fill the kernel's queue of background requests to its limit, and a writeback is held back behind them.
 The daemon reads them and raises the limit, which starts nothing by itself. Right: the writeback needs no master, so its `msync` ends while they are away."""
 from tools import *

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=12
 """A daemon's pool of blocking threads hangs, so it cannot give up a file that it has cached. Every node's data connection is slow, so the
 masters blame none of them for that, and the hung node pleads the disk for ten minutes. Right: it alone is fenced, within 10 s of the callback."""
 from concurrent.futures import ThreadPoolExecutor

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=10
 """A daemon's pool of blocking threads hangs, while it renews its lease and gives up its locks. A program there has set a file's times. A `chown` of that
 file on another node takes effect, waits for 25 s, and gives EIO. Right: the hung node is fenced, and the call returns 0.
 The node then stays out while it hangs."""

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=12
 """On a farm with a fence agent, a command that has joined the cluster is killed. Its name is no machine's, so the agent fails.
 Right: the agent is not run, since the disk has fenced the command and it has no pages, and its fencing ends."""
 from rig import *

@@ -1,3 +1,4 @@
+# needs: kind=busy cores=4 seconds=15
 """The store's own disk fills, and then more nodes mount, and overwrite and sync files that exist. Nothing has counted their sparse journals, which use up
 the store's reserve, and commits wait for good. Right (docs/block-store.md): "Reads, overwrites, deletions, leases and fencing go on"."""
 from watch import *

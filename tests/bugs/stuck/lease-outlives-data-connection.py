@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=20
 """A node loses the connection that carries its data, and cannot make another, as behind a firewall that has stopped admitting new ones.
 The connection that carries its lease goes on working. It must not keep its locks on the strength of that, since it cannot write back.
 Right: it is fenced, and others wait about 10 s at most."""

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=35
 """Two nodes share a machine. A new program's first call is a rename, which queues in the kernel behind an older rename for 20 s, and then behind a younger `mkdir`.
 Each of those waits for a paused node (etcd is down, so none is fenced). Right: it ends within 30 s, as it does if it has asked something before (the argument `known`)."""
 from watch import *
@@ -5,7 +6,7 @@ USER = 54321
 took = Figures(1)
 def rename():
     # The argument `known` leaves the trigger out, to check the script itself. No gain was measured. It is off because the bug cannot then show.
-    # Give it if a failure looks like the script's own fault. journal/new-program-is-overtaken.md covers the bug.
+    # Give it if a failure looks like the script's own fault. journal/bugs/new-program-is-overtaken.md covers the bug.
     if "known" in sys.argv: os.statvfs(M[0])
     began = time.monotonic(); answer = attempt(os.rename, M[0] + "/c/mine", M[0] + "/d/mine"); took[0] = time.monotonic() - began
     print(f"the rename gave {answer or 'no error'} after {took[0]:.1f} s")

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=35
 """Three nodes pause in turn, each too briefly to be fenced. A `mkdir` on the fourth needs one of their locks at each step of its path, and is 22 s old when it
 queues in the kernel behind another user's younger calls, which are just as slow. Right: it ends within 30 s, as it does with the argument `one-user`."""
 from watch import *
@@ -19,7 +20,7 @@ def main():
         if turn == 0: fork(old_call, USER)
         for name in files if turn == files.start else []:
             # The argument `one-user` makes all the calls as one user, to check the script itself. No gain was measured. It is off because
-            # the bug cannot then show. Give it if a failure looks like the script's own fault. journal/long-queue-outlasts-deadline.md
+            # the bug cannot then show. Give it if a failure looks like the script's own fault. journal/bugs/long-queue-outlasts-deadline.md
             # covers the bug.
             fork(lambda: print("a younger call gave", attempt(os.mkdir, f"{M[0]}/folder/{name}")), USER + ("one-user" not in sys.argv)); time.sleep(0.1)
         time.sleep(max(0, end - time.monotonic()))

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=32
 """All masters are away, and a node truncates a file whose lock it has, and opens it for writing. Each call waits for a master, and gives EIO.
 Right: the node goes on with the locks that it has. And however long the masters stay away, no other node can run the file afterwards while it is open."""
 from tools import *

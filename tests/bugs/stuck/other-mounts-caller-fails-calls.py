@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=45
 """Three nodes pause in turn, each too briefly to be fenced. A program on node 0 and one on node 1 each need one of their locks again and again, so each call takes 2.5 s.
 Node 0 sees the other program's thread blocked all the time, takes it for one overdue call of its own, and gives EIO after 27 s. Right: no call fails, as with the argument `alone`."""
 from watch import *
@@ -10,7 +11,7 @@ def load_pages():
     mappings = [mmap.mmap(os.open(f"{M[1]}/page-{turn}", os.O_RDONLY), 4096, prot=mmap.PROT_READ) for turn in range(TURNS)]
     own = os.open(f"{M[1]}/own", os.O_CREAT | os.O_WRONLY); figures[MAPPED] = 1; until(lambda: figures[BEGUN])
     # `alone` is a control, which leaves this program idle. It gains nothing else, and is off because it hides the bug.
-    # Pass it to rule out the rig. See journal/other-mounts-caller-fails-calls.md.
+    # Pass it to rule out the rig. See journal/bugs/other-mounts-caller-fails-calls.md.
     for turn, mapping in enumerate(mappings if "alone" not in sys.argv else []):
         assert mapping[0] == ord("x")
         if turn % 4 == 3: os.fsync(own)                          # its own node would take a long run of faults for one call

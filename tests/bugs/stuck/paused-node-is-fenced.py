@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=9
 """A sound daemon gets no processor for 8 s. It holds nothing that another node wants, but it is fenced. Right: it carries on."""
 from rig import *
 def main():

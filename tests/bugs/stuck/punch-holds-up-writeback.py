@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=40
 """The disk's flushes stall for 34 s while punches are between their two halves, and programs store to the pages at their edges.
 The writeback of such a page waits for the punch, and so does the next store to it, for as long as the outage lasts.
 Right: each store ends within 30 s, and so does another node's call on the file, and nobody is fenced for keeping its lock."""

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=22
 """For 8 s the store's own disk fails every read but that of its first block, which is cached. Meanwhile a node is killed. All of the ledger and its copies
 were taken for bad sectors, so the disk looked old, and the healthy node gave up. Right: the reads fail and are tried again, and that node keeps its lock."""
 from bad_block import *

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=12
 """One flipped bit in the middle of a crashed node's journal stops its recovery. Its locks are held until the whole farm is unmounted for a repair,
 and other nodes get EIO. Right: the rest of the volume goes on."""
 from tools import *

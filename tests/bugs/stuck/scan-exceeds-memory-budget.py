@@ -1,3 +1,4 @@
+# needs: kind=busy cores=4 seconds=15
 """A node with the least budget scans a tree, and its daemon's private memory passes that budget. Right: it stays within it."""
 from watch import *
 MEGABYTES, FILES = 16, 40_000

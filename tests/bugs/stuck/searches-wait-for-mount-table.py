@@ -1,3 +1,4 @@
+# needs: kind=busy cores=4 seconds=8
 """The table of mounts cannot be read. A filter holds the daemon here, as the kernel's lock would while a starved program was starting a container.
 Every search of the machine's threads waited for it, and so did write-backs that needed the room. Right: a flood of stores is synced."""
 from pins import *

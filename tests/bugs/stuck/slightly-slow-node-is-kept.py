@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=12
 """A node's packets are all 45 ms late, which is under the limit for a bad link. Whoever shares its files waits for it each time. Right: it is fenced."""
 from rig import *
 from slow_link import delay

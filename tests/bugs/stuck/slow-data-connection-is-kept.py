@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=13
 """One node's data connection to the store is 0.3 s late, and its lease's connection is sound, as when one cable of a bond is bad.
 Everyone who shares a file with it is slowed down for good. Right: it is fenced within 10 s, nobody else is, and it stays out."""
 from tools import *

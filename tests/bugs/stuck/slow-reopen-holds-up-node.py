@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=40
 """A fenced node joins again while one file that it has open is held by another node, which has stopped and cannot be fenced.
 It serves no call for 25 s. Right: another open file, which nobody else holds, can be read at once."""
 from tools import *

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=5
 """The store's disk fails while whatever reads its log has stalled. The store waits to write its last line, so it never ends, and nothing starts it again.
 Right: it ends."""
 from tools import *

@@ -1,3 +1,4 @@
+# needs: kind=busy cores=4 seconds=20
 """A program gets no processor in the middle of a `chmod`, on a node whose daemon may not lend it one. A `chown` on another node then waits until it has run.
 Right: only the starved program is slow."""
 from tools import *

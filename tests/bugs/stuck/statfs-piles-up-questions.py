@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=12
 """A node is silent while no master can put it out, and a program on another calls `statfs` in a loop. Each call leaves a question waiting in the daemon.
 Right: a node that owes an answer is not asked again."""
 from tools import *

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=5
 """The store is away for 2 s. Every node drops all of its cached pages, so a busy farm has to read everything again. Right: unchanged files stay cached."""
 from tools import *
 def main():

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=13
 """A daemon's pool of blocking threads hangs, so it cannot give up a file that it has cached. Its data connection is also slow, which has nothing
 to do with that, but excuses it. A writer on another node waits for 25 s, and gets EIO. Right: the hung node is fenced within about 10 s."""
 from tools import *

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=9
 """A node whose supervisor is killed stops, and its programs get ENOTCONN, though its daemon is well. Right: another supervisor is started, with an undertaker,
 and the last of them empties the kernel's cache when the daemon is paused."""
 from tools import *

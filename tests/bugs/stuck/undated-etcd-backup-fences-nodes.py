@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=30
 """The disk is put back to a snapshot, and etcd is emptied. While the farm works, a backup of etcd that is later than the snapshot is put back.
 The masters take its view, and every node is fenced. Right (docs/failures.md): they write their own view back."""
 from tools import *

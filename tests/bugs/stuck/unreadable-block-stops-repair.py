@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=6
 """The store's own disk cannot read one block of the ledger, which has the records of slots that were never used. All nodes have left.
 `fsck --repair` ends with the disk's error. Right: it treats the block as damaged, as it does one with a bad checksum."""
 from bad_block import *

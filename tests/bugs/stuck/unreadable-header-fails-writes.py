@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=6
 """One block of the store's own disk cannot be read (EIO). It is where the header of an allocation group would be, which nobody has used yet.
 The volume is nearly empty, so writes must go on in the other groups, as they do past a header with a bad checksum."""
 from bad_block import *

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=6
 """A user with no rights takes every free UDP port on the node that is to fence another, which then cannot ask about the dead node's pages.
 Right: the dead node's locks move all the same."""
 from tools import *

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=38
 """The disk's flushes stall, and the node's next commit is full. A mapped page's writeback fails after 25 s. A store has been waiting for that,
 and makes the page dirty again, so a sync that was queued behind the first has 25 s more to wait. Right: every call ends within 30 s."""
 from tools import *

@@ -1,3 +1,4 @@
+# needs: kind=busy cores=4 seconds=14
 """Each close, sync or truncate of a mapped file has the daemon compare all of the pages that it has retained. One user makes many at once.
 Right: the daemon goes on renewing its lease, and serving other users."""
 from tools import *

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=4
 """The configuration names a command that root runs. A user who owns a folder above it can swap its folder for another, and no command objects.
 Right: such a configuration is refused, as one in a user's own folder is."""
 from tools import *

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=4
 """The daemons may not mount `fusectl`, so a user's flood of reads ahead could fill the kernel's queue, and get the node fenced.
 Right: the node does not mount, and says why."""
 from tools import *

@@ -1,3 +1,4 @@
+# needs: kind=busy cores=4 seconds=15
 """A program of the lowest priority looks for a cached file under a name that another node has changed, and so frees the file's inode with all its pages.
 Another node then changes the file's mode. The daemon's one thread tells the kernel, which makes it wait until the inode has gone, and the node is fenced.
 Right: only that program is slow."""

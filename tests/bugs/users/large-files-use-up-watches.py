@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=2
 """A user reads large files and closes them, and the daemon keeps one of root's `inotify` watches for each. Right: the user cannot add to root's watches at will.
 The script counts them, since using them all up would harm the machine's other programs."""
 from watch import *

@@ -1,3 +1,4 @@
+# needs: kind=busy cores=4 seconds=6
 """As loan-outlives-daemon, but the daemon is only paused."""
 import pathlib, runpy, sys
 sys.argv.append("pause")

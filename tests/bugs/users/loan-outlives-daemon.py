@@ -1,3 +1,4 @@
+# needs: kind=busy cores=4 seconds=6
 """The daemon is killed while it lends a processor to a starved program. A filter holds the call that would end the loan, so that the kill comes in time.
 Right: the program soon has its own policy again."""
 from watch import *
@@ -18,10 +19,10 @@ def main():
     others = [fork(writer)] + [fork(lambda: spin(CORE), USER) for _ in range(4)]
     is_lent = within(20, lambda: borrowers)
     # The argument `all` kills the supervisor and the undertaker too. No gain was measured. It is off because that is a test of its own,
-    # loan-outlives-undertaker.py, which gives it. journal/loan-outlives-undertaker.md covers the bug.
+    # loan-outlives-undertaker.py, which gives it. journal/bugs/loan-outlives-undertaker.md covers the bug.
     if is_lent and "all" in sys.argv: signal_all(processes, signal.SIGSTOP), signal_all(processes, signal.SIGKILL)
     # The argument `pause` stops the daemon and does not kill it. No gain was measured. It is off because that is a test of its own,
-    # loan-outlasts-paused-daemon.py, which gives it. journal/loan-outlives-daemon.md covers the bug.
+    # loan-outlasts-paused-daemon.py, which gives it. journal/bugs/loan-outlives-daemon.md covers the bug.
     elif is_lent: os.kill(pid("node-0"), signal.SIGSTOP if "pause" in sys.argv else signal.SIGKILL)
     is_kept = is_lent and not within(10, lambda: os.sched_getscheduler(borrowers[0]) == os.SCHED_IDLE)
     signal_all(programs + others, signal.SIGKILL); print(f"a loan was given: {is_lent}; it was kept: {is_kept}")

@@ -1,3 +1,4 @@
+# needs: kind=busy cores=4 seconds=6
 """A starved program sets the scheduling policy that it already has. That gives EPERM while the node is lending it a processor. Right: as with no mount, it succeeds."""
 from tools import *
 CORE = max(os.sched_getaffinity(0))

@@ -1,8 +1,9 @@
+# needs: kind=busy cores=4 seconds=24
 """A user's threads get no processor while they hold a page's lock, on a node whose daemon may not lend them one. Another node writes to that page,
 the recall waits for it, and the node is fenced. Right: nobody is fenced."""
 from tools import *
 # The argument `long` keeps the page locked for longer. No gain was measured. It is off because that is a test of its own,
-# long-locked-page-fences-node.py, which gives it. journal/long-locked-page-fences-node.md covers the bug.
+# long-locked-page-fences-node.py, which gives it. journal/bugs/long-locked-page-fences-node.md covers the bug.
 USER, CORE, IS_LONG = 54321, max(os.sched_getaffinity(0)), "long" in sys.argv
 def main():
     save(M[1] + "/frame", bytes(4096))

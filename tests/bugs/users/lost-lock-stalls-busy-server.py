@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=13
 """One user's idle program has a lock on a file of its own when the node is fenced. Another user's server, with many descriptors and threads, has no lock.
 Each of its threads appends to a file once a second. The daemon reads all of the server's descriptors for each thread each second, and the writes stall or give EIO.
 Right: the server is not affected. Arguments: descriptors, threads, and `control` for no lock."""
@@ -7,7 +8,7 @@ FILES, THREADS = map(int, sys.argv[1:3] or (10000, 400))
 def hold():
     file = os.open(M[0] + "/lock", os.O_CREAT | os.O_RDWR)
     # The argument `control` leaves the trigger out, to check the script itself. No gain was measured. It is off because the bug cannot then show.
-    # Give it if a failure looks like the script's own fault. journal/lost-lock-stalls-busy-server.md covers the bug.
+    # Give it if a failure looks like the script's own fault. journal/bugs/lost-lock-stalls-busy-server.md covers the bug.
     if "control" not in sys.argv: fcntl.flock(file, fcntl.LOCK_SH)
     save(M[0] + "/held", b""); time.sleep(999)
 def serve():

@@ -1,3 +1,4 @@
+# needs: kind=busy cores=4 seconds=16
 """A user with many threads keeps storing to mappings of many files, and writing to the same pages. If each recall searches those threads for pins, the searches
 fill the pool that also watches readers, and another user's appends wait until they fail. Right: no call of that user fails, or takes 5 s."""
 from tools import *

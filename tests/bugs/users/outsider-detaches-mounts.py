@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=14
 """A user outside the daemon's process namespace looks at two files and a directory. Before Linux 7.3, EACCES makes the kernel discard such an entry,
 so a program inside loses a mount on it, or sees it as deleted. Right: nothing changes inside, and a node that is told that its kernel is so old answers
 the check of each entry with ENOMEM, which every kernel passes on."""

@@ -1,3 +1,4 @@
+# needs: kind=busy cores=4 seconds=4
 """A user who may only read a log starves readers of it, on a node whose daemon may not lend them a processor. An append and a `stat` on other nodes
 then give EIO. Right: both succeed."""
 from tools import *

@@ -1,3 +1,4 @@
+# needs: kind=busy cores=4 seconds=10
 """A user's renames lose races to another node's, and then get no processor in their second pass, on a node whose daemon may not lend them one. Their directories stay frozen,
 so root's calls there, on another node, wait for 3 s. Right: only that user is slow, as with the argument `control`, where the user's calls never start over.
 Root's calls in another directory show that the machine itself did not pause."""
@@ -11,7 +12,7 @@ def rival(n):
 def starved(n):
     os.sched_setaffinity(0, CORE), os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
     # The argument `control` makes calls that never start over, to check the script itself. No gain was measured. It is off because the bug
-    # cannot then show. Give it if a failure looks like the script's own fault. journal/starved-second-pass-holds-directory.md covers the
+    # cannot then show. Give it if a failure looks like the script's own fault. journal/bugs/starved-second-pass-holds-directory.md covers the
     # bug.
     while True: attempt(os.stat, f"{M[0]}/{n}/a") if "control" in sys.argv else exchange(f"{M[0]}/{n}")
 def main():

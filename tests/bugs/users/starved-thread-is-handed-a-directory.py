@@ -1,3 +1,4 @@
+# needs: kind=busy cores=4 seconds=5
 """A user's thread of the lowest priority queues for a directory's lock in the kernel, and root's `mkdir` queues behind it. The thread is handed the lock
 and gets no processor. It has made no request, and no recall is late. Right: the node finds it all the same, and lends it one."""
 from watch import *

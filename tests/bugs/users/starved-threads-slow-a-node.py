@@ -1,3 +1,4 @@
+# needs: kind=busy cores=4 seconds=17
 """A user's programs of the lowest priority make names in a shared directory, from a core that the same user keeps busy. Each holds the directory's lock
 in the kernel while it waits for that core, so root's call there, from a core of its own, waits for seconds. Right: only that user is slow,
 as with the argument `control`, where the programs have the usual priority. Root's calls in another directory show that the machine itself did not pause."""
@@ -10,7 +11,7 @@ def make_names(directory):
 def starved():
     os.sched_setaffinity(0, CORE)
     # The argument `control` keeps the usual priority, to check the script itself. No gain was measured. It is off because the bug cannot
-    # then show. Give it if a failure looks like the script's own fault. journal/starved-threads-slow-a-node.md covers the bug.
+    # then show. Give it if a failure looks like the script's own fault. journal/bugs/starved-threads-slow-a-node.md covers the bug.
     if "control" not in sys.argv: os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
     while True: make_names(0)
 def victim(directory):

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=4
 """A machine calls the store for the first time, and is slow with its handshake. A stranger with a thousand addresses then calls once from each.
 The first caller is hung up on. Right: it has the 10 s that a handshake may take."""
 from rig import *

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=3
 """A stranger calls the store two thousand times, and hangs up. The log gets a line for each. Right: refusals are summed up."""
 from rig import *
 import socket

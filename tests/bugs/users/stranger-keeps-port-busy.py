@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=13
 """A stranger with a thousand addresses calls the store once from each. A caller who is slow with its handshake is hung up on, and the log
 gets a line for each refusal. Right: a member's handshake cannot be displaced."""
 from rig import *

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=8
 """A user has a world-readable file locked and open for writing, never mapped, when the node is fenced. It also blocks the reading of its own `/proc/PID/maps`,
 by an `mmap` that waits for its own FUSE mount. Each fault on that file by another user now uses up one of the victim's 8 looks at `/proc`, for as long as the first
 likes. After 8, all of the victim's changes, to any file, hang for 25 s and give EIO. Right: a user with no rights fails no other user's call. With `control`, nothing is blocked."""
@@ -27,7 +28,7 @@ def main():
     os.chmod(M[1], 0o777); save(M[1] + "/f", bytes(8 << 12)); os.chown(M[1] + "/f", 1001, 1001); fork(hold, 1001); until(lambda: os.path.exists("/dev/shm/held"))
     assert gw("fence", "node-0", "--config", DIR).returncode == 0; until(lambda: len(logged("joined", "node-0")) > 1)
     # The argument `control` leaves the trigger out, to check the script itself. No gain was measured. It is off because the bug cannot then show.
-    # Give it if a failure looks like the script's own fault. journal/stuck-maps-stop-others-writes.md covers the bug.
+    # Give it if a failure looks like the script's own fault. journal/bugs/stuck-maps-stop-others-writes.md covers the bug.
     servers = [] if sys.argv[1:] else [block_own_maps(1001)]
     loads = [fork(lambda: load(page), 1002) for page in range(8)]; time.sleep(3)
     end = wait(fork(change, 1002)); signal_all(servers, signal.SIGKILL); print("the faults ended with", [wait(it) for it in loads])

@@ -1,3 +1,4 @@
+# needs: kind=busy cores=4 seconds=10
 """One user floods a mapping with stores, and looks as if every page of it were pinned, so write-backs wait for room. Another node then
 needs the dirty pages of somebody else's file, which the kernel writes back one by one.
 Right: that node gets them in good time, nobody is fenced, and the owner's sync succeeds."""

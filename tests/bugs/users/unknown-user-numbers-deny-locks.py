@@ -1,3 +1,4 @@
+# needs: kind=busy cores=4 seconds=5
 """Somebody has a range of user numbers that `/etc/subuid` does not list, as when a directory service gives it. Each number gets an allowance of record locks, which uses up
 the masters' memory, and another user's first lock is refused. Right: other users are not affected."""
 from tools import *

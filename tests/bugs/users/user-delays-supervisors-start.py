@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=11
 """A user lists /proc into a file on a FUSE mount of their own, which never answers, and so holds the lock of /proc itself. An undertaker that is
 killed then is not replaced until the user lets go. Right: only that user's processes hang."""
 from proc_lock import *

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=15
 """A user holds the lock of /proc, which is this script's own, so no process can start. A node's supervisor and undertaker are then both killed, and its daemon is frozen.
 Nobody empties its cache, so a mapping keeps its old page after another node's write. Right: the page goes."""
 from proc_lock import *

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=12
 """A user with no rights takes every free UDP port on the node that is to fence another, whose kernel is slow to drop its pages. The fencing node then
 cannot ask about those, and its locks move too soon. Right: its write waits until no page is left."""
 from tools import *

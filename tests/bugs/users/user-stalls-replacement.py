@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=16
 """A user holds the lock of /proc, so no process can start. Node 0's supervisor dies, and its daemon hangs in starting another: it is fenced, and loses what it had not synced.
 So does node 1, which is then paused until its undertaker ends the mount. Node 2's undertaker dies, and its supervisor hangs likewise, so nobody empties the cache of its frozen daemon.
 Right: node 0 goes on, node 1 writes everything back, and node 2's page goes."""

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=4
 """An append of many segments ends short, since part of its buffer is missing. The thread's next append has the same length, so the daemon counts on from
 the first, and lets another node's append come between its pieces. Right: it is whole, or short."""
 from tools import *

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=4
 """An append of over 256 segments is split, and another node's appends come between its pieces. Right: all that one `writev` reports as written lies together,
 and no call fails, though each is as long as the one before."""
 from tools import *

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=4
 """After an append that follows another node's, the file position is not at the end of what was written. Right: as on Linux, it is."""
 from tools import *
 def main():

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=30
 """Under `--hot-policy bounce`, all nodes change the same directory. The store's answers are 0.1 s late, so that 16 nodes make the lock's round as long
 as 96 would. A rename needs several rounds, runs out of time, and gives `EIO` with nothing wrong. Right: no call fails, as with the argument `defer`."""
 from watch import *
@@ -17,5 +18,5 @@ def main():
     return failed[0] and not logged("marked dead")
 use_nodes(NODES)
 # The argument `defer` uses the usual policy, to check the script itself. No gain was measured. It is off because the bug cannot then show.
-# Give it if a failure looks like the script's own fault. journal/bounce-gives-eio.md covers the bug.
+# Give it if a failure looks like the script's own fault. journal/bugs/bounce-gives-eio.md covers the bug.
 run(main, "--hot-policy", "defer" if "defer" in sys.argv else "bounce")

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=36
 """Nothing is wrong with the cluster, and its disk is 10 ms away. Two programs write and sync one file without a pause. Another of their user's threads asks about that file,
 waits for 29 s for the lock of a pipe, and syncs the file. It looks like a call in a long queue, so calls give EIO. Right: none does."""
 from watch import *

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=7
 """Node 1 moves a directory out of another, and node 0's kernel cannot follow, since a listing holds its lock on the old parent. A program there that works beneath the moved directory
 then renames that old parent, whose name is cached, onto a directory in its working directory. It gets EINVAL. Right: success."""
 from tools import *

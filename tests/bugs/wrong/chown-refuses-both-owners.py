@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=4
 """While a file passes from one owner to another, one node refuses the old owner's `fchmod`, and after that another node refuses the new owner's.
 Right: at every moment one of them owns it."""
 from tools import *

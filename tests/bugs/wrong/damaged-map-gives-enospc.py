@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=12
 """One bit of the group map has gone bad, on a volume that is nearly empty. Every group's own header is sound, or was never written.
 Every create gives ENOSPC. Right: writes go on, and a repair then keeps what they wrote."""
 from tools import *

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=3
 """A node's daemon dies. `FIONREAD` on a file that is still open there then counts as if the file were empty. Right: it fails, as `fstat` and `read` do, or counts what is left."""
 from watch import *
 def main():

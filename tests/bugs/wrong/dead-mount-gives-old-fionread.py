@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=4
 """A node's daemon dies, and another node then appends to a file that is still open there. `FIONREAD` leaves the new bytes out. Right: it fails, as `read` does, or counts them."""
 from tools import *
 def main():

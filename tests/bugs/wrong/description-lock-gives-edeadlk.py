@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=4
 """Two open file descriptions wait for each other's locks, while another thread is about to free one. Linux looks for no deadlock among such locks,
 and both waits end. Here one gets EDEADLK. Right: as on Linux, both are granted."""
 from tools import *

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=3
 """A long append through an io_uring to a file that is open with O_DIRECT is cut short, since another node appends. The kernel then appends the rest by
 itself, and reports the whole. Right: all that it reports as written lies together, and the program can append the rest."""
 from tools import *

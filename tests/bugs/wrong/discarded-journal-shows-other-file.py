@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=14
 """A user cuts the end off one file and punches another, and private files get the blocks. The node crashes, its journal is damaged in both halves, and
 `fsck --repair` discards that. The first files had their old blocks again, with the private bytes in them, and no loss was marked for them.
 Right (docs/semantics.md): a file never shows another file's old bytes."""

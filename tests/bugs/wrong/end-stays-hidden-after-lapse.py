@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=10
 """A node's daemon is paused until the ends of its open files are hidden, and perhaps until it is fenced. It then serves again, but leaves those that are open only
 for reading hidden. So it hears of no growth, and `FIONREAD` counts from the old size for good. Right: it soon follows the file again."""
 from tools import *

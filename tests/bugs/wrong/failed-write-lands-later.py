@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=32
 """A write to a hot file gives EIO, since its host and the masters are away, and takes effect after they are back. Right: once a call has failed, it changes nothing more."""
 from tools import *
 def main():

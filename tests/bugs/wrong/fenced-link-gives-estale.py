@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=15
 """A file that a node has open is deleted and freed while that node is fenced. Every call through the handle then gives EIO, except a `linkat`,
 which gives ESTALE each time. Right: EIO, or the ENOENT that Linux gives for a file with no links."""
 from tools import *

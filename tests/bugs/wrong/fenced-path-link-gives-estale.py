@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=15
 """A node holds a file with `O_PATH`, and a directory, which another node removes while it is fenced. A `linkat` of that file, or of a live one into that directory,
 gave ESTALE each time. Right: EIO, or the ENOENT that both give without a fencing."""
 from tools import *

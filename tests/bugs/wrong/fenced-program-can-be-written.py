@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=8
 """A node is fenced while it runs a program. The program goes on, and another node can open it for writing. Right: ETXTBSY for as long as it runs."""
 from tools import *
 def main():

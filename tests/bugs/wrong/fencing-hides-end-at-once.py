@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=18
 """A running node is fenced while it has a lease. Its supervisor drops the attributes of its open files, and hides their ends in the same moment. A `stat` that is
 under way then gives a size of 2^62. That is rare, so this measures the time between the two. Right: such a `stat` has 125 ms to end."""
 from tools import *

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=12
 """`format --force --slots N` keeps the ledger, so that the cluster does not take the disk for an old one. But its newest record may be in a slot past the new N.
 Every node then refuses the volume that has just been made: "refusing an old or empty disk". Right: it mounts, and does so again."""
 from tools import *

@@ -1,3 +1,4 @@
+# needs: kind=busy cores=4 seconds=4
 """Two nodes have a file open while a third adds to it. FIONREAD on one counts the new bytes, and after that FIONREAD on the other does not. Right: it never goes back."""
 from tools import *
 import termios

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=4
 """One node has seen another's truncate, which has not returned yet, and FIONREAD on a third then counts from the old size. Right: it counts from the new one."""
 from tools import *
 def main():

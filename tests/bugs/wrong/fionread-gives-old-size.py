@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=7
 """FIONREAD on an open file counts from a size that is old for as long as nothing asks for a new one, after another node has shortened
 the file. No end need be hidden. Right: it gives the bytes that a read would find."""
 from rig import *

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=8
 """FIONREAD gives nothing, with no fault, for a log that has been left open while another node appends to it.
 Right: it gives the bytes that a read would find."""
 from rig import *

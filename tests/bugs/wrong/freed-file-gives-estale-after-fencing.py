@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=11
 """A file that a node has open is deleted and freed while that node is fenced. `getxattr` and `copy_file_range` on it then give ESTALE or ENOENT.
 Right: EIO, as docs/semantics.md says and as `read` gives."""
 from tools import *

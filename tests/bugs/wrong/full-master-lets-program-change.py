@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=3
 """A user's open files have used up that user's share of a master's memory. A program that the user then starts can be opened for writing on another node, and one that the user
 writes and keeps open can be run there. Right: the first open gives ETXTBSY. The write fails, or else the exec does."""
 from tools import *

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=3
 """A user's open files have used up that user's share of a master's memory, and the user can then open a running program for writing.
 Right: the open fails, and the user can still run programs."""
 from tools import *

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=3
 """A user's open files have used up that user's share of a master's memory. The user writes one more file, makes it executable and keeps it open, and another node can run it.
 Right: ETXTBSY, or the open fails."""
 from tools import *

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=4
 """`fallocate` sets no space aside on the store's own disk. When that fills, a write into allocated space gives ENOSPC. Right: it succeeds, or `fallocate` fails."""
 from tools import *
 os.makedirs(DIR + "/store", 0o755), subprocess.run(["mount", "-t", "tmpfs", "-o", "size=500m,mode=700", "tmpfs", DIR + "/store"], check=True)

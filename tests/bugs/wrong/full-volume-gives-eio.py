@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=33
 """All the free space is in scraps, one in each group, and the store's answers are 20 ms late. An allocation that fits takes a search for each scrap,
 runs out of time, and gives `EIO`. Right: it succeeds, as it does at once while the volume is empty."""
 from tools import *

@@ -1,3 +1,4 @@
+# needs: kind=busy cores=4 seconds=5
 """While another node passes names round among three directories, `getcwd` in one of them gives ENOENT, though none is ever removed. Its node is paused for a moment,
 so that it falls behind by a whole round. Right: it gives a path."""
 from watch import *

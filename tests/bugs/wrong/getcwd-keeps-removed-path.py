@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=4
 """A node is paused for 3 s, which gets nobody fenced, while another removes a directory that a program there works in. After the `rmdir` has returned,
 `getcwd` still gives its path. Right: it gives ENOENT."""
 from tools import *

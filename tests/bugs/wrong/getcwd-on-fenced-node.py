@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=10
 """A node's daemon is frozen until it has been fenced, while another removes a directory that a program there works in. After the `rmdir` has returned,
 `getcwd` still gives its path. Right: it gives an error."""
 from watch import *

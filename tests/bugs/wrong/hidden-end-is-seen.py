@@ -1,3 +1,4 @@
+# needs: kind=busy cores=4 seconds=6
 """The store is away for 3 s. Programs that have had the answer to a `SEEK_END` get no processor just as their node's lease ends, and then read the size
 that hides the file's end. Right: they get the true size."""
 from tools import *

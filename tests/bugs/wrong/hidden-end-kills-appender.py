@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=4
 """A node that has lost its lease hides its files' ends from its kernel, which then takes them to be 2^62 bytes long. An append under any RLIMIT_FSIZE is
 refused with SIGXFSZ, though the outage is only 4 s. Right: the append waits, and succeeds."""
 from tools import *

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=4
 """A node that has lost its lease hides its files' ends from its kernel. A lock counted from SEEK_END then gives ENOLCK, though the outage is only 4 s.
 Right: it waits, and is granted."""
 from tools import *

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=4
 """A node hides the ends of its open files while its daemon is paused, and again once that has died. `FIONREAD` then counts as if they were empty.
 Right: it counts what is left, whichever node last changed the size."""
 from tools import *

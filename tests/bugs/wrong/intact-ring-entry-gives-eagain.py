@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=3
 """A program writes through an io_uring at an old end of a file, and appends through one while another node appends. It never uses an entry again,
 but the daemon gave EAGAIN. Right: as on Linux, every write succeeds."""
 from tools import *

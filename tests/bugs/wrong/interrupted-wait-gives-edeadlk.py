@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=8
 """A program's wait for a lock is interrupted, and returns before the master has heard of that. A program on another node then waits for the
 first one's lock, and is told of a deadlock that no longer exists. Right: it waits, and gets the lock."""
 from tools import *

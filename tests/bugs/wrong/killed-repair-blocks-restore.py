@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=10
 """A repair is killed, and the operator puts the disk's backup back over NBD in its place. The dead repair's key is still on the disk,
 so every write is refused. Right: the restore works. Until then, `fsck` must name the key, and the way out that it gives must work."""
 from tools import *

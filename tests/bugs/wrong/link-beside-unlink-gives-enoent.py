@@ -1,3 +1,4 @@
+# needs: kind=busy cores=4 seconds=15
 """Two programs each give one file a name and remove it again, while others look at the file. A stat is answered with the new link count just as
 an unlink is, the kernel subtracts one more, and it refuses the other's link, since the file seems to have no name left.
 Right: a file that has a name can be linked."""

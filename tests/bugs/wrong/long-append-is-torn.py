@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=4
 """An append of over 1 MiB is split, and another node's appends come between its pieces. Right: all that one `write` reports as written lies together."""
 from tools import *
 def main():

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=3
 """A program writes zeros through an io_uring at the end of a file, just as another node appends, and fills the entry in again with a longer append
 of zeros. That cannot be the write's own entry, but the write was appended. Right: it goes to its offset, or fails."""
 from tools import *

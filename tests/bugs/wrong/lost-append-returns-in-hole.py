@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=12
 """A file has space set aside past its end (FALLOC_FL_KEEP_SIZE), and is appended to while the volume is full. Later its node crashes in the middle
 of committing another append, which is rightly lost. Another node then makes the file longer. The new part must read as zeros, and not as the lost append."""
 from tools import *

@@ -1,3 +1,4 @@
+# needs: kind=busy cores=4 seconds=25
 """A user has some 90,000 files open for writing on one node, and can then open a running program for writing. Right: ETXTBSY, or another error."""
 from tools import *
 import resource

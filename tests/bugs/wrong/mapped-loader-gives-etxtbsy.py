@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=4
 """A dynamic loader that lies on the volume cannot be opened for writing for as long as a program has it mapped. Right: as on Linux, only `execve` keeps writers out."""
 from tools import *
 def trial(here, there):

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=4
 """A thread looks up a name, another node removes that, and the thread then tries to make a directory that exists. Where `/proc` does not say which call a thread is in,
 as for io_uring's, the daemon takes the two lookups for a rename's. It gives `ESTALE` so that the call starts over, which a `mkdir` does not do. Right: `EEXIST`."""
 from tools import *

@@ -1,8 +1,9 @@
+# needs: kind=waits cores=2 seconds=35
 """One user's read waits 2.8 s for a paused node, and succeeds. Just after that, another user starts to read another file, whose holder is paused
 for 23.5 s (etcd is down, so it is not fenced). That read inherits the first one's age, and gets EIO after about 22 s. Right: it has its own 25 s."""
 from tools import *
 # `control` leaves a longer gap between the reads. It gains nothing else, and is off because it hides the bug.
-# Pass it to rule out the rig. See journal/early-eio-in-outage.md.
+# Pass it to rule out the rig. See journal/bugs/early-eio-in-outage.md.
 GAP = 1.5 if "control" in sys.argv else 0.05
 
 

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=5
 """The daemon finds no `stack` in `/proc`, as on a kernel without CONFIG_STACKTRACE. A `mkdir` through an io_uring, of a name that exists, then gives ESTALE if the name that its thread
 looked up before has gone. And a dynamic loader that is mapped cannot be opened for writing. Right: EEXIST, and success."""
 from tools import *

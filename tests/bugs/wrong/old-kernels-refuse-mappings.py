@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=3
 """With no loop devices, as before Linux 6.18, a file that is open for writing cannot be mapped shared. Right: it can."""
 from tools import *
 def main():

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=4
 """A direct read into a shared mapping returns, and another node then writes the same bytes. The first node's `msync` gives EIO, though nothing is lost.
 The other disk is a second mount, paused for a moment. Right: the later write wins, and there is no error."""
 from tools import *

@@ -1,3 +1,4 @@
+# needs: kind=busy cores=4 seconds=3
 """A punch gives EBUSY while more than four threads of its node are faulting on the range. Right: as on Linux, it succeeds."""
 from tools import *
 libc.fallocate.argtypes = [ctypes.c_int, ctypes.c_int, ctypes.c_int64, ctypes.c_int64]

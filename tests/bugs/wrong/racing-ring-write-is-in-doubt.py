@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=3
 """A program writes through an io_uring at the end of a file, just as another node appends. The write gives EAGAIN. If its entry is at once filled in
 with an append of the same bytes, it is appended. Right: it goes to its offset, or is refused."""
 from tools import *

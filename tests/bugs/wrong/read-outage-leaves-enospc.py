@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=16
 """For a moment the store's own disk fails every read but those of its first 16 MiB, which are cached. A node that looked for room meanwhile took
 every group's header for a bad sector, and gave ENOSPC until it was mounted again. Right: EIO meanwhile, and no error once the disk works."""
 from bad_block import *

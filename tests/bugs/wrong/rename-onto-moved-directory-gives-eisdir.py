@@ -1,3 +1,4 @@
+# needs: kind=busy cores=4 seconds=15
 """Node 1 moves a directory away from a name, and only then makes a file. A rename of that file to that name on node 0 gives EISDIR,
 though the two never existed together. Right: it succeeds, or finds no file."""
 from rig import *

@@ -1,3 +1,4 @@
+# needs: kind=busy cores=4 seconds=14
 """`fsck --repair --fence-crashed` is run while nodes that the operator has overlooked are still at work. The volume is sound, but the command listed damage,
 or said "this damage is beyond repair ... format the disk", or panicked. Right (`fsck --help`): it says only that the volume is in use."""
 from tools import *

@@ -1,3 +1,4 @@
+# needs: kind=busy cores=4 seconds=140
 """Two nodes at work stand still for just over 2 s, and wake as `fsck --repair --fence-crashed` ends its watch on the leases. Their first renewal falls between that watch and the plan,
 and the plan is over before the next. The volume is sound, but the command says "this damage is beyond repair", or lists damage. Right: it says that the volume is in use."""
 from tools import *

@@ -1,3 +1,4 @@
+# needs: kind=busy cores=4 seconds=18
 """A block rots in each of several large trees on a full volume. Their new trees fit neither in the reserve nor in the journals, so the repair is not safe
 to interrupt, and says so. Right: every repair can be interrupted."""
 from tools import *

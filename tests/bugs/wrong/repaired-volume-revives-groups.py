@@ -1,3 +1,4 @@
+# needs: kind=busy cores=4 seconds=30
 """A volume is grown a long way and used. Then both superblocks go back, and a repair makes the small volume clean. The map's later sectors still list the groups that it gave up,
 so the next `grow` does not wipe them, and nodes adopt them with their inodes. Right: `fsck` stays clean."""
 from tools import *

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=4
 """Node 1 moves two files in and out by turns, so that they are never in place together. On node 0, a user who may not write to their directories renames one to the
 other with RENAME_NOREPLACE, and each of its node's reads comes just as that file is in. It gets EEXIST. Right: ENOENT if the source is away, and EACCES if it is not."""
 from tools import *

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=4
 """An append of over 256 small segments through an io_uring is split, and another node's appends come between its pieces. Right: all that it reports as written lies together."""
 from tools import *
 def main():

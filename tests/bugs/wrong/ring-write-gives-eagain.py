@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=4
 """A program submits a write through an io_uring, and clears the entry, as it may. The write is at an old end of the file, where another node has since
 added bytes. The daemon could not tell it from an append, and gave EAGAIN. Right: as on Linux, it succeeds."""
 from tools import *

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=3
 """A program keeps its `struct flock` in memory from `memfd_secret`, which the daemon cannot read, and gets `ENOLCK`. Right: it gets the lock."""
 from tools import *
 def main():

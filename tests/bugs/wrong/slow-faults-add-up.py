@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=40
 """Three nodes pause in turn, each too briefly to be fenced. A program on the fourth loads from one mapped page after another, and each fault takes 2.5 s.
 The node takes them all for one call, and the program dies of SIGBUS after 25 s. Right: each fault has 25 s of its own, as it does with the argument `syncs`."""
 from watch import *
@@ -11,7 +12,7 @@ def load_pages():
     for mapping in mappings:
         assert mapping[0] == ord("x")
         # `syncs` is a control, which ends each call in the node's sight. It gains nothing else, and is off because it hides the bug.
-        # Pass it to rule out the rig. See journal/early-eio-in-outage.md.
+        # Pass it to rule out the rig. See journal/bugs/early-eio-in-outage.md.
         if "syncs" in sys.argv: os.fsync(own)
 def main():
     for turn in range(TURNS): os.mknod(f"{M[0]}/{turn}", 0o666), os.truncate(f"{M[0]}/{turn}", 4096)

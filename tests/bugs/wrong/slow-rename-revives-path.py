@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=8
 """Node 0 renames a directory, and its reply waits for over a second for node 2, which it cannot hear. Node 1 meanwhile removes the directory under its new name.
 After that `rmdir` has returned, `getcwd` on node 0 gives a path again for a moment. Right: it gives ENOENT from then on."""
 from watch import *

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=4
 """SQLite in WAL mode keeps its index in a shared mapping that it never syncs. When a node crashes, its last stores to that are lost, and programs on other nodes
 no longer see a transaction that it had committed. Right: they see it, or a second node is refused while the first has the database open."""
 from tools import *

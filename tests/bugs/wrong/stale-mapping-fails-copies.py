@@ -1,9 +1,10 @@
+# needs: kind=waits cores=2 seconds=10
 """An idle program has lost a lock on a file that it has mapped. An unrelated program on that node opens the file afresh, and copies it with `cp` or `sendfile`.
 Both give EIO, though `read` works. Right: reads through new handles work, as semantics.md says. With `control`, the holder has no mapping."""
 from tools import *
 def hold():
     # The argument `control` leaves the trigger out, to check the script itself. No gain was measured. It is off because the bug cannot then show.
-    # Give it if a failure looks like the script's own fault. journal/stale-mapping-fails-copies.md covers the bug.
+    # Give it if a failure looks like the script's own fault. journal/bugs/stale-mapping-fails-copies.md covers the bug.
     file = os.open(M[0] + "/f", os.O_RDWR); fcntl.lockf(file, fcntl.LOCK_EX); view = sys.argv[1:] or mmap.mmap(file, 4096); open("/dev/shm/held", "w"); time.sleep(999)
 def main():
     save(M[1] + "/f", b"a" * 8192); fork(hold); until(lambda: os.path.exists("/dev/shm/held"))

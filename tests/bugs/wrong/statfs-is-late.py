@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=4
 """`statfs` does not yet count a file that another node has written and fsynced. Right: as on Linux, it does."""
 from tools import *
 def main():

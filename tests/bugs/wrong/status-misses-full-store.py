@@ -1,3 +1,4 @@
+# needs: kind=busy cores=4 seconds=4
 """Nodes give ENOSPC on a small store once only the room for their journals is left. `status` counts that room as free, and says that all is well.
 Right (docs/runbook.md): it warns of a full store."""
 from tools import *

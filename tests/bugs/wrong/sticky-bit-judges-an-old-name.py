@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=3
 """Node 1 puts a user's own file in the place of root's, and only then makes the directory sticky. That user's rename on node 0, which had
 found root's file and was waiting to look its new name up, gives EPERM. Right: it succeeds, as it would before, between or after those two."""
 from tools import *

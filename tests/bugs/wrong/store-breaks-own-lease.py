@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=3
 """A program with a write lease stores to its mapping of the file, and the daemon opens that to retain the page.
 Right: the lease stands, since no other program has opened the file."""
 from tools import *

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=3
 """A program with a write lease stores to its mapping of the file, which the daemon then cannot open.
 Right: `ftruncate` and `msync` succeed, whether or not the page has been written back before."""
 from tools import *

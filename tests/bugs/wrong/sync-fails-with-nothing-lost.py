@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=5
 """A node is fenced when all of its changes have been synced. Right: no sync fails afterwards, since an error says that something was lost."""
 from tools import *
 def main():

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=4
 """The mount point has gone, so the daemon must mount again to retain a page, and the kernel makes that wait for a `syncfs`.
 Right: a `syncfs` of many scattered pages succeeds, and so does the next `msync`."""
 from tools import *

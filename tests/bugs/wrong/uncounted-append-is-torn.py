@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=3
 """A program submits an append of over 256 small segments through an io_uring, and clears the entry, as it may. Another node's append comes between its
 pieces. Right: all that it reports as written lies together."""
 from tools import *

@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=12
 """A rename replaces a job's working directory, and a fencing undoes that. The directory is back, but on that node it stays dead:
 it lists as empty. Right: the rename is not undone, or every node sees the same."""
 from rig import *

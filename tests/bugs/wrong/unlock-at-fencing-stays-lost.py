@@ -1,9 +1,10 @@
+# needs: kind=waits cores=2 seconds=25
 """A program unlocks a whole file just as its node is cut off and fenced, so the unlock is still waiting for its master. It gets EIO, and has given the lock up.
 But once the node is back, all its changes give EIO. Right: they work, as semantics.md says. With `control`, it unlocks after the node is back."""
 from tools import *
 def hold(lock, name):
     # The argument `control` leaves the trigger out, to check the script itself. No gain was measured. It is off because the bug cannot then show.
-    # Give it if a failure looks like the script's own fault. journal/unlock-at-fencing-stays-lost.md covers the bug.
+    # Give it if a failure looks like the script's own fault. journal/bugs/unlock-at-fencing-stays-lost.md covers the bug.
     file = os.open(f"{M[0]}/{name}", os.O_RDWR); lock(file, fcntl.LOCK_EX); until(lambda: os.path.exists("/dev/shm/back" if sys.argv[1:] else "/dev/shm/cut"), 90)
     unlocked = attempt(lock, file, fcntl.LOCK_UN); until(lambda: os.path.exists("/dev/shm/back"), 90); time.sleep(6)
     changed = attempt(save, f"{M[0]}/{name}.data", b"x"); print(name, "unlock gave", unlocked, "and a later change", changed)

@@ -1,3 +1,4 @@
+# needs: kind=busy cores=4 seconds=30
 """One sector of the group map that is not in use yet cannot be read. `grow` needs only to write it, but reads it first, and fails. Right: the volume grows."""
 from bad_block import *
 def main():

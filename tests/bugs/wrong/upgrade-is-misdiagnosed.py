@@ -1,3 +1,4 @@
+# needs: kind=waits cores=2 seconds=10
 """The view in etcd has an encoding that these programs do not know, as after an upgrade. `status` says that etcd does not answer.
 Right: it says that another version has written the view."""
 from tools import *

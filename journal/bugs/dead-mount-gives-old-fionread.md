@@ -1,0 +1,27 @@
++++
+status = "open"
+class = "wrong-data"
+issue = "**`FIONREAD` misses what other nodes have written** since its own node died or was fenced, and gives no error. Call `fstat` first."
+races = ["dead-mount-gives-old-fionread"]
++++
+
+# `FIONREAD` misses what other nodes have written since its own node died or was fenced
+
+## How it shows
+
+A file is open on a node that has died, or has been fenced and not yet rejoined. Another node changes its size. `FIONREAD` counts from the old size, where `fstat` and `read` wait or fail.
+It also does so just after a node has got its lease back, until [the file's end has been shown again](end-stays-hidden-after-lapse.md).
+
+## The cause
+
+The kernel answers `FIONREAD` from its own size, and nobody can tell such a node of the new one.
+
+## What was tried
+
+The count is now [right for as long as the file does not change](dead-mount-gives-false-fionread.md). No more is possible, so no fix is left to try.
+For a regular file, `do_vfs_ioctl` returns the inode's size less the position, and never calls the file system. It does not even ask whether the inode has been marked bad.
+So the call cannot be made to wait or to fail, and the only right number is one that the node cannot learn. A second reader of `fs/ioctl.c` agrees.
+
+## The test
+
+[`dead-mount-gives-old-fionread`](../../tests/bugs/wrong/dead-mount-gives-old-fionread.py) is expected to fail.

@@ -1,0 +1,27 @@
++++
+status = "limit"
+class = "wrong-data"
+issue = "**`FIONREAD` on one node misses bytes that it has counted on another**, while the write that adds them is under way. Use `fstat`."
+races = ["fionread-beside-growth"]
++++
+
+# `FIONREAD` on two nodes disagrees during a third's append
+
+**No fix is possible.**
+
+## How it shows
+
+In a check of the promises, with the seed 2715292 and no fault, `FIONREAD` on one node counted the bytes of a write that had not returned yet. On another node it then did not count them. Both agreed once the write had returned.
+
+## The cause
+
+[Each kernel that has the file open is told](../telling-readers-of-growth.md) of its new size, and two cannot be told at one instant. Every other way to see the new bytes sends a request, which waits until all have been told.
+
+## What was tried
+
+Nothing has been built. In the kernel's source, `do_vfs_ioctl` answers `FIONREAD` for a regular file with `i_size_read(inode) - filp->f_pos`. It takes no lock and calls no operation of the file system, so it can be neither delayed nor failed.
+Whichever kernel is told first can thus show the new size while another shows the old. No fix is left to try.
+
+## The test
+
+[`fionread-beside-growth`](../../tests/bugs/wrong/fionread-beside-growth.py) is expected to fail, though it may pass by chance.

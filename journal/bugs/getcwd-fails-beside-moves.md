@@ -1,0 +1,37 @@
++++
+status = "open"
+class = "wrong-data"
+issue = "**`getcwd` gives `ENOENT` or tildes, and mounts beneath a directory are detached** in some races with another node's move of it. Do not mount on directories that move."
+races = ["getcwd-fails-beside-moves"]
++++
+
+# `getcwd` gives `ENOENT` or tildes, and mounts beneath a directory are detached
+
+## How it shows
+
+`getcwd` gives `ENOENT` or tildes, and mounts beneath a directory are detached in some races with another node's move of it. Do not mount on directories that move.
+
+## The cause
+
+A moved directory's entry is normally renamed in the kernel. In six cases it is discarded and brought back, as when three directories take each other's names. Four failures of the races are not traced.
+
+The background is in [Directories that move](../directories-that-move.md).
+
+## What was tried
+
+A rename now [waits for the other kernels to follow it](getcwd-lags-behind-rename.md), so a node no longer falls behind by several moves unless it is slow, or is renaming directories itself.
+One mover that passed three names round had given `ENOENT` in 4 of 6 runs of 10 s, and now did so in none of 6.
+
+For a node that has fallen behind, FUSE gives only renames, exchanges and lookups to move an entry with. None of them turns a ring of three in one step, so one directory must be discarded or bear a false name meanwhile.
+One fix is left to try for rings: to replay every announced move in its order, through the names that the mover used. For the other cases none is known, since `lookup_fast` calls `d_invalidate` whenever `fuse_dentry_revalidate` is told of another inode or of none.
+
+## The test
+
+[`getcwd-fails-beside-moves`](../../tests/bugs/wrong/getcwd-fails-beside-moves.py) is expected to fail, though it may pass by chance. It pauses its node during each round of moves.
+
+`the_kernel_follows_what_other_nodes_do_to_directories` must pass, but can meet this bug on an overloaded machine. At b8222f7, with 8 or 12 copies and four spinning programs on four cores, 1 of 336 runs failed:
+a directory that two nodes renamed in turn, beside a walker, showed as deleted. The logs did not say which case that was.
+
+## Attempts to break it
+
+A second reader read `lookup_fast` and `fuse_dentry_revalidate` in the kernel's source, and agrees. Only the errors `ENOMEM` and `EINTR` spare the entry, and those fail the caller's walk.

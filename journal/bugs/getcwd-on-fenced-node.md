@@ -1,0 +1,32 @@
++++
+status = "open"
+class = "wrong-data"
+issue = "**`getcwd` keeps a removed or old path on a node that is fenced,** and until it has caught up. Call `stat` on `.` first."
+races = ["getcwd-on-fenced-node"]
++++
+
+# `getcwd` keeps a removed or old path on a node that is fenced
+
+## How it shows
+
+While a node is out, `getcwd` there gives the paths that directories had before. After it has joined again, it checks the directories that its kernel knows at a hundred a second. Call `stat` on `.` first.
+
+## The cause
+
+A fenced node hears nothing, and its kernel answers `getcwd` by itself. [Nodes that are only slow](getcwd-keeps-removed-path.md) are waited for.
+
+## What was tried
+
+No fix is possible for the time that the node is out. `getcwd`, in `fs/d_path.c`, tests `d_unlinked` and calls `prepend_path`, under RCU and, on a retry, two spin locks. It calls no operation of the file system, looks at no timeout, and takes no lock that a daemon could hold.
+So it can be neither held nor failed with `EIO`, even by aborting the connection. Its two answers are the path and `ENOENT`, and a node that hears nothing cannot know which is true.
+To discard every entry at a lapse would say of each live directory that it had been removed, and `d_invalidate` would detach every mount beneath one.
+
+For the same reason, catching up before serving again would hold no `getcwd` back. No fix is left to try.
+
+## The test
+
+[`getcwd-on-fenced-node`](../../tests/bugs/wrong/getcwd-on-fenced-node.py) is expected to fail.
+
+## Attempts to break it
+
+A second reader read `getcwd` and `prepend_path` in the kernel's source, and agrees with the proof.

@@ -1,0 +1,29 @@
++++
+status = "open"
+class = "false-errors"
+issue = "**`msync` gives `EIO` though nothing is lost** if a program that uses AIO and has a direct file open stores to more of a mapping than the daemon can retain, or one direct read fills that much. Give the node more memory, or read in smaller pieces."
+races = ["suspect-flood-fails-sync"]
++++
+
+# `msync` gives `EIO` though nothing is lost
+
+## How it shows
+
+`msync` gives `EIO` though nothing is lost if a program that uses AIO and has a direct file open stores to more of a mapping than the daemon can retain, or one direct read fills that much. Give the node more memory, or read in smaller pieces.
+
+## The cause
+
+Nothing shows where a read by AIO goes, so each page that its program maps may be pinned. When such pages exceed a sixteenth of the memory budget, they are given up, and a loss is reported.
+
+The background is in [A store to a pinned page was lost](pinned-page-loses-store.md).
+
+## What was tried
+
+To let the pages go without an error would lose stores in silence, so a cure must learn which are pinned.
+[Evicting them](unseen-pin-loses-store.md#what-was-tried) was tried on a small FUSE server. It picked out the one pinned page of 256, and none once a second process had them mapped.
+
+That fix is left to try in the daemon. It would have to give up its own hold on a page before the test, while the kernel may drop the page, and would make the program read all its pages again.
+
+## The test
+
+`suspect-flood-fails-sync` has the case with AIO.

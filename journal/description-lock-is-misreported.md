@@ -1,21 +1,0 @@
-# An open file description's lock is misreported
-
-**This bug is open.**
-
-## How it shows
-
-`F_GETLK` gives the id of the process that took such a lock, where a local file system gives -1. `F_OFD_GETLK` with `F_UNLCK`, which since Linux 6.5 asks for
-the description's own locks, finds none. An independent tester of the clients found both.
-
-## The cause
-
-A lock's record keeps its taker's process id, and not its kind of owner. The only question that a master answers is what would conflict, and nothing conflicts with `F_UNLCK`.
-
-## What was tried
-
-Nothing was built. The kernel looks up the id in our reply among its own processes (`convert_fuse_file_lock`), so a reply could give 0, but not -1.
-The second part can be fixed, with a new question about an owner's own ranges.
-
-## The test
-
-[`description-lock-is-misreported`](../tests/bugs/answers/description-lock-is-misreported.py) is expected to fail.

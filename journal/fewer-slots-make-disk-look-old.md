@@ -1,25 +1,0 @@
-# A volume that was formatted again with fewer slots is refused as old
-
-**This bug is open.**
-
-## How it shows
-
-Nodes refuse a disk as old after `format --force` with fewer slots than were in use. Empty etcd after such a format.
-
-An independent tester of the operator's tools found it. The last node to leave had slot 3. After `format --force --slots 2`, every mount ended with "its ledger is at 6, but the cluster has seen 8".
-
-## The cause
-
-`format --force` keeps the ledger, since the cluster remembers its highest serial. That serial was in a slot past the new count, and nodes read only the volume's slots.
-
-## What was tried
-
-`format` was made to carry the highest serial into a slot that is left, and the script passed. But a tester of that fix showed that the refusal had been hiding something worse.
-After a crash, the view still had dead members in the slots that were gone. Their replay failed for ever, so the new volume took data, and then stopped when a master died. That happened in five of five runs, and the fix was taken out again.
-
-Nodes could read the whole table of copies instead. But after etcd had been emptied, a high serial that nobody overwrites would vouch for any old copy of the disk.
-What is left to try is the first fix, together with treating the replay of a slot that is gone as done.
-
-## The test
-
-[`fewer-slots-make-disk-look-old`](../tests/bugs/wrong/fewer-slots-make-disk-look-old.py) is expected to fail.

@@ -1,22 +1,0 @@
-# After a crash, `fsync` failed for a hot file whose store another node had synced
-
-## How it showed
-
-An independent tester of [the fix for `fsync` after a crash](fsync-hides-crash.md) found it, and that fix had caused it.
-One node stored to a hot file's mapping, and another read and synced that. The first crashed within a second, and its next `fsync` gave `EIO` though the store was safe.
-
-## The cause
-
-A file was struck off the list of those at risk when its inode's lock moved. A hot file's does not move, and only its pages' locks do.
-
-## The fix
-
-It is now struck off when a page's lock moves, if all of its changes are durable by then.
-
-## The test
-
-[`hot-file-fails-fsync`](../tests/bugs/wrong/hot-file-fails-fsync.py) failed without the fix.
-
-## The cost
-
-None.

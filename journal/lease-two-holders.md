@@ -1,39 +1,0 @@
-# A lease (`F_SETLEASE`) can have a holder on each node
-
-**This bug is open.**
-
-## How it shows
-
-A lease (`F_SETLEASE`) can have a holder on each node. Turn leases off in servers such as Samba.
-
-## The cause
-
-The kernel grants leases without a request, and FUSE has no way to refuse or break one.
-In the newest source that we have read, a file system names its own `setlease`. FUSE's `fuse_file_operations` names `generic_setlease` for every mount, with no capability to turn that off,
-and `fuse_notify` has no message that breaks a lease.
-
-The background is in [What FUSE leaves no way to do](what-fuse-leaves-no-way-to-do.md).
-
-## What was tried
-
-**A BPF program on the hook `file_fcntl`** could refuse `F_SETLEASE` on our files. The test machine [refuses to load such programs](directory-lock-two-holders.md#what-was-tried), so this was not built.
-
-**A guard: one more descriptor for each open file**, since `check_conflicting_open` refuses a lease on a file that somebody else has open.
-A process that answered `fanotify`'s permission events stood in for the daemon, on two real mounts.
-
-| The guard is open for | Write leases | Read leases | Harm |
-|---|---|---|---|
-| Reading | `EAGAIN` on both nodes | Granted, and not broken when a third node opened the file for writing | |
-| Writing | `EAGAIN` on both nodes | `EAGAIN` on both nodes | `execve` gave `ETXTBSY`, and `inotify` reported a writer's close of a file that was only read |
-
-So only a guard that writes ends the bug, and it brings wrong answers to programs that take no lease. By reading, the daemon could drop it for an `execve`, but could not hide its events.
-Nor can it guard a new file in time, since the kernel has no inode to open until the reply to the create, which also lets the caller go on.
-A guard that reads would end only the two write leases, on files that are not new, and would cost every open a call through the daemon's own mount, and a descriptor.
-
-No fix is left to try on a kernel that refuses BPF. It needs a change to Linux.
-
-A second reader of `fuse_notify` and `fuse_file_operations` agrees. A capability that refuses leases was proposed for Linux in 2024, but Linux 7.3 does not have it.
-
-## The test
-
-[`lease-two-holders`](../tests/bugs/lost/lease-two-holders.py) is expected to fail.

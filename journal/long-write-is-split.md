@@ -1,30 +1,0 @@
-# Another node's truncate or write comes between the pieces of a long write
-
-**This bug is open.**
-
-## How it shows
-
-One node writes 64 MiB with one `write`, and another empties the file meanwhile. Both succeed, and the file has its full length, with zeros at its start. Neither order of the calls gives that.
-Two nodes that wrote the same 4 or 16 MiB left a mixture in one round of a hundred. It needs no fault, and does not happen within one node. An independent tester of the clients found it.
-
-## The cause
-
-The kernel sends a write in pieces of at most 1 MiB or 256 segments, and `Node::write` takes the inode's lock for each alone. A piece [does not say](what-a-request-leaves-out.md) whether more will follow.
-A long append is cut short instead. That would not help here, since the caller would go on at the same offset.
-
-## What was tried
-
-A build kept the inode's lock, as a `SizeHold`, for 100 ms after each full piece, and let the next piece borrow it. The script then passed: the truncate waited, and the file was empty.
-
-But the lock then stays for as long as full pieces keep coming. An ordinary user wrote 1 MiB every 30 ms, and another node's `stat` of that file took 7.7 s in place of 6 ms.
-It ended only because the writer's healthy node **was fenced** for not giving up the lock. So the change was left out.
-
-Two refinements were not built:
-
-- A look at the caller could tell one long call from many short ones. But a user sets the pace of a single call too, through the pages of its buffer, and it can have 2,048 pieces.
-- A limit on the whole hold would keep the node from being fenced. Longer or slower writes would still be split, and any call from another node could wait that long.
-  The hold also needs the inode's lock for one node alone, so it would end the sharing of a file that several nodes write at once.
-
-## The test
-
-[`long-write-is-split`](../tests/bugs/wrong/long-write-is-split.py) is expected to fail.

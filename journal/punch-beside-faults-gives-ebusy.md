@@ -1,27 +1,0 @@
-# A punch gives `EBUSY` or `EOPNOTSUPP`, and a slow punch or shrink fails a fault or the next sync
-
-**This bug is open.**
-
-## How it shows
-
-A punch gives `EBUSY` or `EOPNOTSUPP`, and a slow punch or shrink fails a fault or the next sync, while threads of its node fault on the range. Do not punch pages that are in use.
-
-## The cause
-
-FUSE keeps faults out of a punch or a shrink only for DAX files. The daemon orders them itself, and gives up on more than four threads, on a caller without a visible stack, and after 2.5 s.
-
-The background is in [Punching beside stores](punching-beside-stores.md).
-
-## What was tried
-
-Two trial builds, of which neither was kept.
-
-- **No limit on the number of threads.** The script passed twice. In the run that counted, its sixteen processes all lived, and 15 punches took 8 s. That is too few to show that no wipe takes 2.5 s, which would kill
-  the faulting programs with `SIGBUS`. [Earlier trials](punching-beside-stores.md#figures) had wipes that never ended, and a refusal does less harm.
-- **[Holding the faulting threads](lent-page-brings-old-bytes-back.md#what-was-tried) as well.** The script passed, but a variant that waits for its processes never ended.
-
-Only holding the threads is left to try again.
-
-## The test
-
-[`punch-beside-faults-gives-ebusy`](../tests/bugs/wrong/punch-beside-faults-gives-ebusy.py) is expected to fail.

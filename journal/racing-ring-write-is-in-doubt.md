@@ -1,39 +1,0 @@
-# A write through an `io_uring` that races a growth is in doubt
-
-**This bug is open.**
-
-## How it shows
-
-A write through an `io_uring` begins at the file's end, and another node changes the size before it is done.
-
-- A write at an offset gives `EAGAIN`. So does an `RWF_APPEND` write whose entry has been used again, or whose file is registered with the ring. The next try succeeds, unless it races too.
-- A write at an offset is appended, if its entry has been used again, and one of the program's rings has an append to the same file with the same length and the same first 4,096 bytes.
-  For a write of 1 MiB or 256 segments, a longer append will do.
-
-If every handle here has `O_APPEND`, `RWF_NOAPPEND` at an old end gives `EAGAIN` once even without a race. If an entry has been used again, `RWF_NOAPPEND` can give `EOPNOTSUPP`, and a direct read into a mapping `EAGAIN`.
-
-## The cause
-
-A request [carries neither the call's flags nor its buffer](what-a-request-leaves-out.md). `generic_write_checks` turns an append into an offset, and `fuse_write_flags`
-passes on only the handle's flags, with `O_DSYNC` and `O_SYNC`.
-
-## What was tried
-
-Believing every entry [lost data](reused-ring-entry-overwrites-append.md). Believing none [failed most racing appends](ring-write-gives-eagain.md), which is far commoner than the misplaced write above.
-
-No reading of the ring can be right in every race. Take an append whose entry has been filled in again with a write of the same bytes at the old end, and that write by itself with its entry intact.
-The request, the entries, the buffer and the ring's counters are the same in both, since filling an entry in moves no counter. The right results differ. The same holds the other way round.
-
-Nor can the kernel be made to start the write again from a fresh size. A reply of no bytes was tried, and the program still got `EAGAIN`. `io_write` turns a short write into `EAGAIN`, `io_rw_should_reissue` refuses to repeat the work of a ring's worker,
-and `io_wq_submit_work` tries again after a try that may block only for a ring that polls its device. Only a write with `O_DIRECT` has [an earlier try](direct-ring-append-is-torn.md), which is repeated.
-An append and a write past the end also take the same lock, in `fuse_dio_lock`.
-
-No fix is left to try within FUSE. A BPF program could read the flags from the kernel's own structures. Retiring the old ends of logs too would cure `RWF_NOAPPEND`, at the price of a request on every appending node for each append.
-
-A second reader checked `io_write`, `io_rw_should_reissue`, `io_wq_submit_work` and `fuse_dio_lock` against the source of Linux 6, and agrees that no reading of the ring is always right.
-That reader [narrowed the misplaced write](longer-ring-entry-misplaces-write.md), and would keep the rest of the trade. It needs a program that both appends to a file and writes the same bytes at its very end while another node extends it,
-and whose ring comes round before the write arrives. The error that it replaces met most racing appends of programs that do none of that.
-
-## The test
-
-[`racing-ring-write-is-in-doubt`](../tests/bugs/wrong/racing-ring-write-is-in-doubt.py) is expected to fail.

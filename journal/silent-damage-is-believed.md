@@ -1,21 +1,0 @@
-# Damage that the disk does not report is believed
-
-**This bug is open.**
-
-## How it shows
-
-If the disk changes a file's data and reports no error, the wrong bytes are read. If it puts an inode's sector back to an older copy, the file has its old mode, owner or size again, unless it has [given up blocks since](old-inode-shows-other-file.md).
-By reading, a journal's last record is taken for a torn write if [both its copies](rot-in-last-record.md) are damaged, and what it confirmed is lost.
-
-## The cause
-
-File data has no checksums, and an old copy of a sector has a good one. Only a record that is written elsewhere can show that a sector is too old, and [only groups](a-witness-for-each-group.md) and inodes that have shrunk have such a witness.
-
-## What was tried
-
-Witnesses were built for those two cases, in which damage to one file would show or destroy another's data. Nothing has been built for the rest, which needs a disk that breaks its own promises.
-A fix is left to try: a checksum for each block of data, and a witness for every inode. Data is overwritten in place, so it would have to go through the journal or be copied on write to stay in step with its checksum. That is a new format.
-
-## The test
-
-[`silent-damage-is-believed`](../tests/bugs/lost/silent-damage-is-believed.py) is expected to fail. It shows the first two cases.

@@ -1,26 +1,0 @@
-# A reader that the daemon does not know sees zeros in place of an append
-
-**This bug is open.**
-
-## How it shows
-
-In the simulator, a cached read shows zeros in place of an append if its thread loses its processor between taking the last page and looking at the size, and the daemon does not wait for it.
-That needs a thread that shares a descriptor and has sent no request through it, or that is not among the latest 64 to have done so.
-
-## The cause
-
-A read from the page cache sends no request, so the daemon [knows only some readers](readers-of-a-growing-file.md#what-is-left).
-
-## What was tried
-
-[Known readers](starved-reader-sees-zeros.md) are waited for without limit.
-
-Waiting for every thread of the machine was built, and the test then passed. But with 2,000 idle threads, a round of reading a log and appending to it took 66 ms in place of 4.
-One `tail -f` would so slow a log's writers on all nodes, and any starved thread could [hold them up](starved-reader-holds-up-appends.md), whether or not its user may read the log. So it was taken out.
-The bug itself has been seen only in the simulator, and needs a kernel that preempts its own code.
-
-A partial fix is left to try: to watch all the threads of each known reader's process. It would miss a descriptor that was inherited.
-
-## The test
-
-The simulator's `zeros::a_reader_that_64_others_have_followed_sees_no_zeros_in_place_of_an_append` is expected to fail.

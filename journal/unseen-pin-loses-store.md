@@ -1,36 +1,0 @@
-# A store to a pinned page of a mapping is lost, though `msync` returns 0
-
-**This bug is open.**
-
-## How it shows
-
-A store to a pinned page of a mapping is lost, though `msync` returns 0, if a pin that the daemon cannot see, such as an `ioctl`'s, meets a flood of stores, or the page could not be retained, as when the node's lease lapses. Read into a private buffer.
-
-## The cause
-
-The daemon retains written-back pages until a search finds no call that may have them pinned.
-
-- The search misses some calls. While the kernel counts any pin, their pages are kept all the same, but only until half of the room is taken, or one page has been dropped 128 times.
-  The kernel does not count an asynchronous read from NFS, whose page goes after five seconds, or after it has been dropped six times.
-- A search that users have blocked [counts against the files of those whom it passed over](users-in-league-lose-pinned-store.md#what-is-left), but not against a file that another user opened for them.
-- Some pages cannot be retained: those that the supervisor acknowledges, those under a program's write lease, and those that a `syncfs` writes once the mount point has gone. A pin on one is reported only if it lasts until the next search,
-  or, after a lapse, [if its descriptor is still open](paused-daemon-loses-pinned-store.md).
-- Nothing is kept of a file that has been unmapped and closed, or of a page's part past the file's end.
-
-The background is in [A store to a pinned page was lost](pinned-page-loses-store.md).
-
-## What was tried
-
-Retaining pages, [heeding the kernel's total of pins](counted-pin-loses-store.md), and two looks after a lapse, [for pins](pin-outlasts-paused-daemon.md) and [for descriptors](paused-daemon-loses-pinned-store.md), each cured some cases.
-
-- **Failing the sync whenever pages are given up while the kernel counts a pin.** A trial build passed the script. But one buffer that was registered with an `io_uring` then failed three of three plain floods of stores,
-  which all succeed now. A graphics card keeps such pins for good, so that build was not kept.
-- **Asking the kernel to evict the pages.** `/proc/kpagecount` counts only mappings, but eviction tests the page's own count. On a small FUSE server, `MADV_PAGEOUT` and `POSIX_FADV_DONTNEED` left exactly the pinned page of 256.
-  With a second process that mapped them, all 256 stayed. Nor does it say anything of a page that has been dropped already, as the script's has.
-- **Reading `/dev/fuse` with `splice`.** On the same server, the pipe then held the written page itself, and showed a later store to it.
-
-Two fixes are left to try. The supervisor could retain pages by that `splice`, and hand its pipes to the daemon. And eviction could clear a flood's cached pages, so that only those that stay, and the dropped ones, are kept or reported.
-
-## The test
-
-`unseen-pin-loses-store` has an unseen pin beside a flood. The other cases are by reading.

@@ -1,28 +1,0 @@
-# A cached read shows zeros past the end
-
-**This bug is open.**
-
-## How it shows
-
-A cached read shows zeros past the end if a write on this node overlaps another node's truncate. Read through a handle that is open for writing too.
-
-## The cause
-
-One page past the new end is still handed out, and a writer on this node raises the kernel's size before the reader has looked at it.
-
-The background is in [Readers of a growing file](readers-of-a-growing-file.md).
-
-## What was tried
-
-A truncate now [lowers every watcher's size](fionread-gives-old-size.md) before it returns, so a later append no longer starts from the old end. That leaves writes that overlap it.
-
-Refusing the page was built, and run in the simulator. A writer was starved after its reply, another node cut its bytes off, and a starved reader sent the last page, 400 times.
-Without the refusal all 400 answers were right. With it, 362 were `EIO`, which a mapping would get as `SIGBUS`. So it was taken out.
-
-No fix is left to try but to keep the truncate from taking the lock until the writer has run, and a recall may not wait for that.
-
-A second reader agrees. `fuse_direct_write_iter` raises the size in the writer's own thread, after the reply, and `filemap_read` never checks that a page which it has taken is still the file's.
-
-## The test
-
-The simulator's `zeros::a_reader_sees_no_zeros_past_the_end_when_a_truncate_overlaps_a_write` is expected to fail. The reader must read the size just after the writer has raised it, since the truncate's review soon lowers it again.
