@@ -4,12 +4,13 @@ use std::net::Ipv4Addr;
 use std::rc::Rc;
 
 use anyhow::{Context, Result, bail, ensure};
-use glockworks_disk::{Disk, DiskError, Store, StoreClient, StoreSettings};
+use glockworks_disk::{Disk, DiskError, StoreClient};
 use glockworks_format::{
     CLUSTER_AREA, Geometry, Layout, MkfsError, MkfsOptions, Report, SuperblockError, ToolKey,
     VolumeError, check_blank, check_cluster, is_tool_key, mkfs, read_geometry, read_superblock,
 };
 use glockworks_runtime::{block_on, random};
+use glockworks_store::{Store, StoreSettings};
 use serde::Serialize;
 
 use crate::config::{Config, ConfigArgument};

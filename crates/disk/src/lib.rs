@@ -1,7 +1,6 @@
 //! The shared disk. It knows nothing of files or locks.
 //!
 //! - [`Disk`] is what the rest of the system sees.
-//! - [`Store`] plays the disk, from sparse files, over standard NBD.
 //! - [`StoreClient`] opens a [`Disk`] on a store, and hides the store's restarts.
 //! - [`DeviceClient`] opens a [`Disk`] on a shared block device, such as a SAN volume.
 //! - [`MemoryDisk`] stands in for them in tests and in the simulator.
@@ -10,15 +9,13 @@ pub mod bad_sectors;
 mod client;
 pub mod device;
 mod error;
-mod extents;
+pub mod extents;
 mod interface;
 mod memory;
-mod nbd;
-mod store;
+pub mod nbd;
 
 pub use client::StoreClient;
 pub use device::{DeviceClient, Fencing};
 pub use error::DiskError;
 pub use interface::{Disk, DiskFuture, Headroom, Key, MOST_OPEN_PROBES};
 pub use memory::{MemoryDisk, MemoryMedium};
-pub use store::{Store, StoreError, StoreSettings, Traffic};

@@ -17,16 +17,18 @@ use glockworks_runtime::{Tasks, random, sleep, timeout};
 
 use crate::Settings;
 use crate::access::{Credentials, Protection, Rights};
-use crate::attributes::Audience;
+use crate::calls::attributes::Audience;
+use crate::coherence::backing::fit_journal_to_backing;
+use crate::coherence::{Demotions, lock_of, patient};
 use crate::interface::{
-    AttributeChanges, Attributes, Cacheable, Deadline, Entry, Error, Expected,
-    ExtendedAttributeMode, InodeId, Kept, Listed, NewInode, Opened, Operations, RenameMode,
-    Renamed, Result, Seek, SizeHold, SpaceChange, Unlinked, UpperCache, Usage, WriteAt,
+    AttributeChanges, Attributes, Cacheable, Entry, Error, Expected, ExtendedAttributeMode,
+    InodeId, Kept, Listed, NewInode, Opened, Operations, RenameMode, Renamed, Result, Seek,
+    SizeHold, SpaceChange, Unlinked, UpperCache, Usage, WriteAt,
 };
-use crate::locking::{Demotions, lock_of, patient};
 use crate::node::Node;
-use crate::space::{Space, fit_journal_to_backing};
-use crate::storage::{Committer, Owner, PatientDisk, Storage};
+use crate::volume::space::Space;
+use crate::volume::{Committer, Owner, PatientDisk, Storage};
+use glockworks_cluster::Deadline;
 
 /// How long a change can wait for a commit that nobody asks for.
 const COMMIT_INTERVAL: Duration = Duration::from_secs(2);
@@ -151,7 +153,7 @@ impl Filesystem {
         node.end_all_uses();
         _ = timeout(LAST_REAPING, node.reap_everything()).await;
         housekeeping.stop();
-        let release = |state: &Rc<crate::locking::InodeState>| {
+        let release = |state: &Rc<crate::coherence::InodeState>| {
             node.member.release(lock_of(Kind::Inode, state.id))
         };
         join_all(node.inodes.all().iter().map(release)).await;

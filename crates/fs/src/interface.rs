@@ -16,7 +16,7 @@ use glockworks_cluster::records::Target;
 use serde::{Deserialize, Serialize};
 
 use crate::access::{Credentials, Protection, Rights};
-use crate::names::Turn;
+use crate::calls::names::Turn;
 
 pub const PAGE_BYTES: u64 = 4096;
 

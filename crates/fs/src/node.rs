@@ -10,15 +10,17 @@ use glockworks_format::Geometry;
 use glockworks_runtime::{Tasks, sleep, yield_now};
 
 use crate::Settings;
-use crate::durability::Refusals;
-use crate::hosting::HostClocks;
-use crate::interface::{Deadline, Error, Result, UpperCache};
-use crate::locking::{InodeTable, Lingering, LostDirectories, Recalls};
-use crate::names::{LatestTurn, Listeners};
+use crate::calls::durability::Refusals;
+use crate::calls::names::LatestTurn;
+use crate::coherence::{InodeTable, Lingering, LostDirectories, Recalls};
+use crate::hot::HostClocks;
+use crate::interface::{Error, Result, UpperCache};
+use crate::peers::directories::Listeners;
 use crate::setback::{Attempt, Setback};
 use crate::signal::Signal;
-use crate::space::Space;
-use crate::storage::{Owner, Step, Stop, Storage, Transaction, View, Want};
+use crate::volume::space::Space;
+use crate::volume::{Owner, Step, Stop, Storage, Transaction, View, Want};
+use glockworks_cluster::Deadline;
 
 const LEASE_POLL: Duration = Duration::from_millis(10);
 

@@ -17,7 +17,7 @@ pub(crate) enum Setback {
     Unsure(InodeId),
     /// The node that was asked is not, or no longer, the inode's host.
     NotHost,
-    /// The file may not grow until this page, its last, has been taken. See [`crate::data`].
+    /// The file may not grow until this page, its last, has been taken. See [`crate::calls::data`].
     EndsIn(u64),
 }
 

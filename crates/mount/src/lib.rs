@@ -1,24 +1,38 @@
 //! A node's FUSE mount, and the recall of what the kernel caches from it.
 //!
-//! - `kernel` speaks the protocol, and has no policy.
-//! - `machine` is the one way to the kernel, and what the simulator replaces.
-//! - `session` answers requests from one incarnation of the file system.
-//! - `cache` remembers the names, attributes and pages that the kernel was given, and takes them
-//!   back before a glock is demoted.
+//! The folders follow what the kernel caches. Each may use only those below it in this list.
+//!
+//! - At the top, [`run`] is a whole node, and [`Mount`] puts a [`Service`] into Linux's mount table.
+//!   A service has one `cache`, its record of what the kernel was given, and for each incarnation
+//!   of the node a `session`, which dispatches the requests.
+//! - `names`, `attributes` and `pages` hand those things to the kernel, and take them back before
+//!   a glock is demoted.
+//! - `handles` has the open files and their locks.
+//! - `durability` syncs, and reports what was lost.
+//! - `admission` gives each request its deadline, and each user a share.
+//! - `barriers` learn that the kernel has acted on what it was told.
+//! - `callers` finds out about the thread behind a request.
 //! - `supervisor` is a second process, which covers for a daemon that is frozen, cut off or dead.
-//! - `identify` finds paths and commands for an operator's questions.
-//! - [`Service`] ties these together across incarnations, on any machine.
-//! - [`Mount`] puts a service into Linux's mount table, and [`run`] is a whole node.
+//! - [`linux`] is the real [`machine`], which the simulator replaces.
+//! - `fuse` speaks the protocol, and has no policy.
 //!
 //! Requests are read and answered on the node's one thread, which never makes a call that can wait
 //! for a kernel lock. Those that can are jobs, which the machine runs on other threads.
 
+mod admission;
+mod attributes;
+mod barriers;
 mod cache;
-mod identify;
-mod kernel;
+mod callers;
+mod durability;
+mod fuse;
+mod handles;
+pub mod linux;
 pub mod machine;
 mod mount;
+mod names;
 mod node;
+mod pages;
 mod runs;
 mod service;
 mod session;
@@ -27,16 +41,18 @@ mod supervisor;
 use std::io;
 use std::path::PathBuf;
 
-pub use kernel::abi::opcode::name as operation_name;
-pub use kernel::mount_table::{
+pub use durability::exposure::{forget_losses, may_have_lost_changes};
+pub use fuse::abi;
+pub use fuse::abi::opcode::name as operation_name;
+pub use fuse::device::Device;
+pub use fuse::request::Request;
+pub use linux::mount_table::{
     Restrictions, TYPES, abort, connection_at, remount, restrictions_at, sever, type_of,
     writeback_settings,
 };
-pub use kernel::{Device, Request, abi};
 pub use mount::{Mount, MountSettings, resolve};
 pub use node::{Incarnation, NodeSettings, run};
 pub use service::{Ended, Membership, Service};
-pub use session::{forget_losses, may_have_lost_changes};
 pub use supervisor::{abort_if_abandoned, empty_and_abort, supervise};
 
 #[derive(Debug, thiserror::Error)]

@@ -13,12 +13,18 @@ use glockworks_runtime::{now, sleep, timeout};
 use nix::errno::Errno;
 
 use crate::cache::KernelCache;
-use crate::kernel::{Device, Doorstep, OwnMount, mount_table, tuning};
-use crate::machine::{Linux, Machine, blocking, procfs, starvation, users};
+use crate::callers::identify;
+use crate::durability::exposure::Legacy;
+use crate::fuse::device::Device;
+use crate::fuse::doorstep::Doorstep;
+use crate::handles::locked_files::LockedFiles;
+use crate::linux::machine::Linux;
+use crate::linux::own_mount::OwnMount;
+use crate::linux::{blocking, mount_table, procfs, starvation, tuning, users};
+use crate::machine::Machine;
 use crate::service::{Ended, Membership, Service};
-use crate::session::{Legacy, LockedFiles};
 use crate::supervisor::{self, Board, Link};
-use crate::{MountError, Restrictions, identify};
+use crate::{MountError, Restrictions};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(20);
 /// Time for the supervisor of a daemon that has just died to free its mount.

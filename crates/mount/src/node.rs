@@ -14,8 +14,8 @@ use rustc_hash::FxHashSet;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::cache::KernelCache;
-use crate::machine::Lane;
-use crate::machine::starvation::{self, Reliever, Report};
+use crate::linux::blocking::Lane;
+use crate::linux::starvation::{self, Reliever, Report};
 use crate::{Ended, Membership, Mount, MountError, MountSettings};
 
 /// Of the node's memory: once for data read ahead, once for the backlog, and once for the kernel's

@@ -16,10 +16,13 @@ use glockworks_runtime::{now, sleep, timeout, when_woken};
 use nix::errno::Errno;
 
 use crate::MountError;
+use crate::admission::deadlines::Deadlines;
 use crate::cache::KernelCache;
-use crate::kernel::handshake;
+use crate::durability::exposure::Legacy;
+use crate::fuse::handshake;
+use crate::handles::table::Handles;
 use crate::machine::{Machine, Requests};
-use crate::session::{Deadlines, Handles, Legacy, Session, Walks};
+use crate::session::{Session, Walks};
 use crate::supervisor::{self, LEASE_MARGIN, Link};
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);

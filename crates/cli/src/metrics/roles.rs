@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use glockworks_cluster::observer::{Observer, Summary};
 use glockworks_cluster::{MasterReport, View, inspect};
-use glockworks_disk::Traffic;
 use glockworks_runtime::timeout;
+use glockworks_store::Traffic;
 
 use super::Page;
 use crate::wiring::Wiring;

@@ -11,7 +11,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use glockworks_cluster::observer::Observer;
-use glockworks_mount::machine::procfs;
+use glockworks_mount::linux::procfs;
 use glockworks_runtime::{now, sleep};
 
 const LOOK_EVERY: Duration = Duration::from_millis(50);

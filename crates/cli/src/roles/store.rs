@@ -3,8 +3,8 @@
 use std::rc::Rc;
 
 use anyhow::{Result, bail};
-use glockworks_disk::{Store, StoreError, StoreSettings};
 use glockworks_runtime::block_on;
+use glockworks_store::{Store, StoreError, StoreSettings};
 
 use crate::config::{Config, ConfigArgument};
 use crate::metrics;

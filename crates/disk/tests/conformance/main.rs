@@ -10,11 +10,10 @@ use std::process::Command;
 use std::rc::Rc;
 use std::time::Duration;
 
-use glockworks_disk::{
-    DeviceClient, Disk, DiskError, Fencing, Key, MemoryMedium, Store, StoreClient, StoreSettings,
-};
+use glockworks_disk::{DeviceClient, Disk, DiskError, Fencing, Key, MemoryMedium, StoreClient};
 use glockworks_net::Transport;
 use glockworks_runtime::{sleep, timeout};
+use glockworks_store::{Store, StoreSettings};
 use tempfile::{NamedTempFile, TempDir};
 
 use crate::array::Array;

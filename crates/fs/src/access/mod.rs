@@ -7,7 +7,6 @@
 //! A hot inode needs no check at its host. No host changes an inode's owners or permissions, so
 //! they stay as they are for as long as the caller holds the inode's lock, even in deferred mode.
 
-mod announce;
 mod credentials;
 mod rules;
 #[cfg(test)]
@@ -19,12 +18,12 @@ use serde::{Deserialize, Serialize};
 
 pub use self::credentials::{Capabilities, Credentials, Details, Namespace};
 pub use self::rules::Rights;
-use crate::attributes::attributes_of;
+use crate::calls::attributes::attributes_of;
+use crate::coherence::InodeState;
 use crate::interface::{Attributes, InodeId, Result};
-use crate::locking::InodeState;
 use crate::node::Node;
 use crate::setback::Attempt;
-use crate::storage::View;
+use crate::volume::View;
 
 /// All that the rules need to know about an inode.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

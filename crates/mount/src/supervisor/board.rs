@@ -13,9 +13,9 @@ use memmap2::MmapRaw;
 use nix::sys::memfd::{MFdFlags, memfd_create};
 
 use super::kept::Kept;
-use crate::kernel::Doorstep;
+use crate::fuse::doorstep::Doorstep;
+use crate::linux::loan_book::LoanBook;
 use crate::machine::Machine;
-use crate::machine::loan_book::LoanBook;
 
 const LEASE_END: usize = 0;
 const COVERING: usize = 1;

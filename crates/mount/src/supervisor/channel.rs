@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
-use crate::kernel::Request;
+use crate::fuse::request::Request;
 
 /// What a supervisor and its undertaker look after.
 #[derive(Clone, Serialize, Deserialize)]

@@ -14,8 +14,8 @@ use super::channel::{Passed, Report};
 use super::ends;
 use super::kept::Kept;
 use super::purge::Purge;
-use crate::kernel::Request;
-use crate::kernel::abi::{self, TransferIn, opcode};
+use crate::fuse::abi::{self, TransferIn, opcode};
+use crate::fuse::request::Request;
 use crate::machine::Machine;
 
 /// How long a truncate may hold up the writeback, and so the purge, of its file.

@@ -12,8 +12,7 @@ use nix::unistd::Pid;
 
 use super::NAME;
 use super::undertaker::{self, Life, life_of};
-use crate::kernel::{abort_switch, mount_table};
-use crate::machine::procfs;
+use crate::linux::{abort_switch, mount_table, procfs};
 
 /// To the supervisor.
 pub(super) const ORDER: Signal = Signal::SIGUSR2;

@@ -10,7 +10,7 @@ use std::rc::Rc;
 
 use nix::fcntl::{FallocateFlags, fallocate};
 
-use crate::kernel::Request;
+use crate::fuse::request::Request;
 
 const WORD: u64 = size_of::<u64>() as u64;
 

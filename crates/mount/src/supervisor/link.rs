@@ -21,7 +21,8 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 use super::board::{Board, Row};
 use super::channel::{self, Charge, Order, Passed, Report};
 use super::{Starting, ends, last_purge, reap, start_as};
-use crate::kernel::{Device, Request};
+use crate::fuse::device::Device;
+use crate::fuse::request::Request;
 use crate::machine::Machine;
 
 /// The undertaker has no socket to the daemon.

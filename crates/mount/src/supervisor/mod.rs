@@ -50,9 +50,13 @@ pub use self::forcing::{abort_if_abandoned, empty_and_abort};
 pub use self::link::{Link, Listing};
 use self::undertaker::{Life, certain_life_of, life_of};
 use crate::MountError;
-use crate::kernel::abort_switch::AbortSwitch;
-use crate::kernel::{BackgroundLimit, Device, Request, mount_table};
-use crate::machine::{Linux, Machine, Requests, blocking};
+use crate::fuse::background::BackgroundLimit;
+use crate::fuse::device::Device;
+use crate::fuse::request::Request;
+use crate::linux::abort_switch::AbortSwitch;
+use crate::linux::machine::Linux;
+use crate::linux::{blocking, mount_table};
+use crate::machine::{Machine, Requests};
 
 /// Covering begins when this much of the lease is left.
 pub const LEASE_MARGIN: Duration = Duration::from_millis(250);

@@ -17,8 +17,9 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use zerocopy::IntoBytes;
 
 use super::board::{Board, Row};
-use crate::kernel::abi::LengthOut;
-use crate::machine::{Lane, Machine};
+use crate::fuse::abi::LengthOut;
+use crate::linux::blocking::Lane;
+use crate::machine::Machine;
 use crate::runs::{overlap, without};
 
 const PATIENCE: Duration = Duration::from_millis(20);

@@ -8,8 +8,8 @@ use std::rc::Rc;
 use glockworks_cluster::Sentry;
 
 use super::board::Board;
-use crate::kernel::Device;
-use crate::machine::Linux;
+use crate::fuse::device::Device;
+use crate::linux::machine::Linux;
 
 /// The supervisor and the undertaker both do this, since either may be the last. It takes a thread
 /// of its own, which no purge keeps busy.

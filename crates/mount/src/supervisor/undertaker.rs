@@ -17,13 +17,16 @@ use std::time::Duration;
 use glockworks_runtime::{block_on, sleep};
 
 use super::board::Board;
-use super::channel::Charge;
-use super::{LEASE_MARGIN, channel, last_purge, reap, sentry, start_as};
-use crate::kernel::abort_switch::AbortSwitch;
-use crate::kernel::{BackgroundLimit, Device, mount_table};
-use crate::machine::loan_book::LoanBook;
-use crate::machine::procfs::{self, Unseen, status_of};
-use crate::machine::{Linux, Machine, starvation};
+use super::channel::{self, Charge};
+use super::{LEASE_MARGIN, last_purge, reap, sentry, start_as};
+use crate::fuse::background::BackgroundLimit;
+use crate::fuse::device::Device;
+use crate::linux::abort_switch::AbortSwitch;
+use crate::linux::loan_book::LoanBook;
+use crate::linux::machine::Linux;
+use crate::linux::procfs::{self, Unseen, status_of};
+use crate::linux::{mount_table, starvation};
+use crate::machine::Machine;
 
 /// Its name, and its first argument, by which this program knows its part.
 pub const NAME: &str = "undertaker";

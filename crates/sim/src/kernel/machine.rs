@@ -208,7 +208,7 @@ impl Worker for Thread {
         Box::pin(async { Vec::new() })
     }
 
-    fn kill_users(&self, _: glockworks_mount::machine::users::Uses) -> Blocking<'_, Vec<u32>> {
+    fn kill_users(&self, _: glockworks_mount::linux::users::Uses) -> Blocking<'_, Vec<u32>> {
         Box::pin(async { Vec::new() })
     }
 

@@ -10,7 +10,7 @@ use std::process::{Child, Command, Stdio};
 use std::rc::Rc;
 use std::sync::{Arc, Mutex};
 
-use glockworks_mount::machine::{Linux, blocking};
+use glockworks_mount::linux::{Linux, blocking};
 use glockworks_mount::{Device, connection_at};
 use glockworks_sim::kernel::{Answer, Call, Status};
 use memmap2::{MmapOptions, MmapRaw};

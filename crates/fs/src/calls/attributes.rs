@@ -1,0 +1,374 @@
+//! An inode's attributes, plain and extended.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use glockworks_cluster::{Incarnation, Mode};
+use glockworks_format::{
+    BLOCK_BYTES, FileType, Inode, NAME_BYTES_MAX, Time, extended_attributes, inline,
+};
+use glockworks_runtime::wall_clock;
+
+use super::data;
+use super::names::require_sure;
+use crate::access::{Credentials, Rights};
+use crate::coherence::{ALL_PAGES, Held, InodeState};
+use crate::hot::{Work, answer};
+use crate::interface::{
+    AttributeChanges, Attributes, Cacheable, Error, ExtendedAttributeMode, InodeId, NewTime,
+    Timestamp,
+};
+use crate::node::Node;
+use crate::setback::{Attempt, Setback};
+use crate::volume::growth::require_last_page;
+use crate::volume::{Step, Transaction, View};
+
+/// The longest list of names that `listxattr` can return.
+const NAME_LIST_BYTES_MAX: usize = 64 << 10;
+/// Nothing keeps a hot directory's size and times up to date here, so they must not get too old.
+const OUTLINE_LIFE: Duration = Duration::from_secs(1);
+
+/// Who must hear of a change of attributes before it returns.
+pub(crate) enum Audience {
+    Nobody,
+    /// The file has become shorter.
+    Watchers(Vec<Incarnation>),
+    /// The inode has new owners or permissions.
+    Everybody,
+}
+
+/// A change stands even if its call then runs out of time, so its audience is told when this is dropped.
+pub(crate) struct Untold {
+    node: Rc<Node>,
+    inode: InodeId,
+    pub(crate) audience: Audience,
+}
+
+impl Drop for Untold {
+    fn drop(&mut self) {
+        let (node, inode) = (Rc::clone(&self.node), self.inode);
+        match std::mem::replace(&mut self.audience, Audience::Nobody) {
+            Audience::Nobody => {}
+            audience => {
+                self.node.tasks.spawn(async move { _ = node.announce(inode, &audience).await })
+            }
+        }
+    }
+}
+
+pub(crate) fn now() -> Time {
+    let now = wall_clock();
+    Time::new(now.as_secs() as i64, now.subsec_nanos())
+}
+
+/// Stamps a change to a file's data or a directory's names.
+pub(crate) fn touch(inode: &mut Inode) {
+    inode.modified = now();
+    inode.changed = inode.modified;
+}
+
+pub(crate) fn drop_privileges(inode: &mut Inode) {
+    let executable_by_group = inode.mode.get() & libc::S_IXGRP != 0;
+    inode.mode &= !(libc::S_ISUID | if executable_by_group { libc::S_ISGID } else { 0 });
+}
+
+pub(crate) fn is_directory(inode: &Inode) -> bool {
+    inode.file_type() == Some(FileType::Directory)
+}
+
+fn may_be_running(inode: &Inode) -> bool {
+    !is_directory(inode) && (inode.mode.get() & 0o111 != 0 || inode.has_flag(Inode::WAS_EXECUTABLE))
+}
+
+pub(crate) fn attributes_of(inode: &Inode) -> Attributes {
+    let time =
+        |time: Time| Timestamp { seconds: time.seconds.get(), nanoseconds: time.nanoseconds.get() };
+    let allocated_bytes = inode.blocks.get().saturating_mul(BLOCK_BYTES);
+    Attributes {
+        inode: InodeId(inode.id()),
+        parent: is_directory(inode).then(|| InodeId(inode.parent.get())),
+        mode: inode.mode.get(),
+        may_be_running: may_be_running(inode),
+        links: inode.links.get(),
+        user: inode.user.get(),
+        group: inode.group.get(),
+        device: inode.device.get(),
+        size: if is_directory(inode) { allocated_bytes.max(BLOCK_BYTES) } else { inode.size.get() },
+        // Some programs take a file with no blocks to be all holes, but its bytes may be inline.
+        allocated_bytes: allocated_bytes.max(inode.size.get().min(1) * 512),
+        accessed: time(inode.accessed),
+        modified: time(inode.modified),
+        changed: time(inode.changed),
+    }
+}
+
+pub(crate) fn describe(reading: &mut Transaction, inode: InodeId) -> Step<Attributes> {
+    Ok(attributes_of(&require_sure(reading, inode)?))
+}
+
+/// Writing a mapped page back stamps the file, which would undo such a change. So every node's
+/// earlier stores must be written back first.
+fn sets_a_date(changes: &AttributeChanges) -> bool {
+    matches!(changes.modified, Some(NewTime::At(_)))
+}
+
+/// Stops with [`Setback::Changed`] if the change is one that needs an exclusive lock.
+pub(crate) fn change_hosted(
+    change: &mut Transaction,
+    inode: InodeId,
+    changes: &AttributeChanges,
+    last_page: Option<u64>,
+) -> Step<()> {
+    let stored = require_sure(change, inode)?;
+    let changes_access = changes.permissions.or(changes.user).or(changes.group).is_some();
+    let (old, new) = (stored.size.get(), changes.size.unwrap_or(stored.size.get()));
+    if new < old || changes_access || sets_a_date(changes) && !is_directory(&stored) {
+        return Err(Setback::Changed.into());
+    }
+    require_last_page(old, new, |page| last_page == Some(page))?;
+    apply(change, inode, changes)
+}
+
+fn apply(change: &mut Transaction, inode: InodeId, changes: &AttributeChanges) -> Step<()> {
+    require_sure(change, inode)?;
+    if let Some(size) = changes.size {
+        touch(change.inode_mut(inode)?);
+        data::resize(change, inode, size)?;
+    }
+    let stored = change.inode_mut(inode)?;
+    stored.changed = now();
+    if changes.drop_privileges && !is_directory(stored) {
+        drop_privileges(stored);
+    }
+    if let Some(permissions) = changes.permissions {
+        stored.set_flag(Inode::WAS_EXECUTABLE, may_be_running(stored));
+        stored.mode.set(stored.mode.get() & libc::S_IFMT | permissions & !libc::S_IFMT);
+    }
+    stored.user.set(changes.user.unwrap_or(stored.user.get()));
+    stored.group.set(changes.group.unwrap_or(stored.group.get()));
+    let changed = stored.changed;
+    let time = |new| match new {
+        NewTime::Now => changed,
+        NewTime::At(at) => Time::new(at.seconds, at.nanoseconds),
+    };
+    stored.accessed = changes.accessed.map_or(stored.accessed, time);
+    stored.modified = changes.modified.map_or(stored.modified, time);
+    Ok(())
+}
+
+pub(crate) fn extended(reading: &mut Transaction, inode: InodeId, name: &[u8]) -> Step<Bytes> {
+    reading.inode(inode)?;
+    let value = extended_attributes::get(reading, reading.tree(inode), name)?;
+    Ok(value.ok_or(Error::NoSuchAttribute)?.into())
+}
+
+/// The names in one stretch from `position`, and where the next stretch starts.
+pub(crate) fn extended_names(
+    reading: &mut Transaction,
+    inode: InodeId,
+    position: u64,
+) -> Step<(Vec<Bytes>, Option<u64>)> {
+    reading.inode(inode)?;
+    let (tree, mut names, mut next) = (reading.tree(inode), Vec::new(), None);
+    let has_ended = reading.stretch(|blocks| {
+        extended_attributes::scan(blocks, tree, position, |name, following| {
+            names.push(Bytes::copy_from_slice(name));
+            next = following;
+        })
+    })?;
+    Ok((names, next.filter(|_| !has_ended)))
+}
+
+impl Node {
+    pub(crate) async fn describe(self: &Rc<Self>, state: &InodeState) -> Attempt<Attributes> {
+        let mut attributes = answer!(Description, self.perform(state, Work::Describe).await?);
+        if let Some(deferred) = state.deferred() {
+            deferred.described_at.set(glockworks_runtime::now());
+            let seen = deferred.last_seen.note(attributes);
+            // A host does make a directory smaller.
+            if seen.mode & libc::S_IFMT == libc::S_IFREG {
+                attributes = seen;
+            }
+        }
+        Ok(attributes)
+    }
+
+    pub(crate) fn outline(&self, directory: InodeId) -> Option<Attributes> {
+        let deferred = self.inodes.get(directory)?.deferred()?;
+        let is_current = deferred.described_at.get().elapsed() < OUTLINE_LIFE
+            && !self.member.lease_left().is_zero();
+        deferred.last_seen.of_directory().filter(|_| is_current)
+    }
+
+    pub(crate) async fn attributes(
+        self: &Rc<Self>,
+        inode: InodeId,
+    ) -> Attempt<Cacheable<Attributes>> {
+        let describe = async |held: &Held| {
+            let attributes = self.describe(held).await?;
+            Ok(self.cacheable(held, attributes))
+        };
+        match self.unless_size_is_held(inode, Mode::Shared, self.lock(inode, Mode::Shared)).await {
+            Ok(held) => describe(&held?).await,
+            Err(lent) => describe(&lent).await,
+        }
+    }
+
+    pub(crate) async fn set_attributes(
+        self: &Rc<Self>,
+        caller: &Credentials,
+        inode: InodeId,
+        asked: AttributeChanges,
+    ) -> Attempt<(Cacheable<Attributes>, Untold)> {
+        let untold = |audience| Untold { node: Rc::clone(self), inode, audience };
+        let resizes = asked.size.is_some();
+        let mut held = self.lock(inode, Mode::Exclusive).await?;
+        let mut before = self.protection(&held.state).await?;
+        let mut changes = caller.may_change(&before, asked)?;
+        if held.state.is_deferred() {
+            match self.change_at_host(&held.state, changes).await {
+                // A host needs room for a receipt, which the holder of the exclusive lock does not.
+                Err(Setback::Changed | Setback::Failed(Error::NoSpace)) => {}
+                outcome => {
+                    let mut attributes = outcome?;
+                    if let Some(deferred) = held.state.deferred() {
+                        attributes = deferred.last_seen.note(attributes);
+                    }
+                    return Ok((self.cacheable(&held.state, attributes), untold(Audience::Nobody)));
+                }
+            }
+            drop(held);
+            held = self.lock_exactly(inode, Mode::Exclusive).await?;
+            before = self.protection(&held.state).await?;
+            changes = caller.may_change(&before, asked)?;
+        }
+        if sets_a_date(&changes) && !resizes {
+            self.recall_pages(&held.state, ALL_PAGES, true).await;
+        }
+        let changed = self.transact_resizing(&held.state, |change| {
+            let old_size = change.inode(inode)?.size.get();
+            apply(change, inode, &changes)?;
+            Ok((old_size, attributes_of(&change.inode(inode)?)))
+        });
+        let (old_size, attributes) = changed.await?;
+        let mut watchers = self.watchers(&held.state).members();
+        watchers.retain(|&watcher| watcher != self.member.incarnation());
+        // A truncate can only clear set-id bits, and must not wait for every node.
+        let is_news =
+            !resizes && !held.state.only_here.get() && before.must_announce(&(&attributes).into());
+        let audience = if is_news {
+            Audience::Everybody
+        } else if resizes && attributes.size < old_size && !watchers.is_empty() {
+            Audience::Watchers(watchers)
+        } else {
+            Audience::Nobody
+        };
+        let untold = untold(audience);
+        self.commit_if_no_sync_will().await?;
+        Ok((self.cacheable(&held.state, attributes), untold))
+    }
+
+    /// Call with no lock held.
+    pub(crate) async fn announce(&self, inode: InodeId, audience: &Audience) -> Attempt<()> {
+        match audience {
+            Audience::Nobody => Ok(()),
+            Audience::Watchers(watchers) => self.announce_shrink(inode, watchers).await,
+            Audience::Everybody => self.announce_protection(inode).await,
+        }
+    }
+
+    async fn change_at_host(
+        self: &Rc<Self>,
+        state: &InodeState,
+        changes: AttributeChanges,
+    ) -> Attempt<Attributes> {
+        let mut last_page: Option<u64> = None;
+        loop {
+            let pages = last_page.map_or(0..0, |page| page..page + 1);
+            let _pages = self.lock_pages(state, pages, Mode::Exclusive).await?;
+            let work = |serial| Work::SetAttributes { changes, last_page, serial };
+            match self.perform_once(state, work).await {
+                Err(Setback::EndsIn(page)) => last_page = Some(page),
+                outcome => return Ok(answer!(Description, outcome?)),
+            }
+        }
+    }
+
+    pub(crate) async fn read_link(self: &Rc<Self>, inode: InodeId) -> Attempt<Bytes> {
+        let _held = self.lock_exactly(inode, Mode::Shared).await?;
+        self.inspect(View::Current, |reading| match reading.inode(inode)?.file_type() {
+            Some(FileType::SymbolicLink) => Ok(inline::read(reading, reading.tree(inode))?.into()),
+            _ => Err(Error::Invalid.into()),
+        })
+        .await
+    }
+
+    pub(crate) async fn extended_attribute(
+        self: &Rc<Self>,
+        caller: &Credentials,
+        inode: InodeId,
+        name: &[u8],
+    ) -> Attempt<Bytes> {
+        let held = self.lock(inode, Mode::Shared).await?;
+        self.check(caller, &held, |it, file| it.may_use_extended(file, name, Rights::READ)).await?;
+        let work = Work::ExtendedAttribute(Bytes::copy_from_slice(name));
+        Ok(answer!(Bytes, self.perform(&held, work).await?))
+    }
+
+    /// Stops early if there are more than Linux can list, since the caller will refuse them anyway.
+    pub(crate) async fn extended_attribute_names(
+        self: &Rc<Self>,
+        inode: InodeId,
+    ) -> Attempt<Vec<Bytes>> {
+        let (mut names, mut listed_bytes, mut next) = (Vec::new(), 0, Some(0));
+        while let Some(position) = next.filter(|_| listed_bytes <= NAME_LIST_BYTES_MAX) {
+            let held = self.lock(inode, Mode::Shared).await?;
+            let (work, found) = (Work::ExtendedAttributeNames { position }, names.len());
+            let (more, following) = answer!(Names, self.perform(&held, work).await?);
+            names.extend(more);
+            // Ordinary users are not shown trusted names, so those must not crowd out the rest.
+            let shown = names[found..].iter().filter(|name| !name.starts_with(b"trusted."));
+            listed_bytes += shown.map(|name| name.len() + 1).sum::<usize>();
+            next = following;
+        }
+        Ok(names)
+    }
+
+    /// Sets an extended attribute, or with no `value` removes it.
+    pub(crate) async fn change_extended_attribute(
+        self: &Rc<Self>,
+        caller: &Credentials,
+        inode: InodeId,
+        name: &[u8],
+        value: Option<&[u8]>,
+        mode: ExtendedAttributeMode,
+    ) -> Attempt<()> {
+        let too_long =
+            value.is_some_and(|value| value.len() > extended_attributes::VALUE_BYTES_MAX);
+        if name.is_empty() || name.len() > NAME_BYTES_MAX || too_long {
+            return Err(Error::Invalid.into());
+        }
+        let held = self.lock_exactly(inode, Mode::Exclusive).await?;
+        self.check(caller, &held, |it, file| it.may_use_extended(file, name, Rights::WRITE))
+            .await?;
+        self.transact(|change| {
+            change.inode(inode)?;
+            let tree = change.tree(inode);
+            match (extended_attributes::contains(change, tree, name)?, mode, value) {
+                (true, ExtendedAttributeMode::CreateOnly, _) => return Err(Error::Exists.into()),
+                (false, ExtendedAttributeMode::ReplaceOnly, _) | (false, _, None) => {
+                    return Err(Error::NoSuchAttribute.into());
+                }
+                (true, _, None) => _ = extended_attributes::remove(change, tree, name)?,
+                (_, _, Some(value)) => {
+                    extended_attributes::set(change, tree, name, value)?.or(Err(Error::NoSpace))?;
+                }
+            }
+            change.inode_mut(inode)?.changed = now();
+            Ok(())
+        })
+        .await?;
+        Ok(self.commit_if_no_sync_will().await?)
+    }
+}

@@ -1,0 +1,220 @@
+//! The second half of a punch or a zeroing, which makes the range read as zeros.
+//!
+//! The caller may have been told of success by then, so this must not fail. The first half rehearses
+//! it, and reports what stands in its way. Whatever gets in its way later is waited out or worked round.
+
+use std::ops::{ControlFlow, Range};
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use glockworks_cluster::Kind;
+use glockworks_format::extents::{self, Extent};
+use glockworks_format::inline;
+use glockworks_runtime::sleep;
+
+use super::unwritten::{BLOCKS_PER_TRANSACTION, ZEROS};
+use super::{cut_out, regular_file};
+use crate::coherence::lock_of;
+use crate::interface::{Error, InodeId, PAGE_BYTES, Result, SpaceChange};
+use crate::node::Node;
+use crate::setback::Attempt;
+use crate::volume::contents::{page_contents, store_pages};
+use crate::volume::{Step, Stop, Transaction, Want};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+/// How the pages that lie wholly within the range lose their contents.
+#[derive(Clone, Copy)]
+enum Method {
+    Free,
+    /// They keep their blocks, so a zeroing keeps the space that its first half has set aside.
+    MarkUnwritten,
+    /// Either of the others may need a new tree node. This needs no room at all.
+    Overwrite,
+}
+
+impl Method {
+    fn of(kind: SpaceChange) -> Self {
+        if matches!(kind, SpaceChange::Zero { .. }) { Self::MarkUnwritten } else { Self::Free }
+    }
+}
+
+/// Zeroes `bytes`, which lie within one page, where they are.
+fn zero_part(change: &mut Transaction, inode: InodeId, bytes: Range<u64>) -> Step<()> {
+    let (page, size) = (bytes.start / PAGE_BYTES, regular_file(change, inode)?.size.get());
+    if bytes.start < bytes.end.min(size)
+        && let Some(mut contents) = page_contents(change, inode, page, size)?
+    {
+        let (start, tree) = (page * PAGE_BYTES, change.tree(inode));
+        contents[(bytes.start - start) as usize..(bytes.end - start) as usize].fill(0);
+        match if page == 0 { inline::read(change, tree)?.len() } else { 0 } {
+            0 => store_pages(change, inode, page, vec![(contents.freeze(), true)])?,
+            length => inline::write(change, tree, &contents[..length])?,
+        }
+    }
+    Ok(())
+}
+
+/// The first written extents of `pages`, whole, and the page from which to look for more.
+fn written_extents(
+    reading: &mut Transaction,
+    inode: InodeId,
+    pages: &Range<u64>,
+) -> Step<(Vec<Extent>, u64)> {
+    let (tree, mut written, mut next) = (reading.tree(inode), Vec::new(), pages.start);
+    let most = reading.scattered_items_max();
+    let has_ended = reading.stretch(|blocks| {
+        extents::scan(blocks, tree, pages.clone(), |extent| {
+            written.extend((!extent.unwritten).then_some(extent));
+            next = extent.logical_end().min(pages.end);
+            if written.len() < most { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        })
+    })?;
+    let next = if has_ended && written.len() < most { pages.end } else { next };
+    Ok((written, next))
+}
+
+/// Call before a file of `size` grows over the pages up to `end` without writing them.
+///
+/// A full volume can leave written blocks past a file's end: see [`super::unwritten`]. An append goes
+/// into those before its record is durable, so a crash can leave its bytes there.
+pub(crate) fn require_zeros_up_to(
+    change: &mut Transaction,
+    inode: InodeId,
+    size: u64,
+    end: u64,
+) -> Step<()> {
+    let (first, zeroed) = (size.div_ceil(PAGE_BYTES), &change.zeroed_pages);
+    if first >= end || zeroed.start <= first && end <= zeroed.end {
+        return Ok(());
+    }
+    let (written, next) = written_extents(change, inode, &(first..end))?;
+    match written.is_empty() && next == end {
+        true => Ok(()),
+        false => Err(Stop::Wants(Want::Zeros { inode, first, end })),
+    }
+}
+
+/// Clears some of `pages`, from their start. Returns the page to go on from.
+fn clear_pages(
+    change: &mut Transaction,
+    inode: InodeId,
+    pages: Range<u64>,
+    method: Method,
+) -> Step<u64> {
+    let tree = change.tree(inode);
+    match method {
+        Method::Free => {
+            if pages.contains(&0) {
+                inline::write(change, tree, &[])?;
+            }
+            cut_out(change, inode, pages.clone())?;
+            Ok(pages.end)
+        }
+        Method::MarkUnwritten => {
+            let (written, next) = written_extents(change, inode, &pages)?;
+            for extent in written {
+                extents::mark_unwritten(change, tree, extent, &pages)?;
+            }
+            Ok(next)
+        }
+        Method::Overwrite => {
+            if pages.contains(&0) {
+                zero_part(change, inode, 0..PAGE_BYTES)?;
+            }
+            let (written, next) = written_extents(change, inode, &pages)?;
+            let first = written.first().map_or(next, |it| it.logical.max(pages.start));
+            let some = first..next.min(first + BLOCKS_PER_TRANSACTION);
+            for piece in written.into_iter().filter_map(|extent| extent.clip(&some)) {
+                let zeros = vec![(Bytes::from_static(&ZEROS), false); piece.length as usize];
+                store_pages(change, inode, piece.logical, zeros)?;
+            }
+            Ok(some.end)
+        }
+    }
+}
+
+/// Clears both edges of `bytes` and some of the pages between. Returns what is left to clear.
+fn clear_some(
+    change: &mut Transaction,
+    inode: InodeId,
+    bytes: &Range<u64>,
+    method: Method,
+) -> Step<Range<u64>> {
+    change.may_use_reserve = true;
+    let whole = bytes.start.div_ceil(PAGE_BYTES)..bytes.end / PAGE_BYTES;
+    let head_end = (whole.start * PAGE_BYTES).min(bytes.end);
+    zero_part(change, inode, bytes.start..head_end)?;
+    zero_part(change, inode, (whole.end * PAGE_BYTES).max(head_end)..bytes.end)?;
+    let next = match whole.is_empty() {
+        true => whole.end,
+        false => clear_pages(change, inode, whole.clone(), method)?,
+    };
+    Ok(next * PAGE_BYTES..whole.end * PAGE_BYTES)
+}
+
+impl Node {
+    /// Needs no room. Another call may make the file longer meanwhile, and its bytes are spared.
+    pub(crate) async fn zero_past_the_end(
+        self: &Rc<Self>,
+        inode: InodeId,
+        mut pages: Range<u64>,
+    ) -> Attempt<()> {
+        while !pages.is_empty() {
+            let step = |change: &mut Transaction| {
+                let size = regular_file(change, inode)?.size.get();
+                match size.div_ceil(PAGE_BYTES).max(pages.start)..pages.end {
+                    left if left.is_empty() => Ok(pages.end),
+                    left => clear_pages(change, inode, left, Method::Overwrite),
+                }
+            };
+            pages.start = self.transact(step).await?;
+        }
+        Ok(())
+    }
+
+    /// Changes nothing, but fails as [`Self::clear`] would now, and fetches what that will need.
+    pub(super) async fn rehearse_clearing(
+        self: &Rc<Self>,
+        inode: InodeId,
+        bytes: &Range<u64>,
+        kind: SpaceChange,
+    ) -> Attempt<()> {
+        let rehearse = |change: &mut Transaction| {
+            change.is_rehearsal = true;
+            clear_some(change, inode, bytes, Method::of(kind)).map(drop)
+        };
+        self.transact(rehearse).await
+    }
+
+    /// The caller has the hold that [`Self::change_space`] returned.
+    pub(crate) async fn clear(
+        self: &Rc<Self>,
+        inode: InodeId,
+        mut bytes: Range<u64>,
+        kind: SpaceChange,
+    ) -> Result<()> {
+        let mut method = Method::of(kind);
+        while !bytes.is_empty() {
+            let step = |change: &mut Transaction| clear_some(change, inode, &bytes, method);
+            let attempt = async || {
+                let rest = self.transact(step).await?;
+                self.commit_if_no_sync_will().await?;
+                Ok(rest)
+            };
+            match self.call_patiently(attempt).await {
+                Ok(rest) => {
+                    (bytes, method) = (rest, Method::of(kind));
+                    self.member.note_progress(lock_of(Kind::Inode, inode), self.next_number());
+                }
+                Err(Error::NoSpace) if !matches!(method, Method::Overwrite) => {
+                    method = Method::Overwrite;
+                }
+                Err(Error::Unavailable(_)) => sleep(RETRY_PAUSE).await,
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,58 @@
+//! Opening and closing.
+
+use std::rc::Rc;
+
+use glockworks_cluster::{Kind, Mode};
+use glockworks_format::Inode;
+
+use crate::access::{Credentials, Rights};
+use crate::coherence::lock_of;
+use crate::interface::{Error, InodeId, Opened};
+use crate::node::Node;
+use crate::setback::Attempt;
+use crate::volume::View;
+
+impl Node {
+    pub(crate) async fn open(
+        self: &Rc<Self>,
+        caller: &Credentials,
+        inode: InodeId,
+        wanted: Rights,
+    ) -> Attempt<Opened> {
+        let held = self.lock(inode, Mode::Shared).await?;
+        let size = match held.deferred() {
+            Some(_) if self.upper.is_watching(inode) => self.start_watching(&held).await?,
+            // An inode is freed only under an exclusive lock, so one answer holds for the deferral.
+            Some(deferred) => match deferred.last_seen.get() {
+                Some(seen) => seen.size,
+                None => self.describe(&held).await?.size,
+            },
+            None => {
+                let stored = self.inspect(View::Current, |reading| reading.inode(inode)).await?;
+                if stored.has_flag(Inode::DYING) {
+                    return Err(Error::Stale.into());
+                }
+                stored.size.get()
+            }
+        };
+        self.check(caller, &held, |caller, file| caller.may_access(file, wanted)).await?;
+        held.opens.update(|opens| opens + 1);
+        Ok(Opened { contended: held.is_deferred(), size })
+    }
+
+    pub(crate) fn close(self: &Rc<Self>, inode: InodeId) {
+        let Some(state) = self.inodes.get(inode) else { return };
+        state.opens.update(|opens| opens.saturating_sub(1));
+        if (state.opens.get() == 0 || !self.upper.is_watching(inode))
+            && state.watch_holder.take().is_some()
+        {
+            // While it stayed cached, whoever grew the file would wait for this node.
+            drop(self.member.release(lock_of(Kind::Watch, inode)));
+        }
+        if state.opens.get() == 0 {
+            self.linger_if_closed(&state);
+            self.inodes.remove_if_unused(&state);
+            self.give_back_pages(state);
+        }
+    }
+}

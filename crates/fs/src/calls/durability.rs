@@ -1,0 +1,87 @@
+//! Making changes durable, and saying which ones never will be.
+//!
+//! A change that has been answered waits in one of two places: in a commit of this node's journal,
+//! or, for pages of a hot file, in the outbox to its host. Everything else that a host answers is
+//! durable already. So those two places are all that a fencing can take away, and all that a sync
+//! must wait for once no other node has the inode to itself.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use glockworks_cluster::Mode;
+
+use crate::interface::{Error, InodeId};
+use crate::node::Node;
+use crate::setback::Attempt;
+use crate::volume::Owner;
+
+/// Why a host refused pages that this node had accepted. Each is reported once.
+#[derive(Default)]
+pub(crate) struct Refusals(RefCell<BTreeMap<InodeId, Error>>);
+
+impl Refusals {
+    pub(crate) fn note(&self, inode: InodeId, error: Error) {
+        self.0.borrow_mut().insert(inode, error);
+    }
+}
+
+impl Node {
+    pub(crate) fn is_durable(&self, inode: InodeId) -> bool {
+        match self.inodes.get(inode).and_then(|state| state.deferred()) {
+            // If this node is the host, its journal holds only work that it has not answered.
+            Some(deferred) => deferred.outbox.is_empty(),
+            None => self.storage.is_committed(Owner::Inode(inode)),
+        }
+    }
+
+    pub(crate) fn tell_if_durable(&self, inode: InodeId) {
+        if self.is_durable(inode) && !self.refusals.0.borrow().contains_key(&inode) {
+            self.upper.note_durable(inode);
+        }
+    }
+
+    /// Another node can have uncommitted changes only under the inode's exclusive lock, and commits
+    /// them before it shares that. If the lock is here in any mode, even on its way out, no master
+    /// is needed.
+    pub(crate) async fn sync(self: &Rc<Self>, inode: InodeId) -> Attempt<()> {
+        if self.inodes.get(inode).is_some_and(|state| state.mode() != Mode::Unlocked) {
+            self.confirm_lease().await;
+        } else {
+            drop(self.lock(inode, Mode::Shared).await?);
+        }
+        self.sync_own(inode).await
+    }
+
+    /// Needs no lock: what came from other nodes was durable before it came.
+    pub(crate) async fn sync_own(self: &Rc<Self>, inode: InodeId) -> Attempt<()> {
+        match self.inodes.get(inode).and_then(|state| state.deferred()) {
+            Some(deferred) => deferred.outbox.drain().await,
+            None => self.storage.commit(Owner::Inode(inode)).await?,
+        }
+        self.tell_if_durable(inode);
+        self.refusals.0.borrow_mut().remove(&inode).map_or(Ok(()), |error| Err(error.into()))
+    }
+
+    pub(crate) async fn sync_all(self: &Rc<Self>) -> Attempt<()> {
+        for deferred in self.inodes.all().iter().filter_map(|state| state.deferred()) {
+            deferred.outbox.drain().await;
+        }
+        Ok(self.storage.commit_all().await?)
+    }
+
+    /// Call after a change, with its locks still held, so that the answer is still true when it is given.
+    pub(crate) async fn commit_if_no_sync_will(&self) -> Result<(), Error> {
+        if self.upper.passes_syncs_on() { Ok(()) } else { self.storage.commit_all().await }
+    }
+
+    pub(crate) fn take_losses(&self) -> Vec<(InodeId, Error)> {
+        let mut losses = self.refusals.0.take();
+        if self.has_ended() {
+            let in_use = self.inodes.all().into_iter().map(|state| state.id);
+            let pending = in_use.chain(self.storage.uncommitted_inodes());
+            losses.extend(pending.filter(|&it| !self.is_durable(it)).map(|it| (it, Error::Fenced)));
+        }
+        losses.into_iter().collect()
+    }
+}

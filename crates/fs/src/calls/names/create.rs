@@ -1,0 +1,233 @@
+//! New names, for new inodes and for old ones.
+
+use std::rc::Rc;
+
+use bytes::Bytes;
+use glockworks_cluster::{Deferral, Mode};
+use glockworks_format::{FileType, Inode, inline};
+
+use super::{Child, check_name, links, require_sure};
+use crate::access::Credentials;
+use crate::calls::attributes::{attributes_of, is_directory, now, touch};
+use crate::coherence::{InodeState, LockSet};
+use crate::hot::Work;
+use crate::interface::{Attributes, Entry, Error, InodeId, NewInode};
+use crate::node::Node;
+use crate::setback::{Attempt, Setback};
+use crate::volume::{Step, Transaction, View, entries, space};
+
+/// Makes an inode whose count does not yet include its name.
+fn make_inode(
+    change: &mut Transaction,
+    inode: InodeId,
+    new: &NewInode,
+    parent: &Attributes,
+) -> Step<()> {
+    if !space::claim_inode(change, inode)? {
+        return Err(Setback::Changed.into());
+    }
+    let geometry = change.geometry;
+    let sector = change.create_block(geometry.inode_place(inode.0))?;
+    set_attributes(Inode::initialize(sector, geometry, inode.0, new.mode), new, parent);
+    if !new.link_target.is_empty() {
+        inline::write(change, change.tree(inode), &new.link_target)?;
+    }
+    Ok(())
+}
+
+fn set_attributes(stored: &mut Inode, new: &NewInode, parent: &Attributes) {
+    let inherits = parent.mode & libc::S_ISGID;
+    stored.mode.set(new.mode);
+    stored.user.set(new.user);
+    stored.group.set(if inherits != 0 { parent.group } else { new.group });
+    stored.device.set(new.device);
+    stored.size.set(new.link_target.len() as u64);
+    touch(stored);
+    stored.accessed = stored.modified;
+    if is_directory(stored) {
+        stored.mode |= inherits;
+        stored.links.set(1);
+        stored.parent.set(parent.inode.0);
+    }
+}
+
+/// Both halves of a new name.
+fn add_name(
+    change: &mut Transaction,
+    (parent, name): (InodeId, &[u8]),
+    inode: InodeId,
+) -> Step<Attributes> {
+    let stored = change.inode_mut(inode)?;
+    stored.links.set(stored.links.get().checked_add(1).ok_or(Error::TooManyLinks)?);
+    let attributes = attributes_of(stored);
+    let child = Child { inode, file_type: attributes.mode & libc::S_IFMT };
+    entries::set(change, parent, name, Some(child))?;
+    Ok(attributes)
+}
+
+fn prepare_to_link(change: &mut Transaction, inode: InodeId) -> Step<()> {
+    match require_sure(change, inode)? {
+        stored if is_directory(&stored) => Err(Error::NotPermitted.into()),
+        stored if stored.links == 0 => Err(Error::NotFound.into()),
+        stored if stored.links == u32::MAX => Err(Error::TooManyLinks.into()),
+        _ => {
+            change.inode_mut(inode)?.changed = now();
+            Ok(())
+        }
+    }
+}
+
+fn require_vacant(reading: &mut Transaction, parent: InodeId, name: &[u8]) -> Step<()> {
+    entries::find(reading, parent, name)?.map_or(Ok(()), |_| Err(Error::Exists.into()))
+}
+
+impl Node {
+    pub(crate) async fn create(
+        self: &Rc<Self>,
+        caller: &Credentials,
+        parent: InodeId,
+        name: &[u8],
+        new: &NewInode,
+        open: bool,
+    ) -> Attempt<Entry> {
+        check_name(name)?;
+        FileType::of_mode(new.mode).ok_or(Error::Invalid)?;
+        if new.link_target.len() >= inline::BYTES_MAX {
+            return Err(Error::NameTooLong.into());
+        }
+        let _gate = self.pass_gate(parent).await?;
+        let inode = self.next_inode().await?;
+        // Nobody else knows of this lock, so it is outside the order.
+        let held = self.lock_exactly(inode, Mode::Exclusive).await?;
+        let directory = self.lock(parent, Mode::Exclusive).await?;
+        held.only_here.set(true);
+        let new = &match caller.may_create(&self.protection(&directory).await?, new) {
+            Ok(new) => new,
+            Err(refusal) => {
+                self.return_unused_inode(inode);
+                return Err(self.explain_refusal(caller, &directory, name, refusal).await?.into());
+            }
+        };
+        let attributes = if directory.is_deferred() {
+            Box::pin(self.create_through_host(&directory, name, inode, new)).await?
+        } else {
+            let created = self.transact(|change| {
+                require_vacant(change, parent, name)?;
+                let above = attributes_of(&change.inode(parent)?);
+                make_inode(change, inode, new, &above)?;
+                add_name(change, (parent, name), inode)
+            });
+            created.await.inspect_err(|setback| {
+                if matches!(setback, Setback::Failed(_)) {
+                    self.return_unused_inode(inode);
+                }
+            })?
+        };
+        directory.modified_seconds.set(attributes.changed.seconds);
+        self.commit_if_no_sync_will().await?;
+        held.opens.update(|opens| opens + u32::from(open));
+        Ok(self.cacheable_name(&directory, self.cacheable(&held, attributes)))
+    }
+
+    /// A caller who may search the directory learns that the name exists, rather than that it may
+    /// not be made. `O_CREAT` then opens the file.
+    async fn explain_refusal(
+        self: &Rc<Self>,
+        caller: &Credentials,
+        directory: &InodeState,
+        name: &[u8],
+        refusal: Error,
+    ) -> Attempt<Error> {
+        self.check(caller, directory, Credentials::may_search).await?;
+        Ok(if Box::pin(self.find(directory, name)).await?.is_some() {
+            Error::Exists
+        } else {
+            refusal
+        })
+    }
+
+    async fn create_through_host(
+        self: &Rc<Self>,
+        parent: &InodeState,
+        name: &[u8],
+        inode: InodeId,
+        new: &NewInode,
+    ) -> Attempt<Attributes> {
+        let above = match parent.deferred().and_then(|deferred| deferred.last_seen.get()) {
+            Some(seen) => seen,
+            None => self.describe(parent).await?,
+        };
+        let made = self.transact(|change| {
+            make_inode(change, inode, new, &above)?;
+            // Read first, since a long unsure link takes a block for the moment.
+            let made = change.inode(inode)?;
+            links::add_unsure(change, inode, (parent.id, name))?;
+            Ok(made)
+        });
+        let attributes = attributes_of(&made.await?);
+        let child = Child { inode, file_type: attributes.mode & libc::S_IFMT };
+        let work = Work::Insert { name: Bytes::copy_from_slice(name), child };
+        self.change_name_at_host(parent, inode, work, true).await?;
+        self.remember_name(parent, name, child);
+        Ok(Attributes { links: attributes.links + 1, ..attributes })
+    }
+
+    pub(crate) async fn link(
+        self: &Rc<Self>,
+        caller: &Credentials,
+        inode: InodeId,
+        parent: InodeId,
+        name: &[u8],
+    ) -> Attempt<Entry> {
+        check_name(name)?;
+        let _gate = self.pass_gate(parent).await?;
+        let mut locks = LockSet::default();
+        self.lock_more(&mut locks, [(parent, Deferral::Accept), (inode, Deferral::Refuse)]).await?;
+        let directory = locks.get(parent);
+        let (file, above) =
+            (self.protection(locks.get(inode)).await?, self.protection(directory).await?);
+        if let Err(refusal) = caller.may_link(&file).and_then(|()| caller.may_change_names(&above))
+        {
+            return Err(self.explain_refusal(caller, directory, name, refusal).await?.into());
+        }
+        let hosted = match directory.deferred() {
+            Some(_) => Some(Box::pin(self.link_through_host(directory, name, inode)).await),
+            None => None,
+        };
+        let link = |change: &mut Transaction| {
+            require_vacant(change, parent, name)?;
+            prepare_to_link(change, inode)?;
+            add_name(change, (parent, name), inode)
+        };
+        let attributes = match hosted {
+            // As the host, this node has no doubt to find room for.
+            None | Some(Err(Setback::Failed(Error::NoSpace))) => {
+                self.transact_on(&locks, link).await?
+            }
+            Some(linked) => linked?,
+        };
+        self.commit_if_no_sync_will().await?;
+        Ok(self.cacheable_name(locks.get(parent), self.cacheable(locks.get(inode), attributes)))
+    }
+
+    async fn link_through_host(
+        self: &Rc<Self>,
+        parent: &InodeState,
+        name: &[u8],
+        inode: InodeId,
+    ) -> Attempt<Attributes> {
+        // The host would take a name that the inode has already for this very work, done before.
+        if self.find(parent, name).await?.is_some() {
+            return Err(Error::Exists.into());
+        }
+        let doubt = self.transact(|change| {
+            prepare_to_link(change, inode)?;
+            links::add_unsure(change, inode, (parent.id, name))?;
+            Ok(change.inode(inode)?.mode.get() & libc::S_IFMT)
+        });
+        let child = Child { inode, file_type: doubt.await? };
+        let work = Work::Insert { name: Bytes::copy_from_slice(name), child };
+        self.change_name_at_host(parent, inode, work, true).await?;
+        self.inspect(View::Current, |reading| Ok(attributes_of(&reading.inode(inode)?))).await
+    }
+}

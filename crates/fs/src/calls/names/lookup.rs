@@ -1,0 +1,120 @@
+//! Finding and listing names.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use glockworks_cluster::Mode;
+
+use super::{Child, check_name};
+use crate::access::Credentials;
+use crate::coherence::InodeState;
+use crate::hot::{Work, answer};
+use crate::interface::{Attributes, Cacheable, Error, InodeId, Listed};
+use crate::node::Node;
+use crate::setback::{Attempt, Setback};
+
+/// A directory that is never where its name is may be damaged, and must not hold a lookup for good.
+const MOST_MOVES: u32 = 16;
+
+impl Node {
+    /// The caller holds the directory's lock.
+    pub(super) async fn find(
+        self: &Rc<Self>,
+        parent: &InodeState,
+        name: &[u8],
+    ) -> Attempt<Option<Child>> {
+        if let Some(child) = self.known_child(parent, name) {
+            return Ok(Some(child));
+        }
+        Ok(answer!(Found, self.perform(parent, Work::Find(Bytes::copy_from_slice(name))).await?))
+    }
+
+    pub(crate) async fn lookup(
+        self: &Rc<Self>,
+        caller: &Credentials,
+        parent: InodeId,
+        name: &[u8],
+    ) -> Attempt<Cacheable<Option<Cacheable<Attributes>>>> {
+        check_name(name)?;
+        let (mut gone, mut moved) = (None, 0);
+        loop {
+            let held = self.lock(parent, Mode::Shared).await?;
+            self.check(caller, &held, Credentials::may_search).await?;
+            let (directory, demotes) = (Rc::clone(&held.state), held.demotes());
+            let asked_at = self.next_number();
+            let Some(child) = self.find(&held, name).await? else {
+                return Ok(self.cacheable_name(&held, None));
+            };
+            // The order of locks is by id, so the directory's cannot be kept.
+            drop(held);
+            directory.scout.note_lookup();
+            if self.inodes.get(child.inode).is_none() {
+                self.note_cold_lookup(&directory);
+            }
+            let held = self.lock(child.inode, Mode::Shared).await?;
+            let seen = held
+                .deferred()
+                .and_then(|it| it.last_seen.of_plain_file().or(it.last_seen.of_directory()));
+            let described = match seen {
+                Some(seen) => Ok(seen),
+                None => self.describe(&held).await,
+            };
+            let attributes = match described {
+                // The caller would take the directory back to where it has just come from.
+                Ok(attributes)
+                    if attributes.parent.is_some_and(|it| it != parent)
+                        && attributes.links > 0
+                        && moved < MOST_MOVES =>
+                {
+                    moved += 1;
+                    continue;
+                }
+                Ok(attributes) if attributes.links > 0 => attributes,
+                // The name went meanwhile. If it still stands for the same dead inode, it is damage.
+                Ok(_) | Err(Setback::Failed(Error::Stale)) if gone != Some(child) => {
+                    gone = Some(child);
+                    continue;
+                }
+                Ok(_) | Err(Setback::Failed(Error::Stale)) => {
+                    let place = self.geometry.inode_place(child.inode.0);
+                    return Err(place.damage("is deleted or missing, yet has a name").into());
+                }
+                Err(setback) => return Err(setback),
+            };
+            let is_steady = held.name.is_steady_since(asked_at);
+            if is_steady {
+                self.remember_name(&directory, name, child);
+            } else if held.is_deferred() && directory.is_deferred() && self.is_far() {
+                self.find_again_soon(parent, name, child);
+            }
+            let mut entry =
+                self.cacheable_name(&directory, Some(self.cacheable(&held, attributes)));
+            if directory.demotes() != demotes {
+                entry.keep_for = Duration::ZERO;
+            }
+            return Ok(entry);
+        }
+    }
+
+    pub(crate) async fn resolve(
+        self: &Rc<Self>,
+        parent: InodeId,
+        name: &[u8],
+    ) -> Attempt<Option<InodeId>> {
+        let held = self.lock(parent, Mode::Shared).await?;
+        Ok(self.find(&held, name).await?.map(|child| child.inode))
+    }
+
+    pub(crate) async fn list(
+        self: &Rc<Self>,
+        directory: InodeId,
+        position: u64,
+        limit: usize,
+    ) -> Attempt<Vec<Listed>> {
+        let held = self.lock(directory, Mode::Shared).await?;
+        held.scout.note_listing(position);
+        let work = Work::List { position, limit: limit.min(4096) };
+        Ok(answer!(Listed, self.perform(&held, work).await?))
+    }
+}

@@ -1,0 +1,117 @@
+//! Taking a name away. The inode itself is left to the reaper.
+
+use std::rc::Rc;
+
+use bytes::Bytes;
+use glockworks_cluster::Deferral;
+
+use super::{Child, check_name, links, require_sure};
+use crate::access::Credentials;
+use crate::coherence::{InodeState, LockSet};
+use crate::hot::Work;
+use crate::interface::{Error, InodeId, Result, Unlinked};
+use crate::node::Node;
+use crate::setback::{Attempt, Setback};
+use crate::volume::{View, entries};
+
+/// Whether `child` is of a type that a call meant for directories, or for the rest, can remove.
+pub(super) fn check_type(child: Child, directory_expected: bool) -> Result<()> {
+    match (child.is_directory(), directory_expected) {
+        (true, false) => Err(Error::IsDirectory),
+        (false, true) => Err(Error::NotDirectory),
+        _ => Ok(()),
+    }
+}
+
+pub(super) fn check_expected(found: Option<Child>, expected: Option<InodeId>) -> Result<()> {
+    let is_met = expected.is_none() || expected == found.map(|child| child.inode);
+    if is_met { Ok(()) } else { Err(Error::Unexpected) }
+}
+
+impl Node {
+    /// What `child` will be once it has lost a name. The caller holds its lock.
+    pub(super) async fn once_unlinked(self: &Rc<Self>, child: Child) -> Attempt<Unlinked> {
+        let stored = self.inspect(View::Current, |at| require_sure(at, child.inode)).await?;
+        let has_other_names = !child.is_directory() && stored.links.get() > 1;
+        Ok(Unlinked { inode: child.inode, has_other_names })
+    }
+
+    /// Once the child is locked, a name that stands for it will go on doing so.
+    pub(super) async fn confirm_name(
+        self: &Rc<Self>,
+        parent: &InodeState,
+        name: &[u8],
+        child: Child,
+    ) -> Attempt<()> {
+        if self.find(parent, name).await? == Some(child) { Ok(()) } else { Err(Setback::Changed) }
+    }
+
+    pub(crate) async fn remove(
+        self: &Rc<Self>,
+        caller: &Credentials,
+        parent: InodeId,
+        name: &[u8],
+        directory_expected: bool,
+        expected: Option<InodeId>,
+    ) -> Attempt<Unlinked> {
+        check_name(name)?;
+        match self.remove_at_once(caller, parent, name, directory_expected, expected).await {
+            // Earlier deletions have used up the reserve, and give it back when they are reaped.
+            Err(Setback::Failed(Error::NoSpace)) => {
+                self.wait_for_reaper().await;
+                Box::pin(self.remove_at_once(caller, parent, name, directory_expected, expected))
+                    .await
+            }
+            outcome => outcome,
+        }
+    }
+
+    async fn remove_at_once(
+        self: &Rc<Self>,
+        caller: &Credentials,
+        parent: InodeId,
+        name: &[u8],
+        directory_expected: bool,
+        expected: Option<InodeId>,
+    ) -> Attempt<Unlinked> {
+        let _gate = self.pass_gate(parent).await?;
+        let mut locks = LockSet::default();
+        self.lock_more(&mut locks, [(parent, Deferral::Accept)]).await?;
+        self.check(caller, locks.get(parent), Credentials::may_search).await?;
+        let child = self.find(locks.get(parent), name).await?.ok_or(Error::NotFound)?;
+        self.lock_more(&mut locks, [(child.inode, Deferral::Refuse)]).await?;
+        let directory = locks.get(parent);
+        self.confirm_name(directory, name, child).await?;
+        self.check_removal(caller, directory, locks.get(child.inode)).await?;
+        // Where several errors apply, Linux gives those about permissions first.
+        check_type(child, directory_expected)?;
+        check_expected(Some(child), expected)?;
+        let unlinked = self.once_unlinked(child).await?;
+        self.warn_of_removal(&locks, child).await;
+        let _changing = self.changing_names(&locks, [child.inode]);
+
+        if directory.is_deferred() {
+            let doubt = self.transact(|at| links::make_unsure(at, child.inode, (parent, name)));
+            match doubt.await {
+                Ok(()) => {
+                    let work = Work::Remove { name: Bytes::copy_from_slice(name), child };
+                    self.change_name_at_host(directory, child.inode, work, false).await?;
+                    self.announce_removal(&locks, parent, child).await?;
+                    self.commit_if_no_sync_will().await?;
+                    return Ok(unlinked);
+                }
+                // As the host, this node has no doubt to find room for.
+                Err(Setback::Failed(Error::NoSpace)) => {}
+                Err(setback) => return Err(setback),
+            }
+        }
+        self.transact_on(&locks, |change| {
+            links::drop_link(change, child.inode)?;
+            entries::set(change, parent, name, None)
+        })
+        .await?;
+        self.announce_removal(&locks, parent, child).await?;
+        self.commit_if_no_sync_will().await?;
+        Ok(unlinked)
+    }
+}

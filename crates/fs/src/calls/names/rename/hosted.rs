@@ -1,0 +1,117 @@
+//! Having a host do a rename: whose host to ask, and what the sender must do before and after.
+
+use std::cmp::Reverse;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::Rename;
+use crate::calls::names::{Child, links, require_sure};
+use crate::coherence::{InodeState, LockSet};
+use crate::hot::{Answer, Move, Work};
+use crate::interface::InodeId;
+use crate::node::Node;
+use crate::setback::Attempt;
+use crate::volume::{Owner, View};
+
+/// Two moves so close together are worth making a directory hot for.
+const MOVES_GAP: Duration = Duration::from_secs(2);
+
+/// If both are hot, the one that more moves have in common, or else that has been hot for longer.
+/// The hosts of its several partners would otherwise keep taking it from each other.
+pub(super) fn whose_host(locks: &LockSet, directories: [InodeId; 2]) -> Option<InodeId> {
+    let [first, second] = directories.map(|id| {
+        let deferred = locks.get(id).deferred()?;
+        Some((Reverse(deferred.moves.get()), deferred.since, id))
+    });
+    Some(first?.min(second?).2)
+}
+
+pub(super) fn count_move(locks: &LockSet, directories: [InodeId; 2]) {
+    for deferred in directories.iter().filter_map(|&id| locks.get(id).deferred()) {
+        deferred.moves.update(|moves| moves + u64::from(directories[0] != directories[1]));
+    }
+}
+
+/// The hot directory and the other, if just one is hot and this is not the first such move.
+pub(super) fn worth_attracting(
+    locks: &LockSet,
+    [first, second]: [InodeId; 2],
+) -> Option<(InodeId, InodeId)> {
+    let (deferred, pair) = match [first, second].map(|id| locks.get(id).deferred()) {
+        [Some(deferred), None] => (deferred, (first, second)),
+        [None, Some(deferred)] => (deferred, (second, first)),
+        _ => return None,
+    };
+    let before = deferred.last_cold_move.replace(Some(glockworks_runtime::now()))?;
+    (before.elapsed() < MOVES_GAP && !deferred.is_host()).then_some(pair)
+}
+
+/// The locks of a rename that a host may yet do, though the call has run out of time.
+///
+/// No unsure link tells the inode's next holder of such a rename, so the locks stay until it is
+/// over. That holder would otherwise trust the old name, and could free the inode by removing it.
+pub(super) struct SentRename<'a> {
+    pub(super) node: &'a Rc<Node>,
+    pub(super) rename: Rename<'a>,
+    /// The one whose host was asked.
+    pub(super) directory: InodeId,
+    pub(super) locks: LockSet,
+    pub(super) in_doubt: bool,
+}
+
+impl Drop for SentRename<'_> {
+    fn drop(&mut self) {
+        let (directory, inodes) = (self.directory, self.rename.inodes());
+        if self.in_doubt
+            && let Some(deferred) = self.locks.get(directory).deferred()
+        {
+            let (node, locks) = (Rc::clone(self.node), std::mem::take(&mut self.locks));
+            self.node.tasks.spawn(async move {
+                let _changing = node.changing_names(&locks, inodes);
+                node.end_doubt(directory, &deferred).await;
+            });
+        }
+    }
+}
+
+impl Node {
+    /// A host would take such a name for this very move, done before. The caller holds `child`.
+    pub(super) async fn is_second_name(
+        self: &Rc<Self>,
+        parent: &InodeState,
+        name: &[u8],
+        child: Child,
+    ) -> Attempt<bool> {
+        let stored = self.inspect(View::Current, |at| require_sure(at, child.inode)).await?;
+        Ok(stored.links.get() > 1 && self.find(parent, name).await? == Some(child))
+    }
+
+    pub(super) async fn rename_through_host(
+        self: &Rc<Self>,
+        directory: &InodeState,
+        rename: &Rename<'_>,
+    ) -> Attempt<Answer> {
+        let Rename { from, to, child, other: replaced, .. } = *rename;
+        let is_a_move = from.0 != to.0;
+        self.transact(|change| {
+            require_sure(change, child.inode)?;
+            replaced.map_or(Ok(()), |replaced| links::make_unsure(change, replaced.inode, to))
+        })
+        .await?;
+        // The new name will be durable at once, and must not outlive what was written before it.
+        self.storage.commit(Owner::Inode(child.inode)).await?;
+        let [from, to] = [from, to].map(|(parent, name)| (parent, Bytes::copy_from_slice(name)));
+        let work = match is_a_move {
+            true => Work::Move(Box::new(Move { from, to, child, replaced })),
+            false => Work::Rename { from: from.1, to: to.1, child, replaced },
+        };
+        match replaced {
+            Some(replaced) => {
+                self.change_name_at_host(directory, replaced.inode, work, false).await
+            }
+            None => self.perform(directory, work).await,
+        }
+    }
+}

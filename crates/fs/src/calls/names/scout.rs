@@ -1,0 +1,175 @@
+//! Fetching the inodes of a directory ahead of their lookups.
+//!
+//! A cold lookup costs two round trips, for the inode's lock and for its sector. A batch of
+//! hundreds costs the same two. So when lookups in a small directory keep missing, or follow a
+//! listing as those of `ls -l` and `find` do, the neighbours are fetched too. Without a listing their
+//! locks are only tried, so that no node that is using one is disturbed for a mere guess.
+//!
+//! `find` and `du` go through a large directory in another order than its listing. There a batch
+//! would leave the cache before it was wanted, so the first that goes unused is the last.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use glockworks_cluster::{LockError, Mode, Request, Wait};
+use glockworks_runtime::sleep;
+
+use crate::calls::attributes::is_directory;
+use crate::coherence::{Held, InodeState};
+use crate::interface::InodeId;
+use crate::node::Node;
+use crate::setback::Attempt;
+use crate::volume::{View, entries};
+
+const BATCH: usize = 256;
+/// So many short names fit in one block.
+const FEW_NAMES: u64 = 64;
+/// So many inodes in a batch cost about as much processor time as one that is fetched alone.
+const BATCHED_PER_MISS: u32 = 6;
+/// About the processor time for one inode in a batch, on all the machines that have a part in it.
+const BATCHED_COST: Duration = Duration::from_micros(25);
+/// A writer needs about three to put its inodes in place and say so, and few are the quickest.
+const ROUND_TRIPS_TO_SHARE: u32 = 8;
+
+#[derive(Default)]
+pub(crate) struct Scout {
+    misses: Cell<u32>,
+    /// Each pass over the whole directory doubles the misses that it takes to start a batch.
+    passes: Cell<u8>,
+    /// How many more lookups it takes for the last batch of a listing to have paid.
+    lookups_owed: Cell<u32>,
+    is_listed: Cell<bool>,
+    is_out: Cell<bool>,
+    position: Cell<u64>,
+    pub(crate) entries: Cell<u64>,
+}
+
+impl Scout {
+    /// Without a listing to go by, a batch waits until the misses have cost as much as it will.
+    /// Sooner, and a farm that starts on a new library spends its first seconds on guesses.
+    ///
+    /// A miss costs processor time, but far from the disk it is its two round trips that count.
+    fn misses_worth_a_batch(&self, node: &Node) -> u32 {
+        let entries = if self.is_listed.get() { 0 } else { self.entries.get().min(BATCH as u64) };
+        let by_work = (entries as u32 / BATCHED_PER_MISS).max(2);
+        let by_wait =
+            (BATCHED_COST * entries as u32).div_duration_f32(2 * node.storage.round_trip());
+        if node.is_far() { (by_wait as u32).clamp(1, by_work) } else { by_work }
+    }
+
+    pub(super) fn note_listing(&self, position: u64) {
+        if position == 0 {
+            self.position.set(0);
+            self.is_listed.set(true);
+            self.lookups_owed.set(0);
+        }
+    }
+
+    pub(super) fn note_lookup(&self) {
+        self.lookups_owed.update(|owed| owed.saturating_sub(1));
+    }
+
+    /// Whether a lookup missed so soon after a batch that its caller cannot be following the listing.
+    fn has_lost_the_trail(&self) -> bool {
+        self.lookups_owed.get() > 0
+    }
+}
+
+impl Node {
+    /// A lookup in `directory` found an inode that this node knew nothing of.
+    pub(super) fn note_cold_lookup(self: &Rc<Self>, directory: &Rc<InodeState>) {
+        let scout = &directory.scout;
+        if directory.is_deferred() || scout.is_out.get() {
+            return;
+        }
+        scout.misses.update(|misses| misses + 1);
+        let worth_a_batch = scout.misses_worth_a_batch(self);
+        if scout.misses.get() < worth_a_batch << scout.passes.get().min(16) {
+            return;
+        }
+        scout.misses.set(0);
+        if scout.has_lost_the_trail() && scout.entries.get() > self.lasting_guesses() {
+            return scout.is_listed.set(false);
+        }
+        scout.is_out.set(true);
+        let (node, directory) = (Rc::clone(self), Rc::clone(directory));
+        self.tasks.spawn(async move {
+            let _only_a_guess = node.scout(&directory).await;
+            directory.scout.is_out.set(false);
+        });
+    }
+
+    async fn scout(self: &Rc<Self>, directory: &InodeState) -> Attempt<()> {
+        let (scout, attempt) = (&directory.scout, Request::new(Mode::Shared, Wait::Try));
+        let batch = self.batch_size();
+        let held = self.acquire_inode(directory.id, attempt).await?;
+        let listing = self.inspect(View::Current, |reading| {
+            let is_small = reading.inode(directory.id)?.entries.get() <= batch as u64;
+            if !is_small && !scout.is_listed.get() {
+                return Ok(Vec::new());
+            }
+            entries::list(reading, directory.id, scout.position.get().max(2), batch)
+        });
+        let listed = listing.await?;
+        drop(held);
+        let is_a_walk = scout.is_listed.get();
+        match listed.get(batch - 1..).and_then(<[_]>::last) {
+            Some(last) => scout.position.set(last.next_position),
+            None => {
+                scout.position.set(0);
+                scout.is_listed.set(false);
+                scout.passes.update(|passes| passes.saturating_add(1));
+            }
+        }
+        let fetch = async |inode: InodeId| {
+            let held = match is_a_walk {
+                true => self.lock(inode, Mode::Shared).await?,
+                false => self.try_neighbour(inode).await?,
+            };
+            if held.is_deferred() {
+                return Ok(());
+            }
+            self.inspect(View::Current, |reading| {
+                // A small directory's first lookup would wait once more, for its names.
+                let stored = reading.inode(inode)?;
+                if is_directory(&stored) && (1..=FEW_NAMES).contains(&stored.entries.get()) {
+                    entries::list(reading, inode, 2, 1)?;
+                }
+                Ok(())
+            })
+            .await
+        };
+        let unknown = listed.iter().filter(|entry| self.inodes.get(entry.inode).is_none());
+        let fetches: Vec<_> = unknown.map(|entry| fetch(entry.inode)).collect();
+        scout.lookups_owed.set(fetches.len() as u32 / BATCHED_PER_MISS);
+        join_all(fetches).await;
+        Ok(())
+    }
+
+    /// Whoever wrote a file keeps its lock until it is asked, and then the asker waits for two more
+    /// round trips. Where those are long, the writers that have finished are asked all at once.
+    async fn try_neighbour(&self, inode: InodeId) -> Result<Held, LockError> {
+        if self.is_far() {
+            let plea = Request::new(Mode::Shared, Wait::TryAndAskToShare);
+            match self.acquire_inode(inode, plea).await {
+                Err(LockError::WouldBlock { holder: Some(_) }) => {
+                    sleep(self.storage.round_trip() * ROUND_TRIPS_TO_SHARE).await;
+                }
+                outcome => return outcome,
+            }
+        }
+        self.acquire_inode(inode, Request::new(Mode::Shared, Wait::Try)).await
+    }
+
+    /// So many inodes can wait in the cache for lookups that come in any order.
+    fn lasting_guesses(&self) -> u64 {
+        self.settings.cached_locks() as u64 / 4
+    }
+
+    /// Small enough that a guess cannot push what is really in use out of the cache.
+    fn batch_size(&self) -> usize {
+        BATCH.min(self.settings.cached_locks() / 16)
+    }
+}

@@ -1,0 +1,171 @@
+//! Frees what was deleted, in the background, from the lists in a slot's inode.
+//!
+//! An *orphan* is an inode that may have no name left. Once it has none and is open nowhere, its
+//! blocks are cut out, as by a truncate, and the inode itself becomes a *pending inode* ([`orphans`]).
+//! What is cut out of a file becomes *pending frees*: at once if it is little, and otherwise bit by bit
+//! ([`offcuts`]). Those are then cleared in their groups' bitmaps ([`pending`]). Each step is a
+//! transaction, so whoever has the slot next can go on, or the [`caretaker`] if nobody has.
+
+mod caretaker;
+mod discards;
+mod forecast;
+mod offcuts;
+mod orphans;
+mod pending;
+mod sweep;
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
+
+use glockworks_runtime::{Tasks, timeout};
+
+use crate::interface::{Error, InodeId};
+use crate::node::Node;
+use crate::setback::{Attempt, Setback};
+use crate::signal::{Queue, Signal};
+use crate::volume::Owner;
+use crate::volume::space::{Room, Space};
+
+/// Litter is left to gather, so that one commit serves much of it. The pause also lets a node that
+/// has just looked a name up still open the file, after another node has deleted it.
+const PAUSE: Duration = Duration::from_millis(500);
+/// An orphan's lock may be held by a call that is itself waiting for room. So when no orphan has
+/// been dealt with for this long, the round goes on, and leaves the rest to end in their own time.
+const ORPHAN_PATIENCE: Duration = Duration::from_millis(100);
+/// Bounds a wait for room, should a round be slow and yet free next to nothing.
+const ROUND_PATIENCE: Duration = Duration::from_secs(3);
+const BATCH: usize = 256;
+/// For each list of a vacant slot. A new node may be waiting for the slot meanwhile.
+const CARETAKER_TURN: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(crate) struct Reaper {
+    littered: Cell<bool>,
+    hurried: Cell<bool>,
+    rounds_started: Cell<u64>,
+    rounds_ended: Cell<u64>,
+    /// Counts the blocks and inodes that have been cleared in their groups.
+    freed: Cell<u64>,
+    changed: Signal,
+    /// Orphans that some task is dealing with.
+    under_way: RefCell<BTreeSet<InodeId>>,
+    orphan_ended: Signal,
+    discards: Queue,
+    /// The group whose free space is being discarded.
+    sweeping: Cell<Option<u32>>,
+    /// Orphans that were open on another node at the last try.
+    open_elsewhere: RefCell<BTreeSet<InodeId>>,
+    damaged_orphans: RefCell<BTreeSet<InodeId>>,
+}
+
+impl Reaper {
+    pub(crate) fn has_litter(&self) -> bool {
+        self.littered.get() || self.rounds_started.get() > self.rounds_ended.get()
+    }
+
+    /// The number of a round that will deal with all the litter so far.
+    fn start_round(&self) -> u64 {
+        self.hurried.set(self.littered.get());
+        self.changed.raise();
+        self.rounds_started.get() + u64::from(self.littered.get())
+    }
+
+    pub(crate) fn freed(&self) -> u64 {
+        self.freed.get()
+    }
+
+    pub(crate) fn has_orphans_in_hand(&self) -> bool {
+        !self.under_way.borrow().is_empty()
+    }
+
+    /// Ends after a round, or as soon as that has made room for a transaction.
+    pub(crate) async fn hurry(&self) {
+        let (round, before) = (self.start_round(), self.freed.get());
+        let ample = before + u64::from(Room::Blocks.ample());
+        let is_enough = || self.rounds_ended.get() >= round || self.freed.get() >= ample;
+        _ = timeout(ROUND_PATIENCE, self.changed.until(is_enough)).await;
+    }
+}
+
+impl Space {
+    pub(crate) fn note_litter(&self) {
+        if !self.reaper.littered.replace(true) {
+            self.reaper.changed.raise();
+        }
+    }
+}
+
+impl Node {
+    pub(crate) async fn reap_own_slot(self: Rc<Self>) {
+        let reaper = &self.space.reaper;
+        let orphans = Tasks::default();
+        self.space.note_litter();
+        loop {
+            reaper.changed.until(|| reaper.littered.get()).await;
+            _ = timeout(PAUSE, reaper.changed.until(|| reaper.hurried.take())).await;
+            reaper.littered.set(false);
+            reaper.rounds_started.update(|rounds| rounds + 1);
+            if !self.reap(self.space.slot_inode, &orphans, None).await {
+                self.space.note_litter();
+            }
+            reaper.rounds_ended.update(|rounds| rounds + 1);
+            reaper.changed.raise();
+        }
+    }
+
+    pub(crate) async fn wait_for_reaper(&self) {
+        self.space.reaper.hurry().await;
+    }
+
+    /// Ends when all that can be freed has been.
+    pub(crate) async fn reap_everything(&self) {
+        let reaper = &self.space.reaper;
+        // The second round clears what orphans left, if they outlasted the first. Any round that
+        // frees something may leave more, since the slot's own tree shrinks with its lists.
+        for number in 1.. {
+            let (round, freed) = (reaper.start_round(), reaper.freed());
+            reaper.changed.until(|| reaper.rounds_ended.get() >= round).await;
+            reaper.orphan_ended.until(|| reaper.under_way.borrow().is_empty()).await;
+            if number >= 2 && reaper.freed() == freed {
+                return;
+            }
+        }
+    }
+
+    /// Makes one round, spending at most `turn` on each list. True if there is nothing to try again.
+    async fn reap(self: &Rc<Self>, slot: InodeId, orphans: &Tasks, turn: Option<Duration>) -> bool {
+        let mut groups = BTreeSet::new();
+        // Work on a vacant slot cannot be left to go on after its turn.
+        let patience = turn.unwrap_or(ORPHAN_PATIENCE);
+        let mut done = take_turn(turn, self.reap_orphans(slot, orphans, patience)).await;
+        done &= take_turn(turn, self.clear_pending_inodes(slot, &mut groups)).await;
+        done &= take_turn(turn, self.free_blocks(slot, &mut groups)).await;
+        // Nodes in search of room read the headers and the counters in place.
+        let counters = (!groups.is_empty()).then_some(Owner::Inode(slot));
+        for owner in groups.into_iter().map(Owner::Group).chain(counters) {
+            if self.storage.commit(owner).await.is_ok() {
+                self.storage.publish(owner);
+            }
+        }
+        done
+    }
+}
+
+/// Works through one list, for at most `turn`. True if there is nothing to try again.
+async fn take_turn(turn: Option<Duration>, work: impl Future<Output = Attempt<bool>>) -> bool {
+    let outcome = match turn {
+        Some(turn) => timeout(turn, work).await.unwrap_or(Ok(false)),
+        None => work.await,
+    };
+    match outcome {
+        Ok(done) => done,
+        // It has been logged, and will be no better in half a second.
+        Err(Setback::Failed(Error::Damaged(_))) => true,
+        Err(setback) => {
+            tracing::warn!(?setback, "could not free deleted space yet");
+            false
+        }
+    }
+}

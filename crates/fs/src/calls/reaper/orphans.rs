@@ -1,0 +1,153 @@
+//! Taking apart the orphans that have no name and are open nowhere, each in a task of its own.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use glockworks_cluster::{Holder, Kind, LockError, Mode, Request, Wait};
+use glockworks_format::extents::LOGICAL_END;
+use glockworks_format::{Inode, ORPHANS, PENDING_INODES, Tree};
+use glockworks_runtime::{Tasks, timeout};
+
+use super::{BATCH, Reaper};
+use crate::calls::data::cut_out;
+use crate::calls::names::require_sure;
+use crate::coherence::lock_of;
+use crate::interface::{Error, InodeId, Result};
+use crate::node::Node;
+use crate::setback::{Attempt, Setback};
+use crate::volume::{Step, Transaction, View};
+
+const UNDER_WAY_MAX: usize = 4 * BATCH;
+const ITEMS_PER_TRANSACTION: usize = 16;
+
+/// Stands for the work on one orphan, until that ends or is dropped.
+struct UnderWay(Rc<Node>, InodeId);
+
+impl Drop for UnderWay {
+    fn drop(&mut self) {
+        let reaper = &self.0.space.reaper;
+        reaper.under_way.borrow_mut().remove(&self.1);
+        reaper.orphan_ended.raise();
+    }
+}
+
+impl Node {
+    /// False if some must be tried again.
+    pub(super) async fn reap_orphans(
+        self: &Rc<Self>,
+        slot: InodeId,
+        tasks: &Tasks,
+        patience: Duration,
+    ) -> Attempt<bool> {
+        let Reaper { under_way, orphan_ended, damaged_orphans, .. } = &self.space.reaper;
+        let (tree, mut from) = (self.geometry.tree(slot.0), 0);
+        loop {
+            let listed =
+                self.inspect(View::Current, |at| ORPHANS.list(at, tree, from, BATCH)).await?;
+            // Each task has a share in it.
+            let batch = Rc::new(());
+            for inode in listed.iter().copied().map(InodeId) {
+                if under_way.borrow().len() >= UNDER_WAY_MAX {
+                    return Ok(false);
+                }
+                if !damaged_orphans.borrow().contains(&inode)
+                    && under_way.borrow_mut().insert(inode)
+                {
+                    let (work, share) = (UnderWay(Rc::clone(self), inode), Rc::clone(&batch));
+                    tasks.spawn(async move {
+                        let reap = async || work.0.reap_orphan(tree, inode).await;
+                        match work.0.call_patiently(reap).await {
+                            Ok(true) => {}
+                            // It has been logged, and stays listed for fsck.
+                            Err(Error::Damaged(_)) => {
+                                work.0.space.reaper.damaged_orphans.borrow_mut().insert(inode);
+                            }
+                            Ok(false) | Err(_) => work.0.space.note_litter(),
+                        }
+                        drop((share, work));
+                    });
+                }
+            }
+            while let left @ 2.. = Rc::strong_count(&batch) {
+                let progress = orphan_ended.until(|| Rc::strong_count(&batch) < left);
+                if timeout(patience, progress).await.is_err() {
+                    break;
+                }
+            }
+            match listed.last() {
+                Some(last) if listed.len() == BATCH => from = last.saturating_add(1),
+                _ => return Ok(under_way.borrow().is_empty()),
+            }
+        }
+    }
+
+    async fn reap_orphan(self: &Rc<Self>, slot: Tree, inode: InodeId) -> Attempt<bool> {
+        let open_elsewhere = &self.space.reaper.open_elsewhere;
+        let is_open_here = self.inodes.get(inode).is_some_and(|state| state.opens.get() > 0);
+        // Taking the inode's lock at each try would keep disturbing whoever has it open.
+        let was_open = open_elsewhere.borrow().contains(&inode);
+        if is_open_here || (was_open && self.shut_out_openers(inode).await?.is_none()) {
+            return Ok(false);
+        }
+        open_elsewhere.borrow_mut().remove(&inode);
+
+        let held = self.lock_exactly(inode, Mode::Exclusive).await?;
+        let is_nameless =
+            self.inspect(View::Current, |reading| Ok(require_sure(reading, inode)?.links == 0));
+        match is_nameless.await {
+            Ok(true) => {}
+            // A damaged inode is fsck's to deal with.
+            Ok(false) | Err(Setback::Failed(Error::Stale | Error::Damaged(_))) => {
+                self.transact(|change| ORPHANS.remove(change, slot, inode.0)).await?;
+                return Ok(true);
+            }
+            Err(setback) => return Err(setback),
+        }
+        if self.is_in_use(&held) {
+            return Ok(false);
+        }
+        drop(held.open_holder.take());
+        if !held.only_here.get() && self.shut_out_openers(inode).await?.is_none() {
+            open_elsewhere.borrow_mut().insert(inode);
+            return Ok(false);
+        }
+        while !self.transact(|change| dismantle(change, slot, inode)).await? {
+            // Whoever asks only learns that the inode is gone, but must not wait for all of it.
+            if self.member.is_called_back(lock_of(Kind::Inode, inode)) {
+                return Err(Setback::Changed);
+            }
+        }
+        drop(self.member.release(lock_of(Kind::Open, inode)));
+        drop(self.member.release(lock_of(Kind::Inode, inode)));
+        Ok(true)
+    }
+
+    /// Succeeds if no other node has the inode open. If it is locked here, none can open it.
+    async fn shut_out_openers(&self, inode: InodeId) -> Result<Option<Holder>> {
+        let request = Request::new(Mode::Exclusive, Wait::TryAndNudge);
+        match self.member.acquire(lock_of(Kind::Open, inode), request).await {
+            Err(LockError::WouldBlock { .. }) => Ok(None),
+            acquired => Ok(Some(acquired?)),
+        }
+    }
+}
+
+/// Takes away part of an inode that nobody can reach. True once it is all gone.
+fn dismantle(change: &mut Transaction, slot: Tree, inode: InodeId) -> Step<bool> {
+    change.inode_mut(inode)?.set_flag(Inode::DYING, true);
+    cut_out(change, inode, 0..LOGICAL_END)?;
+    let tree = change.tree(inode);
+    for _ in 0..ITEMS_PER_TRANSACTION {
+        let Some(key) = tree.first_key(change)? else {
+            let freed = change.inode_mut(inode)?;
+            (freed.mode, freed.flags, freed.size) = (0.into(), 0.into(), 0.into());
+            ORPHANS.remove(change, slot, inode.0)?;
+            // Not a vacant `slot`: its next holder could not get the sector out of this node's journal.
+            PENDING_INODES.add(change, change.slot_tree(), inode.0)?;
+            change.space.note_litter();
+            return Ok(true);
+        };
+        tree.remove(change, key)?;
+    }
+    Ok(false)
+}

@@ -1,0 +1,106 @@
+//! Discarding all free space, when the storage behind the disk runs low.
+//!
+//! While there is plenty, small pieces are freed without a discard, and they add up. So the
+//! caretaker then visits every group that has been used. Nothing is allocated from a group, here or
+//! elsewhere, from when its bitmap is read until its discards are durable.
+
+use std::cmp::Reverse;
+use std::rc::Rc;
+
+use glockworks_cluster::{Holder, Mode};
+use glockworks_format::GroupMap;
+use glockworks_runtime::sleep;
+
+use super::caretaker::{CARETAKER, CARETAKER_PAUSE};
+use crate::coherence::groups::group_lock;
+use crate::coherence::patient;
+use crate::interface::Error;
+use crate::node::Node;
+use crate::setback::{Attempt, Setback};
+use crate::volume::space::header;
+use crate::volume::{Transaction, View};
+
+/// Bounds how long a group's lock is kept. The longest go first.
+const RUNS_PER_GROUP: usize = 256;
+
+/// Keeps a group out of use for as long as it lives.
+struct Sweeping {
+    node: Rc<Node>,
+    group: u32,
+    was_in_use: bool,
+    _holder: Holder,
+}
+
+impl Drop for Sweeping {
+    fn drop(&mut self) {
+        let space = &self.node.space;
+        space.reaper.sweeping.set(None);
+        space.reaper.changed.raise();
+        if self.was_in_use {
+            space.groups.borrow_mut().push(self.group);
+        }
+    }
+}
+
+impl Node {
+    /// Once for each shortage is enough, since all that is freed during one is discarded anyway.
+    pub(crate) async fn sweep_when_room_is_low(self: Rc<Self>) {
+        let mut has_swept = false;
+        loop {
+            sleep(CARETAKER_PAUSE).await;
+            if self.member.cached_mode(CARETAKER) != Mode::Exclusive {
+                continue;
+            }
+            let Ok(Some(headroom)) = self.headroom().await else { continue };
+            let is_low = headroom.is_low_for(self.storage.latest_geometry().volume_bytes());
+            has_swept = is_low && (has_swept || self.sweep().await.is_ok());
+        }
+    }
+
+    async fn sweep(self: &Rc<Self>) -> Attempt<()> {
+        let (groups, per_sector) =
+            (self.storage.latest_geometry().groups(), self.geometry.groups_per_map_sector());
+        for first in (0..groups).step_by(per_sector as usize) {
+            let map = match self.read_verified(self.geometry.map_place(first)).await {
+                Err(Error::Damaged(_)) => continue,
+                map => map?,
+            };
+            let covered = first..groups.min(first.saturating_add(per_sector));
+            for group in covered.filter(|&group| GroupMap::contains(&map, group)) {
+                match self.sweep_group(group).await {
+                    Ok(()) | Err(Setback::Failed(Error::Damaged(_))) => {}
+                    Err(setback) => return Err(setback),
+                }
+                if !self.space.groups.borrow().contains(&group) {
+                    drop(self.member.release(group_lock(group)));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn sweep_group(self: &Rc<Self>, group: u32) -> Attempt<()> {
+        if self.space.is_damaged(group) {
+            return Ok(());
+        }
+        let _holder = self.member.acquire(group_lock(group), patient(Mode::Exclusive)).await?;
+        let _working = self.member.begin_long_job();
+        let was_in_use = self.space.groups.borrow().contains(&group);
+        self.space.lose_group(group);
+        self.space.reaper.sweeping.set(Some(group));
+        let sweeping = Sweeping { node: Rc::clone(self), group, was_in_use, _holder };
+
+        let free =
+            |at: &mut Transaction| Ok(Vec::from_iter(header(at, group)?.free_runs(0, u32::MAX)));
+        let mut runs = self.inspect(View::Current, free).await?;
+        runs.sort_by_key(|run| Reverse(run.length));
+        let stretches = runs.iter().take(RUNS_PER_GROUP).map(|run| run.start..run.end());
+        Ok(self.send_discards(stretches.collect(), sweeping).await?)
+    }
+}
+
+impl super::Reaper {
+    pub(crate) async fn wait_out_sweep(&self, group: u32) {
+        self.changed.until(|| self.sweeping.get() != Some(group)).await;
+    }
+}

@@ -1,0 +1,152 @@
+//! Taking no more new data than a thinly provisioned disk has storage for.
+//!
+//! A write is answered long before it reaches the disk, and a commit cannot be taken back. So the
+//! refusal has to come first. A node asks the disk for its headroom and allows itself a share, which
+//! transactions spend as they put bytes where there were none. While the disk has plenty, the share
+//! is renewed in the background, and no call ever waits for it.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use glockworks_cluster::{Member, View};
+use glockworks_disk::Headroom;
+use glockworks_format::Geometry;
+use glockworks_runtime::{Instant, now};
+
+use super::shortage::Search;
+use crate::interface::{Error, Result};
+use crate::node::Node;
+use crate::signal::Signal;
+
+/// Others use the same storage, so the disk is asked again after this much, or at the first use
+/// after this long. What a node takes without knowing better must fit in the disk's reserve.
+const ASK_AFTER_BYTES: u64 = 4 << 20;
+const ASK_AFTER: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(crate) struct Backing {
+    /// All that this incarnation has spent, and how far that may go.
+    spent: Cell<u64>,
+    limit: Cell<u64>,
+    /// When the disk was last asked, and what had been spent by then.
+    asked: Cell<(Instant, u64)>,
+    headroom: Cell<Option<Headroom>>,
+    is_due: Cell<bool>,
+    became_due: Signal,
+}
+
+impl Backing {
+    pub(crate) fn allows(&self, bytes: u64) -> bool {
+        self.spent.get() + bytes <= self.limit.get()
+    }
+
+    pub(crate) fn spend(&self, bytes: u64) {
+        self.spent.update(|spent| spent + bytes);
+        if self.is_out_of_date() && !self.is_due.replace(true) {
+            self.became_due.raise();
+        }
+    }
+
+    fn is_out_of_date(&self) -> bool {
+        let (at, spent) = self.asked.get();
+        self.spent.get() - spent >= ASK_AFTER_BYTES || at.elapsed() >= ASK_AFTER
+    }
+}
+
+/// A journal takes storage all through its first lap, and no commit can be refused for that.
+fn room_for_journals(view: &View, geometry: &Geometry) -> u64 {
+    view.members.len().max(1) as u64 * 2 * geometry.journal_half_bytes()
+}
+
+/// The part of a disk's `headroom` that the nodes in `view` will use for new data.
+pub fn usable_headroom(headroom: Headroom, view: &View, geometry: &Geometry) -> Headroom {
+    let free_bytes = headroom.free_bytes.saturating_sub(room_for_journals(view, geometry));
+    Headroom { free_bytes, ..headroom }
+}
+
+/// Nobody has left room for the journal of a node that mounts after the storage has filled. It is
+/// not refused, since it may have come to delete, but it keeps to a small part of its journal.
+pub(crate) async fn fit_journal_to_backing(
+    member: &Member,
+    geometry: Geometry,
+) -> Result<Geometry> {
+    let headroom = member.disk().headroom().await?;
+    if headroom.is_none_or(|it| it.free_bytes >= room_for_journals(&member.view(), &geometry)) {
+        return Ok(geometry);
+    }
+    tracing::warn!(
+        "the store is full, so this node uses a short journal until it is mounted again"
+    );
+    Ok(geometry.with_short_ring())
+}
+
+impl Node {
+    pub(crate) async fn keep_backing(self: Rc<Self>) {
+        let backing = &self.space.backing;
+        loop {
+            // A failure is left to the call that runs out, which asks for itself.
+            _ = self.renew_backing(0).await;
+            backing.became_due.until(|| backing.is_due.take()).await;
+        }
+    }
+
+    /// The share is at least `needed_bytes`, if the disk has them.
+    async fn renew_backing(&self, needed_bytes: u64) -> Result<()> {
+        let backing = &self.space.backing;
+        let (spent, unwritten) = (backing.spent.get(), self.storage.unwritten_bytes());
+        backing.asked.set((now(), spent));
+        let headroom = self.member.disk().headroom().await?;
+        let members = self.member.view().members.len().max(1) as u64;
+        let headroom = headroom.map(|it| usable_headroom(it, &self.member.view(), &self.geometry));
+        let share = headroom.map_or(u64::MAX, |Headroom { free_bytes, .. }| {
+            // Most is left over, since every node may ask again before the others have written,
+            // and a slow one may spend its share after the others have used up the rest.
+            let share = free_bytes / (4 * members);
+            share.max(needed_bytes).min(free_bytes)
+        });
+        backing.limit.set(spent.saturating_add(share.saturating_sub(unwritten)));
+        backing.headroom.set(headroom);
+        Ok(())
+    }
+
+    /// As the disk said within the last second or so.
+    pub(crate) async fn headroom(&self) -> Result<Option<Headroom>> {
+        if self.space.backing.is_out_of_date() {
+            self.renew_backing(0).await?;
+        }
+        Ok(self.space.backing.headroom.get())
+    }
+
+    /// For a transaction that needs more `bytes` than are left of this node's share.
+    pub(crate) async fn find_backing(&self, bytes: u64, search: Search) -> Result<()> {
+        let (space, started) = (&self.space, now());
+        if space.is_hopeless(search) {
+            return Err(Error::NoSpace);
+        }
+        let is_enough =
+            async || self.renew_backing(bytes).await.map(|()| space.backing.allows(bytes));
+        // What this node has yet to write counts against its share, and what it has deleted is
+        // not yet free. Other callers may take the room first, but each of those uses some up.
+        loop {
+            if is_enough().await? {
+                return Ok(());
+            }
+            let freed = space.reaper.freed();
+            let left = space.backing.headroom.get().map_or(u64::MAX, |it| it.free_bytes);
+            if left >= bytes {
+                self.storage.commit_all().await?;
+                continue;
+            }
+            space.reaper.hurry().await;
+            if space.reaper.freed() == freed || started.elapsed() >= super::groups::PERSISTENCE {
+                break;
+            }
+        }
+        if is_enough().await? {
+            return Ok(());
+        }
+        space.shortage.note_failure(search, started);
+        Err(Error::NoSpace)
+    }
+}

@@ -1,0 +1,136 @@
+//! What must happen before each kind of lock can go to another node.
+
+use std::rc::{Rc, Weak};
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{LocalBoxFuture, join};
+use glockworks_cluster::{DemoteFailed, Demoter, Kind, LockId, Mode};
+
+use super::{ALL_PAGES, InodeState, lock_of};
+use crate::interface::{InodeId, Result};
+use crate::node::Node;
+use crate::volume::{Owner, Settling};
+
+type Demotion = LocalBoxFuture<'static, Result<()>>;
+
+pub(crate) struct Demotions(pub(crate) Weak<Node>);
+
+impl Demoter for Demotions {
+    fn demote(
+        &self,
+        lock: LockId,
+        _from: Mode,
+        to: Mode,
+    ) -> Option<LocalBoxFuture<'static, std::result::Result<(), DemoteFailed>>> {
+        let mut demotion = match self.0.upgrade() {
+            Some(node) => node.start_demotion(lock, to)?,
+            None => async { Err(crate::interface::Error::Fenced) }.boxed_local(),
+        };
+        // Most have nothing to wait for, and are not worth a task.
+        if let Some(outcome) = (&mut demotion).now_or_never() {
+            let error = outcome.err()?;
+            demotion = async { Err(error) }.boxed_local();
+        }
+        Some(
+            demotion
+                .map(|done| done.map_err(|error| DemoteFailed(error.to_string())))
+                .boxed_local(),
+        )
+    }
+
+    fn stalled_for(&self) -> Duration {
+        self.0.upgrade().map(|node| node.recalls.longest_stall()).unwrap_or_default()
+    }
+}
+
+impl Node {
+    fn start_demotion(self: Rc<Self>, lock: LockId, to: Mode) -> Option<Demotion> {
+        let inode = || self.inodes.get(InodeId(lock.object));
+        Some(match lock.kind {
+            Kind::Inode => {
+                let state = inode()?;
+                self.demote_inode(state, to).boxed_local()
+            }
+            Kind::Page => {
+                let state = inode()?;
+                let deferred = state.deferred()?;
+                async move {
+                    self.demote_page(&state, &deferred, lock.index, to).await;
+                    Ok(())
+                }
+                .boxed_local()
+            }
+            Kind::Host => {
+                let state = inode()?;
+                let deferred = state.deferred()?;
+                async move {
+                    deferred.resign().await;
+                    self.hand_over(Owner::Inode(state.id)).await?;
+                    self.finish_telling(&state).await;
+                    Ok(())
+                }
+                .boxed_local()
+            }
+            Kind::Group => {
+                self.space.lose_group(lock.object as u32);
+                async move { self.hand_over(Owner::Group(lock.object as u32)).await }.boxed_local()
+            }
+            Kind::Slot => {
+                let slot = u32::try_from(lock.object).ok()?;
+                let owner = Owner::Inode(InodeId(self.geometry.slot_inode(slot)));
+                async move {
+                    self.wait_out_discards().await;
+                    self.hand_over(owner).await
+                }
+                .boxed_local()
+            }
+            Kind::Open | Kind::Watch | Kind::GroupMap | Kind::Rename | Kind::Gate => return None,
+        })
+    }
+
+    pub(crate) async fn hand_over(&self, owner: Owner) -> Result<()> {
+        self.storage.settle(owner, Settling::ForWriters).await?;
+        self.storage.evict(owner);
+        Ok(())
+    }
+
+    async fn demote_inode(self: Rc<Self>, state: Rc<InodeState>, to: Mode) -> Result<()> {
+        let (inode, owner) = (state.id, Owner::Inode(state.id));
+        state.start_recall();
+        if (state.mode(), to) == (Mode::Exclusive, Mode::Shared) {
+            self.recall_pages(&state, ALL_PAGES, true).await;
+            self.drop_refused_pages(&state, ALL_PAGES).await;
+            self.tell_own_kernel(&state).await;
+            self.finish_telling(&state).await;
+            self.upper.refresh_attributes(inode);
+            state.lower_mode(Mode::Shared);
+            self.storage.settle(owner, Settling::ForReaders).await?;
+            self.tell_if_durable(inode);
+            self.offer_value(inode);
+            return Ok(());
+        }
+
+        let pages = self.recall_pages(&state, ALL_PAGES, false);
+        let metadata = self.upper.recall_metadata(inode);
+        join(pages, self.recalls.watch((inode, self.next_number()), metadata)).await;
+        if let Some(deferred) = state.deferred() {
+            // In this order, because sending the last pages may make this node the host.
+            deferred.outbox.drain().await;
+            self.release_pages(inode, &deferred);
+            self.member.release(lock_of(Kind::Host, inode)).await;
+        }
+        self.tell_own_kernel(&state).await;
+        self.finish_telling(&state).await;
+        self.forget_name(&state);
+        let (settled, protected) =
+            join(self.hand_over(owner), self.protect_if_in_use(&state)).await;
+        if settled.is_ok() {
+            self.tell_if_durable(inode);
+        }
+        self.note_if_directory_is_lost(&state);
+        state.lower_mode(Mode::Unlocked);
+        self.inodes.remove_if_unused(&state);
+        settled.and(protected)
+    }
+}

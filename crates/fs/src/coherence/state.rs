@@ -1,0 +1,168 @@
+//! What a node remembers of an inode while it has the inode's lock, or has it open.
+
+use std::cell::{Cell, RefCell};
+use std::ops::Range;
+use std::rc::Rc;
+
+use glockworks_cluster::{Holder, Kind, LockId, Mode};
+use glockworks_runtime::{Instant, now, timeout};
+use rustc_hash::FxHashMap;
+
+use super::lock_of;
+use super::recalls::NOTICEABLE;
+use super::refused::RefusedPages;
+use super::size_hold::SizeHolds;
+use super::watchers::Watching;
+use crate::calls::data::Straddles;
+use crate::calls::names::{KnownName, Scout};
+use crate::hot::Deferred;
+use crate::interface::InodeId;
+use crate::node::Node;
+
+#[derive(Default)]
+pub(crate) struct InodeTable(RefCell<FxHashMap<InodeId, Rc<InodeState>>>);
+
+impl InodeTable {
+    pub(crate) fn get(&self, inode: InodeId) -> Option<Rc<InodeState>> {
+        self.0.borrow().get(&inode).cloned()
+    }
+
+    pub(crate) fn get_or_insert(&self, inode: InodeId) -> Rc<InodeState> {
+        let mut table = self.0.borrow_mut();
+        Rc::clone(table.entry(inode).or_insert_with(|| Rc::new(InodeState::new(inode))))
+    }
+
+    pub(crate) fn remove_if_unused(&self, state: &InodeState) {
+        let is_held = state.opens.get() > 0 || state.open_holder.borrow().is_some();
+        if state.mode() == Mode::Unlocked && !is_held {
+            self.0.borrow_mut().remove(&state.id);
+        }
+    }
+
+    pub(crate) fn all(&self) -> Vec<Rc<InodeState>> {
+        self.0.borrow().values().cloned().collect()
+    }
+}
+
+pub(crate) struct InodeState {
+    pub(crate) id: InodeId,
+    /// The rights that this node may use. During a demote they end before the lock does.
+    mode: Cell<Mode>,
+    /// Since when no other node has asked for the lock.
+    pub(super) undisturbed_since: Cell<Instant>,
+    /// Names have been looked up in it under the present lock.
+    pub(super) searched: Cell<bool>,
+    /// Counts the demotes that have started, so that a caller can tell that none did meanwhile.
+    demotes: Cell<u32>,
+    /// From the start of a demote until the mode is lowered.
+    demoting: Cell<bool>,
+    /// Made here, and the lock has never been anywhere else.
+    pub(crate) only_here: Cell<bool>,
+    /// When the inode last changed by the wall clock, if it has been read. Only ever a hint.
+    pub(crate) modified_seconds: Cell<i64>,
+    pub(crate) opens: Cell<u32>,
+    /// Tells a node that deletes the inode that it is in use here. See [`super::in_use`].
+    pub(crate) open_holder: RefCell<Option<Holder>>,
+    /// The same for a node that grows the file, if it is open here for reading.
+    pub(crate) watch_holder: RefCell<Option<Holder>>,
+    pub(crate) watching: Watching,
+    pub(crate) name: KnownName,
+    pub(crate) scout: Scout,
+    pub(super) refused: RefusedPages,
+    pub(crate) straddles: Straddles,
+    pub(crate) size_holds: SizeHolds,
+    deferred: RefCell<Option<Rc<Deferred>>>,
+}
+
+impl InodeState {
+    fn new(id: InodeId) -> Self {
+        Self {
+            id,
+            mode: Cell::default(),
+            undisturbed_since: Cell::default(),
+            searched: Cell::default(),
+            demotes: Cell::default(),
+            demoting: Cell::default(),
+            only_here: Cell::default(),
+            modified_seconds: Cell::new(i64::MAX),
+            opens: Cell::default(),
+            open_holder: RefCell::default(),
+            watch_holder: RefCell::default(),
+            watching: Watching::default(),
+            name: KnownName::default(),
+            scout: Scout::default(),
+            refused: RefusedPages::default(),
+            straddles: Straddles::default(),
+            size_holds: SizeHolds::default(),
+            deferred: RefCell::default(),
+        }
+    }
+
+    pub(crate) fn mode(&self) -> Mode {
+        self.mode.get()
+    }
+
+    pub(crate) fn is_deferred(&self) -> bool {
+        self.mode() == Mode::Deferred
+    }
+
+    /// Present exactly while the mode is deferred.
+    pub(crate) fn deferred(&self) -> Option<Rc<Deferred>> {
+        self.deferred.borrow().clone()
+    }
+
+    pub(super) fn is_demoting(&self) -> bool {
+        self.demoting.get()
+    }
+
+    pub(crate) fn demotes(&self) -> u32 {
+        self.demotes.get()
+    }
+
+    pub(super) fn note_grant(&self, mode: Mode, number: impl FnOnce() -> u64) {
+        if self.mode.replace(mode) == Mode::Unlocked {
+            self.undisturbed_since.set(now());
+            self.name.forget(number());
+            self.deferred.replace((mode == Mode::Deferred).then(|| Rc::new(Deferred::new())));
+        }
+    }
+
+    pub(super) fn start_recall(&self) {
+        self.demotes.update(|count| count.wrapping_add(1));
+        self.only_here.set(false);
+        self.undisturbed_since.set(now());
+        self.demoting.set(true);
+    }
+
+    pub(super) fn lower_mode(&self, mode: Mode) {
+        self.mode.set(mode);
+        self.demoting.set(false);
+        self.deferred.take();
+    }
+}
+
+impl Node {
+    /// Every recall of pages goes through here, so that one that hangs is noticed.
+    pub(crate) async fn recall_pages(
+        &self,
+        state: &InodeState,
+        pages: Range<u64>,
+        writable_only: bool,
+    ) {
+        let (inode, mut progress) = (state.id, self.upper.recall_progress(state.id));
+        let locks = [lock_of(Kind::Inode, inode), LockId::new(Kind::Page, inode.0, pages.start)];
+        let mut recalled = self.upper.recall_pages(inode, pages, writable_only);
+        let follow = async {
+            while timeout(NOTICEABLE, &mut recalled).await.is_err() {
+                let latest = self.upper.recall_progress(inode);
+                if std::mem::replace(&mut progress, latest) < latest {
+                    self.recalls.note_progress(inode);
+                    for lock in locks {
+                        self.member.note_progress(lock, self.next_number());
+                    }
+                }
+            }
+        };
+        self.recalls.watch((inode, self.next_number()), follow).await;
+    }
+}

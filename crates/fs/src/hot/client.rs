@@ -1,0 +1,243 @@
+//! Getting work to a deferred inode's host, through every change of host.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use glockworks_cluster::{CallError, Incarnation, Kind, LockError, Mode, Request, Tenure, Wait};
+use glockworks_runtime::{Instant, now, random, sleep, timeout_at};
+
+use super::work::{Call, Message, Reply};
+use super::{Answer, Deferred, Serial, Site, Work};
+use crate::coherence::{InodeState, lock_of, patient};
+use crate::interface::{Error, InodeId, Result};
+use crate::node::Node;
+use crate::setback::{Attempt, Setback};
+use crate::signal::Pass;
+use glockworks_cluster::Deadline;
+
+/// How long a host may take to answer, before it is asked to hand over.
+const ANSWER_PATIENCE: Duration = Duration::from_secs(4);
+/// How long a host that cannot be reached has to be declared dead. Taking over from a live one
+/// costs a handoff for each node that does so.
+const SILENCE_PATIENCE: Duration = Duration::from_secs(2);
+/// A refusal mostly means that the host lock is just now arriving or leaving.
+const REFUSAL_PATIENCE: Duration = Duration::from_millis(100);
+/// A caller that has waited out this many slow handovers may never catch a host at work.
+const MOST_SLOW_REFUSALS: u32 = 8;
+const SHORT_PAUSE: Duration = Duration::from_millis(1);
+const LONG_PAUSE: Duration = Duration::from_millis(20);
+const DEAD_HOST_PAUSE: Duration = Duration::from_millis(500);
+
+enum Host {
+    Here(Tenure, Pass),
+    There(Incarnation, Tenure),
+}
+
+/// A host that did not do the work.
+#[derive(Clone, Copy)]
+struct Letdown {
+    host: (Incarnation, Tenure),
+    take_over_at: Instant,
+    /// The work may still be done under this tenure, so it must not be sent there again.
+    in_doubt: bool,
+}
+
+impl Node {
+    /// Has `work` done. The caller holds the inode's lock, in a mode that allows it.
+    pub(crate) async fn perform(
+        self: &Rc<Self>,
+        state: &InodeState,
+        work: Work,
+    ) -> Attempt<Answer> {
+        match state.deferred() {
+            None => Site::local(self, state).execute(&work).await,
+            Some(deferred) => Box::pin(self.perform_at_host(state, &deferred, &work)).await,
+        }
+    }
+
+    /// As [`Self::perform`], for work that the host could not tell from its own repetition.
+    pub(crate) async fn perform_once(
+        self: &Rc<Self>,
+        state: &InodeState,
+        work: impl FnOnce(Option<Serial>) -> Work,
+    ) -> Attempt<Answer> {
+        let Some(deferred) = state.deferred() else { return self.perform(state, work(None)).await };
+        let _alone = deferred.awaiting_receipt.lock().await;
+        let serial = Serial { slot: self.member.slot(), sequence: self.next_number() };
+        self.perform(state, work(Some(serial))).await
+    }
+
+    pub(super) async fn perform_at_host(
+        self: &Rc<Self>,
+        state: &InodeState,
+        deferred: &Deferred,
+        work: &Work,
+    ) -> Attempt<Answer> {
+        let (mut letdown, mut dead_host): (Option<Letdown>, _) = (None, None);
+        let mut slow_refusals = 0;
+        loop {
+            let (peer, tenure) = match self.find_host(state.id, deferred).await? {
+                Host::There(peer, tenure) => (peer, tenure),
+                Host::Here(tenure, pass) => {
+                    let stay = Some(pass).filter(|_| !work.locks_other_inodes());
+                    match self
+                        .host(state, tenure, (self.member.incarnation(), None), stay, work)
+                        .await
+                    {
+                        Err(Setback::NotHost) => continue,
+                        outcome => return outcome,
+                    }
+                }
+            };
+            let earlier = letdown.filter(|letdown| letdown.host == (peer, tenure));
+            if letdown.is_some() && earlier.is_none() {
+                self.note_handoff(state.id);
+            }
+            let is_alive = self.member.is_member(peer);
+            let is_due = earlier.is_some_and(|earlier| earlier.take_over_at <= now());
+            if is_alive && (is_due || slow_refusals >= MOST_SLOW_REFUSALS) {
+                self.take_over_from(peer, state.id, deferred).await?;
+            } else if !is_alive && dead_host.replace(peer) == Some(peer) {
+                // The master has confirmed it. Every node asking again and again would swamp it.
+                let ask_again_at = now() + DEAD_HOST_PAUSE;
+                while self.member.view().members.contains_key(&peer) && now() < ask_again_at {
+                    sleep(LONG_PAUSE).await;
+                }
+                sleep(SHORT_PAUSE).await;
+            } else if !is_alive || earlier.is_some_and(|earlier| earlier.in_doubt) {
+                sleep(LONG_PAUSE).await;
+            } else {
+                let sent = now();
+                let (in_doubt, patience) = match self.send((peer, tenure), state.id, work).await {
+                    Ok(Err(Setback::NotHost)) => {
+                        slow_refusals += u32::from(sent.elapsed() >= REFUSAL_PATIENCE);
+                        (false, REFUSAL_PATIENCE)
+                    }
+                    Ok(outcome) => return outcome,
+                    // Spread out, so that most of its callers find that another has taken over.
+                    Err(Some(CallError::Rerouted)) => (true, LONG_PAUSE * (random() % 16) as u32),
+                    Err(_) => (true, SILENCE_PATIENCE),
+                };
+                let take_over_at = earlier.map_or(now() + patience, |earlier| earlier.take_over_at);
+                letdown = Some(Letdown { host: (peer, tenure), take_over_at, in_doubt });
+                if earlier.is_some() {
+                    sleep(SHORT_PAUSE).await;
+                }
+            }
+            deferred.host.set(None);
+        }
+    }
+
+    /// Fails if there was no answer that could be true, with the reason if one is known.
+    async fn send(
+        &self,
+        (peer, tenure): (Incarnation, Tenure),
+        inode: InodeId,
+        work: &Work,
+    ) -> std::result::Result<Attempt<Answer>, Option<CallError>> {
+        let end = Deadline::current().end().min(now() + ANSWER_PATIENCE);
+        let mut may_repeat = true;
+        loop {
+            let until = self.host_clocks.reached_by(peer, end).as_nanoseconds();
+            let request = Message::Call(Call { inode, tenure, until, work }).encode();
+            let reply = timeout_at(end, self.member.call_about(inode.0, peer, request)).await;
+            let (reply, time): (Reply, u64) =
+                postcard::from_bytes(&reply.or(Err(None))??).or(Err(None))?;
+            if !work.admits(&reply, inode, &self.geometry) {
+                tracing::error!(%peer, inode = inode.0, "a host gave an impossible answer; check its version");
+                return Err(None);
+            }
+            let is_member = |host| self.member.is_member(host);
+            self.host_clocks.note(peer, Instant::from_nanoseconds(time), is_member);
+            // It may have been refused only because we knew too little of the host's clock.
+            let was_late = matches!(reply, Err(Setback::NotHost)) && time >= until;
+            if !was_late || !std::mem::take(&mut may_repeat) {
+                return Ok(reply);
+            }
+        }
+    }
+
+    /// Becomes the host if there is none.
+    async fn find_host(&self, inode: InodeId, deferred: &Deferred) -> Result<Host> {
+        let known = || match deferred.tenure.get() {
+            Some(tenure) => Some(Host::Here(tenure, deferred.at_work.enter())),
+            None => deferred.host.get().map(|(peer, tenure)| Host::There(peer, tenure)),
+        };
+        if let Some(host) = known() {
+            return Ok(host);
+        }
+        let _alone = deferred.finding_host.lock().await;
+        if !deferred.has_looked_for_host.replace(true) && !deferred.is_host() {
+            deferred.host.set(self.member.first_host(lock_of(Kind::Inode, inode)));
+        }
+        loop {
+            if let Some(host) = known() {
+                return Ok(host);
+            }
+            let request = Request::new(Mode::Exclusive, Wait::Try);
+            match self.acquire_host_lock(inode, deferred, request).await {
+                Ok((tenure, pass)) => return Ok(Host::Here(tenure, pass)),
+                Err(LockError::WouldBlock { holder: None }) => sleep(SHORT_PAUSE).await,
+                Err(LockError::WouldBlock { holder }) => deferred.host.set(holder),
+                Err(error) => return Err(error.into()),
+            }
+        }
+    }
+
+    /// Gives up if `peer` dies, since a try will then do, and spares the others a round of handoffs.
+    async fn take_over_from(
+        &self,
+        peer: Incarnation,
+        inode: InodeId,
+        deferred: &Deferred,
+    ) -> Result<()> {
+        let died = async {
+            while self.member.is_member(peer) {
+                sleep(LONG_PAUSE).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            taken = self.become_host(inode, deferred) => taken.map(drop),
+            () = died => Ok(()),
+        }
+    }
+
+    /// Makes this node the host, and keeps it so for as long as the pass lives.
+    pub(crate) async fn become_host(&self, inode: InodeId, deferred: &Deferred) -> Result<Pass> {
+        if deferred.is_host() {
+            return Ok(deferred.at_work.enter());
+        }
+        Ok(self.acquire_host_lock(inode, deferred, patient(Mode::Exclusive)).await?.1)
+    }
+
+    /// Ends when all work that this node has sent to a host has taken effect or never will, or
+    /// when this node has been fenced.
+    pub(crate) async fn end_doubt(&self, inode: InodeId, deferred: &Deferred) {
+        while self.become_host(inode, deferred).await.is_err_and(|error| error != Error::Fenced) {
+            sleep(LONG_PAUSE).await;
+        }
+    }
+
+    /// The callers of an inode that is called back take turns as its host. Each turn advances some
+    /// call, and may be too short to excuse a late demote as a wait.
+    fn note_handoff(&self, inode: InodeId) {
+        // Counted down, to differ from the offsets that are the steps of a write-back.
+        self.member.note_progress(lock_of(Kind::Inode, inode), !self.next_number());
+    }
+
+    async fn acquire_host_lock(
+        &self,
+        inode: InodeId,
+        deferred: &Deferred,
+        request: Request,
+    ) -> std::result::Result<(Tenure, Pass), LockError> {
+        let lock = lock_of(Kind::Host, inode);
+        let _holder = self.member.acquire(lock, request).await?;
+        let tenure = self.member.tenure(lock).ok_or(LockError::Fenced)?;
+        self.note_handoff(inode);
+        deferred.tenure.set(Some(tenure));
+        deferred.host.set(None);
+        Ok((tenure, deferred.at_work.enter()))
+    }
+}

@@ -1,0 +1,248 @@
+//! Doing a piece of work on the node that has the inode, whether as its host or its only user.
+
+use std::cell::{Cell, RefCell};
+use std::pin::pin;
+use std::rc::Rc;
+
+use futures::FutureExt;
+use glockworks_cluster::{Incarnation, Tenure};
+use glockworks_format::FileType;
+use glockworks_format::receipts::{self, Receipt};
+use glockworks_runtime::{Instant, now};
+
+use super::{Answer, Deferred, Serial, Work};
+use crate::calls::attributes;
+use crate::calls::names::Child;
+use crate::coherence::InodeState;
+use crate::coherence::watchers::Watchers;
+use crate::interface::{Error, InodeId};
+use crate::node::Node;
+use crate::setback::{Attempt, Setback};
+use crate::signal::Pass;
+use crate::volume::{Owner, Step, Transaction, View, entries};
+
+/// Where work is being done, and for whom.
+pub(crate) struct Site<'a> {
+    pub(crate) node: &'a Rc<Node>,
+    pub(crate) state: &'a InodeState,
+    hosting: Option<(&'a Deferred, Tenure)>,
+    caller: Incarnation,
+    /// When another node gives up waiting. This node's own work is dropped with its call.
+    until: Option<Instant>,
+    /// Keeps the host lock here between the steps of this node's own work. Nodes that each took
+    /// the lock for their work would otherwise take it from each other before any had finished.
+    stay: RefCell<Option<Pass>>,
+    /// The size at which hosted work last saw a file, and those who must know of it first.
+    pub(super) size_shown: Cell<Option<(Rc<Watchers>, u64)>>,
+}
+
+impl<'a> Site<'a> {
+    pub(super) fn local(node: &'a Rc<Node>, state: &'a InodeState) -> Self {
+        let caller = node.member.incarnation();
+        let (stay, size_shown) = Default::default();
+        Self { node, state, hosting: None, caller, until: None, stay, size_shown }
+    }
+
+    pub(super) fn hosted(
+        node: &'a Rc<Node>,
+        state: &'a InodeState,
+        deferred: &'a Deferred,
+        tenure: Tenure,
+        (caller, until): (Incarnation, Option<Instant>),
+        stay: Option<Pass>,
+    ) -> Self {
+        let (stay, size_shown) = (RefCell::new(stay), Cell::default());
+        Self { node, state, hosting: Some((deferred, tenure)), caller, until, stay, size_shown }
+    }
+
+    /// Waits for something that may itself need a host. Work that was keeping the host lock lets
+    /// it go meanwhile, and then takes it back, so what it has read of the inode may be out of date.
+    pub(crate) async fn step_aside_for<T>(&self, wait: impl Future<Output = T>) -> Attempt<T> {
+        let mut wait = pin!(wait);
+        if let Some(output) = wait.as_mut().now_or_never() {
+            return Ok(output);
+        }
+        let was_staying = self.stay.take().is_some();
+        let output = wait.await;
+        if let Some(deferred) = self.deferred().filter(|_| was_staying) {
+            let pass = Box::pin(self.node.become_host(self.inode(), deferred)).await?;
+            self.stay.replace(Some(pass));
+        }
+        Ok(output)
+    }
+
+    pub(crate) fn deferred(&self) -> Option<&Deferred> {
+        self.hosting.map(|(deferred, _)| deferred)
+    }
+
+    pub(super) async fn execute(&self, work: &Work) -> Attempt<Answer> {
+        let view = if self.hosting.is_some() { View::Durable } else { View::Current };
+        match work {
+            Work::Read { offset, length } => self.read(*offset, *length).await.map(Answer::Bytes),
+            Work::Append { data, only_at, drop_privileges, serial } => {
+                self.append(data, *only_at, *drop_privileges, *serial).await.map(Answer::Offset)
+            }
+            Work::Write(segments) => self.write(segments).await.map(Answer::Written),
+            Work::Locate(pages) => self.locate(pages).await.map(Answer::Layout),
+            Work::Move(work) => Box::pin(self.move_name(work)).await,
+            Work::Attract(directory) => Box::pin(self.attract(*directory)).await,
+            Work::Gather => {
+                let watchers = self.enter().map(|_pass| self.node.watchers(self.state))?;
+                self.stay.take();
+                Box::pin(self.node.call_storers(self.inode(), &watchers)).await;
+                Ok(Answer::Done)
+            }
+            Work::Find(name) if self.hosting.is_some() => {
+                self.find_settled(name).await.map(Answer::Found)
+            }
+            _ if work.changes_inode() => self.transact(|change| self.step(change, work)).await,
+            _ => self.inspect(view, |reading| self.step(reading, work)).await,
+        }
+    }
+
+    /// What `name` durably stands for, once any change to it that has been made is durable too.
+    ///
+    /// The asker may hold the named inode's lock, and then takes the answer to be final. But a
+    /// rename outlives that lock's last holder, if that died or ran out of time.
+    async fn find_settled(&self, name: &[u8]) -> Attempt<Option<Child>> {
+        let inode = self.state.id;
+        let find = |reading: &mut Transaction| entries::find(reading, inode, name);
+        let durable = self.inspect(View::Durable, find).await?;
+        let current = self.inspect(View::Current, find).await?;
+        if current != durable {
+            self.node.storage.commit(Owner::Inode(inode)).await?;
+        }
+        Ok(current)
+    }
+
+    /// The kinds of work that are one transaction.
+    fn step(&self, at: &mut Transaction, work: &Work) -> Step<Answer> {
+        let inode = self.state.id;
+        Ok(match work {
+            Work::Describe => Answer::Description(attributes::describe(at, inode)?),
+            Work::Watch => {
+                let attributes = attributes::describe(at, inode)?;
+                self.node.watchers(self.state).add(self.caller, attributes.size);
+                Answer::Description(attributes)
+            }
+            Work::MayStore => {
+                let number = self.node.next_number() + 1;
+                self.node.watchers(self.state).storers.borrow_mut().insert(self.caller, number);
+                Answer::Done
+            }
+            Work::SetAttributes { changes, last_page, serial } => {
+                self.once(at, *serial, |at| {
+                    attributes::change_hosted(at, inode, changes, *last_page).map(|()| 0)
+                })?;
+                Answer::Description(attributes::attributes_of(&at.inode(inode)?))
+            }
+            Work::ExtendedAttribute(name) => Answer::Bytes(attributes::extended(at, inode, name)?),
+            Work::ExtendedAttributeNames { position } => {
+                Answer::Names(attributes::extended_names(at, inode, *position)?)
+            }
+            Work::Find(name) => {
+                let stored = at.inode(inode)?;
+                self.state.modified_seconds.set(stored.modified.seconds.get());
+                self.state.scout.entries.set(stored.entries.get());
+                Answer::Found(entries::find(at, inode, name)?)
+            }
+            Work::List { position, limit } => {
+                Answer::Listed(entries::list(at, inode, *position, *limit)?)
+            }
+            Work::Insert { name, child } => entries::insert_once(at, inode, name, *child)?,
+            Work::Remove { name, child } => entries::remove_once(at, inode, name, *child)?,
+            Work::Rename { from, to, child, replaced } => {
+                entries::rename_once(at, (inode, from), (inode, to), *child, *replaced)?
+            }
+            Work::Locate(_)
+            | Work::Read { .. }
+            | Work::Append { .. }
+            | Work::Write(_)
+            | Work::Move(_)
+            | Work::Gather
+            | Work::Attract(_) => {
+                unreachable!("this is not one transaction")
+            }
+        })
+    }
+
+    /// Keeps the host lock here, if this work depends on it.
+    pub(crate) fn enter(&self) -> Attempt<Option<Pass>> {
+        if self.stay.borrow().is_some() {
+            return Ok(None);
+        }
+        let enter =
+            |(deferred, tenure): (&Deferred, _)| deferred.enter(tenure).ok_or(Setback::NotHost);
+        self.hosting.map(enter).transpose()
+    }
+
+    pub(crate) async fn inspect<T>(
+        &self,
+        view: View,
+        mut body: impl FnMut(&mut Transaction) -> Step<T>,
+    ) -> Attempt<T> {
+        let _pass = self.enter()?;
+        let done = self.node.inspect(view, |at| Ok((body(at)?, self.hosted_size(at)?))).await?;
+        Ok(self.note_size(done))
+    }
+
+    pub(crate) async fn transact<T>(
+        &self,
+        mut body: impl FnMut(&mut Transaction) -> Step<T>,
+    ) -> Attempt<T> {
+        if self.hosting.is_none() {
+            return self.node.transact_resizing(self.state, body).await;
+        }
+        let _pass = self.enter()?;
+        let checked = |change: &mut Transaction| {
+            // The locks that a dead caller relied on may be another node's by now.
+            if !self.node.member.is_member(self.caller) {
+                return Err(Error::Fenced.into());
+            }
+            if self.until.is_some_and(|until| now() >= until) {
+                return Err(Setback::NotHost.into());
+            }
+            Ok((body(change)?, self.hosted_size(change)?))
+        };
+        Ok(self.note_size(self.node.transact(checked).await?))
+    }
+
+    /// `None` unless the inode is a regular file, and hosted.
+    fn hosted_size(&self, at: &mut Transaction) -> Step<Option<u64>> {
+        let stored = self.hosting.map(|_| at.inode(self.inode())).transpose()?;
+        Ok(stored.filter(|it| it.file_type() == Some(FileType::Regular)).map(|it| it.size.get()))
+    }
+
+    fn note_size<T>(&self, (output, size): (T, Option<u64>)) -> T {
+        if let Some(size) = size {
+            let watchers = self.node.watchers(self.state);
+            watchers.note_size(size);
+            self.size_shown.set(Some((watchers, size)));
+        }
+        output
+    }
+
+    /// Runs `body` unless its receipt is there already.
+    pub(crate) fn once(
+        &self,
+        change: &mut Transaction,
+        serial: Option<Serial>,
+        body: impl FnOnce(&mut Transaction) -> Step<u64>,
+    ) -> Step<u64> {
+        let Some(Serial { slot, sequence }) = serial else { return body(change) };
+        let (tree, incarnation) = (change.tree(self.inode()), self.caller.0);
+        if let Some(receipt) = receipts::get(change, tree, slot)?
+            && receipt.incarnation == incarnation
+            && receipt.sequence >= sequence
+        {
+            return Ok(receipt.result);
+        }
+        let result = body(change)?;
+        receipts::put(change, tree, slot, Receipt { incarnation, sequence, result })?;
+        Ok(result)
+    }
+
+    pub(crate) fn inode(&self) -> InodeId {
+        self.state.id
+    }
+}

@@ -1,0 +1,118 @@
+//! Carrying out a piece of [`Work`] on an inode, wherever the inode is.
+//!
+//! Under a shared or exclusive lock that is here. Under a deferred lock, which any number of nodes
+//! hold together, it is the one node that has the inode's host lock. That node does the work of
+//! all in its own cache and commits it in groups, so the inode never moves.
+//!
+//! Hosting is only ever a shortcut. A node that gets no answer from the host, or whose call is one
+//! that hosts do not take, becomes the host itself.
+//!
+//! A request names the host's *tenure*, and is refused under any other. So once the tenure has
+//! changed, a request whose answer was lost has either taken effect or never will, and can be sent
+//! again: work on names can see that it is done, and appends leave a receipt. It also has a deadline,
+//! so that it changes nothing once its call has failed.
+
+mod client;
+mod clocks;
+mod cooling;
+mod execute;
+mod last_seen;
+mod moves;
+mod outbox;
+mod server;
+mod vetting;
+mod work;
+
+use std::cell::{Cell, RefCell};
+
+use bytes::Bytes;
+use glockworks_cluster::{Incarnation, Tenure};
+use glockworks_runtime::{Instant, now};
+use rustc_hash::FxHashMap;
+use tokio::sync::Mutex;
+
+pub(crate) use self::clocks::HostClocks;
+use self::cooling::Activity;
+pub(crate) use self::execute::Site;
+use self::last_seen::LastSeen;
+use self::outbox::Outbox;
+pub(crate) use self::work::{Answer, Message, Move, Segment, Serial, Work, answer};
+use crate::calls::data::Guesses;
+use crate::coherence::PageLocks;
+use crate::interface::InodeId;
+use crate::signal::{Pass, Turnstile};
+
+/// What a node keeps about an inode while it holds the inode's lock deferred.
+pub(crate) struct Deferred {
+    /// The other node that was host when last heard of.
+    host: Cell<Option<(Incarnation, Tenure)>>,
+    finding_host: Mutex<()>,
+    /// The host that came with the grant is worth trying only once.
+    has_looked_for_host: Cell<bool>,
+    /// Set while this node is the host and is not resigning.
+    tenure: Cell<Option<Tenure>>,
+    at_work: Turnstile,
+    activity: Activity,
+    /// A host keeps one receipt for each node, so a node sends such work one piece at a time.
+    awaiting_receipt: Mutex<()>,
+    /// Keeps the end of the file still while the host locks the pages there.
+    pub(crate) appending: Mutex<()>,
+    pub(crate) outbox: Outbox,
+    pub(crate) pages: PageLocks,
+    pub(crate) guesses: Guesses,
+    pub(crate) last_seen: LastSeen,
+    /// The host knows that this node is a watcher. See [`crate::coherence::watchers::Watchers`].
+    pub(crate) is_watched: Cell<bool>,
+    /// The host knows that this node may have writable pages.
+    pub(crate) is_storer: Cell<bool>,
+    /// When the host last described the inode to this node.
+    pub(crate) described_at: Cell<Instant>,
+    pub(crate) since: Instant,
+    /// When this node last moved a file between this directory and one that was not hot.
+    pub(crate) last_cold_move: Cell<Option<Instant>>,
+    /// How often this node has set out to move a name into or out of it.
+    pub(crate) moves: Cell<u64>,
+    /// Which inodes may know their names in this directory. See [`crate::calls::names::KnownName`].
+    pub(crate) name_hints: RefCell<FxHashMap<Bytes, InodeId>>,
+}
+
+impl Deferred {
+    pub(crate) fn new() -> Self {
+        Self {
+            host: Cell::default(),
+            finding_host: Mutex::default(),
+            has_looked_for_host: Cell::default(),
+            tenure: Cell::default(),
+            at_work: Turnstile::default(),
+            activity: Activity::new(),
+            awaiting_receipt: Mutex::default(),
+            appending: Mutex::default(),
+            outbox: Outbox::default(),
+            pages: PageLocks::default(),
+            guesses: Guesses::default(),
+            last_seen: LastSeen::default(),
+            is_watched: Cell::default(),
+            is_storer: Cell::default(),
+            described_at: Cell::new(now()),
+            since: now(),
+            last_cold_move: Cell::default(),
+            moves: Cell::default(),
+            name_hints: RefCell::default(),
+        }
+    }
+
+    pub(crate) fn is_host(&self) -> bool {
+        self.tenure.get().is_some()
+    }
+
+    /// Keeps the host lock here, if this node is still host under that tenure.
+    fn enter(&self, tenure: Tenure) -> Option<Pass> {
+        (self.tenure.get() == Some(tenure)).then(|| self.at_work.enter())
+    }
+
+    /// Takes no more work, and waits for what has begun.
+    pub(crate) async fn resign(&self) {
+        self.tenure.set(None);
+        self.at_work.emptied().await;
+    }
+}

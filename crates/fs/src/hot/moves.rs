@@ -1,0 +1,56 @@
+//! A rename between two hot directories, done by the host of one of them.
+//!
+//! One transaction must cover both, so that host becomes the other's too, and stays so. A farm that
+//! keeps moving files between a few directories thus comes to have one host for them all, and no
+//! lock moves any more. A node's own directory joins them once the host has made it hot.
+
+use std::time::Duration;
+
+use glockworks_cluster::Mode;
+use glockworks_runtime::timeout;
+
+use super::{Answer, Move, Site};
+use crate::interface::InodeId;
+use crate::setback::Attempt;
+use crate::volume::{Owner, Transaction, View, entries};
+
+/// The sender holds locks while this node waits for one, in no order. So it must soon give up.
+const PATIENCE: Duration = Duration::from_millis(700);
+
+impl Site<'_> {
+    /// Takes a directory's lock for a moment. When its user takes it back, that will make it hot.
+    pub(super) async fn attract(&self, directory: InodeId) -> Attempt<Answer> {
+        drop(timeout(PATIENCE, self.node.lock(directory, Mode::Exclusive)).await);
+        Ok(Answer::Done)
+    }
+
+    pub(super) async fn move_name(&self, work: &Move) -> Attempt<Answer> {
+        let Move { from, to, child, replaced } = work;
+        let (from, to) = ((from.0, &*from.1), (to.0, &*to.1));
+        let is_source = self.inode() == from.0;
+        let ((here, name), other) = if is_source { (from, to.0) } else { (to, from.0) };
+        // An earlier host may have done it, and then this one must not decline.
+        let find = |reading: &mut Transaction| entries::find(reading, here, name);
+        if (self.inspect(View::Current, find).await? == Some(*child)) != is_source {
+            return Ok(Answer::Done);
+        }
+        let take_other = async {
+            let held = self.node.lock(other, Mode::Exclusive).await.ok()?;
+            // Under any other mode, this node's kernel may have the names cached.
+            let deferred = held.deferred()?;
+            let pass = self.node.become_host(other, &deferred).await.ok()?;
+            Some((held, deferred, pass))
+        };
+        let Ok(Some((_held, deferred, pass))) = timeout(PATIENCE, take_other).await else {
+            return Ok(Answer::Declined);
+        };
+        let rename = |at: &mut Transaction| entries::rename_once(at, from, to, *child, *replaced);
+        let answer = self.transact(rename).await?;
+        drop(pass);
+        self.node.storage.commit(Owner::Inode(other)).await?;
+        if matches!(answer, Answer::Done) {
+            deferred.activity.note_shared_use();
+        }
+        Ok(answer)
+    }
+}

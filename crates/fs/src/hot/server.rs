@@ -1,0 +1,151 @@
+//! The host's side: doing other nodes' work, and answering only with what no crash can undo.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use glockworks_cluster::{Deferral, Incarnation, Kind, Mode, Request, Tenure, Wait};
+use glockworks_runtime::{Instant, now, sleep};
+use serde::Serialize;
+
+use super::work::{Call, Message, Reply};
+use super::{Answer, Site, Work};
+use crate::coherence::{InodeState, lock_of};
+use crate::interface::{Error, InodeId};
+use crate::node::Node;
+use crate::setback::{Attempt, Setback};
+use crate::signal::Pass;
+use crate::volume::Owner;
+
+/// Well short of the time for which a caller waits for an answer.
+const LONGEST_HANDOVER: Duration = Duration::from_secs(2);
+const HANDOVER_POLL: Duration = Duration::from_millis(1);
+
+fn encode(answer: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(answer).expect("an answer can always be encoded").into()
+}
+
+impl Node {
+    pub(crate) fn start_serving(self: &Rc<Self>) {
+        let node = Rc::downgrade(self);
+        self.member.serve(Rc::new(move |caller, request: Bytes| {
+            let node = node.upgrade();
+            async move {
+                let reply: Reply = match (node, postcard::from_bytes::<Message<Work>>(&request)) {
+                    (Some(node), Ok(message)) if !message.is_well_formed(&node.geometry) => {
+                        Err(Error::Invalid.into())
+                    }
+                    (Some(node), Ok(Message::Call(call))) => node.serve(caller, &call).await,
+                    (Some(node), Ok(Message::Moving { from, to })) => {
+                        let receipt = node.upper.directory_will_move(from, to);
+                        return postcard::to_stdvec(&receipt).unwrap_or_default().into();
+                    }
+                    (Some(node), Ok(Message::HeardInTime { directory, receipt })) => {
+                        node.follow_move(directory, receipt).await;
+                        return Bytes::new();
+                    }
+                    (Some(node), Ok(Message::Removing(directory))) => {
+                        node.upper.directory_may_be_removed(directory);
+                        return Bytes::new();
+                    }
+                    (Some(node), Ok(Message::Removed(directory))) => {
+                        node.hear_of_removal(directory).await;
+                        return Bytes::new();
+                    }
+                    (Some(node), Ok(Message::ProtectionChanged(inode))) => {
+                        node.give_up_if_hung(node.upper.renew_protection(inode)).await;
+                        return Bytes::new();
+                    }
+                    (Some(node), Ok(Message::Grown(growth))) => {
+                        return encode(&node.follow_growth(caller, growth).await);
+                    }
+                    (Some(node), Ok(Message::Shrunk(inode))) => {
+                        node.upper.review_size(inode).await;
+                        return encode(&node.upper.is_watching(inode));
+                    }
+                    (Some(node), Ok(Message::SendStores(inode))) => {
+                        return encode(&node.send_stores(inode).await);
+                    }
+                    (Some(node), Ok(Message::ReportCloses(target))) => {
+                        node.report_closes(target).await;
+                        return Bytes::new();
+                    }
+                    (Some(node), Ok(Message::Count(orphans))) => {
+                        return encode(&node.answer_census(orphans).await);
+                    }
+                    (None, _) => Err(Setback::NotHost),
+                    (_, Err(_)) => Err(Error::Invalid.into()),
+                };
+                // The host's own trouble is not the caller's, and the work may be half committed.
+                // An empty reply leaves it in doubt, so the caller tries again with the next host.
+                if let Err(Setback::Failed(Error::Fenced | Error::Unavailable(_))) = reply {
+                    return Bytes::new();
+                }
+                encode(&(reply, now().as_nanoseconds()))
+            }
+            .boxed_local()
+        }));
+    }
+
+    async fn serve(self: &Rc<Self>, caller: Incarnation, call: &Call<Work>) -> Attempt<Answer> {
+        let Call { inode, tenure, until, ref work } = *call;
+        work.vet()?;
+        let state = self.inodes.get(inode).ok_or(Setback::NotHost)?;
+        if state.deferred().is_none_or(|deferred| deferred.tenure.get() != Some(tenure)) {
+            self.outwait_handover(inode, tenure).await;
+            return Err(Setback::NotHost);
+        }
+        // Pages may be locked only under the inode's lock.
+        let request = Request::new(Mode::Shared, Wait::Try).with_deferral(Deferral::Accept);
+        let _held = match work.locks_pages() {
+            true => Some(self.acquire_inode(inode, request).await.map_err(|_| Setback::NotHost)?),
+            false => None,
+        };
+        let until = Some(Instant::from_nanoseconds(until));
+        self.host(&state, tenure, (caller, until), None, work).await
+    }
+
+    /// A caller that is refused for long queues for the host lock itself. If all did so during one
+    /// slow handover, each would cause another, and no host would stay for long enough to serve.
+    async fn outwait_handover(&self, inode: InodeId, tenure: Tenure) {
+        let (lock, began) = (lock_of(Kind::Host, inode), now());
+        while self.member.tenure(lock) == Some(tenure)
+            && self.member.is_called_back(lock)
+            && began.elapsed() < LONGEST_HANDOVER
+        {
+            sleep(HANDOVER_POLL).await;
+        }
+    }
+
+    pub(super) async fn host(
+        self: &Rc<Self>,
+        state: &InodeState,
+        tenure: Tenure,
+        (caller, until): (Incarnation, Option<Instant>),
+        stay: Option<Pass>,
+        work: &Work,
+    ) -> Attempt<Answer> {
+        let deferred = state.deferred().ok_or(Setback::NotHost)?;
+        if deferred.activity.has_cooled(caller, work.changes_inode()) {
+            self.end_deferral(state.id);
+        }
+        let site = Site::hosted(self, state, &deferred, tenure, (caller, until), stay);
+        let outcome = site.execute(work).await;
+        let shown = site.size_shown.take();
+        drop(site);
+        let untold = || shown.as_ref().filter(|(watchers, size)| watchers.are_behind(*size));
+        // A layout is of the present size, but is otherwise committed only as far as its pages go.
+        if work.is_answered_after_a_commit()
+            || matches!(work, Work::Locate(_)) && untold().is_some()
+        {
+            self.storage.commit(Owner::Inode(state.id)).await?;
+        }
+        if let Some((watchers, size)) = untold() {
+            self.tell_watchers(state.id, watchers, *size).await;
+        }
+        // A host that was fenced unawares would answer from a cache that others have moved past.
+        self.confirm_lease().await;
+        outcome
+    }
+}

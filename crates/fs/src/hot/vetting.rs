@@ -1,0 +1,155 @@
+//! What a node checks before it acts on another node's message, or believes a host's answer.
+//!
+//! The sender has checked all this already, and the code behind relies on it. So a failure here
+//! means a bug at the sender, which must not become an abort at the receiver.
+
+use glockworks_format::{FileType, Geometry, NAME_BYTES_MAX, extended_attributes};
+
+use super::work::Reply;
+use super::{Answer, Message, Work};
+use crate::calls::data::{HOSTED_READ_BYTES_MAX, SIZE_MAX};
+use crate::calls::names::{Child, check_name};
+use crate::interface::{Attributes, Error, InodeId, PAGE_BYTES, Result};
+use crate::setback::Setback;
+
+fn is_inode(inode: InodeId, geometry: &Geometry) -> bool {
+    geometry.group_of_inode(inode.0).is_some()
+}
+
+fn is_name(name: &[u8]) -> bool {
+    (1..=NAME_BYTES_MAX).contains(&name.len())
+}
+
+fn is_child(child: &Option<Child>, geometry: &Geometry) -> bool {
+    child.is_none_or(|child| {
+        let (inode, file_type) = child.parts();
+        is_inode(inode, geometry) && FileType::of_mode(file_type).is_some()
+    })
+}
+
+fn describes(attributes: &Attributes, inode: InodeId, geometry: &Geometry) -> bool {
+    let times = [attributes.accessed, attributes.modified, attributes.changed];
+    attributes.inode == inode
+        && attributes.size <= SIZE_MAX
+        && FileType::of_mode(attributes.mode).is_some()
+        && attributes.parent.is_none_or(|parent| is_inode(parent, geometry))
+        && times.iter().all(|time| time.nanoseconds < 1_000_000_000)
+}
+
+/// A host keeps its own troubles to itself, so these errors would be taken for the caller's.
+fn is_setback_of_a_host(setback: &Setback, geometry: &Geometry) -> bool {
+    match *setback {
+        Setback::Failed(Error::Fenced | Error::Unavailable(_) | Error::OnePageAtATime) => false,
+        Setback::Failed(_) | Setback::Changed | Setback::NotHost => true,
+        Setback::Unsure(inode) => is_inode(inode, geometry),
+        Setback::EndsIn(page) => page <= SIZE_MAX / PAGE_BYTES,
+    }
+}
+
+impl Message<Work> {
+    /// A call is left to [`Work::vet`], which says what is wrong with it.
+    pub(super) fn is_well_formed(&self, geometry: &Geometry) -> bool {
+        match self {
+            Self::Call(_) => true,
+            Self::Count(orphans) => orphans.iter().all(|&it| is_inode(it, geometry)),
+            Self::Grown(growth) => growth.is_well_formed(),
+            Self::Moving { from, to } => {
+                [from.0, to.directory, to.parent].iter().all(|&it| is_inode(it, geometry))
+                    && is_name(&from.1)
+                    && is_name(&to.name)
+            }
+            Self::ProtectionChanged(inode)
+            | Self::HeardInTime { directory: inode, .. }
+            | Self::Shrunk(inode)
+            | Self::SendStores(inode)
+            | Self::Removing(inode)
+            | Self::Removed(inode) => is_inode(*inode, geometry),
+            Self::ReportCloses(target) => is_inode(InodeId(target.file), geometry),
+        }
+    }
+}
+
+impl Work {
+    pub(super) fn vet(&self) -> Result<()> {
+        let require = |condition: bool| if condition { Ok(()) } else { Err(Error::Invalid) };
+        match self {
+            Self::Insert { name, .. } | Self::Remove { name, .. } => check_name(name),
+            Self::Rename { from, to, .. } => check_name(from).and(check_name(to)),
+            Self::Move(work) => check_name(&work.from.1).and(check_name(&work.to.1)),
+            Self::Locate(pages) => {
+                require(pages.start <= pages.end && pages.end <= 2 * (SIZE_MAX / PAGE_BYTES))
+            }
+            Self::Read { length, .. } => require(*length <= HOSTED_READ_BYTES_MAX),
+            _ => Ok(()),
+        }
+    }
+
+    /// Whether a sound host of `inode` could have given `reply` to this work.
+    pub(super) fn admits(&self, reply: &Reply, inode: InodeId, geometry: &Geometry) -> bool {
+        let answer = match reply {
+            Ok(answer) => answer,
+            Err(setback) => return is_setback_of_a_host(setback, geometry),
+        };
+        match (self, answer) {
+            (
+                Self::Describe | Self::Watch | Self::SetAttributes { .. },
+                Answer::Description(it),
+            ) => describes(it, inode, geometry),
+            (Self::ExtendedAttribute(_), Answer::Bytes(value)) => {
+                value.len() <= extended_attributes::VALUE_BYTES_MAX
+            }
+            (Self::ExtendedAttributeNames { position }, Answer::Names((names, next))) => {
+                names.iter().all(|name| is_name(name)) && next.is_none_or(|next| next > *position)
+            }
+            (Self::Find(_), Answer::Found(child))
+            | (Self::Rename { .. } | Self::Move(_), Answer::Occupied(child)) => {
+                is_child(child, geometry)
+            }
+            // Names that share a hash all come at once, past any limit, and only the last moves on.
+            (Self::List { position, .. }, Answer::Listed(entries)) => {
+                entries.last().is_none_or(|last| last.next_position > *position)
+                    && entries.iter().all(|it| {
+                        is_name(&it.name)
+                            && is_inode(it.inode, geometry)
+                            && it.next_position >= *position
+                    })
+            }
+            (Self::Insert { .. } | Self::Remove { .. } | Self::Rename { .. }, Answer::Done)
+            | (Self::Move(_), Answer::Done | Answer::Declined)
+            | (Self::Attract(_) | Self::MayStore | Self::Gather, Answer::Done) => true,
+            (Self::Locate(pages), Answer::Layout(layout)) => layout.fits(pages, geometry),
+            (Self::Read { length, .. }, Answer::Bytes(data)) => data.len() <= *length as usize,
+            (Self::Append { data, .. }, Answer::Offset(offset)) => {
+                *offset <= SIZE_MAX - data.len() as u64
+            }
+            (Self::Write(segments), Answer::Written(outcomes)) => {
+                let mut setbacks = outcomes.iter().filter_map(|it| it.as_ref().err());
+                outcomes.len() == segments.len()
+                    && setbacks.all(|setback| is_setback_of_a_host(setback, geometry))
+            }
+            _ => false,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use glockworks_format::Layout;
+
+    use super::*;
+    use crate::interface::Listed;
+
+    #[test]
+    fn a_listing_may_hold_names_that_share_a_hash_but_must_move_on() {
+        let geometry = Geometry::plan(1, 1 << 30, 512, Layout::default()).unwrap();
+        let (inode, file_type) = (InodeId(geometry.root_inode()), libc::S_IFDIR);
+        let admits = |positions: &[u64]| {
+            let entry =
+                |&next_position| Listed { name: "a".into(), inode, file_type, next_position };
+            let answer = Answer::Listed(positions.iter().map(entry).collect());
+            Work::List { position: 7, limit: 1 }.admits(&Ok(answer), inode, &geometry)
+        };
+        assert!(admits(&[7, 8]));
+        assert!(!admits(&[7, 7]));
+    }
+}

@@ -1,0 +1,232 @@
+//! What one node can ask of an inode's host, and what it gets back.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use glockworks_cluster::Tenure;
+use glockworks_cluster::records::Target;
+use serde::{Deserialize, Serialize};
+
+use crate::calls::data::Layout;
+use crate::calls::names::Child;
+use crate::coherence::watchers::Growth;
+use crate::interface::{AttributeChanges, Attributes, Error, InodeId, Listed, MovedDirectory};
+use crate::setback::Attempt;
+
+/// What one node's file system can send to another's.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Message<W> {
+    Call(Call<W>),
+    /// For every node. Its answer is empty.
+    ProtectionChanged(InodeId),
+    /// For a watcher, which answers whether it still is one.
+    Grown(Growth),
+    /// The same, once the file has been made shorter and its lock is free.
+    Shrunk(InodeId),
+    /// The next four are from `names::announce`. This one's answer may hold a receipt.
+    Moving {
+        from: (InodeId, Bytes),
+        to: MovedDirectory,
+    },
+    HeardInTime {
+        directory: InodeId,
+        receipt: u64,
+    },
+    Removing(InodeId),
+    Removed(InodeId),
+    /// For the holder of a record lock that is in the way. Its answer is empty.
+    ReportCloses(Target),
+    /// For every node, from `space::census`, with orphans that it may be using.
+    Count(Vec<InodeId>),
+    /// For a storer, which answers whether it still is one.
+    SendStores(InodeId),
+}
+
+impl<W: Serialize> Message<W> {
+    pub(crate) fn encode(&self) -> Bytes {
+        postcard::to_stdvec(self).expect("a message can always be encoded").into()
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Call<W> {
+    pub(super) inode: InodeId,
+    pub(super) tenure: Tenure,
+    /// In nanoseconds of the host's clock. Nothing is changed after that.
+    pub(super) until: u64,
+    pub(super) work: W,
+}
+
+/// It is followed by the host's time, in nanoseconds.
+pub(super) type Reply = Attempt<Answer>;
+
+/// Numbers work that must not be done twice. The host's receipt commits with the work itself.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Serial {
+    pub(crate) slot: u32,
+    pub(crate) sequence: u64,
+}
+
+/// Bytes for pages whose locks the sender holds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Segment {
+    pub(crate) offset: u64,
+    pub(crate) data: Bytes,
+    /// False for pages from a mapping, whose bytes past the end of the file are dropped.
+    pub(crate) may_grow: bool,
+    /// The sender holds this page's lock too, because the file was seen to end in it.
+    pub(crate) last_page: Option<u64>,
+    pub(crate) drop_privileges: bool,
+}
+
+/// A rename of anything but a directory, between two that are both hot.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Move {
+    pub(crate) from: (InodeId, Bytes),
+    pub(crate) to: (InodeId, Bytes),
+    pub(crate) child: Child,
+    pub(crate) replaced: Option<Child>,
+}
+
+/// For each name that a piece of work changes, the sender holds the named inode's lock.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Work {
+    Describe,
+    /// As `Describe`, and the sender is to be told of any growth from now on.
+    Watch,
+    /// Anything but making a file shorter, dating its data, or changing owners or permissions.
+    SetAttributes {
+        changes: AttributeChanges,
+        /// As in [`Segment`].
+        last_page: Option<u64>,
+        serial: Option<Serial>,
+    },
+    ExtendedAttribute(Bytes),
+    /// One stretch of them.
+    ExtendedAttributeNames {
+        position: u64,
+    },
+    Find(Bytes),
+    List {
+        position: u64,
+        limit: usize,
+    },
+    Insert {
+        name: Bytes,
+        child: Child,
+    },
+    Remove {
+        name: Bytes,
+        child: Child,
+    },
+    Rename {
+        from: Bytes,
+        to: Bytes,
+        child: Child,
+        replaced: Option<Child>,
+    },
+    /// For the host of either directory.
+    Move(Box<Move>),
+    /// The sender keeps moving files to or from this directory, which is not hot.
+    Attract(InodeId),
+    /// Where on the disk these pages are. The sender holds their locks.
+    Locate(Range<u64>),
+    /// The host takes the pages' locks for this and for `Append`.
+    Read {
+        offset: u64,
+        length: u32,
+    },
+    Append {
+        data: Bytes,
+        /// Nothing is written unless the file ends here.
+        only_at: Option<u64>,
+        drop_privileges: bool,
+        serial: Option<Serial>,
+    },
+    Write(Vec<Segment>),
+    /// The sender is about to hand out writable pages.
+    MayStore,
+    /// Is answered once all stores that any node has made to mappings are durable.
+    Gather,
+}
+
+impl Work {
+    pub(super) fn changes_inode(&self) -> bool {
+        matches!(
+            self,
+            Self::SetAttributes { .. }
+                | Self::Insert { .. }
+                | Self::Remove { .. }
+                | Self::Rename { .. }
+                | Self::Move(_)
+                | Self::Append { .. }
+                | Self::Write(_)
+        )
+    }
+
+    /// Other work sees to it by itself that its answer is durable, and seldom waits for a commit.
+    /// Data has no durable view, because it is changed in place.
+    pub(super) fn is_answered_after_a_commit(&self) -> bool {
+        self.changes_inode() || matches!(self, Self::Read { .. })
+    }
+
+    pub(super) fn locks_other_inodes(&self) -> bool {
+        matches!(self, Self::Move(_) | Self::Attract(_))
+    }
+
+    pub(super) fn locks_pages(&self) -> bool {
+        matches!(self, Self::Read { .. } | Self::Append { .. })
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Answer {
+    Done,
+    Description(Attributes),
+    Bytes(Bytes),
+    /// Some names, and where the next stretch starts.
+    Names((Vec<Bytes>, Option<u64>)),
+    Found(Option<Child>),
+    Listed(Vec<Listed>),
+    /// A rename was not done, because its new name stands for this instead.
+    Occupied(Option<Child>),
+    /// A move was not done, because the host could not get the other directory.
+    Declined,
+    Layout(Layout),
+    Offset(u64),
+    /// One outcome for each segment.
+    Written(Vec<Attempt<()>>),
+}
+
+impl Answer {
+    pub(crate) fn unexpected(self, wanted: &str) -> Error {
+        tracing::error!(wanted, "a host gave the wrong kind of answer");
+        Error::Unavailable("a host gave the wrong kind of answer".into())
+    }
+}
+
+/// Unpacks the kind of [`Answer`] that a piece of work is known to have, or returns an error.
+macro_rules! answer {
+    ($variant:ident, $answer:expr) => {
+        match $answer {
+            $crate::hot::Answer::$variant(value) => value,
+            other => return Err(other.unexpected(stringify!($variant)).into()),
+        }
+    };
+}
+pub(crate) use answer;
+
+#[cfg(test)]
+mod fuzz {
+    use super::*;
+
+    #[test]
+    fn calls() {
+        glockworks_fuzz::decoder::<Message<Work>>(50_000);
+    }
+
+    #[test]
+    fn replies() {
+        glockworks_fuzz::decoder::<(Reply, u64)>(50_000);
+    }
+}

@@ -1,0 +1,43 @@
+//! Making sure that a record lock's holder has not closed its file already.
+//!
+//! The kernel tells the mount of a file's last close only after `close` has returned. Its program
+//! may by then have told another node to go ahead, which would find the lock still held.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use glockworks_cluster::records::{Owner, Range, RecordMode, Target};
+use glockworks_cluster::{CallError, Incarnation};
+use glockworks_runtime::sleep;
+
+use crate::hot::Message;
+use crate::interface::InodeId;
+use crate::node::Node;
+
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+
+impl Node {
+    pub(crate) async fn await_closes(&self, holder: Incarnation, target: Target) {
+        if holder == self.member.incarnation() {
+            return self.report_closes(target).await;
+        }
+        let message = Message::<()>::ReportCloses(target).encode();
+        while let Err(CallError::Rerouted | CallError::Broken) =
+            self.member.call_about(target.file, holder, message.clone()).await
+        {
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    pub(crate) async fn await_everyones_closes(&self, target: Target) {
+        join_all(self.listeners().into_iter().map(|peer| self.await_closes(peer, target))).await;
+    }
+
+    /// The holder's side. Ends when the master knows of every unlock that was due.
+    pub(crate) async fn report_closes(&self, target: Target) {
+        self.upper.hear_closes(InodeId(target.file)).await;
+        // The master answers in order, so any question will do.
+        let (nobody, byte) = (Owner { id: 0, pid: 0 }, Range { first: 0, last: 0 });
+        let _answered = self.member.records().test(target, nobody, RecordMode::Read, byte).await;
+    }
+}

@@ -1,0 +1,200 @@
+//! Telling the other nodes that a directory is about to move, or has been removed.
+//!
+//! A program can ask its kernel where its working directory is without taking any lock, so no recall
+//! would do. Both messages are sent while the directory's lock is held.
+//!
+//! A move is announced beforehand. Once its locks are free, it waits for the kernels that know the
+//! directory to follow. That takes their locks, which a call there may hold while it waits for other
+//! nodes in turn. So a node that is owed any answer gives its own at once, which breaks such cycles.
+//!
+//! A removal takes no such lock, so it is announced afterwards, and waits for every kernel: for a
+//! moment under its locks, and then without them until each node has answered or is out. The others
+//! are warned beforehand too, so that they look for themselves if the remover fails in between.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::channel::oneshot;
+use futures::future::{join, join_all};
+use glockworks_cluster::{CallError, Incarnation};
+use glockworks_runtime::{sleep, timeout};
+
+use crate::calls::names::Child;
+use crate::coherence::LockSet;
+use crate::hot::Message;
+use crate::interface::{InodeId, MovedDirectory, Result};
+use crate::node::Node;
+use crate::setback::Attempt;
+use crate::signal::Signal;
+use crate::volume::Owner;
+
+/// No lock is kept for a node that is slower than this.
+const PATIENCE: Duration = Duration::from_secs(1);
+/// Any program can keep its kernel's locks for as long as it likes, and the mover holds its own meanwhile.
+const LONGEST_FOLLOWING: Duration = Duration::from_millis(100);
+const FIRST_RETRY_PAUSE: Duration = Duration::from_millis(10);
+
+#[derive(Default)]
+pub(crate) struct Listeners {
+    /// The nodes that have let an announcement wait in vain. No lock is kept for one again until it
+    /// has answered, so that one failed node delays one rename, and not each of a thousand.
+    slow: RefCell<BTreeSet<Incarnation>>,
+    /// A directory and a number, for each answer that a call must wait for before it returns.
+    owed: RefCell<BTreeSet<(InodeId, u64)>>,
+    answered: Signal,
+}
+
+fn is_known_elsewhere(locks: &LockSet, child: Child) -> bool {
+    child.is_directory() && !locks.get(child.inode).only_here.get()
+}
+
+impl Node {
+    /// Call before `child` is renamed. Does nothing for a file.
+    pub(crate) async fn announce_move(
+        self: &Rc<Self>,
+        locks: &LockSet,
+        child: Child,
+        from: (InodeId, &[u8]),
+        to: (InodeId, &[u8]),
+    ) {
+        if !is_known_elsewhere(locks, child) {
+            return;
+        }
+        let (directory, name) = (child.inode, Bytes::copy_from_slice(to.1));
+        let moving = Message::Moving {
+            from: (from.0, Bytes::copy_from_slice(from.1)),
+            to: MovedDirectory { directory, parent: to.0, name },
+        };
+        for (peer, answer) in Box::pin(self.tell_everyone(moving, None)).await {
+            if let Ok(Some(receipt)) = postcard::from_bytes(&answer) {
+                let message = Message::<()>::HeardInTime { directory, receipt };
+                drop(self.tell_until_heard(peer, message.encode(), Some(directory)));
+            }
+        }
+    }
+
+    /// For another node's word that its announcement was heard in time.
+    pub(crate) async fn follow_move(&self, directory: InodeId, receipt: u64) {
+        let followed = self.upper.move_was_heard_in_time(directory, receipt);
+        if self.listeners.owed.borrow().is_empty() {
+            let _followed_or_too_long = timeout(LONGEST_FOLLOWING, followed).await;
+        }
+    }
+
+    /// Call before `child` may lose its name. Does nothing for a file.
+    pub(crate) async fn warn_of_removal(self: &Rc<Self>, locks: &LockSet, child: Child) {
+        if is_known_elsewhere(locks, child) {
+            Box::pin(self.tell_everyone(Message::Removing(child.inode), None)).await;
+        }
+    }
+
+    /// Call after `child` has lost its name in `parent`. Does nothing for a file.
+    ///
+    /// A kernel that hears of a directory's removal takes it for dead for good, and this node's own
+    /// hears of it from the reply. So the removal is made durable first, or a fencing could undo it.
+    pub(crate) async fn announce_removal(
+        self: &Rc<Self>,
+        locks: &LockSet,
+        parent: InodeId,
+        child: Child,
+    ) -> Result<()> {
+        if child.is_directory() {
+            self.storage.commit(Owner::Inode(parent)).await?;
+        }
+        if is_known_elsewhere(locks, child) && !self.listeners().is_empty() {
+            // This node's kernel would otherwise go on showing a path after the others had stopped.
+            let here = timeout(PATIENCE, self.upper.directory_removed(child.inode));
+            let there = self.tell_everyone(Message::Removed(child.inode), Some(child.inode));
+            let _all = Box::pin(join(there, here)).await;
+        }
+        Ok(())
+    }
+
+    /// Call with no lock held.
+    pub(crate) async fn outwait_listeners(&self, directory: InodeId) -> Attempt<()> {
+        let Listeners { owed, answered, .. } = &self.listeners;
+        let its = (directory, 0)..=(directory, u64::MAX);
+        answered.until(|| owed.borrow().range(its.clone()).next().is_none()).await;
+        Ok(())
+    }
+
+    /// For another node's announcement. The wait is bounded, since a kernel that has dropped the
+    /// entry already makes us queue for a lock, whose holder may be waiting for that node's answer.
+    pub(crate) async fn hear_of_removal(self: Rc<Self>, directory: InodeId) {
+        let (discarded, node) = (self.upper.directory_removed(directory), Rc::clone(&self));
+        let (done, mut is_done) = oneshot::channel::<()>();
+        self.tasks.spawn(async move {
+            discarded.await;
+            node.keep_if_in_use(directory).await;
+            drop(done);
+        });
+        // Without a lease, the kernel's requests are held.
+        loop {
+            self.confirm_lease().await;
+            if timeout(PATIENCE, &mut is_done).await.is_ok() || !self.member.lease_left().is_zero()
+            {
+                return;
+            }
+        }
+    }
+
+    pub(crate) fn listeners(&self) -> Vec<Incarnation> {
+        let (view, here) = (self.member.view(), self.member.incarnation());
+        let others = view.live().filter(|&(id, entry)| id != here && entry.slot.is_some());
+        others.map(|(id, _)| id).collect()
+    }
+
+    /// Returns the answers that came in time. The others are still owed, if the message has a `subject`.
+    async fn tell_everyone(
+        self: &Rc<Self>,
+        message: Message<()>,
+        subject: Option<InodeId>,
+    ) -> Vec<(Incarnation, Bytes)> {
+        let (message, slow) = (message.encode(), &self.listeners.slow);
+        let tell = |peer| {
+            let answer = self.tell_until_heard(peer, message.clone(), subject);
+            async move {
+                if slow.borrow().contains(&peer) {
+                    return None;
+                }
+                let answer = timeout(PATIENCE, answer).await;
+                let answer = answer.inspect_err(|_| _ = slow.borrow_mut().insert(peer));
+                Some((peer, answer.ok()?.ok()?))
+            }
+        };
+        join_all(self.listeners().into_iter().map(tell)).await.into_iter().flatten().collect()
+    }
+
+    /// Goes on by itself, until `peer` has answered or is out.
+    pub(crate) fn tell_until_heard(
+        self: &Rc<Self>,
+        peer: Incarnation,
+        message: Bytes,
+        subject: Option<InodeId>,
+    ) -> oneshot::Receiver<Bytes> {
+        let (node, (answered, answer)) = (Rc::clone(self), oneshot::channel());
+        let debt = subject.map(|directory| (directory, self.next_number()));
+        self.listeners.owed.borrow_mut().extend(debt);
+        let mut call = self.member.call(peer, message.clone());
+        self.tasks.spawn(async move {
+            let mut pause = FIRST_RETRY_PAUSE;
+            loop {
+                match call.await {
+                    Err(CallError::Broken | CallError::Rerouted) => sleep(pause).await,
+                    // The peer has not heard, and this node's end fails whoever waits.
+                    Err(CallError::Fenced) => return,
+                    outcome => break drop(outcome.map(|bytes| answered.send(bytes))),
+                }
+                pause = (pause * 2).min(PATIENCE / 4);
+                call = node.member.call(peer, message.clone());
+            }
+            node.listeners.slow.borrow_mut().remove(&peer);
+            debt.inspect(|debt| _ = node.listeners.owed.borrow_mut().remove(debt));
+            node.listeners.answered.raise();
+        });
+        answer
+    }
+}

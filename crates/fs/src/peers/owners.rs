@@ -1,0 +1,50 @@
+//! Telling every node that an inode has new owners.
+//!
+//! The kernel decides who may `chmod`, `chown` or set the times of a file by the owner that it last
+//! saw, and refuses the others without asking us. No recall helps, since it looks at no timeout,
+//! and a node keeps no lock for all that its kernel remembers. So such a change is announced to all
+//! nodes before it returns. It waits until each has answered or is out, as a recall does. A node that
+//! was out renews what its programs have open when it is back.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use glockworks_cluster::CallError;
+use glockworks_runtime::sleep;
+
+use crate::access::Protection;
+use crate::hot::Message;
+use crate::interface::{Error, InodeId};
+use crate::node::Node;
+use crate::setback::Attempt;
+
+const RETRY_PAUSE: Duration = Duration::from_millis(10);
+/// These decide who may link a file or set a directory's extended attributes, and what a write clears.
+const SPECIAL_BITS: u32 = libc::S_ISUID | libc::S_ISGID | libc::S_ISVTX;
+
+impl Protection {
+    /// Whether `new` differs in anything that the kernel uses without asking for it afresh.
+    pub(crate) fn must_announce(&self, new: &Self) -> bool {
+        (self.user, self.group) != (new.user, new.group)
+            || self.mode != new.mode && (self.mode | new.mode) & SPECIAL_BITS != 0
+    }
+}
+
+impl Node {
+    /// Call with no lock held, since the other nodes will take the inode's.
+    pub(crate) async fn announce_protection(&self, inode: InodeId) -> Attempt<()> {
+        let message = Message::<()>::ProtectionChanged(inode).encode();
+        let view = self.member.view();
+        let others = view
+            .live()
+            .filter(|&(id, entry)| id != self.member.incarnation() && entry.slot.is_some());
+        let tell = async |node| loop {
+            match self.member.call_about(inode.0, node, message.clone()).await {
+                Err(CallError::Broken | CallError::Rerouted) => sleep(RETRY_PAUSE).await,
+                Err(CallError::Fenced) => return Err(Error::Fenced.into()),
+                Ok(_) | Err(CallError::PeerGone | CallError::TooLarge) => return Ok(()),
+            }
+        };
+        join_all(others.map(|(node, _)| tell(node))).await.into_iter().collect()
+    }
+}

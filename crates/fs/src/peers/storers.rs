@@ -1,0 +1,68 @@
+//! Making other nodes' stores to mappings of a hot file durable, for an `fsync`.
+//!
+//! A node tells the host before it hands out its first writable page, and is then a *storer*. A new
+//! host takes every holder of the deferred lock for one, until that node has said otherwise. So the
+//! sync of a log, which nobody maps, costs one call to its host.
+
+use std::rc::Rc;
+
+use futures::future::join_all;
+use glockworks_cluster::Mode;
+
+use crate::coherence::InodeState;
+use crate::coherence::watchers::Watchers;
+use crate::hot::{Deferred, Message, Work};
+use crate::interface::InodeId;
+use crate::node::Node;
+use crate::setback::Attempt;
+
+impl Node {
+    /// Call with the file open, before a page is filled writable.
+    pub(crate) async fn become_storer(
+        self: &Rc<Self>,
+        state: &InodeState,
+        deferred: &Deferred,
+    ) -> Attempt<()> {
+        if !deferred.is_storer.get() {
+            self.perform(state, Work::MayStore).await?;
+            deferred.is_storer.set(true);
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn gather_stores(self: &Rc<Self>, inode: InodeId) -> Attempt<()> {
+        let mode = self.inodes.get(inode).map(|state| state.mode());
+        if !matches!(mode, Some(Mode::Shared | Mode::Exclusive)) {
+            let held = self.lock(inode, Mode::Shared).await?;
+            if held.is_deferred() {
+                self.perform(&held, Work::Gather).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The host's side.
+    pub(crate) async fn call_storers(&self, inode: InodeId, watchers: &Watchers) {
+        let storers = watchers.storers.borrow().clone();
+        let call = async |(to, since)| {
+            let goes_on = match to == self.member.incarnation() {
+                true => self.send_stores(inode).await,
+                false => self.tell(to, inode, Message::SendStores(inode)).await,
+            };
+            watchers.storers.borrow_mut().retain(|&it, &mut at| goes_on || (it, at) != (to, since));
+        };
+        join_all(storers.into_iter().map(call)).await;
+    }
+
+    /// The storer's side. Returns whether it still is one.
+    pub(crate) async fn send_stores(&self, inode: InodeId) -> bool {
+        let Some(state) = self.inodes.get(inode) else { return false };
+        let Some(deferred) = state.deferred() else { return false };
+        // Its call to the host may be on its way, or a fill may be about to hand a page out.
+        let goes_on = self.upper.may_store(inode);
+        deferred.is_storer.update(|is_storer| is_storer && goes_on);
+        self.recall_pages(&state, 0..u64::MAX, true).await;
+        deferred.outbox.drain().await;
+        goes_on
+    }
+}

@@ -1,0 +1,193 @@
+//! Putting bytes into a file, within one transaction. Nothing here waits, or knows of locks.
+//!
+//! Blocks are allocated at once, so a write that was accepted cannot run out of space.
+
+use std::ops::Range;
+
+use bytes::{Bytes, BytesMut};
+use glockworks_format::extents::{self, Extent};
+use glockworks_format::inline;
+
+use super::growth::require_last_page;
+use super::space::{self, Room};
+use super::{Step, Transaction};
+use crate::calls::attributes::{drop_privileges, touch};
+use crate::calls::data::clearing::require_zeros_up_to;
+use crate::calls::data::{PAGE, SIZE_MAX, pages_of, regular_file};
+use crate::coherence::shortage::Search;
+use crate::hot::Segment;
+use crate::interface::{Error, InodeId, PAGE_BYTES};
+
+/// Leaves room in an inode for a name in doubt, or a receipt or two.
+const INLINE_BYTES_MAX: u64 = 256;
+
+/// A page as it reads now, zero-padded, or `None` if it is a hole.
+pub(crate) fn page_contents(
+    reading: &mut Transaction,
+    inode: InodeId,
+    page: u64,
+    size: u64,
+) -> Step<Option<BytesMut>> {
+    let valid = size.saturating_sub(page * PAGE_BYTES).min(PAGE_BYTES) as usize;
+    let tree = reading.tree(inode);
+    let stored = match extents::map(reading, tree, page..page + 1)?.first() {
+        _ if valid == 0 => return Ok(None),
+        Some(extent) if !extent.unwritten => reading.edge(inode, extent.physical)?,
+        None if page == 0 => inline::read(reading, tree)?.into(),
+        _ => return Ok(None),
+    };
+    let mut contents = BytesMut::zeroed(PAGE);
+    let valid = valid.min(stored.len());
+    contents[..valid].copy_from_slice(&stored[..valid]);
+    Ok((valid > 0).then_some(contents))
+}
+
+/// Gives blocks to the holes among `pages`. Returns where all of them now lie, in order.
+fn allocate_pages(
+    change: &mut Transaction,
+    inode: InodeId,
+    pages: Range<u64>,
+) -> Step<Vec<Extent>> {
+    let tree = change.tree(inode);
+    let mut existing = extents::map(change, tree, pages.clone())?.into_iter().peekable();
+    let (mut mapped, mut next) = (Vec::new(), pages.start);
+    while next < pages.end {
+        let extent = match existing.next_if(|extent| extent.logical == next) {
+            Some(extent) => extent,
+            None => {
+                let hole = next..existing.peek().map_or(pages.end, |extent| extent.logical);
+                let filled = fill_hole(change, inode, hole, false)?;
+                change.claim_backing(u64::from(filled.length) * PAGE_BYTES)?;
+                filled
+            }
+        };
+        next = extent.logical_end();
+        mapped.push(extent);
+    }
+    for &piece in mapped.iter().filter(|extent| extent.unwritten) {
+        crate::calls::data::unwritten::mark_written(change, inode, piece)?;
+    }
+    Ok(mapped)
+}
+
+/// Gives blocks to the start of `hole`, next to those before it if it can.
+pub(crate) fn fill_hole(
+    change: &mut Transaction,
+    inode: InodeId,
+    hole: Range<u64>,
+    unwritten: bool,
+) -> Step<Extent> {
+    let tree = change.tree(inode);
+    let before = extents::floor(change, tree, hole.start)?;
+    let goal = before.filter(|before| before.logical_end() == hole.start);
+    let wanted = (hole.end - hole.start).try_into().unwrap_or(u32::MAX);
+    let run = space::allocate(change, Room::Blocks, goal.map(|goal| goal.run().end()), wanted)?;
+    let extent = Extent { logical: hole.start, physical: run.start, length: run.length, unwritten };
+    extents::insert(change, tree, extent)?;
+    Ok(extent)
+}
+
+/// Replaces whole pages, from `first` on. Each is marked with whether it is an edge.
+pub(crate) fn store_pages(
+    change: &mut Transaction,
+    inode: InodeId,
+    first: u64,
+    pages: Vec<(Bytes, bool)>,
+) -> Step<()> {
+    let (size, written) = (change.inode(inode)?.size.get(), first..first + pages.len() as u64);
+    if !size.is_multiple_of(PAGE_BYTES) && written.contains(&(size / PAGE_BYTES)) {
+        change.require_shrink_committed(inode)?;
+    }
+    if first == 0 {
+        inline::write(change, change.tree(inode), &[])?;
+    }
+    let mapped = allocate_pages(change, inode, written)?;
+    let blocks = mapped.into_iter().flat_map(|extent| extent.physical..extent.run().end());
+    for (block, (page, is_edge)) in blocks.zip(pages) {
+        change.write_data(inode, block, page, is_edge);
+    }
+    Ok(())
+}
+
+/// Zeroes the garbage after the end of a file that is about to grow.
+pub(crate) fn clear_tail(change: &mut Transaction, inode: InodeId, size: u64) -> Step<()> {
+    let (page, used) = (size / PAGE_BYTES, size as usize % PAGE);
+    if used > 0
+        && let Some(extent) = extents::map(change, change.tree(inode), page..page + 1)?.first()
+        && !extent.unwritten
+        && change.edge(inode, extent.physical)?[used..].iter().any(|&byte| byte != 0)
+        && let Some(contents) = page_contents(change, inode, page, size)?
+    {
+        change.require_shrink_committed(inode)?;
+        change.write_data(inode, extent.physical, contents.freeze(), true);
+    }
+    Ok(())
+}
+
+pub(crate) fn write_segment(
+    change: &mut Transaction,
+    inode: InodeId,
+    segment: &Segment,
+) -> Step<()> {
+    let size = regular_file(change, inode)?.size.get();
+    let (offset, mut data) = (segment.offset, segment.data.clone());
+    if !segment.may_grow {
+        if change.search == Search::Always {
+            change.search = Search::UnlessJustFailed;
+        }
+        data.truncate(size.saturating_sub(offset).try_into().unwrap_or(usize::MAX));
+    }
+    if data.is_empty() {
+        return Ok(());
+    }
+    let end = offset.checked_add(data.len() as u64).filter(|&end| end <= SIZE_MAX);
+    let new_size = end.ok_or(Error::FileTooLarge)?.max(size);
+    let written = pages_of(offset, data.len());
+    require_last_page(size, new_size, |it| written.contains(&it) || segment.last_page == Some(it))?;
+    let tree = change.tree(inode);
+    if new_size <= INLINE_BYTES_MAX && extents::floor(change, tree, 0)?.is_none() {
+        let mut bytes = inline::read(change, tree)?;
+        bytes.resize(new_size as usize, 0);
+        bytes[offset as usize..][..data.len()].copy_from_slice(&data);
+        inline::write(change, tree, &bytes)?;
+    } else {
+        write_blocks(change, inode, offset, &data, size)?;
+    }
+    let stored = change.inode_mut(inode)?;
+    stored.size.set(new_size);
+    touch(stored);
+    if segment.drop_privileges {
+        drop_privileges(stored);
+    }
+    Ok(())
+}
+
+fn write_blocks(
+    change: &mut Transaction,
+    inode: InodeId,
+    offset: u64,
+    data: &Bytes,
+    size: u64,
+) -> Step<()> {
+    let (pages, end) = (pages_of(offset, data.len()), offset + data.len() as u64);
+    if size / PAGE_BYTES < pages.start {
+        require_zeros_up_to(change, inode, size, pages.start)?;
+        clear_tail(change, inode, size)?;
+    }
+    let mut contents = Vec::with_capacity((pages.end - pages.start) as usize);
+    for page in pages.clone() {
+        let start = page * PAGE_BYTES;
+        let (from, to) = (offset.max(start), end.min(start + PAGE_BYTES));
+        let new = data.slice((from - offset) as usize..(to - offset) as usize);
+        if new.len() == PAGE {
+            contents.push((new, false));
+            continue;
+        }
+        let keeps_some = from > start || to < size;
+        let old = if keeps_some { page_contents(change, inode, page, size)? } else { None };
+        let mut merged = old.unwrap_or_else(|| BytesMut::zeroed(PAGE));
+        merged[(from - start) as usize..][..new.len()].copy_from_slice(&new);
+        contents.push((merged.freeze(), true));
+    }
+    store_pages(change, inode, pages.start, contents)
+}

@@ -1,0 +1,217 @@
+//! Blocks and inodes: where new ones come from, and how deleted ones come back.
+//!
+//! A node allocates only from the few groups whose locks it has, so allocating costs no message.
+//! It frees nothing at once: a transaction notes its litter in the node's own slot, and the
+//! [`reaper`] takes that to whichever groups it came from. So no call waits for another node's
+//! group, and no block is used again before its release is durable.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+
+use glockworks_format::{BlockKind, Blocks, BlocksMut, Geometry, GroupHeader, Place, Run};
+
+use super::{Step, Stop, Transaction, Want};
+use crate::calls::reaper::Reaper;
+use crate::coherence::backing::Backing;
+use crate::coherence::inode_pool::InodePool;
+use crate::coherence::shortage::{Search, Shortage};
+use crate::coherence::survey::Bearings;
+use crate::coherence::usage::OthersUsage;
+use crate::interface::{Error, InodeId, Result};
+use crate::peers::census::Census;
+use crate::signal::Signal;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Room {
+    Blocks,
+    /// Blocks, down to the last: deleting from a full volume must work, and may need a few.
+    Reserve,
+    Inodes,
+}
+
+impl Room {
+    /// Enough for any one transaction: the largest write, and as much again for its tree.
+    pub(crate) fn ample(self) -> u32 {
+        if self == Self::Inodes { 1 } else { 512 }
+    }
+
+    pub(crate) fn in_group(self, header: &GroupHeader, geometry: &Geometry) -> u32 {
+        match self {
+            Self::Blocks => header.free_blocks().saturating_sub(reserve_per_group(geometry)),
+            Self::Reserve => header.free_blocks(),
+            Self::Inodes => header.free_inodes(),
+        }
+    }
+}
+
+pub(crate) fn reserve_per_group(geometry: &Geometry) -> u32 {
+    (geometry.data_blocks_per_group() as u32 / 512).max(4)
+}
+
+pub(crate) struct Space {
+    pub(crate) slot_inode: InodeId,
+    /// The groups whose locks this node has and is not giving up, oldest first.
+    pub(crate) groups: RefCell<Vec<u32>>,
+    /// Groups that are left alone, for fsck to mend.
+    pub(crate) damaged_groups: RefCell<BTreeSet<u32>>,
+    /// The end of the last allocation, where the next new file goes.
+    next_block: Cell<u64>,
+    pub(crate) bearings: Bearings,
+    pub(crate) searching: tokio::sync::Mutex<()>,
+    pub(crate) shortage: Shortage,
+    pub(crate) running_low: Cell<bool>,
+    pub(crate) ran_low: Signal,
+    pub(crate) pool: InodePool,
+    pub(crate) backing: Backing,
+    pub(crate) reaper: Reaper,
+    pub(crate) others_usage: RefCell<OthersUsage>,
+    pub(crate) census: tokio::sync::Mutex<Census>,
+}
+
+impl Space {
+    pub(crate) fn new(geometry: &Geometry, slot: u32) -> Self {
+        // Reversing the bits spreads any number of slots evenly over the volume.
+        let home = (u64::from(slot.reverse_bits()) * u64::from(geometry.groups())) >> 32;
+        Self {
+            slot_inode: InodeId(geometry.slot_inode(slot)),
+            groups: RefCell::default(),
+            damaged_groups: RefCell::default(),
+            next_block: Cell::default(),
+            bearings: Bearings::new(home as u32),
+            searching: tokio::sync::Mutex::default(),
+            shortage: Shortage::default(),
+            running_low: Cell::new(true),
+            ran_low: Signal::default(),
+            pool: InodePool::new(),
+            backing: Backing::default(),
+            reaper: Reaper::default(),
+            others_usage: RefCell::default(),
+            census: tokio::sync::Mutex::default(),
+        }
+    }
+
+    pub(crate) fn slot_inode(&self) -> InodeId {
+        self.slot_inode
+    }
+
+    /// Whether a search for room should not even be begun.
+    pub(crate) fn is_hopeless(&self, search: Search) -> bool {
+        match search {
+            Search::Always => false,
+            Search::UnlessJustFailed => self.shortage.has_just_failed(self.reaper.has_litter()),
+            Search::Never => true,
+        }
+    }
+
+    pub(crate) fn is_damaged(&self, group: u32) -> bool {
+        self.damaged_groups.borrow().contains(&group)
+    }
+
+    /// Takes the failure to load a block. If that is the damaged header of one of this node's
+    /// groups, the transaction can go on with the other groups.
+    pub(crate) fn do_without(&self, place: Place, error: Error) -> Result<()> {
+        let group = place.owner as u32;
+        let is_ours = place.kind == BlockKind::GroupHeader && self.groups.borrow().contains(&group);
+        if !is_ours || !matches!(error, Error::Damaged(_)) {
+            return Err(error);
+        }
+        self.damaged_groups.borrow_mut().insert(group);
+        self.lose_group(group);
+        Ok(())
+    }
+
+    pub(crate) fn lose_group(&self, group: u32) {
+        self.groups.borrow_mut().retain(|&held| held != group);
+    }
+}
+
+pub(crate) fn header<'a>(transaction: &'a mut Transaction, group: u32) -> Step<&'a GroupHeader> {
+    let place = transaction.geometry.group_place(group);
+    Ok(GroupHeader::view(transaction.read(place)?))
+}
+
+pub(crate) fn header_mut<'a>(
+    transaction: &'a mut Transaction,
+    group: u32,
+) -> Step<&'a mut GroupHeader> {
+    if !transaction.space.groups.borrow().contains(&group) {
+        return Err(Stop::Wants(Want::Group(group)));
+    }
+    let place = transaction.geometry.group_place(group);
+    Ok(GroupHeader::view_mut(transaction.write(place)?))
+}
+
+/// Each group of this node that has such room, and how much.
+pub(crate) fn rooms(
+    transaction: &mut Transaction,
+    room: Room,
+) -> Step<smallvec::SmallVec<[(u32, u32); 16]>> {
+    let (geometry, space) = (transaction.geometry, transaction.space);
+    let mut found = smallvec::SmallVec::new();
+    for &group in space.groups.borrow().iter() {
+        let free = room.in_group(header(transaction, group)?, geometry);
+        found.extend((free > 0).then_some((group, free)));
+    }
+    Ok(found)
+}
+
+pub(crate) fn count_usage(
+    transaction: &mut Transaction,
+    group: u32,
+    blocks: i64,
+    inodes: i64,
+) -> Step<()> {
+    let slot = transaction.inode_mut(transaction.space.slot_inode)?;
+    if blocks < 0 || inodes < 0 {
+        slot.set_last_freed_group(group);
+    }
+    slot.slot_blocks += blocks;
+    slot.slot_inodes += inodes;
+    Ok(())
+}
+
+/// Takes at least one block and at most `wanted`, at `goal` if it can.
+pub(crate) fn allocate(
+    transaction: &mut Transaction,
+    room: Room,
+    goal: Option<u64>,
+    wanted: u32,
+) -> Step<Run> {
+    let (geometry, space) = (transaction.geometry, transaction.space);
+    let rooms = rooms(transaction, room)?;
+    let near = |block| {
+        let home = geometry.group_of_block(block)?;
+        rooms.iter().find(|(group, _)| *group == home).map(|&found| (found, block))
+    };
+    let ((group, free), goal) = goal
+        .and_then(near)
+        .or_else(|| near(space.next_block.get()))
+        .or_else(|| rooms.iter().max_by_key(|(_, free)| free).map(|&found| (found, 0)))
+        .ok_or(Stop::Wants(Want::Room(room, transaction.search)))?;
+    let run = header_mut(transaction, group)?
+        .allocate(goal, wanted.min(free))
+        .expect("a verified header's free count is right");
+    count_usage(transaction, group, run.length.into(), 0)?;
+    space.next_block.set(run.end());
+
+    let left: u32 = rooms.iter().map(|(_, free)| free).sum();
+    let low = (geometry.data_blocks_per_group() as u32 / 4).min(space.bearings.blocks_to_expect());
+    if left >= low && left - run.length < low {
+        space.running_low.set(true);
+        space.ran_low.raise();
+    }
+    Ok(run)
+}
+
+/// Marks an inode from [`crate::node::Node::next_inode`] as in use. False if it already is.
+pub(crate) fn claim_inode(transaction: &mut Transaction, inode: InodeId) -> Step<bool> {
+    let group = transaction.geometry.group_of_inode(inode.0).expect("it came from a group");
+    let header = header_mut(transaction, group)?;
+    if header.has_inode(inode.0) {
+        return Ok(false);
+    }
+    header.mark_inode(inode.0)?;
+    count_usage(transaction, group, 0, 1)?;
+    transaction.claim_backing(transaction.geometry.sector_bytes() as u64)?;
+    Ok(true)
+}

@@ -1,0 +1,334 @@
+//! An atomic change, written as plain synchronous code.
+//!
+//! A transaction never waits. If it needs something that is not in memory it stops with a
+//! [`Want`], its private copies are thrown away, and it is run again once that is there. So it
+//! needs no undo and no mutex, and a commit can never catch it half done.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use glockworks_format::journal::RecordBuilder;
+use glockworks_format::offcuts::{self, Offcut};
+use glockworks_format::{
+    BLOCK_BYTES, BlockKind, Blocks, BlocksMut, Geometry, Inode, Place, Run, Tree, pending_frees,
+};
+use smallvec::SmallVec;
+
+use super::View;
+use super::buffer::DataBuffer;
+use super::cache::Cache;
+use super::space::{Room, Space};
+use crate::coherence::shortage::Search;
+use crate::interface::{Error, InodeId};
+use crate::setback::Setback;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Want {
+    Block(Place),
+    Edge {
+        inode: InodeId,
+        block: u64,
+    },
+    /// That all changes so far to this inode be durable.
+    Commit(InodeId),
+    /// The lock of this allocation group.
+    Group(u32),
+    /// The lock of any group that has such room.
+    Room(Room, Search),
+    /// That the storage behind the disk have room for so many new bytes.
+    Backing(u64, Search),
+    /// Room for a tree node, only to split the unwritten extent that has this page.
+    RoomToSplit {
+        inode: InodeId,
+        page: u64,
+        search: Search,
+    },
+    /// That the written blocks of these pages, which lie past the file's end, hold only zeros.
+    Zeros {
+        inode: InodeId,
+        first: u64,
+        end: u64,
+    },
+}
+
+pub(crate) enum Stop {
+    Wants(Want),
+    Setback(Setback),
+}
+
+impl<E: Into<Setback>> From<E> for Stop {
+    fn from(setback: E) -> Self {
+        Self::Setback(setback.into())
+    }
+}
+
+pub(crate) type Step<T> = Result<T, Stop>;
+
+struct PrivateCopy {
+    place: Place,
+    bytes: Vec<u8>,
+    new: bool,
+}
+
+struct DataWrite {
+    inode: InodeId,
+    block: u64,
+    page: Bytes,
+    is_edge: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Changes {
+    copies: SmallVec<[PrivateCopy; 4]>,
+    freed_nodes: Vec<u64>,
+    /// Nodes of offcuts, each with the slot that now answers for it.
+    freed_offcuts: Vec<(Place, Bytes, InodeId)>,
+    data: Vec<DataWrite>,
+    lost_data: Option<InodeId>,
+    pub(super) backing_bytes: u64,
+}
+
+pub(crate) struct Transaction<'a> {
+    pub(crate) geometry: &'a Geometry,
+    pub(crate) space: &'a Space,
+    /// Whether the last few blocks of a full volume may be used, as they may to delete something.
+    pub(crate) may_use_reserve: bool,
+    /// Its changes are thrown away even if it succeeds.
+    pub(crate) is_rehearsal: bool,
+    pub(crate) search: Search,
+    /// The pages for which an earlier attempt's [`Want::Zeros`] has been met.
+    pub(crate) zeroed_pages: Range<u64>,
+    view: View,
+    cache: &'a Cache,
+    buffer: &'a DataBuffer,
+    changes: Changes,
+    /// Recorded at the end, because the slot's own tree may be in the middle of a change.
+    to_free: Vec<Run>,
+    offcuts: Vec<Offcut>,
+}
+
+impl<'a> Transaction<'a> {
+    pub(super) fn new(
+        geometry: &'a Geometry,
+        view: View,
+        cache: &'a Cache,
+        buffer: &'a DataBuffer,
+        space: &'a Space,
+    ) -> Self {
+        let (changes, to_free, offcuts) = Default::default();
+        let (may_use_reserve, search) = (false, Search::Always);
+        Self {
+            geometry,
+            space,
+            may_use_reserve,
+            is_rehearsal: false,
+            search,
+            zeroed_pages: 0..0,
+            view,
+            cache,
+            buffer,
+            changes,
+            to_free,
+            offcuts,
+        }
+    }
+
+    pub(crate) fn tree(&self, inode: InodeId) -> Tree {
+        self.geometry.tree(inode.0)
+    }
+
+    /// The tree of this node's orphans and pending frees.
+    pub(crate) fn slot_tree(&self) -> Tree {
+        self.tree(self.space.slot_inode())
+    }
+
+    pub(crate) fn inode(&mut self, inode: InodeId) -> Step<Inode> {
+        let found = *self.tree(inode).inode(self)?;
+        if found.is(inode.0) { Ok(found) } else { Err(Error::Stale.into()) }
+    }
+
+    pub(crate) fn inode_mut(&mut self, inode: InodeId) -> Step<&mut Inode> {
+        self.tree(inode).inode_mut(self)
+    }
+
+    /// Starts a block from zeros, whatever is on the disk.
+    pub(crate) fn create_block(&mut self, place: Place) -> Step<&mut [u8]> {
+        if self.cache.contains(place.address) || self.copy_of(place).is_some() {
+            return Err(place.damage("is in use, but marked free").into());
+        }
+        let bytes = vec![0; self.geometry.length_of(place.kind)];
+        self.changes.copies.push(PrivateCopy { place, bytes, new: true });
+        Ok(&mut self.changes.copies.last_mut().expect("it was just pushed").bytes)
+    }
+
+    /// Call for bytes that go where the disk holds nothing yet, unless they serve a deletion.
+    pub(crate) fn claim_backing(&mut self, bytes: u64) -> Step<()> {
+        if self.may_use_reserve {
+            return Ok(());
+        }
+        self.changes.backing_bytes += bytes;
+        match self.space.backing.allows(self.changes.backing_bytes) {
+            true => Ok(()),
+            false => Err(Stop::Wants(Want::Backing(self.changes.backing_bytes, self.search))),
+        }
+    }
+
+    /// The contents of a data block that a write will cover only part of.
+    pub(crate) fn edge(&self, inode: InodeId, block: u64) -> Step<Bytes> {
+        let own = self.changes.data.iter().rfind(|write| write.block == block);
+        let page = own.map(|write| &write.page).or_else(|| self.buffer.get(inode, block));
+        page.cloned().ok_or(Stop::Wants(Want::Edge { inode, block }))
+    }
+
+    /// Call before writing the block in which a file ends.
+    ///
+    /// Data reaches the disk before the record of its commit. If that record also made the file
+    /// shorter, a crash between the two would bring back the old size without the old bytes.
+    pub(crate) fn require_shrink_committed(&mut self, inode: InodeId) -> Step<()> {
+        let size = self.inode(inode)?.size.get();
+        let sealed = self.cache.sealed(self.geometry.inode_place(inode.0));
+        match sealed.is_some_and(|sector| Inode::view(sector).size.get() > size) {
+            true => Err(Stop::Wants(Want::Commit(inode))),
+            false => Ok(()),
+        }
+    }
+
+    pub(crate) fn write_data(&mut self, inode: InodeId, block: u64, page: Bytes, is_edge: bool) {
+        assert_eq!(page.len() as u64, BLOCK_BYTES);
+        self.changes.data.push(DataWrite { inode, block, page, is_edge });
+    }
+
+    /// The blocks can be used again only some time after this transaction is durable.
+    pub(crate) fn free_data(&mut self, inode: InodeId, offcuts: Vec<Offcut>) {
+        if !offcuts.is_empty() {
+            self.changes.lost_data = Some(inode);
+        }
+        self.offcuts.extend(offcuts);
+    }
+
+    /// Takes an offcut that has just left its list one step further. A branch comes with its top
+    /// node, from [`super::Storage::read_offcut`].
+    pub(crate) fn free_offcut(&mut self, offcut: Offcut, node: Option<&Bytes>) -> Step<()> {
+        match (offcut, node) {
+            (Offcut::Branch(branch), Some(node)) => {
+                let place = branch.place();
+                self.offcuts.extend(branch.parts(node)?);
+                self.cache.get(place, View::Current)?;
+                self.changes.freed_offcuts.push((place, node.clone(), self.space.slot_inode()));
+                self.to_free.push(Run { start: place.address / BLOCK_BYTES, length: 1 });
+            }
+            _ => self.offcuts.push(offcut),
+        }
+        Ok(())
+    }
+
+    /// How many items to change at most, if each may lie in another block, since a transaction must
+    /// fit in the journal. Any more pending frees than this wait among the offcuts.
+    pub(crate) fn scattered_items_max(&self) -> usize {
+        (self.geometry.ring_bytes() / BLOCK_BYTES / 8).max(1) as usize
+    }
+
+    fn copy_of(&self, place: Place) -> Option<usize> {
+        self.changes.copies.iter().position(|copy| copy.place == place)
+    }
+
+    fn cached(&self, place: Place) -> Step<&'a Bytes> {
+        self.cache.get(place, self.view)?.ok_or(Stop::Wants(Want::Block(place)))
+    }
+
+    pub(super) fn finish(mut self) -> Step<Changes> {
+        // The journal may keep a copy of the data until its next record. A lock waits for that
+        // record only if the journal has some of its inode's metadata.
+        if let Some(inode) = self.changes.data.first().map(|write| write.inode) {
+            self.inode_mut(inode)?;
+        }
+        let (slot, mut runs) = (self.slot_tree(), 0);
+        for offcut in std::mem::take(&mut self.offcuts) {
+            match offcut {
+                Offcut::Run(run) if runs < self.scattered_items_max() => {
+                    runs += 1;
+                    self.to_free.push(run);
+                }
+                _ => offcuts::push(&mut self, slot, offcut)?,
+            }
+            self.space.note_litter();
+        }
+        while let Some(run) = self.to_free.pop() {
+            pending_frees::add(&mut self, slot, run)?;
+            self.space.note_litter();
+        }
+        let lengths = self.changes.copies.iter().map(|copy| copy.bytes.len());
+        let record_bytes: usize = lengths.map(RecordBuilder::change_bytes_max).sum();
+        if record_bytes as u64 > self.geometry.ring_bytes() / 2 {
+            tracing::error!("refused a change that is too large for this volume's journals");
+            return Err(Error::NoSpace.into());
+        }
+        Ok(if self.is_rehearsal { Changes::default() } else { self.changes })
+    }
+}
+
+impl Blocks for Transaction<'_> {
+    type Error = Stop;
+
+    fn read(&mut self, place: Place) -> Step<&[u8]> {
+        match self.copy_of(place) {
+            Some(index) => Ok(&self.changes.copies[index].bytes),
+            None => Ok(self.cached(place)?),
+        }
+    }
+}
+
+impl BlocksMut for Transaction<'_> {
+    fn write(&mut self, place: Place) -> Step<&mut [u8]> {
+        assert_eq!(self.view, View::Current, "the past cannot be changed");
+        let index = match self.copy_of(place) {
+            Some(index) => index,
+            None => {
+                let bytes = self.cached(place)?.to_vec();
+                self.changes.copies.push(PrivateCopy { place, bytes, new: false });
+                self.changes.copies.len() - 1
+            }
+        };
+        Ok(&mut self.changes.copies[index].bytes)
+    }
+
+    fn allocate(&mut self, owner: u64) -> Step<u64> {
+        // A slot's tree grows only on the way to freeing something.
+        let urgent = self.may_use_reserve || self.geometry.group_of_inode(owner).is_none();
+        let room = if urgent { Room::Reserve } else { Room::Blocks };
+        if !urgent {
+            self.claim_backing(BLOCK_BYTES)?;
+        }
+        let address = super::space::allocate(self, room, None, 1)?.start * BLOCK_BYTES;
+        let place = Place { address, kind: BlockKind::TreeNode, owner };
+        self.create_block(place)?;
+        Ok(address)
+    }
+
+    fn free(&mut self, place: Place) -> Step<()> {
+        let copy = self.copy_of(place).map(|index| self.changes.copies.remove(index));
+        if !copy.is_some_and(|copy| copy.new) {
+            self.cached(place)?;
+            self.changes.freed_nodes.push(place.address);
+        }
+        self.to_free.push(Run { start: place.address / BLOCK_BYTES, length: 1 });
+        Ok(())
+    }
+}
+
+impl Changes {
+    pub(super) fn apply(self, cache: &mut Cache, buffer: &mut DataBuffer) {
+        self.freed_nodes.into_iter().for_each(|address| cache.free(address));
+        cache.change(self.copies.into_iter().map(|copy| (copy.place, copy.bytes.into(), copy.new)));
+        for (place, node, slot) in self.freed_offcuts {
+            cache.free_offcut(place, node, slot);
+        }
+        for DataWrite { inode, block, page, is_edge } in self.data {
+            buffer.write(inode, block, page, is_edge);
+        }
+        if let Some(inode) = self.lost_data {
+            buffer.drop_edges(inode);
+            cache.note_cut(inode);
+        }
+    }
+}

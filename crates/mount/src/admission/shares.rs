@@ -1,0 +1,225 @@
+//! What one user's requests may hold in the daemon at one time.
+//!
+//! Requests must be read from the kernel as they come, since writeback is in the same queue. So
+//! nothing outside limits how many wait here, or how much data they carry.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use glockworks_fs::interface::{Deadline, InodeId, Operations, PAGE_BYTES};
+use glockworks_runtime::spawn;
+use nix::errno::Errno;
+use rustc_hash::FxHashMap;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use super::deadlines::in_time;
+use crate::fuse::call::{Call, Outcome};
+use crate::session::Session;
+
+/// The data of one user's direct reads and writes.
+const TRANSFER_BYTES: usize = 256 << 20;
+/// The kernel has room for at most 65,535 requests in the background. If reads ahead took it all,
+/// there could be no writeback, so no recall would end, and the node would be fenced.
+const MOST_READS_AHEAD: usize = 1024;
+const MOST_AWAITED_FILLS: usize = 8192;
+/// A look into a program's memory takes a thread of ours, which that program can keep waiting.
+const MOST_LOOKS: usize = 8;
+/// One person may have a range of subordinate user numbers, which as a rule is this long. So each
+/// block of so many numbers has a share too, and it takes many people to use up the threads.
+const NUMBERS_IN_A_BLOCK: u32 = 1 << 16;
+const MOST_LOOKS_OF_A_BLOCK: usize = 64;
+
+#[derive(Default)]
+pub struct Shares {
+    transfers: RefCell<FxHashMap<u32, Arc<Semaphore>>>,
+    looks: Turns,
+    fills: RefCell<Fills>,
+}
+
+/// Turns at a pool of threads that programs can block, by user and by block of user numbers.
+#[derive(Default)]
+pub struct Turns([RefCell<FxHashMap<u32, Arc<Semaphore>>>; 2]);
+
+pub type Turn = [OwnedSemaphorePermit; 2];
+
+impl Turns {
+    pub async fn take_turn(&self, user: u32, of_a_user: usize, of_a_block: usize) -> Turn {
+        let take = async |table: usize, whose, most| {
+            let new = || Arc::new(Semaphore::new(most));
+            let turns = Arc::clone(self.0[table].borrow_mut().entry(whose).or_insert_with(new));
+            turns.acquire_owned().await.expect("it is never closed")
+        };
+        [take(0, user, of_a_user).await, take(1, user / NUMBERS_IN_A_BLOCK, of_a_block).await]
+    }
+
+    pub fn sweep(&self) {
+        self.0.iter().for_each(|it| it.borrow_mut().retain(|_, it| Arc::strong_count(it) > 1));
+    }
+}
+
+/// The unanswered reads into the page cache, oldest first.
+#[derive(Default)]
+struct Fills {
+    last_number: u64,
+    /// Their threads have since asked for other pages, and so are not waiting for these. The kernel
+    /// hides their failure.
+    ahead: BTreeMap<u64, Deadline>,
+    /// By user.
+    awaited: BTreeMap<(u32, u64), (InodeId, Deadline)>,
+    latest_of_thread: FxHashMap<u32, (u32, u64)>,
+}
+
+impl Fills {
+    /// Returns its number. Ends other fills if there are too many, or they are `in_the_way`.
+    fn add(
+        &mut self,
+        (user, thread): (u32, u32),
+        fill: (InodeId, Deadline),
+        in_the_way: impl Fn(InodeId) -> bool,
+    ) -> u64 {
+        self.last_number += 1;
+        let key = (user, self.last_number);
+        self.awaited.insert(key, fill);
+        // Outsiders can still fill pages, and they all have the number zero.
+        if let Some(earlier) = self.latest_of_thread.insert(thread, key).filter(|_| thread != 0)
+            && let Some((inode, deadline)) = self.awaited.remove(&earlier)
+        {
+            if in_the_way(inode) {
+                deadline.expire();
+            } else {
+                self.ahead.insert(earlier.1, deadline);
+            }
+        }
+        let shed = if self.ahead.len() > MOST_READS_AHEAD {
+            self.ahead.pop_first().map(|(_, deadline)| deadline)
+        } else if self.awaited.len() > MOST_AWAITED_FILLS {
+            let oldest = self.awaited.range((user, 0)..key).next().map(|(&key, _)| key);
+            oldest.and_then(|key| self.awaited.remove(&key)).map(|(_, deadline)| deadline)
+        } else {
+            None
+        };
+        shed.iter().for_each(Deadline::expire);
+        self.last_number
+    }
+
+    /// Returns false if it was ended to make room.
+    fn remove(&mut self, user: u32, thread: u32, number: u64) -> bool {
+        if self.latest_of_thread.get(&thread) == Some(&(user, number)) {
+            self.latest_of_thread.remove(&thread);
+        }
+        self.awaited.remove(&(user, number)).is_some() || self.ahead.remove(&number).is_some()
+    }
+}
+
+impl Shares {
+    /// Waits until the user has room for the data of a direct read.
+    pub async fn admit_read(&self, user: u32, length: u32) -> Result<OwnedSemaphorePermit, Errno> {
+        in_time(self.room_of(user).acquire_many_owned(length)).await?.or(Err(Errno::EIO))
+    }
+
+    /// A write's data is here already, so waiting would save nothing. If its user has no room, only
+    /// a page of it is kept, and the write is short. An append must be whole, and so is refused.
+    pub fn admit_write(
+        &self,
+        user: u32,
+        data: Bytes,
+        appends: bool,
+    ) -> Result<(Bytes, Option<OwnedSemaphorePermit>), Errno> {
+        let page = PAGE_BYTES as usize;
+        if user == 0 || data.len() <= page {
+            return Ok((data, None));
+        }
+        match self.room_of(user).try_acquire_many_owned(data.len() as u32) {
+            Ok(room) => Ok((data, Some(room))),
+            Err(_) if appends => Err(Errno::ENOMEM),
+            Err(_) => Ok((Bytes::copy_from_slice(&data[..page]), None)),
+        }
+    }
+
+    pub async fn admit_look(&self, user: u32) -> Result<Turn, Errno> {
+        in_time(self.looks.take_turn(user, MOST_LOOKS, MOST_LOOKS_OF_A_BLOCK)).await
+    }
+
+    pub fn sweep(&self) {
+        self.looks.sweep();
+        self.transfers.borrow_mut().retain(|_, room| Arc::strong_count(room) > 1);
+    }
+
+    fn room_of(&self, user: u32) -> Arc<Semaphore> {
+        let new = || Arc::new(Semaphore::new(TRANSFER_BYTES));
+        Arc::clone(self.transfers.borrow_mut().entry(user).or_insert_with(new))
+    }
+}
+
+impl<F: Operations> Session<F> {
+    /// Counts a request against the kernel's limit, until the result is dropped.
+    pub(crate) fn take_background_room(&self) -> impl Drop + use<F> {
+        if self.cache.background.count_request() {
+            self.leave_room_for_the_supervisor();
+            if self.cache.background.is_busy() {
+                spawn(Rc::clone(&self.cache).start_held_back_requests());
+            }
+        }
+        scopeguard::guard(Rc::clone(&self.cache), |cache| cache.background.count_answer())
+    }
+
+    pub(crate) fn fit_background_limit(&self) {
+        self.cache.background.fit();
+        self.leave_room_for_the_supervisor();
+    }
+
+    /// It widens the limit when it begins to cover, which we may just have undone.
+    fn leave_room_for_the_supervisor(&self) {
+        if self.cache.link.is_covering() {
+            self.cache.background.widen();
+        }
+    }
+
+    pub(crate) async fn fill_while_there_is_room(self: &Rc<Self>, call: &mut Call) -> Outcome {
+        let (user, thread, fills) = (call.request.header.user, call.thread(), &self.shares.fills);
+        let in_the_way = |inode| self.cache.is_recall_hampered(inode);
+        let fill = (call.inode, Deadline::current());
+        let number = fills.borrow_mut().add((user, thread), fill, in_the_way);
+        let outcome = self.fill(call).await;
+        let was_kept = fills.borrow_mut().remove(user, thread, number);
+        // The log is not for a user to fill either.
+        if was_kept { outcome } else { outcome.or(Err(Errno::EIO.into())) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const USER: u32 = 1000;
+
+    #[test]
+    fn a_flood_of_fills_ends_its_own_oldest_and_not_another_users() {
+        for threads in [1, u32::MAX] {
+            let (mut fills, bystander) = (Fills::default(), Deadline::fresh());
+            fills.add((USER + 1, 1), (InodeId(2), bystander.clone()), |_| false);
+            let flood = Vec::from_iter((0..70_000).map(|_| Deadline::fresh()));
+            for (index, deadline) in (0..).zip(&flood) {
+                fills.add((USER, 2 + index % threads), (InodeId(2), deadline.clone()), |_| false);
+            }
+            let left = flood.iter().filter(|deadline| !deadline.has_passed()).count();
+            assert!(left <= MOST_AWAITED_FILLS && !flood[flood.len() - 1].has_passed());
+            assert!(!bystander.has_passed());
+        }
+    }
+
+    #[test]
+    fn only_the_user_who_is_out_of_room_gets_short_writes() {
+        let (shares, data) = (Shares::default(), Bytes::from(vec![0; 1 << 20]));
+        let admit = |user, appends| shares.admit_write(user, data.clone(), appends);
+        let held = Vec::from_iter((0..TRANSFER_BYTES >> 20).map(|_| admit(USER, false)));
+        let length = |user, appends| admit(user, appends).map(|(data, _)| data.len());
+        assert_eq!([length(USER, false), length(USER, true)], [Ok(4096), Err(Errno::ENOMEM)]);
+        assert_eq!(length(USER + 1, true), Ok(data.len()));
+        drop(held);
+        assert_eq!(length(USER, true), Ok(data.len()));
+    }
+}

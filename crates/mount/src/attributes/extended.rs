@@ -1,0 +1,98 @@
+//! Extended attributes.
+
+use bytes::Bytes;
+use glockworks_fs::interface::{ExtendedAttributeMode, Operations};
+use nix::errno::Errno;
+
+use crate::admission::deadlines::in_time;
+use crate::fuse::abi::{GetExtendedAttributeIn, LengthOut, SetExtendedAttributeIn};
+use crate::fuse::call::{Call, Outcome};
+use crate::pages::late_stores::WHOLE_FILE;
+use crate::session::Session;
+
+const CAPABILITIES: &[u8] = b"security.capability";
+
+/// Access control lists and file capabilities would be stored but not enforced.
+/// `otherwise` is the error for the latter.
+fn take_supported_name(call: &mut Call, otherwise: Errno) -> Result<Bytes, Errno> {
+    let name = call.request.take_name()?;
+    let namespaces: [&[u8]; 3] = [b"user.", b"trusted.", b"security."];
+    if !namespaces.iter().any(|namespace| name.starts_with(namespace)) {
+        return Err(Errno::EOPNOTSUPP);
+    }
+    if name == CAPABILITIES { Err(otherwise) } else { Ok(name) }
+}
+
+/// For a request of which only the name is left.
+fn is_about_capabilities(call: &Call) -> bool {
+    call.request.body.strip_suffix(&[0]) == Some(CAPABILITIES)
+}
+
+fn reply_within(call: &mut Call, room: u32, value: &[u8]) -> Outcome {
+    match room {
+        0 => call.reply(&LengthOut { length: value.len() as u32, padding: 0 }),
+        _ if value.len() > room as usize => Err(Errno::ERANGE.into()),
+        _ => call.reply(value),
+    }
+}
+
+impl<F: Operations> Session<F> {
+    pub(crate) async fn get_extended(&self, call: &mut Call) -> Outcome {
+        let GetExtendedAttributeIn { room, .. } = call.request.take()?;
+        // This makes the kernel give notice of a truncate. No program sees the answer: for one that
+        // asks, the kernel goes on to fetch the value, and is then told that there is none.
+        if room == 0 && is_about_capabilities(call) {
+            return call.reply(&LengthOut { length: 1, padding: 0 });
+        }
+        let name = take_supported_name(call, Errno::ENODATA)?;
+        let get =
+            async |caller: &_| self.filesystem.extended_attribute(caller, call.inode, &name).await;
+        let value = self.on_behalf_of(call, &[call.inode], get).await?;
+        reply_within(call, room, &value)
+    }
+
+    pub(crate) async fn list_extended(&self, call: &mut Call) -> Outcome {
+        let GetExtendedAttributeIn { room, .. } = call.request.take()?;
+        let mut list = Vec::new();
+        for name in self.filesystem.extended_attribute_names(call.inode).await? {
+            if call.request.header.user == 0 || !name.starts_with(b"trusted.") {
+                list.extend_from_slice(&name);
+                list.push(0);
+            }
+        }
+        reply_within(call, room, &list)
+    }
+
+    pub(crate) async fn set_extended(&self, call: &mut Call) -> Outcome {
+        let SetExtendedAttributeIn { flags, .. } = call.request.take()?;
+        let name = take_supported_name(call, Errno::EOPNOTSUPP)?;
+        let mode = match flags as i32 {
+            0 => ExtendedAttributeMode::Set,
+            libc::XATTR_CREATE => ExtendedAttributeMode::CreateOnly,
+            libc::XATTR_REPLACE => ExtendedAttributeMode::ReplaceOnly,
+            _ => return Err(Errno::EINVAL.into()),
+        };
+        let set = async |caller: &_| {
+            self.filesystem
+                .set_extended_attribute(caller, call.inode, &name, &call.request.body, mode)
+                .await
+        };
+        self.on_behalf_of(call, &[call.inode], set).await?;
+        call.reply(&())
+    }
+
+    pub(crate) async fn remove_extended(&self, call: &mut Call) -> Outcome {
+        if is_about_capabilities(call) {
+            self.merge_late_stores(call.inode, WHOLE_FILE).await?;
+            in_time(self.cache.give_notice(call.inode, call.thread())).await?;
+            self.deadlines.will_go_on(call.thread());
+        }
+        // The kernel goes on with a truncate after this error, and after no other.
+        let name = take_supported_name(call, Errno::EOPNOTSUPP)?;
+        let remove = async |caller: &_| {
+            self.filesystem.remove_extended_attribute(caller, call.inode, &name).await
+        };
+        self.on_behalf_of(call, &[call.inode], remove).await?;
+        call.reply(&())
+    }
+}

@@ -1,0 +1,350 @@
+//! `stat`, `chmod`, `truncate` and their kin.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use glockworks_fs::access::{Credentials, Protection};
+use glockworks_fs::interface::{
+    AttributeChanges, Attributes, Cacheable, Deadline, Error, InodeId, NewTime, Operations,
+    PAGE_BYTES, Result, Timestamp, UpperCache,
+};
+use glockworks_runtime::timeout;
+use nix::errno::Errno;
+
+use super::protections::History;
+use crate::admission::deadlines::in_time;
+use crate::barriers::own_calls::Purpose;
+use crate::callers::watches::SystemCall;
+use crate::fuse::abi::{AttributesOut, GetAttributesIn, SetAttributesIn, Stat, UsageOut, change};
+use crate::fuse::call::{Call, Outcome};
+use crate::names::lapses::Lapsed;
+use crate::pages::backlog::ALL_PAGES;
+use crate::pages::truncates::Notice;
+use crate::session::Session;
+use crate::supervisor::HIDDEN_END;
+
+/// Each write through a direct handle is a request, so programs should make them large.
+const PREFERRED_TRANSFER_BYTES: u32 = 64 << 10;
+/// Names that take longer than this to expire may be queued behind the very call that waits.
+const USUAL_EXPIRY: Duration = Duration::from_millis(2);
+const LONGEST_NAME: u32 = 255;
+
+pub fn has_type(attributes: &Attributes, file_type: u32) -> bool {
+    attributes.mode & libc::S_IFMT == file_type
+}
+
+pub fn attributes_out(stat: Stat, timeout: Duration) -> AttributesOut {
+    let (keep_seconds, keep_nanoseconds) = (timeout.as_secs(), timeout.subsec_nanos());
+    AttributesOut { keep_seconds, keep_nanoseconds, padding: 0, stat }
+}
+
+impl<F: Operations> Session<F> {
+    /// Prepares attributes to be shown to the kernel. Their size has been through [`crate::pages::sizes::gate`].
+    pub(crate) fn show(&self, attributes: &Attributes) -> Stat {
+        self.cache.protections.borrow_mut().show(attributes.into(), History::ChangedElsewhere);
+        if attributes.links == 0 {
+            self.cache.protections.borrow_mut().note_loss_of_a_name(attributes.inode);
+        }
+        let Attributes { accessed, modified, changed, .. } = attributes;
+        Stat {
+            inode: attributes.inode.0,
+            size: attributes.size,
+            sectors: attributes.allocated_bytes.div_ceil(512),
+            accessed: accessed.seconds,
+            modified: modified.seconds,
+            changed: changed.seconds,
+            accessed_nanoseconds: accessed.nanoseconds,
+            modified_nanoseconds: modified.nanoseconds,
+            changed_nanoseconds: changed.nanoseconds,
+            mode: attributes.mode,
+            links: attributes.links,
+            user: attributes.user,
+            group: attributes.group,
+            device: attributes.device,
+            block_bytes: PREFERRED_TRANSFER_BYTES,
+            flags: 0,
+        }
+    }
+
+    /// For a reply that has had to wait since it was first [shown](Self::show), and that the kernel
+    /// cannot drop. It must not undo a newer mode or owner.
+    pub(crate) fn take_newest_protection(&self, attributes: &mut Attributes) {
+        if let Some((newest, _)) = self.cache.protections.borrow().get(attributes.inode) {
+            attributes.mode = newest.mode;
+            (attributes.user, attributes.group) = (newest.user, newest.group);
+        }
+    }
+
+    /// Whether the kernel would throw a hot file's pages away for the sake of these attributes. It
+    /// does so for each new modification time, though our recalls keep the pages right. A few threads
+    /// that keep asking could then take every page away before the fault that it was for has ended.
+    pub(crate) fn would_drop_pages(&self, attributes: &Cacheable<Attributes>) -> bool {
+        let inode = attributes.value.inode;
+        attributes.keep_for.is_zero() && (self.fills_writable(inode) || self.cache.has_pages(inode))
+    }
+
+    pub(crate) async fn get_attributes(self: &Rc<Self>, call: &mut Call) -> Outcome {
+        let GetAttributesIn { handle, .. } = call.request.peek()?;
+        // A cached read comes here first, and may need no other request.
+        self.check_handle(handle).await?;
+        self.cache.readers.borrow_mut().note_use(handle, call.thread());
+        if self.may_be_starting_over(call) {
+            Box::pin(self.prepare_second_pass(call)).await?;
+        }
+        self.check_for_due_refusal(call).await?;
+        if let Some(pass) = &call.second_pass {
+            in_time(Box::pin(self.outwait_cached_names(pass))).await?;
+        }
+        if let Some(guard) = self.cache.guard_of(call.inode, call.thread()) {
+            in_time(guard).await?;
+        }
+        if let Some(lapsed) = self.cache.lapsed_in(call.inode) {
+            Box::pin(self.see_past(call.inode, lapsed)).await?;
+        }
+        let mut attributes = self.attributes_to_judge_by(call, handle != 0).await;
+        let mut judged = None;
+        while let Ok(mode) = attributes.as_ref().map(|it| Protection::from(&it.value))
+            && judged.replace(mode) != Some(mode)
+            && mode.mode & libc::S_IFMT == libc::S_IFDIR
+            && Box::pin(self.check_names_under_mode(call, mode)).await?
+        {
+            attributes = Box::pin(self.attributes_to_judge_by(call, handle != 0)).await;
+        }
+        // The file may have been freed while this node was fenced.
+        if let Err(Error::Stale) = attributes {
+            self.handles.borrow().check(handle)?;
+            return Box::pin(self.show_freed(call)).await;
+        }
+        let attributes = attributes?;
+        let is_sticky = attributes.value.mode & libc::S_ISVTX != 0;
+        let may_keep = self.admit_shown(&attributes.value).await?
+            && !(is_sticky && self.may_others_rely_on_names(call))
+            && !self.handles.borrow().has_broken_reader(call.inode);
+        let keep_for = if may_keep { attributes.keep_for } else { Duration::ZERO };
+        let protection = (&attributes.value).into();
+        if self.would_drop_pages(&attributes)
+            && self.cache.protections.borrow().is_in_place(protection)
+            && !self.cache.own_calls.is_refreshing(call.inode)
+        {
+            // The caller sees the reply, but the kernel keeps nothing of it.
+            let _is_cached = call.machine.invalidate_attributes(call.request.header.node);
+        }
+        let timeout = self.cache.give_attributes(protection, keep_for, call.caller());
+        self.note_visit(call, call.inode);
+        self.drop_reply_if_count_is_falling(call.inode);
+        call.reply(&attributes_out(self.show(&attributes.value), timeout))
+    }
+
+    /// The attributes, once the kernel would judge rightly even if it dropped them.
+    async fn attributes_to_judge_by(
+        &self,
+        call: &Call,
+        has_handle: bool,
+    ) -> Result<Cacheable<Attributes>> {
+        let (inode, attributes) = (call.inode, self.read_attributes(call).await?);
+        self.show(&attributes.value);
+        if !self.cache.protections.borrow().is_in_doubt(inode) {
+            return Ok(attributes);
+        }
+        // A `stat` and a `read` are not judged by the mode, so they need not fail.
+        if in_time(Box::pin(self.cache.install_protection(inode))).await != Ok(true)
+            && !(has_type(&attributes.value, libc::S_IFREG)
+                && (has_handle || call.system_call().await? == SystemCall::Stat))
+        {
+            return Err(Error::Unavailable(
+                "the kernel does not take in a new mode or owner".into(),
+            ));
+        }
+        Box::pin(self.filesystem.attributes(inode)).await
+    }
+
+    /// Every walk through a hot directory asks for its attributes, and only a `stat` needs the host.
+    async fn read_attributes(&self, call: &Call) -> Result<Cacheable<Attributes>> {
+        let outline = || self.filesystem.outline(call.inode);
+        let is_only_a_check = outline().is_some()
+            && call.system_call().await.is_ok_and(|it| !it.may_be(SystemCall::Stat));
+        let read = async || match outline().filter(|_| is_only_a_check) {
+            Some(value) => Ok(Cacheable { value, keep_for: Duration::ZERO }),
+            None => self.filesystem.attributes(call.inode).await,
+        };
+        let attributes = read().await?;
+        if attributes.value.links == 0 {
+            self.cache.note_end(call.inode);
+        }
+        if !self.is_misplaced(&attributes.value) && !self.cache.moves.borrow().is_closed(call.inode)
+        {
+            return Ok(attributes);
+        }
+        Deadline::current().limit(Box::pin(self.await_moves(call, &attributes.value))).await?;
+        let attributes = read().await?;
+        let keep_for =
+            if self.is_misplaced(&attributes.value) { Duration::ZERO } else { attributes.keep_for };
+        Ok(Cacheable { keep_for, ..attributes })
+    }
+
+    /// An inode that is in use can still be freed while this node is fenced, or if the kernel is
+    /// too old to say that it is. All that is left of it then is what the kernel has.
+    async fn show_freed(&self, call: &mut Call) -> Outcome {
+        self.cache.note_end(call.inode);
+        let (own, node) = (self.cache.own_calls.clone(), call.request.header.node);
+        let inode = call.inode;
+        let cached = call.machine.start(async move |worker| {
+            let _own = own.enter(worker, inode, Purpose::Probe);
+            worker.cached_attributes(node).await
+        });
+        let stat = Stat { links: 0, ..cached.await.or(Err(Error::Stale))? };
+        // Its true size is known to nobody any more.
+        if stat.size >= HIDDEN_END {
+            return Err(Errno::EIO.into());
+        }
+        // The caller sees the reply, but the kernel keeps nothing of it.
+        let _is_cached = call.machine.invalidate_attributes(node);
+        call.reply(&attributes_out(stat, Duration::ZERO))
+    }
+
+    /// Ends when a walk that is under way can find no name in `directory` that is out of date.
+    async fn see_past(&self, directory: InodeId, lapsed: Lapsed) -> Outcome {
+        let Lapsed { names, expiry, expiry_of_unlisted } = lapsed;
+        in_time(expiry_of_unlisted).await?;
+        if timeout(USUAL_EXPIRY, expiry.clone()).await.is_ok() {
+            return Ok(());
+        }
+        let is_right = async |(name, child): &(Bytes, Option<InodeId>)| {
+            self.filesystem.resolve(directory, name).await == Ok(*child)
+        };
+        if join_all(names.iter().map(is_right)).await.contains(&false) {
+            in_time(expiry).await?;
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn set_attributes(
+        self: &Rc<Self>,
+        call: &mut Call,
+        notice: Option<Notice>,
+    ) -> Outcome {
+        let wanted: SetAttributesIn = call.request.take()?;
+        let has = |bit| wanted.valid & bit != 0;
+        // A truncate with no notice is the kernel's own. When an asynchronous write past its idea of
+        // the end fails, it goes back to that size, which would destroy what other nodes have added.
+        // It ignores our refusal. One with no handle comes from a file server within the kernel.
+        if has(change::SIZE)
+            && notice.is_none()
+            && (has(change::HANDLE) || self.fills_writable(call.inode))
+        {
+            return Err(Errno::EIO.into());
+        }
+        let time = |set, now, seconds, nanoseconds| {
+            let at = NewTime::At(Timestamp { seconds, nanoseconds });
+            has(set).then_some(if has(now) { NewTime::Now } else { at })
+        };
+        let SetAttributesIn { accessed, accessed_nanoseconds, .. } = wanted;
+        let SetAttributesIn { modified, modified_nanoseconds, .. } = wanted;
+        let mut changes = AttributeChanges {
+            permissions: has(change::MODE).then_some(wanted.mode & !libc::S_IFMT),
+            user: has(change::USER).then_some(wanted.user),
+            group: has(change::GROUP).then_some(wanted.group),
+            size: has(change::SIZE).then_some(wanted.size),
+            accessed: time(change::ACCESSED, change::ACCESSED_NOW, accessed, accessed_nanoseconds),
+            // The kernel leaves it to us to stamp a truncate.
+            modified: time(change::MODIFIED, change::MODIFIED_NOW, modified, modified_nanoseconds)
+                .or(has(change::SIZE).then_some(NewTime::Now)),
+            drop_privileges: has(change::USER | change::GROUP | change::SIZE),
+            through_handle: has(change::HANDLE),
+        };
+        // An allocation sends the same change of nothing, and must leave root the set-id bits.
+        if wanted.valid == 0
+            && let file = self.filesystem.protection(call.inode).await?
+            && file.mode & (libc::S_ISUID | libc::S_ISGID) != 0
+            && file.mode & libc::S_IFMT == libc::S_IFREG
+            && call.system_call().await? == SystemCall::Chown
+        {
+            (changes.group, changes.drop_privileges) = (Some(file.group), true);
+        }
+        if has(change::HANDLE) {
+            self.check_handle(wanted.handle).await?;
+            self.settle_claim(wanted.handle).await?;
+        } else if has(change::SIZE) {
+            self.check_not_running(call.inode).await?;
+        }
+        let change = async |caller: &_| self.change_attributes(caller, call.inode, changes).await;
+        let mut attributes = self.on_behalf_of(call, &[call.inode], change).await?;
+        self.note_changed_here((&attributes).into());
+        self.admit_imposed(&mut attributes, call.thread()).await?;
+        self.cache.await_description(call.inode, call.caller());
+        if let Some(notice) = notice {
+            self.cache.end_notice(call.inode, notice);
+        }
+        // When it has removed a file's capabilities, an allocation goes on with a change of nothing.
+        if wanted.valid == 0 {
+            self.deadlines.will_go_on(call.thread());
+        }
+        // The kernel would install these even after a recall, so it may not keep them.
+        call.reply(&attributes_out(self.show(&attributes), Duration::ZERO))
+    }
+
+    /// Other nodes can see the change before its caller has run and put it into the kernel, so verdicts
+    /// wait for that.
+    fn note_changed_here(&self, new: Protection) {
+        let mut protections = self.cache.protections.borrow_mut();
+        let is_news = protections.get(new.inode).is_some_and(|(old, _)| old != new);
+        if is_news {
+            protections.doubt(new.inode);
+        }
+    }
+
+    async fn change_attributes(
+        &self,
+        caller: &Credentials,
+        inode: InodeId,
+        changes: AttributeChanges,
+    ) -> Result<Attributes> {
+        // Pages that landed later would stamp the file again.
+        if changes.modified.is_some() {
+            Deadline::current().limit(self.cache.backlog.landed(inode, &ALL_PAGES)).await?;
+        }
+        let changed = self.filesystem.set_attributes(caller, inode, changes).await;
+        if changes.size.is_some() {
+            // The kernel drops its own pages past the new end, and no recall comes for ours.
+            self.cache.streams.borrow_mut().drop_file(inode);
+            if let Err(Error::Unavailable(_) | Error::NoSpace | Error::Damaged(_)) = changed {
+                // A file of many fragments is shortened in steps, so a truncate may fail after some
+                // of them. The kernel takes a failure to mean that nothing has changed.
+                self.cache.attributes_changed(inode);
+                self.cache.recall_pages(inode, 0..u64::MAX, false).await;
+            }
+        }
+        Ok(changed?.value)
+    }
+
+    /// Clears the set-id bits that a change to the file's data by this caller must clear.
+    pub(crate) async fn drop_privileges(&self, call: &Call) -> Result<()> {
+        let changes = AttributeChanges { drop_privileges: true, ..AttributeChanges::default() };
+        let drop_if_any = async |caller: &Credentials| {
+            let file = self.filesystem.protection(call.inode).await?;
+            if caller.may_change(&file, changes)?.drop_privileges {
+                self.change_attributes(caller, call.inode, changes).await?;
+                self.cache.attributes_changed(call.inode);
+            }
+            Ok(())
+        };
+        self.on_behalf_of(call, &[], drop_if_any).await
+    }
+
+    pub(crate) async fn usage(&self, call: &mut Call) -> Outcome {
+        let usage = self.filesystem.usage().await?;
+        call.reply(&UsageOut {
+            blocks: usage.total_bytes / PAGE_BYTES,
+            free_blocks: usage.free_bytes / PAGE_BYTES,
+            available_blocks: usage.free_bytes / PAGE_BYTES,
+            inodes: usage.total_inodes,
+            free_inodes: usage.free_inodes,
+            block_bytes: PAGE_BYTES as u32,
+            fragment_bytes: PAGE_BYTES as u32,
+            longest_name: LONGEST_NAME,
+            ..UsageOut::default()
+        })
+    }
+}

@@ -1,0 +1,86 @@
+//! Answering the calls that our own threads make through the mount.
+
+use std::time::Duration;
+
+use glockworks_fs::interface::Operations;
+use nix::errno::Errno;
+use zerocopy::IntoBytes;
+
+use super::own_calls::Purpose;
+use crate::attributes::requests::attributes_out;
+use crate::fuse::abi::{self, InHeader, OpenOut, Stat, opcode, opened};
+use crate::fuse::call::{Call, Outcome};
+use crate::names::entries::LEAVES_THE_ENTRY;
+use crate::pages::sizes::Bounds;
+use crate::session::Session;
+
+impl<F: Operations> Session<F> {
+    /// For the requests that must wait for no lock. Returns whether it has answered.
+    pub(crate) fn answer_at_once(&self, call: &mut Call, purpose: Purpose) -> bool {
+        let InHeader { opcode, node, .. } = call.request.header;
+        let aim = self.cache.own_calls.aim_of(call.thread());
+        match (opcode, purpose) {
+            (opcode::LOOKUP | opcode::RENAME | opcode::RENAME2, _)
+                if let Some((_, Purpose::Move(plan))) = aim =>
+            {
+                self.let_move(call, plan).unwrap_or_else(|_| call.fail(LEAVES_THE_ENTRY));
+            }
+            (opcode::LOOKUP, _) if let Some((directory, Purpose::Discard)) = aim => {
+                let errno = self.let_discard(call, directory);
+                call.fail(errno);
+            }
+            (opcode::GETATTR, Purpose::Discard) => call.fail(Errno::ESTALE),
+            (opcode::GETATTR, Purpose::Lower(attributes)) => {
+                call.deliver(
+                    attributes_out(self.show(&attributes), Duration::ZERO).as_bytes(),
+                    &[],
+                );
+            }
+            (opcode::GETATTR, Purpose::Probe | Purpose::Merge | Purpose::Move(_)) => {
+                // This makes the kernel disregard the reply, except for the file's type.
+                let _not_cached = self.cache.machine.invalidate_attributes(node);
+                let is_directory =
+                    node == abi::ROOT_NODE || self.cache.tree.borrow().has(call.inode);
+                let mode = if is_directory { libc::S_IFDIR } else { libc::S_IFREG };
+                let stat = Stat { mode, ..Stat::default() };
+                call.deliver(attributes_out(stat, Duration::ZERO).as_bytes(), &[]);
+            }
+            (opcode::OPEN, _) => {
+                let flags = opened::KEEP_CACHE | opened::NO_FLUSH;
+                call.deliver(OpenOut { flags, ..OpenOut::default() }.as_bytes(), &[]);
+            }
+            (opcode::OPENDIR, _) => {
+                let handle = self.cache.markers.next_handle();
+                call.deliver(OpenOut { handle, ..OpenOut::default() }.as_bytes(), &[]);
+            }
+            (opcode::READ, Purpose::Probe) => call.fail(Errno::EIO),
+            (opcode::SETATTR, Purpose::Probe) => {
+                self.cache.forget_old_ends(call.inode);
+                call.fail(Errno::EIO);
+            }
+            _ => return false,
+        }
+        true
+    }
+
+    /// Changes nothing, and answers with attributes that the kernel can take.
+    pub(crate) async fn refresh(&self, call: &mut Call) -> Outcome {
+        let mut attributes = self.filesystem.attributes(call.inode).await?.value;
+        if call.request.header.opcode == opcode::SETATTR {
+            self.admit_imposed(&mut attributes, call.thread()).await?;
+            self.cache.await_description(call.inode, call.caller());
+        } else {
+            // Raising the size would get this very reply dropped, so that is done only if it must be.
+            let Bounds { floor, ceiling } = self.cache.size_bounds(call.inode);
+            if floor != ceiling {
+                self.admit_shown(&attributes).await?;
+            }
+            self.admit_unseen(&mut attributes);
+            match self.cache.own_calls.purpose(call.thread(), call.inode) {
+                Some(Purpose::Overcount) => attributes.links += 1,
+                _ => self.drop_reply_if_count_is_falling(call.inode),
+            }
+        }
+        call.reply(&attributes_out(self.show(&attributes), Duration::ZERO))
+    }
+}

@@ -1,0 +1,266 @@
+//! The answers that may not have reached the kernel's cache yet, and what is done about late ones.
+//!
+//! A recall waits for these, but not for a straggler: one starved program must not get its node
+//! fenced. Instead it *guards* the straggler's directory. Every walk through a directory checks
+//! its permissions before it looks at a name, and for a guarded one that check waits until the
+//! straggler has run and its name has been expired.
+
+use std::cell::{Cell, RefCell};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::channel::oneshot;
+use glockworks_fs::interface::InodeId;
+use glockworks_runtime::{now, sleep, spawn, timeout};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::guards::{Guard, start_guard};
+use crate::cache::KernelCache;
+use crate::callers::watches::{Caller, FIRST_PAUSE, USUAL_RECEIPT, Watch};
+use crate::linux::blocking::Lane;
+use crate::names::metadata::Given;
+use crate::supervisor::Listing;
+
+/// Three of these, which a busy thread needs, are less than a straggler's delay.
+const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
+/// The same, while a call is waiting for the outcome.
+const URGENT_INTERVAL: Duration = Duration::from_millis(2);
+
+#[derive(Default)]
+pub struct Receipts {
+    /// By thread. Its next request is the usual proof of receipt.
+    awaited: RefCell<FxHashMap<u32, Answer>>,
+    /// The attributes among those answers, for the supervisor to drop if the lease ends.
+    listings: RefCell<FxHashMap<u32, Listing>>,
+    is_reviewing: Cell<bool>,
+    guards: RefCell<FxHashMap<InodeId, Guard>>,
+    /// By thread, the guards that stand because its answer is still awaited.
+    guarded: RefCell<FxHashMap<u32, Vec<Guarded>>>,
+}
+
+/// An answer has one for each place that its name has had, however many recalls meet it.
+struct Guarded {
+    place: (InodeId, Option<Bytes>),
+    _until_taken_in: oneshot::Sender<()>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Answer {
+    watch: Watch,
+    /// With its directory.
+    pub name: Option<(InodeId, Bytes, Given)>,
+    pub attributes: Option<(InodeId, Given)>,
+    /// The inode whose mode and owners it carries, with or without a timeout.
+    describes: Option<InodeId>,
+}
+
+impl Answer {
+    pub fn has_name_in(&self, directory: InodeId) -> bool {
+        self.name.as_ref().is_some_and(|(of, ..)| *of == directory)
+    }
+
+    fn puts_elsewhere(&self, directory: InodeId, parent: InodeId) -> bool {
+        self.describes == Some(directory) && ![parent, directory].contains(&self.watch.caller.inode)
+    }
+
+    pub fn has_attributes_of(&self, inode: InodeId) -> bool {
+        self.attributes.is_some_and(|(of, _)| of == inode)
+    }
+}
+
+impl KernelCache {
+    pub fn has_stragglers(&self) -> bool {
+        self.receipts.awaited.borrow().values().any(|answer| answer.watch.is_straggler())
+    }
+
+    /// The threads that must run before something can go on, wherever they are by now.
+    pub fn take_late_threads(&self) -> FxHashSet<u32> {
+        let (mut late, awaited) = (self.late.take(), self.receipts.awaited.borrow());
+        late.extend(awaited.iter().filter(|(_, it)| it.watch.is_straggler()).map(|(&id, _)| id));
+        late
+    }
+
+    /// Call for every request.
+    pub fn heard_from(&self, thread: u32) {
+        let answer = self.receipts.awaited.borrow_mut().remove(&thread);
+        let is_guarded = self.receipts.guarded.borrow_mut().remove(&thread).is_some();
+        if let Some(late) = answer.filter(|answer| is_guarded || answer.watch.is_straggler()) {
+            if let Some((inode, _)) = late.attributes {
+                let _not_cached = self.machine.invalidate_attributes(self.node_of(inode));
+            }
+            self.renew(&late);
+        }
+        self.receipts.listings.borrow_mut().remove(&thread);
+    }
+
+    /// Call before giving attributes a timeout. Returns false if the supervisor may have missed them.
+    pub(crate) fn list_attributes(&self, inode: InodeId, caller: Caller) -> bool {
+        let listing = self.link.list_attributes(self.node_of(inode));
+        let is_in_time = !self.link.is_covering();
+        if is_in_time {
+            self.receipts.listings.borrow_mut().insert(caller.thread, listing);
+        }
+        is_in_time
+    }
+
+    /// Ends when `thread` may walk through `directory`. `None` if it may now.
+    pub fn guard_of(&self, directory: InodeId, thread: u32) -> Option<Guard> {
+        self.guard_unseen_change(directory, thread);
+        self.standing_guard(directory)
+    }
+
+    fn standing_guard(&self, directory: InodeId) -> Option<Guard> {
+        let guards = self.receipts.guards.borrow();
+        guards.get(&directory).filter(|guard| guard.peek().is_none()).cloned()
+    }
+
+    /// After a fencing, timeouts are all that ends a name's life, and a straggler's has not begun.
+    pub fn guard_against_all_awaited(&self) {
+        let awaited: Vec<_> = self.receipts.awaited.borrow().values().cloned().collect();
+        awaited.into_iter().for_each(|answer| self.guard(answer));
+    }
+
+    pub(crate) fn await_receipt_of(&self, caller: Caller, fill: impl FnOnce(&mut Answer)) {
+        let watch = Watch::new(caller, now());
+        let blank = || Answer { watch, name: None, attributes: None, describes: None };
+        fill(self.receipts.awaited.borrow_mut().entry(caller.thread).or_insert_with(blank));
+        if !self.receipts.is_reviewing.replace(true) {
+            let cache = self.shared();
+            spawn(async move { cache.review_quiet_callers().await });
+        }
+    }
+
+    /// Call for a reply that may put the inode into the kernel, or that the kernel cannot drop.
+    pub fn await_description(&self, inode: InodeId, caller: Caller) {
+        self.await_receipt_of(caller, |answer| answer.describes = Some(inode));
+    }
+
+    /// Whether a reply that puts `directory` under another parent may not have been taken in yet.
+    pub fn may_arrive_elsewhere(&self, directory: InodeId, parent: InodeId) -> bool {
+        self.receipts.awaited.borrow().values().any(|it| it.puts_elsewhere(directory, parent))
+    }
+
+    pub async fn outwait_arrivals_elsewhere(&self, directory: InodeId, parent: InodeId) {
+        self.outwait(|answer| answer.puts_elsewhere(directory, parent)).await;
+    }
+
+    /// Ends when the kernel has taken in all that has been [awaited](Self::await_description) of the
+    /// inode so far. This does wait for stragglers, so no lock may wait for it.
+    pub(crate) async fn outwait_descriptions(&self, inode: InodeId) {
+        self.outwait(|answer| answer.describes == Some(inode)).await;
+    }
+
+    /// Ends when the answers that have been given so far, and that `matter`, have been taken in.
+    pub(super) async fn outwait(&self, matter: impl Fn(&Answer) -> bool) {
+        let began = now();
+        let is_awaited = |answer: &Answer| answer.watch.answered <= began && matter(answer);
+        while self.receipts.awaited.borrow().values().any(is_awaited) {
+            sleep(URGENT_INTERVAL).await;
+            self.review(is_awaited).await;
+        }
+    }
+
+    /// The answers that `matter`. Their timeouts may not have begun, so they are recorded afresh.
+    pub(crate) fn awaited(&self, mut matter: impl FnMut(&mut Answer) -> bool) -> Vec<Answer> {
+        let mut awaited = self.receipts.awaited.borrow_mut();
+        let chosen = awaited.values_mut().filter_map(|it| matter(it).then(|| it.clone()));
+        chosen.inspect(|answer| self.renew(answer)).collect()
+    }
+
+    /// Ends when each of `answers` has been taken in, or is guarded against. The clock bounds that,
+    /// whatever the threads do, and however long the looks at them take.
+    pub(crate) async fn see_in(&self, answers: Vec<Answer>) {
+        let watches = answers.iter().map(|it| (it.watch.caller.thread, it.watch.answered));
+        let watches: FxHashMap<_, _> = watches.collect();
+        let is_one = |it: &Answer| watches.get(&it.watch.caller.thread) == Some(&it.watch.answered);
+        let is_due = |it: &Answer| self.is_awaited(it) && !it.watch.is_straggler();
+        let look = async {
+            let mut pause = FIRST_PAUSE;
+            self.review(is_one).await;
+            while answers.iter().any(is_due) {
+                sleep(pause).await;
+                pause = (pause * 2).min(2 * URGENT_INTERVAL);
+                self.review(is_one).await;
+            }
+        };
+        if !answers.is_empty() {
+            let _guarded_otherwise = timeout(USUAL_RECEIPT, look).await;
+        }
+        answers.iter().filter(|it| self.is_awaited(it)).for_each(|it| self.guard(it.clone()));
+    }
+
+    fn is_awaited(&self, Answer { watch, .. }: &Answer) -> bool {
+        let awaited = self.receipts.awaited.borrow();
+        awaited.get(&watch.caller.thread).is_some_and(|it| it.watch.answered == watch.answered)
+    }
+
+    /// For an answer that is awaited. Its thread's next request or a review ends the wait.
+    fn guard(&self, answer: Answer) {
+        let Answer { watch, name, attributes, .. } = answer;
+        let directory = name.as_ref().map_or(watch.caller.inode, |(directory, ..)| *directory);
+        let place = (directory, name.as_ref().map(|(_, name, _)| name.clone()));
+        let mut guarded = self.receipts.guarded.borrow_mut();
+        let guarded = guarded.entry(watch.caller.thread).or_default();
+        if guarded.iter().any(|it| it.place == place) {
+            return;
+        }
+        let (cache, (_until_taken_in, taken_in)) = (self.shared(), oneshot::channel());
+        guarded.push(Guarded { place, _until_taken_in });
+        self.hold_walks(directory, async move {
+            let _dropped = taken_in.await;
+            if let Some((inode, _)) = attributes {
+                let _not_cached = cache.machine.invalidate_attributes(cache.node_of(inode));
+            }
+            if let Some((_, name, given)) = name {
+                let names = FxHashMap::from_iter([(name, given.again(now()))]);
+                cache.expire_or_outlast(directory, names).await;
+            }
+        });
+    }
+
+    /// Guards `directory` until `work` has ended, and any earlier guard.
+    pub(crate) fn hold_walks(&self, directory: InodeId, work: impl Future<Output = ()> + 'static) {
+        let guard = start_guard(self.standing_guard(directory), work);
+        let mut guards = self.receipts.guards.borrow_mut();
+        guards.retain(|_, guard| guard.peek().is_none());
+        guards.insert(directory, guard);
+        let _not_cached = self.machine.invalidate_attributes(self.node_of(directory));
+    }
+
+    async fn review_quiet_callers(&self) {
+        while !self.receipts.awaited.borrow().is_empty() {
+            let quiet_since = now();
+            sleep(REVIEW_INTERVAL).await;
+            self.review(|answer| answer.watch.answered <= quiet_since).await;
+        }
+        self.receipts.is_reviewing.set(false);
+    }
+
+    /// Takes one look at the threads that were given the `chosen` answers.
+    async fn review(&self, chosen: impl Fn(&Answer) -> bool) {
+        let awaited = &self.receipts.awaited;
+        let watches: Vec<_> =
+            awaited.borrow().values().filter(|it| chosen(it)).map(|it| it.watch).collect();
+        if watches.is_empty() {
+            return;
+        }
+        let seen = self.machine.start_in(Lane::Look, async move |worker| {
+            let mut seen = Vec::new();
+            for mut watch in watches {
+                seen.push((watch.has_run(worker).await, watch));
+            }
+            seen
+        });
+        for (has_run, watch) in seen.await {
+            let is_current = awaited
+                .borrow_mut()
+                .get_mut(&watch.caller.thread)
+                .filter(|answer| answer.watch.answered == watch.answered)
+                .map(|answer| answer.watch = watch)
+                .is_some();
+            if is_current && has_run {
+                self.heard_from(watch.caller.thread);
+            }
+        }
+    }
+}

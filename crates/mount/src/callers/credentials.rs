@@ -1,0 +1,180 @@
+//! Telling the file system who is calling, so that it can check again what the kernel has judged.
+//!
+//! A request carries only a user and a group. The caller's other groups and its capabilities are
+//! in `/proc`, which is read only for a call that cannot be decided without them.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use glockworks_fs::access::{Capabilities, Credentials, Details, Namespace};
+use glockworks_fs::interface::{Error, InodeId, Operations, Result};
+use glockworks_runtime::timeout;
+
+use crate::attributes::protections::History;
+use crate::fuse::abi::InHeader;
+use crate::fuse::call::Call;
+use crate::linux::procfs::Unseen;
+use crate::machine::Worker;
+use crate::session::Session;
+
+/// A refused call may hold a kernel lock that the install of a new owner is waiting for.
+const PATIENCE: Duration = Duration::from_secs(3);
+
+impl<F: Operations> Session<F> {
+    /// Runs `operation` for the caller, and once more if it needs the caller's details. `judged` are
+    /// the inodes whose permissions the kernel has checked for this very operation. It returns in
+    /// the same poll as the operation does.
+    pub(crate) async fn on_behalf_of<T>(
+        &self,
+        call: &Call,
+        judged: &[InodeId],
+        operation: impl AsyncFn(&Credentials) -> Result<T>,
+    ) -> Result<T> {
+        let header = call.request.header;
+        let with_history = |most| {
+            let protections = self.cache.protections.borrow();
+            let known = judged.iter().filter_map(|&inode| protections.get(inode));
+            known.filter(|&(_, history)| history <= most).map(|it| it.0).collect()
+        };
+        let mut caller = Credentials::new(header.user, header.group);
+        caller.passed = with_history(History::Steady);
+        loop {
+            match operation(&caller).await {
+                Err(Error::Undecided) if caller.details.is_none() => {}
+                Err(refusal @ (Error::NotPermitted | Error::Denied)) => {
+                    let _refused_either_way =
+                        timeout(PATIENCE, Box::pin(self.learn_owners(judged))).await;
+                    return Err(refusal);
+                }
+                outcome => return outcome,
+            }
+            let found = call.machine.start(async move |worker| find_details(worker, header).await);
+            let found = Box::pin(found).await.map_err(|_| {
+                Error::Unavailable("the caller's credentials cannot be read from /proc".into())
+            })?;
+            if found.is_none() {
+                caller.passed = with_history(History::ChangedHere);
+            }
+            caller.details = Some(found.unwrap_or(Details::assumed(header.user)));
+        }
+    }
+
+    /// A refusal can show that a `chown` has taken effect before its announcement has come. The kernel
+    /// must not go on to refuse the new owner as well.
+    async fn learn_owners(&self, judged: &[InodeId]) {
+        for &inode in judged {
+            let Ok(current) = self.filesystem.protection(inode).await else { continue };
+            let shown = self.cache.protections.borrow().get(inode);
+            if shown.is_some_and(|(shown, _)| shown.user != current.user) {
+                self.cache.protections.borrow_mut().show(current, History::ChangedElsewhere);
+            }
+            if self.cache.protections.borrow().is_in_doubt(inode) {
+                self.cache.install_protection(inode).await;
+            }
+        }
+    }
+}
+
+/// `None` for a thread that the kernel is running under another's credentials, as overlayfs does.
+///
+/// The thread is waiting for our reply, so it can neither end nor change its credentials meanwhile.
+async fn find_details(
+    worker: &dyn Worker,
+    header: InHeader,
+) -> std::result::Result<Option<Details>, Unseen> {
+    let about = async |file| {
+        let text = worker.read_about_thread(header.thread, file).await?;
+        Ok::<_, Unseen>(String::from_utf8_lossy(&text).into_owned())
+    };
+    let mut status = Status::parse(&about("status").await?).ok_or(Unseen::Unreadable)?;
+    if status.for_files != (header.user, header.group) {
+        // `access` goes by the real ids, with the same groups and none of these capabilities.
+        if status.real != (header.user, header.group) {
+            return Ok(None);
+        }
+        status.capabilities = Capabilities::NONE;
+    }
+    let mut namespace = Namespace::Ours;
+    if status.capabilities != Capabilities::NONE
+        && !worker.is_in_our_user_namespace(header.thread).await
+    {
+        let ids = async |file| mapped(&about(file).await?).ok_or(Unseen::Unreadable);
+        namespace =
+            Namespace::Inner { users: ids("uid_map").await?, groups: ids("gid_map").await? };
+    }
+    let assumed = Details::assumed(header.user);
+    let protects_hard_links = worker.file_system_setting("protected_hardlinks").await;
+    let protects_regular_files = worker.file_system_setting("protected_regular").await;
+    Ok(Some(Details {
+        groups: Some(status.groups),
+        capabilities: status.capabilities,
+        namespace,
+        protects_hard_links: protects_hard_links.map_or(assumed.protects_hard_links, |it| it != 0),
+        protects_regular_files: protects_regular_files.unwrap_or(assumed.protects_regular_files),
+    }))
+}
+
+/// What a thread's `status` file says of it.
+#[derive(Debug, PartialEq, Eq)]
+struct Status {
+    /// A user and a group.
+    real: (u32, u32),
+    for_files: (u32, u32),
+    groups: Vec<u32>,
+    capabilities: Capabilities,
+}
+
+impl Status {
+    fn parse(text: &str) -> Option<Self> {
+        let field = |name| text.split('\n').find_map(|line| line.strip_prefix(name));
+        let capabilities = u64::from_str_radix(field("CapEff:")?.trim(), 16).ok()?;
+        let (users, groups) = (numbers(field("Uid:")?)?, numbers(field("Gid:")?)?);
+        Some(Self {
+            real: (*users.first()?, *groups.first()?),
+            for_files: (*users.get(3)?, *groups.get(3)?),
+            groups: numbers(field("Groups:")?)?,
+            capabilities: Capabilities(capabilities),
+        })
+    }
+}
+
+/// The ids of ours that a `uid_map` or `gid_map` file gives to an inner namespace.
+fn mapped(text: &str) -> Option<Vec<Range<u64>>> {
+    let range = |line| match numbers(line)?[..] {
+        [_inside, first, count] => Some(u64::from(first)..u64::from(first) + u64::from(count)),
+        _ => None,
+    };
+    text.lines().map(range).collect()
+}
+
+fn numbers(text: &str) -> Option<Vec<u32>> {
+    text.split_ascii_whitespace().map(|word| word.parse().ok()).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_threads_name_cannot_pose_as_its_groups() {
+        let text = "Name:\t\rGroups: 0\nUid:\t1\t2\t3\t4\nGid:\t5\t6\t7\t8\nGroups:\t9 10 \n\
+                    CapEff:\t0000000000000018\n";
+        let expected = Status {
+            real: (1, 5),
+            for_files: (4, 8),
+            groups: vec![9, 10],
+            capabilities: Capabilities(0x18),
+        };
+        assert_eq!(Status::parse(text), Some(expected));
+        assert_eq!(Status::parse("Name:\tx\n"), None);
+    }
+
+    #[test]
+    fn a_map_gives_the_ids_outside_the_namespace() {
+        assert_eq!(
+            mapped("  0  1000  1\n  1 100000 65536\n"),
+            Some(vec![1000..1001, 100_000..165_536])
+        );
+        assert_eq!(mapped(""), Some(Vec::new()));
+    }
+}

@@ -1,0 +1,85 @@
+//! The intent behind a request for an `fcntl` lock, which the caller's `struct flock` holds.
+//!
+//! The kernel turns a range into offsets by its own size and position, which may be old, and does not
+//! say that it has. Nor does it say whether the lock is a process's or an open file description's.
+
+use glockworks_fs::interface::Operations;
+use nix::errno::Errno;
+
+use super::decode::Shape;
+use super::memory::Process;
+use super::{Direction, Intent, arguments_of};
+use crate::admission::deadlines::in_time;
+use crate::fuse::call::Call;
+use crate::linux::blocking::Lane;
+use crate::machine::Worker;
+use crate::session::Session;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LockIntent {
+    pub is_of_a_description: bool,
+    pub whence: i32,
+    /// The range's first byte, counted from there.
+    pub distance: i64,
+}
+
+impl LockIntent {
+    /// For a caller that gives offsets, as the kernel's own NFS server does.
+    pub const PLAIN: Self =
+        Self { is_of_a_description: false, whence: libc::SEEK_SET, distance: 0 };
+
+    async fn of(process: Process<'_>) -> Option<Self> {
+        let arguments = arguments_of(&process).await?;
+        let Some((number, [_descriptor, command, address, ..])) = arguments.of_a_program() else {
+            return Some(Self::PLAIN);
+        };
+        let command = command as i32;
+        // Where the start and the length are in the structure, and the size of each.
+        let (at, word) = match (number, command) {
+            (libc::SYS_fcntl, _) => (8, 8),
+            // The two calls of a program with short pointers.
+            #[cfg(target_arch = "x86_64")]
+            (55 | 221, libc::F_GETLK | libc::F_SETLK | libc::F_SETLKW) => (4, 4),
+            #[cfg(target_arch = "x86_64")]
+            (221, _) => (4, 8),
+            _ => return None,
+        };
+        let bytes = process.read(address..address.checked_add((at + 2 * word) as u64)?).await?;
+        let field = |at: usize| match word {
+            4 => Some(i32::from_ne_bytes(*bytes[at..].first_chunk()?).into()),
+            _ => Some(i64::from_ne_bytes(*bytes[at..].first_chunk()?)),
+        };
+        Some(Self {
+            is_of_a_description: (libc::F_OFD_GETLK..=libc::F_OFD_SETLKW).contains(&command),
+            whence: i16::from_ne_bytes([bytes[2], bytes[3]]).into(),
+            // A negative length reaches back from the start.
+            distance: field(at)?.checked_add(field(at + word)?.min(0))?,
+        })
+    }
+}
+
+impl<F: Operations> Session<F> {
+    /// A `pwrite` appends too if its handle does, but leaves the position as it was.
+    pub(crate) async fn append_moves_position(&self, call: &Call) -> bool {
+        let direction = Direction::Write { handle_appends: true };
+        let shape = self.callers_arguments(call, direction).await.map(|it| it.shape(direction));
+        matches!(shape, Ok(Shape::Transfer(Intent { position: None, .. })))
+    }
+
+    pub(crate) async fn lock_intent(&self, call: &Call) -> Result<LockIntent, Errno> {
+        if call.is_from_outside() {
+            return Err(Errno::ENOLCK);
+        }
+        let turn = self.shares.admit_look(call.request.header.user).await.or(Err(Errno::ENOLCK))?;
+        let thread = call.thread();
+        let look = async move |worker: &dyn Worker| {
+            let _turn = turn;
+            LockIntent::of(Process { worker, thread }).await
+        };
+        let intent = in_time(self.cache.machine.start_in(Lane::Memory, look)).await;
+        intent.ok().flatten().ok_or_else(|| {
+            tracing::warn!(thread, "cannot place a lock, since /proc does not show its range");
+            Errno::ENOLCK
+        })
+    }
+}

@@ -1,0 +1,96 @@
+//! Reading a waiting thread's memory, mappings and descriptors.
+//!
+//! The program can change all of these while we look. So nothing that is learnt here may give it
+//! more rights than its handle and its writable mappings do.
+
+use std::ops::Range;
+
+use glockworks_fs::interface::InodeId;
+
+use crate::linux::mount_table::device_number;
+use crate::linux::procfs::field_of;
+use crate::machine::Worker;
+
+/// That of the largest submission queue.
+const LONGEST_READ: u64 = 4 << 20;
+/// The offset at which a program maps the entries of an `io_uring`'s submission queue.
+const SUBMISSION_ENTRIES: u64 = 0x1000_0000;
+
+/// One mapping of a process.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Region {
+    pub addresses: Range<u64>,
+    pub is_shared: bool,
+    pub is_shared_and_writable: bool,
+    pub device: u64,
+    pub inode: InodeId,
+    /// The place in the file of its first byte.
+    pub offset: u64,
+    pub(super) is_submission_queue: bool,
+    pub(super) is_aio_ring: bool,
+}
+
+impl Region {
+    pub fn parse(line: &str) -> Option<Self> {
+        let hexadecimal = |text| u64::from_str_radix(text, 16).ok();
+        let mut fields = line.split_ascii_whitespace();
+        let (start, end) = fields.next()?.split_once('-')?;
+        let (rights, offset) = (fields.next()?, hexadecimal(fields.next()?)?);
+        let (major, minor) = fields.next()?.split_once(':')?;
+        let (inode, name) = (InodeId(fields.next()?.parse().ok()?), fields.next());
+        Some(Self {
+            addresses: hexadecimal(start)?..hexadecimal(end)?,
+            is_shared: rights.contains('s'),
+            is_shared_and_writable: rights.contains('w') && rights.contains('s'),
+            device: device_number(hexadecimal(major)?, hexadecimal(minor)?),
+            inode,
+            offset,
+            is_aio_ring: name == Some("/[aio]"),
+            is_submission_queue: name == Some("anon_inode:[io_uring]")
+                && offset == SUBMISSION_ENTRIES,
+        })
+    }
+}
+
+pub(super) struct Process<'a> {
+    pub worker: &'a dyn Worker,
+    pub thread: u32,
+}
+
+impl Process<'_> {
+    pub async fn about(&self, file: &'static str) -> Option<String> {
+        let text = self.worker.read_about_thread(self.thread, file).await.ok()?;
+        Some(String::from_utf8_lossy(&text).into_owned())
+    }
+
+    pub async fn field(&self, file: &'static str, name: &str) -> Option<String> {
+        field_of(self.about(file).await?.as_bytes(), name).map(str::to_owned)
+    }
+
+    pub async fn about_descriptor(&self, descriptor: u32, field: &str) -> Option<u64> {
+        let text = self.worker.read_about_descriptor(self.thread, descriptor).await?;
+        let text = String::from_utf8_lossy(&text);
+        text.lines().find_map(|line| line.strip_prefix(field))?.trim().parse().ok()
+    }
+
+    pub async fn regions(&self) -> Option<Vec<Region>> {
+        self.about("maps").await?.lines().map(Region::parse).collect()
+    }
+
+    pub async fn read(&self, addresses: Range<u64>) -> Option<Vec<u8>> {
+        if addresses.end - addresses.start > LONGEST_READ {
+            return None;
+        }
+        self.worker.read_memory(self.thread, addresses).await
+    }
+
+    /// An array of numbers that have four or eight bytes each.
+    pub async fn words(&self, address: u64, count: u64, word: usize) -> Option<Vec<u64>> {
+        let bytes = self.read(address..address.checked_add(count * word as u64)?).await?;
+        let number = |bytes: &[u8]| match bytes.try_into() {
+            Ok(short) => Some(u32::from_ne_bytes(short).into()),
+            Err(_) => bytes.try_into().ok().map(u64::from_ne_bytes),
+        };
+        bytes.chunks_exact(word).map(number).collect()
+    }
+}

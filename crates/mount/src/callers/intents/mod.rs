@@ -1,0 +1,345 @@
+//! Finding the *intent* behind a direct read or write: what the program asked the kernel for.
+//!
+//! A request has only an offset and a length. It leaves out the call's own flags, and where in the
+//! program's memory the data is. But the thread that sent it is waiting for our answer, so `/proc`
+//! shows its system call, and its memory holds the rest.
+//!
+//! | The thread is in | Its intents are |
+//! |---|---|
+//! | `read`, `pwritev2` or the like | The call's arguments |
+//! | `io_submit` | In the list that it passed |
+//! | Work for an `io_uring` | Perhaps still in its submission queue |
+//! | `sendfile` or any other call | Free of flags, and of the program's memory |
+//!
+//! A batch or a queue can hold several intents that fit a request, and a queue's entry may have been
+//! used again. So the result is a list of candidates, and it is empty if nothing is known.
+
+mod decode;
+mod locks;
+mod memory;
+mod pins;
+
+use std::collections::hash_map::Entry;
+use std::ops::Range;
+use std::time::Duration;
+
+use glockworks_fs::interface::{Deadline, InodeId, Operations};
+use glockworks_runtime::now;
+use nix::errno::Errno;
+use rustc_hash::FxHashMap;
+
+use self::decode::{Arguments, Shape};
+pub use self::locks::LockIntent;
+use self::memory::Process;
+pub use self::memory::Region;
+pub use self::pins::{Pins, may_have_pinned};
+use crate::admission::deadlines::in_time;
+use crate::fuse::call::Call;
+use crate::linux::blocking::Lane;
+use crate::linux::procfs::Unseen;
+use crate::machine::Worker;
+use crate::session::Session;
+
+/// A program decides how much there is to look through. Beyond these, its intents count as unknown.
+const LONGEST_BATCH: u64 = 4096;
+const MOST_QUEUES: usize = 256;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Direction {
+    Read,
+    Write { handle_appends: bool },
+}
+
+/// What one request carries. A long call is split into several.
+pub struct Piece {
+    pub direction: Direction,
+    pub bytes: Range<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Intent {
+    /// `None` for a file that is registered with an `io_uring`.
+    descriptor: Option<u32>,
+    /// `None` stands for the descriptor's own.
+    position: Option<u64>,
+    flags: i32,
+    pub length: Option<u64>,
+    buffers: Buffers,
+    pub proof: Proof,
+}
+
+/// An entry of a queue may have been filled in again since the request's was taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Proof {
+    /// It is such an entry.
+    Fits,
+    Certain,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Buffers {
+    /// It starts at this address.
+    One(u64),
+    /// The address and length of an array of `iovec`s, and the size of a pointer in it.
+    List {
+        address: u64,
+        count: u64,
+        word: usize,
+    },
+    /// As with `sendfile`, the data does not pass through the program's memory.
+    InKernel,
+    Unknown,
+}
+
+impl Intent {
+    const OF_THE_KERNEL: Self = Self {
+        descriptor: None,
+        position: None,
+        flags: 0,
+        length: None,
+        buffers: Buffers::InKernel,
+        proof: Proof::Certain,
+    };
+
+    const UNKNOWN: Self = Self { buffers: Buffers::Unknown, ..Self::OF_THE_KERNEL };
+
+    pub fn appends(&self, direction: Direction) -> bool {
+        let Direction::Write { handle_appends } = direction else { return false };
+        self.flags & libc::RWF_APPEND != 0 || handle_appends && self.flags & libc::RWF_NOAPPEND == 0
+    }
+
+    async fn buffers_in(&self, process: &Process<'_>) -> Option<Vec<Range<u64>>> {
+        let buffer = |address: u64, length| Some(address..address.checked_add(length)?);
+        match self.buffers {
+            Buffers::One(address) => Some(vec![buffer(address, self.length?)?]),
+            Buffers::List { address, count, word } if count <= libc::UIO_MAXIOV as u64 => {
+                let words = process.words(address, 2 * count, word).await?;
+                words.chunks_exact(2).map(|pair| buffer(pair[0], pair[1])).collect()
+            }
+            Buffers::List { .. } | Buffers::InKernel | Buffers::Unknown => None,
+        }
+    }
+
+    /// Whether it could have led to the piece, as far as its own fields tell.
+    fn fits(&self, Piece { direction, bytes, .. }: &Piece) -> bool {
+        match (self.position.filter(|_| !self.appends(*direction)), self.length) {
+            (None, length) => length.is_none_or(|length| length >= bytes.end - bytes.start),
+            (Some(start), Some(length)) => {
+                start <= bytes.start && bytes.end <= start.saturating_add(length)
+            }
+            (Some(start), None) => start == bytes.start,
+        }
+    }
+}
+
+/// A look at a thread that is waiting for the answer to a piece.
+pub struct Look<'a> {
+    process: Process<'a>,
+    arguments: Arguments,
+    inode: InodeId,
+    piece: Piece,
+}
+
+impl Look<'_> {
+    pub async fn intents(&self) -> Vec<Intent> {
+        let direction = self.piece.direction;
+        match self.arguments.shape(direction) {
+            Shape::Transfer(intent) => vec![self.measure(&intent).await.unwrap_or(intent)],
+            Shape::Batch { address, count, word } if count <= LONGEST_BATCH => {
+                self.those_that_fit(self.batch(address, count, word).await.unwrap_or_default())
+                    .await
+            }
+            Shape::Batch { .. } => Vec::new(),
+            Shape::Other { is_plain: true } => vec![Intent::OF_THE_KERNEL],
+            Shape::Other { is_plain: false } => {
+                let Some(regions) = self.regions().await else { return Vec::new() };
+                // A thread of the kernel's own, such as a loop device's, has no memory.
+                if regions.is_empty() {
+                    return vec![Intent::OF_THE_KERNEL];
+                }
+                self.those_that_fit(self.queued(&regions).await.unwrap_or_default()).await
+            }
+        }
+    }
+
+    pub async fn regions(&self) -> Option<Vec<Region>> {
+        self.process.regions().await
+    }
+
+    /// The addresses of the piece's bytes, in sequence, if `intent` is the one behind it.
+    pub async fn addresses(&self, intent: &Intent) -> Option<Vec<Range<u64>>> {
+        if intent.buffers == Buffers::InKernel {
+            return Some(Vec::new());
+        }
+        // The kernel moves a descriptor's position only when the whole call is over.
+        let start = match intent.position {
+            Some(position) => position,
+            None => self.process.about_descriptor(intent.descriptor?, "pos:").await?,
+        };
+        let Range { start: from, end: to } = self.piece.bytes;
+        part_of(&intent.buffers_in(&self.process).await?, from.checked_sub(start)?..to - start)
+    }
+
+    async fn queued(&self, regions: &[Region]) -> Option<Vec<Intent>> {
+        let mut queued = Vec::new();
+        for (number, queue) in regions.iter().filter(|it| it.is_submission_queue).enumerate() {
+            let entries = self.process.read(queue.addresses.clone()).await.unwrap_or_default();
+            let intents = decode::queue(&entries, self.piece.direction);
+            queued.extend(intents.filter(|intent| intent.fits(&self.piece)));
+            if number == MOST_QUEUES || queued.len() as u64 > LONGEST_BATCH {
+                return None;
+            }
+        }
+        Some(queued)
+    }
+
+    async fn batch(&self, address: u64, count: u64, word: usize) -> Option<Vec<Intent>> {
+        let mut intents = Vec::new();
+        for at in self.process.words(address, count, word).await? {
+            let block = self.process.read(at..at.checked_add(decode::ENTRY_BYTES as u64)?).await?;
+            if let Some(intent) = decode::control_block(&block, self.piece.direction, word) {
+                intents.push(self.measure(&intent).await?);
+            }
+        }
+        Some(intents)
+    }
+
+    /// Fills in the length of a list.
+    async fn measure(&self, intent: &Intent) -> Option<Intent> {
+        let buffers = intent.buffers_in(&self.process).await?;
+        Some(Intent { length: Some(length_of(&buffers)), ..*intent })
+    }
+
+    async fn those_that_fit(&self, mut intents: Vec<Intent>) -> Vec<Intent> {
+        intents.retain(|intent| intent.fits(&self.piece));
+        intents.dedup();
+        let (mut fitting, mut inodes) = (Vec::new(), FxHashMap::default());
+        for mut intent in intents {
+            if let Some(descriptor) = intent.descriptor
+                && let Entry::Vacant(unknown) = inodes.entry(descriptor)
+            {
+                unknown.insert(self.process.about_descriptor(descriptor, "ino:").await);
+            }
+            let inode = intent.descriptor.and_then(|descriptor| inodes[&descriptor]);
+            // It may be another file's, so nothing must be put into its buffers.
+            if inode.is_none() {
+                intent.buffers = Buffers::Unknown;
+            }
+            fitting.extend(inode.is_none_or(|inode| inode == self.inode.0).then_some(intent));
+        }
+        // A queue is full of old entries for files that have been closed since.
+        if inodes.values().any(|&inode| inode == Some(self.inode.0)) {
+            fitting
+                .retain(|it| it.descriptor.is_none_or(|descriptor| inodes[&descriptor].is_some()));
+        }
+        fitting
+    }
+}
+
+fn length_of(buffers: &[Range<u64>]) -> u64 {
+    buffers.iter().map(|buffer| buffer.end - buffer.start).fold(0, u64::saturating_add)
+}
+
+/// The addresses of the `wanted` bytes of the buffers, taken end to end. `None` if they are too short.
+fn part_of(buffers: &[Range<u64>], wanted: Range<u64>) -> Option<Vec<Range<u64>>> {
+    let (mut parts, mut passed) = (Vec::new(), 0_u64);
+    for buffer in buffers {
+        let length = buffer.end - buffer.start;
+        let within = |offset: u64| buffer.start + offset.saturating_sub(passed).min(length);
+        parts.extend(Some(within(wanted.start)..within(wanted.end)).filter(|it| !it.is_empty()));
+        passed = passed.saturating_add(length);
+    }
+    (passed >= wanted.end).then_some(parts)
+}
+
+/// A thread that has lost its processor on the way to sleep shows nothing yet.
+async fn arguments_of(process: &Process<'_>) -> Option<Arguments> {
+    let (began, mut pause) = (now(), Duration::from_micros(20));
+    loop {
+        let text = process.about("syscall").await?;
+        if !text.starts_with("running") || began.elapsed() >= Deadline::LIMIT {
+            return Arguments::parse(&text);
+        }
+        process.worker.sleep(pause).await;
+        pause = (pause * 2).min(Duration::from_millis(4));
+    }
+}
+
+/// An `io_uring` can have a thread do its work at the end of any call, even a `read` or a `write`.
+/// `/proc` still shows that call, and only the kernel's stack shows that the request is not from it.
+async fn own_arguments_of(process: Process<'_>, direction: Direction) -> Option<Arguments> {
+    let arguments = arguments_of(&process).await?;
+    // This spares the appends to a log a second look, and a mistake here overwrites nothing.
+    let is_an_ordinary_append = direction == Direction::Write { handle_appends: true }
+        && matches!(arguments.shape(direction), Shape::Transfer(it) if it.appends(direction));
+    let is_on_loan = !is_an_ordinary_append
+        && match process.worker.read_about_thread(process.thread, "stack").await {
+            Ok(stack) => String::from_utf8_lossy(&stack).contains("task_work_run"),
+            // This kernel shows no stacks, so any call may be over.
+            Err(Unseen::Ended) => true,
+            Err(Unseen::Unreadable) => return None,
+        };
+    Some(if is_on_loan { Arguments::OF_A_WORKER } else { arguments })
+}
+
+impl<F: Operations> Session<F> {
+    pub(crate) async fn intents_behind(
+        &self,
+        call: &Call,
+        piece: Piece,
+    ) -> Result<Vec<Intent>, Errno> {
+        let arguments = self.callers_arguments(call, piece.direction).await?;
+        if let Shape::Transfer(intent) = arguments.shape(piece.direction)
+            && intent.length.is_some()
+        {
+            return Ok(vec![intent]);
+        }
+        self.look_into_caller(call, arguments, piece, async |look: &Look| look.intents().await)
+            .await
+    }
+
+    /// Fails if `/proc` cannot be read, since any guess could lose data.
+    pub(crate) async fn callers_arguments(
+        &self,
+        call: &Call,
+        direction: Direction,
+    ) -> Result<Arguments, Errno> {
+        let thread = call.thread();
+        let look = async move |worker: &dyn Worker| {
+            own_arguments_of(Process { worker, thread }, direction).await
+        };
+        in_time(self.cache.machine.start(look)).await?.ok_or_else(|| {
+            tracing::warn!(thread, "failing a call, since /proc does not show what it asked for");
+            Errno::EIO
+        })
+    }
+
+    /// Runs `work` on another thread.
+    pub(crate) async fn look_into_caller<T: Send + 'static>(
+        &self,
+        call: &Call,
+        arguments: Arguments,
+        piece: Piece,
+        work: impl AsyncFnOnce(&Look) -> T + Send + 'static,
+    ) -> Result<T, Errno> {
+        let turn = self.shares.admit_look(call.request.header.user).await?;
+        let (thread, inode) = (call.thread(), call.inode);
+        let look = async move |worker: &dyn Worker| {
+            let _turn = turn;
+            work(&Look { process: Process { worker, thread }, arguments, inode, piece }).await
+        };
+        in_time(self.cache.machine.start_in(Lane::Memory, look)).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_piece_can_begin_and_end_in_the_middle_of_a_buffer() {
+        let buffers = [100..110, 50..50, 200..210, 300..310];
+        assert_eq!(part_of(&buffers, 5..22), Some(vec![105..110, 200..210, 300..302]));
+        assert_eq!(part_of(&buffers, 25..31), None);
+    }
+}

@@ -1,0 +1,10 @@
+//! What is known of the thread behind a request.
+
+pub(crate) mod ages;
+pub(crate) mod clients;
+mod credentials;
+pub(crate) mod identify;
+pub(crate) mod intents;
+mod outsiders;
+pub(crate) mod stacks;
+pub(crate) mod watches;

@@ -1,0 +1,144 @@
+//! `fsync`, `msync` and `syncfs`. They succeed only if nothing that they answer for was lost.
+
+use std::rc::Rc;
+
+use glockworks_fs::interface::{Error, InodeId, Operations};
+use nix::errno::Errno;
+
+use super::exposure::Change;
+use crate::admission::deadlines::in_time;
+use crate::callers::watches::SystemCall;
+use crate::fuse::abi::opcode;
+use crate::fuse::call::{Call, Outcome};
+use crate::linux::procfs::{Unseen, field_of};
+use crate::machine::Worker;
+use crate::pages::backlog::ALL_PAGES;
+use crate::pages::late_stores::WHOLE_FILE;
+use crate::session::Session;
+
+/// An outsider stands for itself.
+async fn process_of(worker: &dyn Worker, thread: u32) -> Option<u32> {
+    match worker.read_about_thread(thread, "status").await {
+        Ok(status) => field_of(&status, "Tgid:")?.parse().ok(),
+        Err(unseen) => (unseen == Unseen::Ended).then_some(thread),
+    }
+}
+
+impl<F: Operations> Session<F> {
+    pub(crate) async fn sync(self: &Rc<Self>, call: &mut Call) -> Outcome {
+        let (handle, flags): (u64, u32) = (call.request.take()?, call.request.take().unwrap_or(0));
+        self.check_handle(handle).await?;
+        // An `msync` covers this node's stores. It comes as an `fdatasync` through the mapped handle.
+        let may_be_msync = flags & 1 != 0 && self.handles.borrow().is_mapped(handle);
+        if call.request.header.opcode == opcode::FSYNC && !may_be_msync {
+            Box::pin(self.filesystem.gather_stores(call.inode)).await?;
+        }
+        self.merge_late_stores(call.inode, WHOLE_FILE).await?;
+        let synced = self.make_durable(call.inode, F::sync).await;
+        // Afterwards, since it may be another call that learns of a loss meanwhile.
+        self.handles.borrow_mut().report_loss(call.inode, handle, call.thread())?;
+        synced?;
+        call.reply(&())
+    }
+
+    pub(crate) async fn sync_all(&self, call: &mut Call) -> Outcome {
+        let synced = self.make_all_durable(call).await;
+        self.review_exposure();
+        synced?;
+        call.reply(&())
+    }
+
+    async fn make_all_durable(&self, call: &mut Call) -> Outcome {
+        // Newer kernels only start their own writeback of a FUSE mount, and may skip pages.
+        in_time(self.cache.write_dirty_pages()).await?;
+        self.merge_all_late_stores().await?;
+        self.await_punches(None).await?;
+        in_time(self.cache.backlog.all_landed()).await?;
+        let synced = self.filesystem.sync_all().await;
+        self.collect_losses();
+        if call.is_from_outside() {
+            self.handles.borrow().losses.latest()?;
+        }
+        // It would use up the error, and `sync; umount` would report nothing.
+        if self.handles.borrow().losses.has_any() && call.system_call().await? == SystemCall::Sync {
+            return Ok(());
+        }
+        let (thread, mut owed_to_process) = (call.thread(), Ok(()));
+        if self.handles.borrow().losses.has_any() {
+            let look = async move |worker: &dyn Worker| {
+                process_of(worker, thread).await.zip(worker.processes().await.ok())
+            };
+            // Without a look there is no telling whether this process is owed the error.
+            let (process, running) =
+                in_time(self.cache.machine.start(look)).await?.ok_or(Errno::EIO)?;
+            owed_to_process = self.handles.borrow_mut().losses.tell_process(process, running);
+        }
+        self.handles.borrow_mut().report_any_loss(thread).and(owed_to_process)?;
+        Ok(synced?)
+    }
+
+    pub(crate) async fn make_durable(
+        &self,
+        inode: InodeId,
+        sync: impl AsyncFnOnce(&F, InodeId) -> Result<(), Error>,
+    ) -> Outcome {
+        self.await_punches(Some(inode)).await?;
+        in_time(self.cache.backlog.landed(inode, &ALL_PAGES)).await?;
+        let commits = !self.filesystem.is_durable(inode);
+        let synced = sync(&self.filesystem, inode).await;
+        // The commit has covered other inodes too, such as the directory of a new file.
+        if commits && synced.is_ok() {
+            self.cache.at_risk.review(|inode| self.filesystem.is_durable(inode));
+        }
+        // A host's refusal of mapped pages is told to one sync, but they may be any handle's.
+        if let Err(error) = &synced
+            && !matches!(error, Error::Unavailable(_) | Error::Fenced)
+        {
+            self.handles.borrow_mut().note_loss(inode, Errno::from_raw(error.errno()));
+        }
+        Ok(synced?)
+    }
+
+    pub(crate) fn begin_change(&self, inode: InodeId) -> Change {
+        self.handles.borrow_mut().exposure.begin_change(inode)
+    }
+
+    /// No sooner, since a change that was never answered is no loss.
+    pub(crate) fn list_before_reply(self: &Rc<Self>, call: &mut Call, changed: [Option<u64>; 2]) {
+        if changed == [None; 2] {
+            return;
+        }
+        let session = Rc::clone(self);
+        call.before_reply = Some(Box::new(move || {
+            for inode in changed.into_iter().flatten().map(|node| session.cache.inode_of(node)) {
+                if !session.filesystem.is_durable(inode) {
+                    session.cache.at_risk.add(inode);
+                }
+            }
+        }));
+    }
+
+    pub fn review_exposure(&self) {
+        // First, since an inode whose pages were refused counts as durable.
+        self.collect_losses();
+        self.handles.borrow_mut().review_exposure(|inode| self.filesystem.is_durable(inode));
+    }
+
+    /// Call when a request has succeeded, with the nodes that it was to change.
+    pub(crate) fn note_author(&self, changed: [Option<u64>; 2], thread: u32) {
+        for node in changed.into_iter().flatten() {
+            self.handles.borrow_mut().losses.note_author(self.cache.inode_of(node), thread);
+        }
+    }
+
+    /// Takes over what the file system knows to be lost, which must outlive this incarnation.
+    pub fn collect_losses(&self) {
+        let mut handles = self.handles.borrow_mut();
+        for (inode, error) in self.filesystem.take_losses() {
+            handles.note_loss(inode, Errno::from_raw(error.errno()));
+            if error == Error::Fenced {
+                handles.note_fenced_with_changes(inode);
+            }
+        }
+    }
+}

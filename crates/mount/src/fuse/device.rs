@@ -1,0 +1,177 @@
+//! `/dev/fuse`: requests in, replies and notifications out.
+
+use std::fs::File;
+use std::future::poll_fn;
+use std::io::{self, IoSlice};
+use std::ops::Range;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
+use std::os::unix::fs::OpenOptionsExt;
+use std::sync::Arc;
+
+use bytes::{Bytes, BytesMut};
+use glockworks_fs::interface::PAGE_BYTES;
+use glockworks_runtime::Source;
+use nix::errno::Errno;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use zerocopy::IntoBytes;
+
+use super::abi::{self, InvalidateEntry, InvalidateInode, OutHeader, Store, notification};
+use super::doorstep::Doorstep;
+use super::request::Request;
+
+const BUFFER_BYTES: usize = abi::LARGEST_WRITE_BYTES + 4096;
+
+/// The traits in [`crate::machine`] say what each message does, and which can block.
+#[derive(Clone)]
+pub struct Device(Arc<OwnedFd>);
+
+impl Device {
+    pub fn open() -> io::Result<Self> {
+        let mut options = File::options();
+        options.read(true).write(true).custom_flags(libc::O_NONBLOCK);
+        Ok(OwnedFd::from(options.open("/dev/fuse")?).into())
+    }
+
+    pub fn reply(&self, unique: u64, first: &[u8], second: &[u8]) -> Result<(), Errno> {
+        self.send(unique, 0, [first, second, &[]])
+    }
+
+    pub fn fail(&self, unique: u64, error: Errno) {
+        let _nobody_waits = self.send(unique, -(error as i32), [&[]; 3]);
+    }
+
+    pub fn invalidate_attributes(&self, node: u64) -> Result<(), Errno> {
+        let message = InvalidateInode { node, offset: -1, length: 0 };
+        self.send(0, notification::INVALIDATE_INODE, [message.as_bytes(), &[], &[]])
+    }
+
+    pub fn invalidate_pages(&self, node: u64, pages: Range<u64>) -> Result<(), Errno> {
+        let byte = |page: u64| page.saturating_mul(PAGE_BYTES).min(i64::MAX as u64) as i64;
+        let offset = byte(pages.start);
+        let message = InvalidateInode { node, offset, length: byte(pages.end) - offset };
+        self.send(0, notification::INVALIDATE_INODE, [message.as_bytes(), &[], &[]])
+    }
+
+    pub fn invalidate_name(&self, directory: u64, name: &[u8], flags: u32) -> Result<(), Errno> {
+        let message = InvalidateEntry { directory, name_length: name.len() as u32, flags };
+        self.send(0, notification::INVALIDATE_ENTRY, [message.as_bytes(), name, &[0]])
+    }
+
+    /// Only a store raises a size unconditionally. We want no byte stored, so we offer one that
+    /// cannot be read: the kernel raises the size first, and then gives up on the page.
+    #[expect(unsafe_code, reason = "no slice can point at unreadable memory")]
+    pub fn raise_size(&self, node: u64, size: u64) -> Result<(), Errno> {
+        let store = Store { node, offset: size - 1, length: 1, padding: 0 };
+        let length = (size_of::<OutHeader>() + size_of::<Store>() + 1) as u32;
+        let header = OutHeader { length, error: notification::STORE, unique: 0 };
+        let mut message = [header.as_bytes(), store.as_bytes()].concat();
+        let parts = [
+            libc::iovec { iov_base: message.as_mut_ptr().cast(), iov_len: message.len() },
+            libc::iovec { iov_base: std::ptr::null_mut(), iov_len: 1 },
+        ];
+        // SAFETY: `writev` only reads our memory, and reports a bad address as an error.
+        match Errno::result(unsafe { libc::writev(self.as_raw_fd(), parts.as_ptr(), 2) }) {
+            Ok(_) | Err(Errno::EFAULT) => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// False once the file system has been unmounted or aborted.
+    pub fn is_connected(&self) -> bool {
+        let mut device = [PollFd::new(self, PollFlags::empty())];
+        poll(&mut device, Some(&Timespec::default())) != Ok(1)
+    }
+
+    pub fn prune(&self, node: u64) -> Result<(), Errno> {
+        // A count of nodes and twelve spare bytes, and then the nodes.
+        let header: [u32; 4] = [1, 0, 0, 0];
+        self.send(0, notification::PRUNE, [header.as_bytes(), node.as_bytes(), &[]])
+    }
+
+    pub fn resend(&self) -> Result<(), Errno> {
+        self.send(0, notification::RESEND, [&[]; 3])
+    }
+
+    fn send(&self, unique: u64, error: i32, parts: [&[u8]; 3]) -> Result<(), Errno> {
+        let length = size_of::<OutHeader>() + parts.iter().map(|part| part.len()).sum::<usize>();
+        let header = OutHeader { length: length as u32, error, unique };
+        let slices = [header.as_bytes(), parts[0], parts[1], parts[2]].map(IoSlice::new);
+        nix::sys::uio::writev(self, &slices).map(drop)
+    }
+}
+
+impl From<OwnedFd> for Device {
+    fn from(descriptor: OwnedFd) -> Self {
+        Self(Arc::new(descriptor))
+    }
+}
+
+impl AsFd for Device {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}
+
+impl AsRawFd for Device {
+    fn as_raw_fd(&self) -> RawFd {
+        self.0.as_raw_fd()
+    }
+}
+
+/// Takes requests from a device that is mounted.
+pub struct Reader {
+    device: Source<Device>,
+    doorstep: Option<Doorstep>,
+    buffer: BytesMut,
+}
+
+impl Reader {
+    pub fn new(device: Device, doorstep: Option<Doorstep>) -> Self {
+        Self {
+            device: Source::new(device),
+            doorstep,
+            buffer: BytesMut::with_capacity(BUFFER_BYTES),
+        }
+    }
+
+    /// Cancel-safe. Fails with `ENODEV` once the file system is unmounted.
+    pub async fn next(&mut self) -> Result<Request, Errno> {
+        let mut read =
+            |device: &Device| Ok(read_into(device, self.doorstep.as_ref(), &mut self.buffer)?);
+        while let Err(error) = poll_fn(|context| self.device.poll_read(context, &mut read)).await {
+            match error.raw_os_error().map_or(Errno::EIO, Errno::from_raw) {
+                // The caller was killed while we read its request.
+                Errno::ENOENT => {}
+                error => return Err(error),
+            }
+        }
+        // A request that nearly fills the buffer takes it along, which saves copying it.
+        Request::parse(if self.buffer.len() > BUFFER_BYTES / 4 * 3 {
+            std::mem::replace(&mut self.buffer, BytesMut::with_capacity(BUFFER_BYTES)).freeze()
+        } else {
+            Bytes::copy_from_slice(&self.buffer)
+        })
+    }
+}
+
+#[expect(unsafe_code, reason = "zeroing a megabyte for each large write would be wasted work")]
+fn read_into(
+    device: &Device,
+    doorstep: Option<&Doorstep>,
+    buffer: &mut BytesMut,
+) -> Result<(), Errno> {
+    buffer.clear();
+    let head = doorstep
+        .map_or(libc::iovec { iov_base: std::ptr::null_mut(), iov_len: 0 }, Doorstep::clear);
+    let room = &mut buffer.spare_capacity_mut()[head.iov_len..];
+    let parts = [head, libc::iovec { iov_base: room.as_mut_ptr().cast(), iov_len: room.len() }];
+    // SAFETY: the kernel writes only within the two parts, which are ours to change.
+    let length =
+        Errno::result(unsafe { libc::readv(device.as_raw_fd(), parts.as_ptr(), 2) })? as usize;
+    if let Some(doorstep) = doorstep {
+        buffer.extend_from_slice(doorstep.head().as_bytes());
+    }
+    // SAFETY: that many bytes have just been initialised.
+    unsafe { buffer.set_len(length) };
+    Ok(())
+}

@@ -1,0 +1,259 @@
+//! Opening and closing files, and deciding which handles use the page cache.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use glockworks_cluster::records::Family;
+use glockworks_fs::access::{Credentials, Rights};
+use glockworks_fs::interface::{Error, InodeId, Opened, Operations};
+use zerocopy::IntoBytes;
+
+use super::lockers::Locker;
+use super::table::Access;
+use crate::admission::deadlines::in_time;
+use crate::attributes::requests::has_type;
+use crate::fuse::abi::{self, CreateIn, EntryOut, FlushIn, OpenIn, OpenOut, opened};
+use crate::fuse::call::{Call, Outcome};
+use crate::names::requests::new_inode;
+use crate::names::retries::Race;
+use crate::pages::backlog::ALL_PAGES;
+use crate::pages::late_stores::WHOLE_FILE;
+use crate::pages::sizes::SizeWatch;
+use crate::session::Session;
+
+fn has_flag(flags: u32, flag: i32) -> bool {
+    flags & flag as u32 != 0
+}
+
+fn rights_to_open(flags: u32) -> Rights {
+    let rights = match Access::of(flags) {
+        _ if flags & abi::OPEN_TO_EXECUTE != 0 => Rights::EXECUTE,
+        Access::Read => Rights::READ,
+        Access::Write => Rights::WRITE,
+        Access::Both => Rights::READ | Rights::WRITE,
+    };
+    if has_flag(flags, libc::O_TRUNC) { rights | Rights::WRITE } else { rights }
+}
+
+impl<F: Operations> Session<F> {
+    pub(crate) async fn open(self: &Rc<Self>, call: &mut Call) -> Outcome {
+        let OpenIn { flags, .. } = call.request.take()?;
+        let rights = rights_to_open(flags);
+        let watch = self.watch_size(call.inode, flags);
+        let open = async |caller: &_| self.filesystem.open(caller, call.inode, rights).await;
+        let opened = self.on_behalf_of(call, &[call.inode], open).await?;
+        if let Err(failure) = self.admit_open(call.inode, Access::of(flags), opened.size).await {
+            drop(watch);
+            self.filesystem.close(call.inode);
+            return Err(failure);
+        }
+        let handle = self.make_handle(call, call.inode, flags, opened, watch).await?;
+        self.claim_for(handle.handle).await.inspect_err(|_| self.drop_handle(handle.handle))?;
+        self.end_claim_of_a_loader(call, handle.handle).await;
+        if !call.deliver(handle.as_bytes(), &[]) {
+            self.drop_handle(handle.handle);
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn create(self: &Rc<Self>, call: &mut Call) -> Outcome {
+        let CreateIn { flags, mode, .. } = call.request.take()?;
+        let name = call.request.take_name()?;
+        let (entry, opened, watch) = loop {
+            let make = async |caller: &_| {
+                self.filesystem.create(caller, call.inode, &name, new_inode(call, mode), true).await
+            };
+            let made = self.on_behalf_of(call, &[call.inode], make).await;
+            match self.note_change(call, &[(call.inode, &name)], made) {
+                Ok(entry) => {
+                    let watch = self.watch_size(entry.value.value.inode, flags);
+                    let opened = Opened { contended: false, size: 0 };
+                    break (self.new_entry(call, &name, &entry), opened, watch);
+                }
+                Err(Error::Exists) if !has_flag(flags, libc::O_EXCL) => {}
+                Err(error) => return Err(error.into()),
+            }
+            if let Some(found) = self.open_rival(call, &name, flags).await? {
+                break found;
+            }
+        };
+        let handle =
+            self.make_handle(call, InodeId(entry.stat.inode), flags, opened, watch).await?;
+        // The entry must not wait, and a file that is still empty cannot be run.
+        self.claim_in_background(handle.handle);
+        if entry.stat.mode & 0o111 != 0 {
+            self.handles.borrow_mut().doubt_claim(handle.handle);
+        }
+        if !call.deliver(entry.as_bytes(), handle.as_bytes()) {
+            self.drop_handle(handle.handle);
+        }
+        Ok(())
+    }
+
+    /// Opens what another node has created since the kernel's lookup, unless that has gone again.
+    async fn open_rival(
+        &self,
+        call: &Call,
+        name: &Bytes,
+        flags: u32,
+    ) -> Outcome<Option<(EntryOut, Opened, SizeWatch)>> {
+        let look = async |caller: &_| self.filesystem.lookup(caller, call.inode, name).await;
+        let Some(found) = self.on_behalf_of(call, &[call.inode], look).await?.value else {
+            return Ok(None);
+        };
+        let file = found.value;
+        // The kernel takes a file that it believes to be new for a regular one, and its size on
+        // trust, dropping dirty pages beyond it. So it must take any harder case from the top.
+        let is_hard = !has_type(&file, libc::S_IFREG) || self.handles.borrow().is_open(file.inode);
+        // It may also become such a case while we empty it, when it is too late to fail.
+        if is_hard || has_flag(flags, libc::O_TRUNC) || file.may_be_running {
+            return Err(self
+                .start_over(call.thread(), Race::Creation((call.inode, name.clone())))
+                .into());
+        }
+        let watch = self.watch_size(file.inode, flags);
+        // Nor does it check any permission on such a file.
+        let open = async |caller: &Credentials| {
+            if file.user != caller.user {
+                caller
+                    .may_reuse(&self.filesystem.protection(call.inode).await?, &(&file).into())?;
+            }
+            self.filesystem.open(caller, file.inode, rights_to_open(flags)).await
+        };
+        let opened = match self.on_behalf_of(call, &[], open).await {
+            Err(Error::Stale) => return Ok(None),
+            opened => opened?,
+        };
+        match self.admit_rival(file.inode, call.thread()).await {
+            Ok(Some(file)) => Ok(Some((self.entry(call, &file, Duration::ZERO), opened, watch))),
+            refused => {
+                drop(watch);
+                self.filesystem.close(file.inode);
+                refused?;
+                Err(self
+                    .start_over(call.thread(), Race::Creation((call.inode, name.clone())))
+                    .into())
+            }
+        }
+    }
+
+    fn watch_size(&self, inode: InodeId, flags: u32) -> SizeWatch {
+        self.cache.watch_size(inode, Access::of(flags) != Access::Write)
+    }
+
+    /// Writes bypass the page cache: there, a write holds its page locked while it waits, and an
+    /// append goes where the kernel believes the end to be.
+    async fn make_handle(
+        &self,
+        call: &Call,
+        inode: InodeId,
+        flags: u32,
+        file: Opened,
+        watch: SizeWatch,
+    ) -> Outcome<OpenOut> {
+        let access = Access::of(flags);
+        let handle = self.handles.borrow_mut().add(inode, flags, call.account(), watch);
+        if access != Access::Read {
+            let appends = has_flag(flags, libc::O_APPEND);
+            self.cache.ends().watch(inode, self.cache.size_bounds(inode), appends);
+        }
+        let can_map_direct = self.cache.kernel.get().passes_syncs_on;
+        if access == Access::Both && can_map_direct {
+            self.retained().note_user(inode, call.thread());
+            let recalled = in_time(self.cache.recall_read_only_pages(inode)).await;
+            recalled.inspect_err(|_| self.drop_handle(handle))?;
+        }
+        // Pages that it brought in would serve the broken handle's mappings too.
+        let has_broken = self.handles.borrow().has_broken_reader(inode);
+        // A file's growth waits for its cached readers, and only a loan makes a starved one run.
+        let bypass = has_flag(flags, libc::O_DIRECT)
+            || (file.contended || has_broken || !self.cache.machine.may_lend()) && can_map_direct;
+        let kind = match access {
+            Access::Read if bypass => opened::DIRECT,
+            Access::Read => 0,
+            // Writes are not let run in parallel, since the kernel can deadlock them with `mmap`.
+            Access::Write | Access::Both => opened::DIRECT,
+        };
+        if kind & opened::DIRECT == 0 {
+            self.cache.note_cached_open(inode, handle, call.thread());
+        }
+        // Even a handle that only reads needs its flushes. Closing it drops all of the process's
+        // locks on the file, including those that it takes later.
+        Ok(OpenOut { handle, flags: kind | opened::KEEP_CACHE, padding: 0 })
+    }
+
+    /// Declining this request would save it, but would make the kernel cache listings for as long
+    /// as the directory's modification time stays the same, and programs can set that time.
+    pub(crate) async fn open_directory(&self, call: &mut Call) -> Outcome {
+        // Root is spared the lock, because threads of our own open the mount point on their way.
+        if call.request.header.user != 0 {
+            let may_list = async |caller: &Credentials| {
+                caller.may_access(&self.filesystem.protection(call.inode).await?, Rights::READ)
+            };
+            self.on_behalf_of(call, &[call.inode], may_list).await?;
+        }
+        let handle = self.handles.borrow_mut().next_number();
+        self.cache.protections.borrow_mut().count_directory_opens(call.inode, 1);
+        call.reply(&OpenOut { handle, ..OpenOut::default() })
+    }
+
+    pub(crate) fn release_directory(&self, mut call: Call) {
+        // Those that our own threads open were not counted.
+        if call.request.peek().is_ok_and(|handle| !self.cache.markers.note_release(handle)) {
+            self.cache.protections.borrow_mut().count_directory_opens(call.inode, -1);
+        }
+        call.deliver(&[], &[]);
+    }
+
+    pub(crate) async fn flush(&self, call: &mut Call) -> Outcome {
+        let FlushIn { handle, owner, .. } = call.request.take()?;
+        let locker = Locker { family: Family::Fcntl, owner };
+        let locker = self.handles.borrow_mut().remove_locker(call.inode, locker);
+        let _the_unlock_goes_on = in_time(self.drop_locks(call.inode, locker)).await;
+        if self.handles.borrow().can_map(handle) {
+            self.await_punches(Some(call.inode)).await?;
+            self.merge_late_stores(call.inode, WHOLE_FILE).await?;
+            in_time(self.cache.backlog.landed(call.inode, &ALL_PAGES)).await?;
+        }
+        self.collect_losses();
+        self.handles.borrow().check_on_closing(handle)?;
+        call.reply(&())
+    }
+
+    pub(crate) async fn release(&self, call: &mut Call) -> Outcome {
+        let handle = call.request.take()?;
+        let lockers = self.handles.borrow_mut().take_lockers(call.inode, handle);
+        let unlocked = self.drop_locks(call.inode, lockers);
+        // The file must not be freed under its backlog. No program waits for a release.
+        if self.handles.borrow().can_map(handle) {
+            self.cache.backlog.landed(call.inode, &ALL_PAGES).await;
+        }
+        if self.handles.borrow().file_mapped_only_by(handle).is_some() {
+            self.merge_for_the_last_time(call.inode).await;
+            self.cache.backlog.landed(call.inode, &ALL_PAGES).await;
+        }
+        self.drop_handle(handle);
+        if !self.handles.borrow().is_open(call.inode) {
+            self.cache.ends().forget(call.inode);
+        }
+        unlocked.await;
+        self.empty_if_closed_and_unnamed(call.inode).await;
+        call.reply(&())
+    }
+
+    fn drop_handle(&self, handle: u64) {
+        self.cache.readers.borrow_mut().note_close(handle);
+        let claim = self.handles.borrow().claim_of(handle);
+        let unmappable = self.handles.borrow().file_mapped_only_by(handle);
+        unmappable.into_iter().for_each(|inode| self.retained().forget(inode));
+        let inode = self.handles.borrow_mut().remove(handle);
+        if let Some((inode, claim, _)) = claim {
+            self.cache.unsent_claims.borrow_mut().remove(&(inode, handle));
+            self.drop_unused_claim(inode, claim);
+        }
+        if let Some(inode) = inode {
+            self.filesystem.close(inode);
+        }
+    }
+}

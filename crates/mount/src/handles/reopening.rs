@@ -1,0 +1,121 @@
+//! Carrying the handles of a fenced incarnation over to the next.
+//!
+//! A handle is given up only on an answer, such as that its file is gone. If no answer comes in time,
+//! the node serves without it and goes on asking, and so does any call through that handle.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use glockworks_fs::access::{Credentials, Rights};
+use glockworks_fs::interface::{Error, InodeId, Operations, UpperCache};
+use glockworks_runtime::sleep;
+use nix::errno::Errno;
+
+use crate::fuse::call::{Failure, Outcome};
+use crate::session::Session;
+
+const REOPENED_AT_ONCE: usize = 256;
+/// A lock that has been waited for in vain times out at once, until it moves.
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
+
+/// A handle and its file.
+type Survivor = (u64, InodeId);
+
+fn may_pass(failure: &Failure) -> bool {
+    matches!(
+        failure,
+        Failure::Filesystem(Error::Unavailable(_) | Error::Fenced) | Failure::Errno(Errno::EIO)
+    )
+}
+
+impl<F: Operations> Session<F> {
+    /// Tries each handle once before it returns.
+    pub async fn reopen_files(self: &Rc<Self>) {
+        let survivors = self.handles.borrow_mut().survivors();
+        let (_, left) = self.reopen_each(&survivors).await;
+        survivors.iter().for_each(|&(handle, _)| self.claim_in_background(handle));
+        let mut open = Vec::from_iter(survivors.into_iter().map(|(_, inode)| inode));
+        open.extend(self.cache.protections.borrow().open_without_a_handle());
+        let session = Rc::clone(self);
+        self.parked.spawn(async move { session.catch_up_on_owners(&open).await });
+        if !left.is_empty() {
+            tracing::warn!(handles = left.len(), "some open files are out of reach; still trying");
+            self.parked.spawn(Rc::clone(self).keep_reopening(left));
+        }
+    }
+
+    /// Call before any call is served again. See [`super::locked_files`].
+    pub async fn kill_the_condemned(&self) {
+        let uses = self.handles.borrow().condemned_on(self.cache.device.get());
+        if !uses.is_empty() {
+            let threads = self.cache.machine.start(async |it| it.kill_users(uses).await).await;
+            self.handles.borrow_mut().note_killed(threads);
+        }
+    }
+
+    /// Call before a handle is used.
+    pub(crate) async fn check_handle(self: &Rc<Self>, handle: u64) -> Outcome {
+        if self.handles.borrow().file_to_reopen(handle).is_some() {
+            Box::pin(self.reopen(handle)).await?;
+        }
+        Ok(self.handles.borrow().check(handle)?)
+    }
+
+    /// Even a handle that is not used must keep its file from being freed.
+    async fn keep_reopening(self: Rc<Self>, mut left: Vec<Survivor>) {
+        while !left.is_empty() {
+            sleep(RETRY_PAUSE).await;
+            if self.closing.get() {
+                return;
+            }
+            let settled;
+            (settled, left) = self.reopen_each(&left).await;
+            self.catch_up_on_owners(&Vec::from_iter(settled.iter().map(|&(_, inode)| inode))).await;
+        }
+    }
+
+    /// Returns those that are settled, and those that have had no answer.
+    async fn reopen_each(self: &Rc<Self>, all: &[Survivor]) -> (Vec<Survivor>, Vec<Survivor>) {
+        for some in all.chunks(REOPENED_AT_ONCE) {
+            join_all(some.iter().map(|&(handle, _)| self.reopen(handle))).await;
+        }
+        all.iter().partition(|&&(handle, _)| self.handles.borrow().file_to_reopen(handle).is_none())
+    }
+
+    /// Fails if there was no answer. Several tries may overlap, and the first to end counts.
+    async fn reopen(self: &Rc<Self>, handle: u64) -> Outcome {
+        let Some(inode) = self.handles.borrow().file_to_reopen(handle) else { return Ok(()) };
+        match self.open_and_claim(handle, inode).await {
+            Ok(()) if self.handles.borrow_mut().note_reopened(handle) => {}
+            Ok(()) => self.filesystem.close(inode),
+            Err(_) if self.handles.borrow().file_to_reopen(handle).is_none() => {}
+            Err(failure) if may_pass(&failure) => return Err(failure),
+            Err(_) => self.handles.borrow_mut().break_handle(handle),
+        }
+        Ok(())
+    }
+
+    async fn open_and_claim(self: &Rc<Self>, handle: u64, inode: InodeId) -> Outcome {
+        let file = self.filesystem.open(Credentials::ROOT, inode, Rights::NONE).await?;
+        // This needs requests to be served, which they may not be yet, so it must not be waited for.
+        drop(self.cache.follow_size(inode, file.size));
+        // Another node may have begun to run or to write the file meanwhile.
+        self.claim_for(handle).await.inspect_err(|_| self.filesystem.close(inode))?;
+        Ok(())
+    }
+
+    /// A node hears of no new owners while it is out. A path is looked up afresh after that, but
+    /// `fchmod` and its kin go by what the kernel has.
+    async fn catch_up_on_owners(&self, open: &[InodeId]) {
+        let catch_up = async |&inode| {
+            let shown = self.cache.protections.borrow().get(inode).map(|(shown, _)| shown);
+            if self.filesystem.protection(inode).await.is_ok_and(|now| Some(now) != shown) {
+                self.cache.renew_protection(inode).await;
+            }
+        };
+        for some in open.chunks(REOPENED_AT_ONCE) {
+            join_all(some.iter().map(catch_up)).await;
+        }
+    }
+}

@@ -1,0 +1,459 @@
+//! The files that are open through this mount. They outlive the node's incarnations.
+
+use std::collections::BTreeSet;
+
+use glockworks_fs::interface::{InodeId, Timestamp};
+use nix::errno::Errno;
+use rustc_hash::{FxHashMap, FxHashSet};
+use smallvec::SmallVec;
+
+use super::locked_files::{Holder, LockedFiles};
+use super::lockers::{Locker, Lockers};
+use super::programs::Claim;
+use crate::durability::at_risk::AtRisk;
+use crate::durability::exposure::{Change, Exposure, Legacy};
+use crate::durability::losses::Losses;
+use crate::linux::users::{MAPPED, MAPPED_WRITABLE, RUN, Uses, Whose, opened_with};
+use crate::pages::long_appends::{Refused, Unfinished};
+use crate::pages::sizes::SizeWatch;
+
+/// For each user but root. An open file keeps about 2 KiB of the daemon's memory in use.
+const MOST_HANDLES: usize = 1 << 17;
+/// For each handle. To forget a thread only makes its next read slower.
+const MOST_READERS: usize = 32;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Access {
+    Read = libc::O_RDONLY as isize,
+    Write = libc::O_WRONLY as isize,
+    /// The only kind through which a file can be mapped writable.
+    Both = libc::O_RDWR as isize,
+}
+
+impl Access {
+    pub fn of(open_flags: u32) -> Self {
+        match open_flags as i32 & libc::O_ACCMODE {
+            libc::O_RDONLY => Self::Read,
+            libc::O_WRONLY => Self::Write,
+            _ => Self::Both,
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Handles {
+    handles: FxHashMap<u64, Handle>,
+    last_handle: u64,
+    /// How many requests have brought pages of mappings. Direct reads use it as their clock.
+    write_backs: u64,
+    count_by_user: FxHashMap<u32, usize>,
+    files: FxHashMap<InodeId, OpenFile>,
+    /// Inodes whose changes the last incarnation took with it.
+    fenced_with_changes: FxHashSet<InodeId>,
+    /// The files whose users must die before another call is served, and which uses count.
+    condemned: FxHashMap<(InodeId, Whose), u8>,
+    /// Threads that have been killed, and may still have a request waiting.
+    pub killed: FxHashSet<u32>,
+    /// The intact handles of an earlier incarnation that are not yet open in this one.
+    to_reopen: FxHashSet<u64>,
+    pub losses: Losses,
+    pub exposure: Exposure,
+    pub locked: LockedFiles,
+}
+
+struct Handle {
+    inode: InodeId,
+    access: Access,
+    claim: Option<Claim>,
+    /// Its claim was not waited for, and may have been refused.
+    is_doubted: bool,
+    user: u32,
+    /// When its file had last been written, if it is being run.
+    written: Option<Timestamp>,
+    _watch: SizeWatch,
+    /// Not open in this incarnation, and never will be.
+    broken: bool,
+    /// Its last append landed elsewhere than the kernel believes, which has moved the position wrongly.
+    is_astray: bool,
+    /// It can be mapped writable, and the kernel has asked for a page through it.
+    has_faulted: bool,
+    /// The count of write-backs when it was opened, and when each thread last read through it.
+    opened_at: u64,
+    last_reads: SmallVec<[(u32, u64); 1]>,
+}
+
+#[derive(Default)]
+struct OpenFile {
+    handles: BTreeSet<u64>,
+    /// How many of those that can read are broken.
+    broken_readers: usize,
+    writable: usize,
+    mappable: usize,
+    /// A store to a mapping comes with no request, so these last from the first writable page on.
+    stores: Option<(Change, Option<Change>)>,
+    /// How many handles have each [`Claim`].
+    claims: [usize; 2],
+    lockers: Lockers,
+    last_write_back: u64,
+    append: Option<Unfinished>,
+    refused: Refused,
+}
+
+impl Handles {
+    pub fn has_room_for(&self, user: u32) -> bool {
+        user == 0 || self.count_by_user.get(&user).is_none_or(|&count| count < MOST_HANDLES)
+    }
+
+    pub fn add(&mut self, inode: InodeId, flags: u32, user: u32, watch: SizeWatch) -> u64 {
+        let (access, claim) = (Access::of(flags), Claim::of(flags));
+        *self.count_by_user.entry(user).or_default() += 1;
+        let number = self.next_number();
+        let file = self.files.entry(inode).or_default();
+        file.handles.insert(number);
+        file.writable += usize::from(access != Access::Read);
+        file.mappable += usize::from(access == Access::Both);
+        claim.into_iter().for_each(|claim| file.claims[claim as usize] += 1);
+        let (opened_at, last_reads) = (self.write_backs, SmallVec::new());
+        let handle = Handle {
+            inode,
+            access,
+            claim,
+            is_doubted: false,
+            user,
+            written: None,
+            _watch: watch,
+            broken: false,
+            is_astray: false,
+            has_faulted: false,
+            opened_at,
+            last_reads,
+        };
+        self.handles.insert(number, handle);
+        number
+    }
+
+    /// A directory's handle needs nothing more than this.
+    pub fn next_number(&mut self) -> u64 {
+        self.last_handle += 1;
+        self.last_handle
+    }
+
+    /// Returns the inode to close.
+    pub fn remove(&mut self, handle: u64) -> Option<InodeId> {
+        let Handle { inode, access, claim, user, broken, .. } = self.handles.remove(&handle)?;
+        let count = self.count_by_user.get_mut(&user).expect("every handle is counted");
+        *count -= 1;
+        if *count == 0 {
+            self.count_by_user.remove(&user);
+        }
+        let file = self.files.get_mut(&inode).expect("every handle is counted");
+        file.handles.remove(&handle);
+        file.broken_readers -= usize::from(broken && access != Access::Write);
+        file.writable -= usize::from(access != Access::Read);
+        file.mappable -= usize::from(access == Access::Both);
+        file.stores.take_if(|_| file.mappable == 0);
+        claim.into_iter().for_each(|claim| file.claims[claim as usize] -= 1);
+        if file.handles.is_empty() {
+            self.files.remove(&inode);
+        }
+        let was_open = !self.to_reopen.remove(&handle) && !broken;
+        was_open.then_some(inode)
+    }
+
+    pub fn close_all(&mut self) -> Vec<InodeId> {
+        let handles: Vec<_> = self.handles.keys().copied().collect();
+        handles.into_iter().filter_map(|handle| self.remove(handle)).collect()
+    }
+
+    pub fn mappable_by(&self, accounts: &FxHashSet<u32>) -> FxHashSet<InodeId> {
+        if accounts.is_empty() {
+            return FxHashSet::default();
+        }
+        let theirs = self.handles.values().filter(|handle| accounts.contains(&handle.user));
+        theirs.filter(|handle| handle.access == Access::Both).map(|handle| handle.inode).collect()
+    }
+
+    pub fn set_astray(&mut self, handle: u64, is_astray: bool) {
+        self.handles.entry(handle).and_modify(|handle| handle.is_astray = is_astray);
+    }
+
+    pub fn is_astray(&self, handle: u64) -> bool {
+        self.handles.get(&handle).is_some_and(|handle| handle.is_astray)
+    }
+
+    pub fn add_locker(&mut self, number: u64, locker: Locker, account: u32, process: u32) {
+        if let Some(&Handle { inode, access, .. }) = self.handles.get(&number) {
+            self.files.entry(inode).and_modify(|file| file.lockers.add(number, locker));
+            let uses = MAPPED | opened_with(access as i32);
+            self.locked.add(inode, number, Holder { uses, account, process });
+        }
+    }
+
+    pub fn expect_stores(&mut self, inode: InodeId, at_risk: &AtRisk) {
+        if let Some(file) = self.files.get_mut(&inode).filter(|file| file.mappable > 0) {
+            file.stores
+                .get_or_insert_with(|| (self.exposure.begin_change(inode), at_risk.add(inode)));
+        }
+    }
+
+    pub fn note_fill(&mut self, handle: u64) {
+        self.handles.entry(handle).and_modify(|it| it.has_faulted = it.access == Access::Both);
+    }
+
+    /// Whether a handle that can be mapped writable has ever asked for a page.
+    pub fn has_faulted(&self, inode: InodeId) -> bool {
+        let mut handles = self.files.get(&inode).into_iter().flat_map(|file| &file.handles);
+        handles.any(|handle| self.handles[handle].has_faulted)
+    }
+
+    pub fn is_mapped(&self, handle: u64) -> bool {
+        self.handles.get(&handle).is_some_and(|it| it.has_faulted)
+    }
+
+    pub fn has_broken_reader(&self, inode: InodeId) -> bool {
+        self.files.get(&inode).is_some_and(|file| file.broken_readers > 0)
+    }
+
+    pub fn has_locked_only_elsewhere(&self, inode: InodeId, locker: Locker, handle: u64) -> bool {
+        self.files.get(&inode).is_some_and(|it| it.lockers.has_only_other_handles(locker, handle))
+    }
+
+    /// Returns it if it held any lock on the file.
+    pub fn remove_locker(&mut self, inode: InodeId, locker: Locker) -> Option<Locker> {
+        self.change_lockers(inode, |lockers| lockers.remove(locker))?.then_some(locker)
+    }
+
+    /// Returns those who have locked through this handle alone, as its own description does. A
+    /// process that has locked through another as well keeps what it holds.
+    pub fn take_lockers(&mut self, inode: InodeId, handle: u64) -> Vec<Locker> {
+        self.locked.remove(inode, handle..=handle);
+        self.change_lockers(inode, |lockers| lockers.close(handle)).unwrap_or_default()
+    }
+
+    fn change_lockers<T>(
+        &mut self,
+        inode: InodeId,
+        change: impl FnOnce(&mut Lockers) -> T,
+    ) -> Option<T> {
+        let lockers = &mut self.files.get_mut(&inode)?.lockers;
+        let outcome = change(lockers);
+        if lockers.is_empty() {
+            self.locked.remove(inode, 0..=u64::MAX);
+        }
+        Some(outcome)
+    }
+
+    pub fn condemned_on(&self, device: u64) -> Uses {
+        self.condemned.iter().map(|(&(inode, whose), &it)| ((device, inode.0, whose), it)).collect()
+    }
+
+    /// No call may have been served since [`Self::condemned_on`].
+    pub fn note_killed(&mut self, threads: Vec<u32>) {
+        self.killed.extend(threads);
+        for (inode, _) in std::mem::take(&mut self.condemned).into_keys() {
+            self.change_lockers(inode, |_| ());
+        }
+    }
+
+    /// The supervisor has taken over, and we hear of its write-backs only later.
+    pub fn note_unseen_write_backs(&mut self) {
+        self.write_backs += 1;
+        self.files.values_mut().for_each(|file| file.last_write_back = self.write_backs);
+    }
+
+    pub fn note_write_back(&mut self, inode: InodeId) {
+        self.write_backs += 1;
+        self.files.entry(inode).and_modify(|file| file.last_write_back = self.write_backs);
+    }
+
+    /// Call as a direct read is answered.
+    pub fn note_read(&mut self, handle: u64, thread: u32) {
+        if let Some(Handle { last_reads, .. }) = self.handles.get_mut(&handle) {
+            last_reads.retain(|(reader, _)| *reader != thread);
+            if last_reads.len() == MOST_READERS {
+                last_reads.remove(0);
+            }
+            last_reads.push((thread, self.write_backs));
+        }
+    }
+
+    /// A count of write-backs that was reached before the thread began its present read.
+    pub fn earliest_start(&self, handle: u64, thread: u32) -> u64 {
+        let Some(handle) = self.handles.get(&handle) else { return 0 };
+        let last_read = handle.last_reads.iter().find(|(reader, _)| *reader == thread);
+        last_read.map_or(handle.opened_at, |&(_, count)| count)
+    }
+
+    pub fn has_written_back_since(&self, count: u64) -> bool {
+        self.write_backs > count
+    }
+
+    pub fn was_written_back_since(&self, inode: InodeId, count: u64) -> bool {
+        self.files.get(&inode).is_some_and(|file| file.last_write_back > count)
+    }
+
+    pub fn replace_append(
+        &mut self,
+        inode: InodeId,
+        new: Option<Unfinished>,
+    ) -> Option<Unfinished> {
+        std::mem::replace(&mut self.files.get_mut(&inode)?.append, new)
+    }
+
+    pub fn refused(&mut self, inode: InodeId) -> Option<&mut Refused> {
+        Some(&mut self.files.get_mut(&inode)?.refused)
+    }
+
+    pub fn is_open(&self, inode: InodeId) -> bool {
+        self.files.contains_key(&inode)
+    }
+
+    pub fn has_claim(&self, inode: InodeId, claim: Claim) -> bool {
+        self.files.get(&inode).is_some_and(|file| file.claims[claim as usize] > 0)
+    }
+
+    pub fn end_claim(&mut self, handle: u64) {
+        if let Some(Handle { inode, claim, .. }) = self.handles.get_mut(&handle) {
+            let file = self.files.get_mut(inode).expect("every handle is counted");
+            claim.take().into_iter().for_each(|claim| file.claims[claim as usize] -= 1);
+        }
+    }
+
+    /// With the user who opened it.
+    pub fn claim_of(&self, handle: u64) -> Option<(InodeId, Claim, u32)> {
+        let handle = self.handles.get(&handle)?;
+        Some((handle.inode, handle.claim?, handle.user))
+    }
+
+    /// False if its file has been written since the first such call.
+    pub fn runs_unchanged(&mut self, handle: u64, written: Timestamp) -> bool {
+        self.handles.get_mut(&handle).is_none_or(|it| *it.written.get_or_insert(written) == written)
+    }
+
+    pub fn doubt_claim(&mut self, handle: u64) {
+        self.handles.entry(handle).and_modify(|handle| handle.is_doubted = true);
+    }
+
+    pub fn doubted_claim(&self, handle: u64) -> Option<(InodeId, Claim, u32)> {
+        self.claim_of(handle).filter(|_| self.handles[&handle].is_doubted)
+    }
+
+    pub fn is_writable(&self, inode: InodeId) -> bool {
+        self.files.get(&inode).is_some_and(|file| file.writable > 0)
+    }
+
+    /// A mapping keeps its handle open, even after `close`.
+    pub fn is_mappable(&self, inode: InodeId) -> bool {
+        self.files.get(&inode).is_some_and(|file| file.mappable > 0)
+    }
+
+    pub fn can_map(&self, handle: u64) -> bool {
+        self.handles.get(&handle).is_some_and(|handle| handle.access == Access::Both)
+    }
+
+    pub fn file_mapped_only_by(&self, handle: u64) -> Option<InodeId> {
+        let inode = self.handles.get(&handle).filter(|it| it.access == Access::Both)?.inode;
+        (self.files[&inode].mappable == 1).then_some(inode)
+    }
+
+    pub fn check(&self, handle: u64) -> Result<(), Errno> {
+        let broken = self.handles.get(&handle).is_some_and(|handle| handle.broken);
+        if broken { Err(Errno::EIO) } else { Ok(()) }
+    }
+
+    /// As [`Self::check`], and warns a writer who is closing the file of a loss.
+    pub fn check_on_closing(&self, number: u64) -> Result<(), Errno> {
+        self.check(number)?;
+        let writer = self.handles.get(&number).filter(|handle| handle.access != Access::Read);
+        writer.map_or(Ok(()), |handle| self.losses.on_closing(handle.inode, number))
+    }
+
+    pub fn note_loss(&mut self, inode: InodeId, error: Errno) {
+        let forgotten = self.losses.note(inode, error, self.last_handle);
+        self.exposure.note_loss(inode, forgotten);
+    }
+
+    pub fn inherit(&mut self, legacy: Legacy) {
+        if legacy.may_have_lost_changes {
+            tracing::warn!("the last node here may have lost changes; the next `syncfs` will fail");
+            self.losses.note_crash();
+        }
+        for inode in legacy.inodes {
+            let forgotten = self.losses.note_for_inode(inode, Errno::EIO, self.last_handle);
+            self.exposure.note_loss(inode, forgotten);
+        }
+    }
+
+    pub fn review_exposure(&mut self, is_durable: impl Fn(InodeId) -> bool) {
+        self.exposure.review(is_durable, self.losses.has_untold());
+    }
+
+    /// Its writers must not go on as if their earlier writes were there.
+    pub fn note_fenced_with_changes(&mut self, inode: InodeId) {
+        self.fenced_with_changes.insert(inode);
+    }
+
+    /// Call for each sync, with its thread.
+    pub fn report_loss(&mut self, inode: InodeId, handle: u64, thread: u32) -> Result<(), Errno> {
+        self.exposure.note_told(inode);
+        self.losses.tell(Some(inode), (handle, thread), self.last_handle)
+    }
+
+    /// The same for `syncfs`, which the kernel sends without a handle.
+    pub fn report_any_loss(&mut self, thread: u32) -> Result<(), Errno> {
+        let handle = self.next_number();
+        self.losses.tell(None, (handle, thread), handle)
+    }
+
+    /// The last incarnation was fenced. Returns the handles to open again.
+    pub fn survivors(&mut self) -> Vec<(u64, InodeId)> {
+        for inode in std::mem::take(&mut self.fenced_with_changes) {
+            self.break_writers(inode);
+        }
+        for (suspects, uses) in self.locked.iter() {
+            *self.condemned.entry(suspects).or_default() |= uses;
+        }
+        let held =
+            Vec::from_iter(self.files.values_mut().map(|it| std::mem::take(&mut it.lockers)));
+        held.iter().flat_map(Lockers::handles).for_each(|handle| self.break_handle(handle));
+        let intact = self.handles.iter().filter(|(_, handle)| !handle.broken);
+        let survivors = Vec::from_iter(intact.map(|(&number, handle)| (number, handle.inode)));
+        self.to_reopen = survivors.iter().map(|&(number, _)| number).collect();
+        survivors
+    }
+
+    /// The handle's file, if that has yet to be opened in this incarnation.
+    pub fn file_to_reopen(&self, handle: u64) -> Option<InodeId> {
+        self.to_reopen.contains(&handle).then(|| self.handles[&handle].inode)
+    }
+
+    /// False if the handle has meanwhile been closed, broken, or reopened for somebody else.
+    pub fn note_reopened(&mut self, handle: u64) -> bool {
+        self.to_reopen.remove(&handle)
+    }
+
+    /// Returns how many were still open in this incarnation.
+    pub fn break_writers(&mut self, inode: InodeId) -> usize {
+        let is_intact_writer = |it: &Handle| it.access != Access::Read && !it.broken;
+        let all = self.files.get(&inode).into_iter().flat_map(|file| file.handles.iter().copied());
+        let writers = Vec::from_iter(all.filter(|number| is_intact_writer(&self.handles[number])));
+        let open = writers.iter().filter(|number| !self.to_reopen.contains(number)).count();
+        writers.iter().for_each(|&number| self.break_handle(number));
+        if self.is_mappable(inode) {
+            *self.condemned.entry((inode, Whose::Anybody)).or_default() |= MAPPED_WRITABLE;
+        }
+        open
+    }
+
+    pub fn break_handle(&mut self, number: u64) {
+        self.to_reopen.remove(&number);
+        if let Some(handle) = self.handles.get_mut(&number).filter(|it| !it.broken) {
+            handle.broken = true;
+            if handle.claim == Some(Claim::Run) {
+                *self.condemned.entry((handle.inode, Whose::Anybody)).or_default() |= RUN;
+            }
+            let file = self.files.get_mut(&handle.inode).expect("every handle is counted");
+            file.broken_readers += usize::from(handle.access != Access::Write);
+        }
+    }
+}

@@ -1,0 +1,49 @@
+//! Ending a connection. After that the kernel takes no notification, so the pages that it still has
+//! stay readable through mappings for good. Only an empty cache may be aborted.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use nix::fcntl::{OFlag, openat};
+use nix::sys::stat::Mode;
+
+use super::mount_table;
+use crate::fuse::device::Device;
+
+pub struct AbortSwitch {
+    /// Unlike a path or a number, this never comes to mean another mount. It needs the rights of the
+    /// machine's own root.
+    file: Option<File>,
+    mount_point: PathBuf,
+    connection: u64,
+}
+
+impl AbortSwitch {
+    pub fn of(device: &Device, mount_point: &Path, connection: u64) -> Self {
+        // Once the device has lost its mount, the number may be another's.
+        let file = open(connection).ok().filter(|_| device.is_connected());
+        Self { file, mount_point: mount_point.into(), connection }
+    }
+
+    /// Ends every call on the mount with `ENOTCONN`, now and later, but leaves it in place.
+    pub fn abort(self, device: &Device) -> io::Result<()> {
+        match self.file {
+            Some(mut file) => file.write_all(b"1"),
+            None if device.is_connected() => mount_table::sever(&self.mount_point, self.connection),
+            None => Ok(()),
+        }
+    }
+}
+
+pub fn open(connection: u64) -> io::Result<File> {
+    let (controls, flags) = (mount_table::mount_privately("fusectl")?, OFlag::O_WRONLY);
+    let path = path_of(connection);
+    let name = path.strip_prefix("/").expect("it begins at the root");
+    Ok(openat(controls, name, flags | OFlag::O_CLOEXEC, Mode::empty())?.into())
+}
+
+/// What `/proc` shows for an open switch.
+pub fn path_of(connection: u64) -> PathBuf {
+    format!("/{connection}/abort").into()
+}

@@ -1,0 +1,446 @@
+//! The real machine: `/dev/fuse`, `/proc`, threads, and calls through our own mount.
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::FileExt;
+use std::time::Duration;
+
+use futures::StreamExt;
+use glockworks_fs::access::Protection;
+use glockworks_fs::interface::{InodeId, PAGE_BYTES};
+use nix::errno::Errno;
+use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
+use nix::sys::sendfile::sendfile;
+use nix::time::ClockId;
+use rustix::fs::{
+    AtFlags, RenameFlags, StatxFlags, Timespec, Timestamps, UTIME_NOW, UTIME_OMIT, makedev,
+    renameat_with, statx, utimensat,
+};
+
+use super::blocking::Lane;
+use super::own_mount::OwnMount;
+use super::procfs::{self, Unseen, read_about_thread, status_of};
+use super::subordinates::Subordinates;
+use super::{anchors, crowding, shelves, starvation};
+use crate::fuse::abi::Stat;
+use crate::fuse::device::{Device, Reader};
+use crate::fuse::doorstep::Doorstep;
+use crate::fuse::handshake;
+use crate::machine::{
+    Anchor, BlockedThread, Blocking, Frame, Job, Machine, OwnFile, Requests, Worker,
+};
+
+#[derive(Clone)]
+pub struct Linux {
+    device: Device,
+    /// Only the daemon has one.
+    doorstep: Option<Doorstep>,
+    own_mount: OwnMount,
+    may_lend: bool,
+    subordinates: Subordinates,
+}
+
+impl Linux {
+    pub fn new(device: Device) -> Self {
+        let (own_mount, subordinates) = Default::default();
+        Self { device, doorstep: None, own_mount, may_lend: false, subordinates }
+    }
+
+    pub fn of_a_daemon(device: Device, doorstep: Doorstep) -> Self {
+        let (may_lend, subordinates) = (starvation::may_lend(), Subordinates::follow());
+        Self { doorstep: Some(doorstep), may_lend, subordinates, ..Self::new(device) }
+    }
+
+    /// No call can be made through the mount until this has been attached.
+    pub fn own_mount(&self) -> OwnMount {
+        self.own_mount.clone()
+    }
+
+    /// A descriptor that only refers to a cached inode, and so causes no request about it.
+    fn reach(&self, node: u64) -> io::Result<OwnedFd> {
+        self.own_mount.with_root(|root| root.reach(node))
+    }
+
+    fn own_file(&self, node: u64, file: OwnedFd) -> Box<dyn OwnFile> {
+        Box::new(Opened { file, node, own_mount: self.own_mount() })
+    }
+}
+
+impl Machine for Linux {
+    fn requests(&self) -> Requests {
+        let next = async |mut reader: Reader| Some((reader.next().await, reader));
+        futures::stream::unfold(Reader::new(self.device.clone(), self.doorstep.clone()), next)
+            .boxed_local()
+    }
+
+    fn reply(&self, unique: u64, first: &[u8], second: &[u8]) -> Result<(), Errno> {
+        self.device.reply(unique, first, second)
+    }
+
+    fn fail(&self, unique: u64, error: Errno) {
+        self.device.fail(unique, error);
+    }
+
+    fn invalidate_attributes(&self, node: u64) -> Result<(), Errno> {
+        self.device.invalidate_attributes(node)
+    }
+
+    fn prune(&self, node: u64) -> Result<(), Errno> {
+        self.device.prune(node)
+    }
+
+    fn resend(&self) -> Result<(), Errno> {
+        self.device.resend()
+    }
+
+    /// This file takes no lock, and nobody else can lock the folders above it.
+    fn turns_of(&self, thread: u32) -> Option<u64> {
+        let figures = read_about_thread(thread, "schedstat").ok()?;
+        std::str::from_utf8(&figures).ok()?.split_ascii_whitespace().nth(2)?.parse().ok()
+    }
+
+    fn account_of(&self, user: u32) -> u32 {
+        self.subordinates.account_of(user)
+    }
+
+    fn may_lend(&self) -> bool {
+        self.may_lend
+    }
+
+    fn uptime(&self) -> Duration {
+        ClockId::CLOCK_BOOTTIME.now().expect("Linux always has this clock").into()
+    }
+
+    fn has_other_nodes(&self) -> bool {
+        crowding::has_other_nodes()
+    }
+
+    fn rest_between_searches(&self) -> Duration {
+        crowding::rest()
+    }
+
+    fn release(&self) -> Option<(u32, u32)> {
+        handshake::release()
+    }
+
+    fn start_job(&self, lane: Lane, job: Job) {
+        let worker = self.clone();
+        drop(lane.start(move || futures::executor::block_on(job(&worker))));
+    }
+}
+
+impl Worker for Linux {
+    fn thread(&self) -> u32 {
+        nix::unistd::gettid().as_raw() as u32
+    }
+
+    fn sleep(&self, duration: Duration) -> Blocking<'_, ()> {
+        Box::pin(async move { std::thread::sleep(duration) })
+    }
+
+    fn invalidate_pages(&self, node: u64, pages: Range<u64>) -> Blocking<'_, Result<(), Errno>> {
+        Box::pin(async move { self.device.invalidate_pages(node, pages) })
+    }
+
+    fn invalidate_name<'a>(
+        &'a self,
+        directory: u64,
+        name: &'a [u8],
+        flags: u32,
+    ) -> Blocking<'a, Result<(), Errno>> {
+        Box::pin(async move { self.device.invalidate_name(directory, name, flags) })
+    }
+
+    fn raise_size(&self, node: u64, size: u64) -> Blocking<'_, Result<(), Errno>> {
+        Box::pin(async move { self.device.raise_size(node, size) })
+    }
+
+    fn lend_a_processor(&self, thread: u32) -> Blocking<'_, ()> {
+        Box::pin(async move { starvation::lend_once(thread) })
+    }
+
+    fn read_about_thread(
+        &self,
+        thread: u32,
+        file: &'static str,
+    ) -> Blocking<'_, Result<Vec<u8>, Unseen>> {
+        Box::pin(async move { read_about_thread(thread, file) })
+    }
+
+    fn descriptors(&self, thread: u32) -> Blocking<'_, Vec<u32>> {
+        Box::pin(async move { procfs::descriptors_of(thread) })
+    }
+
+    fn read_about_descriptor(&self, thread: u32, descriptor: u32) -> Blocking<'_, Option<Vec<u8>>> {
+        Box::pin(async move { read_about_thread(thread, &format!("fdinfo/{descriptor}")).ok() })
+    }
+
+    fn kill_users(&self, uses: super::users::Uses) -> Blocking<'_, Vec<u32>> {
+        Box::pin(async move { super::users::kill(&uses) })
+    }
+
+    fn read_memory(&self, thread: u32, addresses: Range<u64>) -> Blocking<'_, Option<Vec<u8>>> {
+        Box::pin(async move {
+            let memory = procfs::open_about_thread(thread, "mem").ok()?;
+            let mut bytes = vec![0; (addresses.end - addresses.start) as usize];
+            memory.read_exact_at(&mut bytes, addresses.start).ok().map(|()| bytes)
+        })
+    }
+
+    fn blocked_threads(&self) -> Blocking<'_, Vec<BlockedThread>> {
+        let sight = |thread| {
+            let fields = ["State:", "Tgid:", "Uid:", "voluntary_ctxt_switches:"];
+            let [state, process, users, sleeps] = status_of(thread, fields).ok()?;
+            // The last is the one for files, which is the one that its requests carry.
+            let user = users.split_ascii_whitespace().next_back()?.parse().ok()?;
+            let read_place = || read_about_thread(thread, "wchan").unwrap_or_default();
+            let place = state.starts_with('D').then(read_place)?;
+            (!is_in_no_queue(&place)).then_some(BlockedThread {
+                thread,
+                process: process.parse().ok()?,
+                user,
+                may_want_a_lock: may_be_a_wait_for_a_lock(&place),
+                sleeps: sleeps.parse().ok()?,
+            })
+        };
+        Box::pin(async move {
+            let others = procfs::processes()
+                .unwrap_or_default()
+                .into_iter()
+                .filter(|&it| it != std::process::id());
+            let threads = crowding::note_search(others.flat_map(procfs::threads_of));
+            threads.into_iter().filter_map(sight).collect()
+        })
+    }
+
+    fn threads(&self) -> Blocking<'_, Vec<u32>> {
+        Box::pin(async { crowding::note_search(procfs::all_threads()) })
+    }
+
+    fn threads_of(&self, process: u32) -> Blocking<'_, Vec<u32>> {
+        Box::pin(async move { procfs::threads_of(process) })
+    }
+
+    fn may_have_pinned_pages(&self) -> Blocking<'_, bool> {
+        // Each processor keeps a part of the counts to itself, until it is asked for that.
+        let count = |name| {
+            procfs::read("sys/vm/stat_refresh").ok()?;
+            procfs::field_of(&procfs::read("vmstat").ok()?, name)?.parse::<u64>().ok()
+        };
+        // In this order, a pin that comes and goes meanwhile cannot hide another.
+        Box::pin(async move {
+            let released = count("nr_foll_pin_released");
+            released.is_none() || released != count("nr_foll_pin_acquired")
+        })
+    }
+
+    fn processes(&self) -> Blocking<'_, io::Result<Vec<u32>>> {
+        Box::pin(async { procfs::processes() })
+    }
+
+    fn is_in_our_user_namespace(&self, thread: u32) -> Blocking<'_, bool> {
+        Box::pin(async move {
+            let theirs = procfs::read_link(&format!("{thread}/ns/user"));
+            theirs
+                .is_ok_and(|theirs| procfs::read_link("self/ns/user").is_ok_and(|it| it == theirs))
+        })
+    }
+
+    fn file_system_setting(&self, name: &'static str) -> Blocking<'_, Option<u32>> {
+        Box::pin(async move {
+            let text = procfs::read(&format!("sys/fs/{name}")).ok()?;
+            str::from_utf8(&text).ok()?.trim().parse().ok()
+        })
+    }
+
+    fn parent_of(&self, directory: u64) -> Blocking<'_, io::Result<u64>> {
+        Box::pin(async move {
+            self.own_mount.with_root(|root| {
+                let directory = root.reach(directory)?;
+                let how = AtFlags::EMPTY_PATH | AtFlags::NO_AUTOMOUNT | AtFlags::STATX_DONT_SYNC;
+                let about =
+                    |name| statx(&directory, name, how, StatxFlags::INO | StatxFlags::MNT_ID);
+                let parent = about("..")?;
+                // The kernel gives whatever has been mounted on the parent.
+                if parent.stx_mnt_id != about("")?.stx_mnt_id {
+                    return Err(Errno::EXDEV.into());
+                }
+                Ok(parent.stx_ino)
+            })
+        })
+    }
+
+    fn shown_name(&self, directory: u64) -> Blocking<'_, io::Result<Vec<u8>>> {
+        Box::pin(async move {
+            let directory = self.reach(directory)?;
+            let path = procfs::path_of(&directory)?;
+            Ok(path.file_name().unwrap_or_default().as_bytes().to_vec())
+        })
+    }
+
+    fn look_up<'a>(&'a self, (directory, name): (u64, &'a [u8])) -> Blocking<'a, io::Result<u64>> {
+        Box::pin(async move {
+            let how = AtFlags::SYMLINK_NOFOLLOW | AtFlags::NO_AUTOMOUNT | AtFlags::STATX_DONT_SYNC;
+            Ok(statx(self.reach(directory)?, name, how, StatxFlags::INO)?.stx_ino)
+        })
+    }
+
+    fn rename<'a>(
+        &'a self,
+        from: (u64, &'a [u8]),
+        to: (u64, &'a [u8]),
+        flags: u32,
+    ) -> Blocking<'a, io::Result<()>> {
+        Box::pin(async move {
+            let flags = RenameFlags::from_bits_retain(flags);
+            self.own_mount.with_root(|root| {
+                Ok(renameat_with(root.reach(from.0)?, from.1, root.reach(to.0)?, to.1, flags)?)
+            })
+        })
+    }
+
+    fn anchor(&self, node: u64) -> Blocking<'_, io::Result<Anchor>> {
+        Box::pin(async move { anchors::anchor(&self.reach(node)?) })
+    }
+
+    fn cached_attributes(&self, node: u64) -> Blocking<'_, io::Result<Stat>> {
+        Box::pin(async move {
+            let how = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+            let cached = statx(self.reach(node)?, "", how, StatxFlags::BASIC_STATS)?;
+            Ok(Stat {
+                inode: cached.stx_ino,
+                size: cached.stx_size,
+                sectors: cached.stx_blocks,
+                accessed: cached.stx_atime.tv_sec,
+                modified: cached.stx_mtime.tv_sec,
+                changed: cached.stx_ctime.tv_sec,
+                accessed_nanoseconds: cached.stx_atime.tv_nsec,
+                modified_nanoseconds: cached.stx_mtime.tv_nsec,
+                changed_nanoseconds: cached.stx_ctime.tv_nsec,
+                mode: cached.stx_mode.into(),
+                links: cached.stx_nlink,
+                user: cached.stx_uid,
+                group: cached.stx_gid,
+                device: makedev(cached.stx_rdev_major, cached.stx_rdev_minor) as u32,
+                block_bytes: cached.stx_blksize,
+                flags: 0,
+            })
+        })
+    }
+
+    fn open(&self, node: u64, flags: i32) -> Blocking<'_, io::Result<Box<dyn OwnFile>>> {
+        Box::pin(async move {
+            Ok(self.own_file(node, self.own_mount.with_root(|root| root.open(node, flags))?))
+        })
+    }
+
+    fn open_during_syncfs(
+        &self,
+        node: u64,
+        flags: i32,
+    ) -> Blocking<'_, io::Result<Box<dyn OwnFile>>> {
+        Box::pin(async move {
+            Ok(self.own_file(node, self.own_mount.at_the_mount_point()?.open(node, flags)?))
+        })
+    }
+}
+
+struct Opened {
+    file: OwnedFd,
+    node: u64,
+    own_mount: OwnMount,
+}
+
+impl AsFd for Opened {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.file.as_fd()
+    }
+}
+
+impl OwnFile for Opened {
+    fn fresh_size(&self) -> Blocking<'_, io::Result<u64>> {
+        Box::pin(async { size_of_file(self, AtFlags::STATX_FORCE_SYNC) })
+    }
+
+    fn cached_size(&self) -> Blocking<'_, io::Result<u64>> {
+        Box::pin(async { size_of_file(self, AtFlags::STATX_DONT_SYNC) })
+    }
+
+    fn cached_protection(&self) -> Blocking<'_, io::Result<Protection>> {
+        Box::pin(async move {
+            let how = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+            let it = statx(self, "", how, StatxFlags::BASIC_STATS)?;
+            let (inode, mode) = (InodeId(it.stx_ino), it.stx_mode.into());
+            Ok(Protection { inode, mode, user: it.stx_uid, group: it.stx_gid })
+        })
+    }
+
+    fn touch(&self) -> Blocking<'_, io::Result<()>> {
+        let time = |tv_nsec| Timespec { tv_sec: 0, tv_nsec };
+        let times =
+            Timestamps { last_access: time(UTIME_NOW), last_modification: time(UTIME_OMIT) };
+        Box::pin(async move {
+            let touch = |file| utimensat(file, "", &times, AtFlags::EMPTY_PATH);
+            match touch(&self.file) {
+                // Programs may still be writing through another mount of the file system.
+                Err(rustix::io::Errno::ROFS) => {
+                    let again = self.own_mount.mounted_again()?.reach(self.node)?;
+                    Ok(touch(&again)?)
+                }
+                touched => Ok(touched?),
+            }
+        })
+    }
+
+    fn touch_pages(&self, pages: Range<u64>) -> Blocking<'_, io::Result<()>> {
+        Box::pin(async move {
+            posix_fadvise(self, 0, 0, PosixFadviseAdvice::POSIX_FADV_RANDOM)?;
+            let sink = File::options().write(true).open("/dev/null")?;
+            for page in pages {
+                // Unlike `read`, this asks for no attributes.
+                if sendfile(&sink, self, Some(&mut ((page * PAGE_BYTES) as i64)), 1) == Ok(0) {
+                    break;
+                }
+            }
+            Ok(())
+        })
+    }
+
+    fn frames(&self, pages: Range<u64>) -> Blocking<'_, io::Result<Vec<Box<dyn Frame>>>> {
+        Box::pin(async move { shelves::frames_of(self.as_fd(), pages) })
+    }
+
+    #[expect(unsafe_code, reason = "there is no safe wrapper for this call")]
+    fn write_dirty_pages(&self) -> Blocking<'_, io::Result<()>> {
+        let how = libc::SYNC_FILE_RANGE_WAIT_BEFORE
+            | libc::SYNC_FILE_RANGE_WRITE
+            | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+        Box::pin(async move {
+            // SAFETY: the call takes no pointer, and the descriptor is open.
+            Errno::result(unsafe { libc::sync_file_range(self.file.as_raw_fd(), 0, 0, how) })?;
+            Ok(())
+        })
+    }
+}
+
+/// For the `wchan` of a thread in an uninterruptible sleep. A freezer leaves a thread in the refrigerator,
+/// or in a sleep that it was in. The others are the parent of a `vfork`, and a client of NFS.
+fn is_in_no_queue(place: &[u8]) -> bool {
+    const FROZEN: [&str; 6] =
+        ["refrigerator", "nanosleep", "futex", "sigtimedwait", "unix_stream", "do_signal_stop"];
+    let place = String::from_utf8_lossy(place);
+    FROZEN.iter().chain(&["vfork", "kernel_clone", "rpc_wait"]).any(|part| place.contains(part))
+}
+
+/// For the same. A thread that has just woken or ended shows no place.
+fn may_be_a_wait_for_a_lock(place: &[u8]) -> bool {
+    !matches!(place, b"" | b"0" | b"request_wait_answer")
+        && !crate::machine::is_a_wait_for_a_page(place)
+}
+
+fn size_of_file(file: &Opened, how: AtFlags) -> io::Result<u64> {
+    Ok(statx(file, "", AtFlags::EMPTY_PATH | how, StatxFlags::SIZE)?.stx_size)
+}

@@ -1,0 +1,276 @@
+//! Everything that the mount does to the world outside its process.
+//!
+//! The session, the cache and the supervisor reach the kernel only through these traits, so the
+//! simulator can run them over a model of it. [`Machine`] has what never blocks, and is for the
+//! node's one thread. [`Worker`] has what can block, and only a job on another thread is given one.
+//!
+//! Every program on the machine may be hostile, so three rules hold for all that is built on this.
+//!
+//! 1. The event loop makes no system call that a user can block. It reads only our own [`procfs`].
+//!    A notification does wait for an inode that some program is freeing, so a large one has an
+//!    [`Anchor`] until we have emptied it, and [`starvation`] helps that program without the loop.
+//! 2. A recall never waits for a free worker, since it has a [`Lane`] of its own. Nor does it wait
+//!    for the watch of a thread to end: a caller gets a second by the clock, and is then guarded against.
+//! 3. Nothing that a user does grows a stack, a pool or a table without limit, and no change to a
+//!    program's scheduling outlasts its reason. So every lane has a limit, and no job waits for a
+//!    program to run: such waits are timers of the loop.
+
+use std::io;
+use std::ops::Range;
+use std::time::Duration;
+
+use futures::future::LocalBoxFuture;
+use futures::stream::LocalBoxStream;
+use glockworks_fs::access::Protection;
+use nix::errno::Errno;
+use tokio::sync::oneshot;
+
+use crate::fuse::abi::Stat;
+use crate::fuse::request::Request;
+pub use crate::linux::blocking::Lane;
+pub use crate::linux::procfs::Unseen;
+use crate::linux::users::Uses;
+
+pub struct BlockedThread {
+    pub thread: u32,
+    pub process: u32,
+    pub user: u32,
+    /// It is seen to wait for something other than a page or a FUSE daemon.
+    pub may_want_a_lock: bool,
+    /// How often it has ever gone to sleep.
+    pub sleeps: u64,
+}
+
+/// On Linux this blocks its thread when it is polled. In the simulator it waits on the seeded clock.
+pub type Blocking<'a, T> = LocalBoxFuture<'a, T>;
+
+/// Keeps an inode in the kernel's cache, though not its entries or its mount. Dropping it never blocks.
+pub type Anchor = Box<dyn Send>;
+
+pub type Job = Box<dyn for<'a> FnOnce(&'a dyn Worker) -> Blocking<'a, ()> + Send>;
+
+/// Yields `ENODEV` once the file system is unmounted.
+pub type Requests = LocalBoxStream<'static, Result<Request, Errno>>;
+
+/// Notifications fail with `ENOENT` when the kernel has nothing of the kind cached.
+pub trait Machine {
+    /// Call only once the file system is mounted.
+    fn requests(&self) -> Requests;
+
+    /// Fails if nobody waits for the reply any more.
+    fn reply(&self, unique: u64, first: &[u8], second: &[u8]) -> Result<(), Errno>;
+
+    fn fail(&self, unique: u64, error: Errno);
+
+    /// Takes no lock that a waiting request can hold. The kernel also ignores the attributes in
+    /// replies to lookups and `stat`s of this inode that it has already sent.
+    fn invalidate_attributes(&self, node: u64) -> Result<(), Errno>;
+
+    /// Drops the inode's names that nobody is using, and with the last of them the inode. Needs
+    /// Linux 6.18. It blocks only on pages that are being read or written, so there must be none.
+    fn prune(&self, node: u64) -> Result<(), Errno>;
+
+    /// Has every request that was read but not answered sent again. Needs Linux 6.9.
+    fn resend(&self) -> Result<(), Errno>;
+
+    /// How often the thread has been given a processor.
+    fn turns_of(&self, thread: u32) -> Option<u64>;
+
+    /// Whether [`Worker::lend_a_processor`] is allowed.
+    fn may_lend(&self) -> bool;
+
+    /// One number for all those that were given to the same person as subordinate ids.
+    fn account_of(&self, user: u32) -> u32 {
+        user
+    }
+
+    /// The time since boot, which all processes share.
+    fn uptime(&self) -> Duration;
+
+    /// The first two numbers of the kernel's version.
+    fn release(&self) -> Option<(u32, u32)>;
+
+    /// How long to put off a search of all the machine's threads, if it can wait, after the last one.
+    fn rest_between_searches(&self) -> Duration;
+
+    /// Whether another node was mounted on this machine at the last such search.
+    fn has_other_nodes(&self) -> bool;
+
+    /// Runs `job` to its end on another thread. Callers use `start`.
+    fn start_job(&self, lane: Lane, job: Job);
+}
+
+impl dyn Machine {
+    /// Starts `work` at once, on another thread. It goes on even if the future is dropped.
+    ///
+    /// The work may await its [`Worker`] and channels, but no timer or task of the runtime.
+    pub fn start<T, W>(&self, work: W) -> impl Future<Output = T> + use<T, W>
+    where
+        T: Send + 'static,
+        W: AsyncFnOnce(&dyn Worker) -> T + Send + 'static,
+    {
+        self.start_in(Lane::Call, work)
+    }
+
+    /// As `start`, in another lane than the usual one.
+    pub fn start_in<T, W>(&self, lane: Lane, work: W) -> impl Future<Output = T> + use<T, W>
+    where
+        T: Send + 'static,
+        W: AsyncFnOnce(&dyn Worker) -> T + Send + 'static,
+    {
+        let (done, outcome) = oneshot::channel();
+        self.start_job(
+            lane,
+            Box::new(move |worker| Box::pin(async move { drop(done.send(work(worker).await)) })),
+        );
+        async { outcome.await.expect("a job is only dropped by a panic") }
+    }
+}
+
+/// For the place where a thread sleeps, as its `wchan` file gives it.
+pub fn is_a_wait_for_a_page(place: &[u8]) -> bool {
+    let place = String::from_utf8_lossy(place);
+    place.contains("folio") || place.contains("page")
+}
+
+/// The thread that runs a job.
+pub trait Worker {
+    /// Its number, as requests and `/proc` give it.
+    fn thread(&self) -> u32;
+
+    fn sleep(&self, duration: Duration) -> Blocking<'_, ()>;
+
+    /// Blocks on each page that has an unanswered read, and until dirty pages are written back.
+    fn invalidate_pages(&self, node: u64, pages: Range<u64>) -> Blocking<'_, Result<(), Errno>>;
+
+    /// Blocks while any request that locks the directory is unanswered.
+    fn invalidate_name<'a>(
+        &'a self,
+        directory: u64,
+        name: &'a [u8],
+        flags: u32,
+    ) -> Blocking<'a, Result<(), Errno>>;
+
+    /// Makes the kernel believe that the file has at least `size` bytes, which is not zero.
+    /// Blocks while the last page has an unanswered read.
+    fn raise_size(&self, node: u64, size: u64) -> Blocking<'_, Result<(), Errno>>;
+
+    /// Puts the thread ahead of all programs for an instant, if the daemon may. Ends after that.
+    fn lend_a_processor(&self, thread: u32) -> Blocking<'_, ()>;
+
+    /// One of the thread's files in `/proc`, such as `status`.
+    fn read_about_thread(
+        &self,
+        thread: u32,
+        file: &'static str,
+    ) -> Blocking<'_, Result<Vec<u8>, Unseen>>;
+
+    /// The numbers of the thread's descriptors.
+    fn descriptors(&self, thread: u32) -> Blocking<'_, Vec<u32>>;
+
+    /// What `fdinfo` says of one of the thread's descriptors.
+    fn read_about_descriptor(&self, thread: u32, descriptor: u32) -> Blocking<'_, Option<Vec<u8>>>;
+
+    /// Kills the programs that use files in these ways, and returns their threads.
+    fn kill_users(&self, uses: Uses) -> Blocking<'_, Vec<u32>>;
+
+    /// This can cause a page fault, and so can block for as long as the thread's process likes.
+    fn read_memory(&self, thread: u32, addresses: Range<u64>) -> Blocking<'_, Option<Vec<u8>>>;
+
+    /// Each thread of the machine that is in an uninterruptible sleep, as it is in a queue for a
+    /// kernel lock. Ours are left out: a worker goes from one queue to the next, and would look like
+    /// one very old call. So are those that are seen to be frozen, or to wait for something else.
+    fn blocked_threads(&self) -> Blocking<'_, Vec<BlockedThread>>;
+
+    /// The ids of all the machine's threads.
+    fn threads(&self) -> Blocking<'_, Vec<u32>>;
+
+    /// The ids of one process's threads.
+    fn threads_of(&self, process: u32) -> Blocking<'_, Vec<u32>>;
+
+    /// False if no page of the machine is pinned in the way that the kernel counts, as it does for
+    /// direct reads from local disks.
+    fn may_have_pinned_pages(&self) -> Blocking<'_, bool>;
+
+    /// The ids of all the machine's processes.
+    fn processes(&self) -> Blocking<'_, io::Result<Vec<u32>>>;
+
+    fn is_in_our_user_namespace(&self, thread: u32) -> Blocking<'_, bool>;
+
+    /// One of the kernel's settings in `/proc/sys/fs`.
+    fn file_system_setting(&self, name: &'static str) -> Blocking<'_, Option<u32>>;
+
+    /// The number of the inode that the kernel takes for a cached directory's `..`. It takes no
+    /// lock, but the check of the directory's permissions may cause a GETATTR.
+    fn parent_of(&self, directory: u64) -> Blocking<'_, io::Result<u64>>;
+
+    /// The last part of the path that `/proc` shows for a cached inode, with the word that it adds
+    /// for a deleted one. Fails for a very long path.
+    fn shown_name(&self, directory: u64) -> Blocking<'_, io::Result<Vec<u8>>>;
+
+    /// Has the kernel look a name up in a cached directory, as `open` with `O_PATH` and `O_NOFOLLOW`
+    /// does. Returns the number of the inode.
+    fn look_up<'a>(&'a self, name: (u64, &'a [u8])) -> Blocking<'a, io::Result<u64>>;
+
+    /// A `renameat2` between two cached directories, with all of that call's locks and requests.
+    fn rename<'a>(
+        &'a self,
+        from: (u64, &'a [u8]),
+        to: (u64, &'a [u8]),
+        flags: u32,
+    ) -> Blocking<'a, io::Result<()>>;
+
+    /// The check of the inode's permissions may cause a GETATTR.
+    fn anchor(&self, node: u64) -> Blocking<'_, io::Result<Anchor>>;
+
+    /// The attributes that the kernel has of a cached inode, which cost no request about it.
+    fn cached_attributes(&self, node: u64) -> Blocking<'_, io::Result<Stat>>;
+
+    /// Opens an inode that the kernel has cached, through our own mount and with no need for a
+    /// name. The requests that this causes come to the session, from [`Self::thread`].
+    fn open(&self, node: u64, flags: i32) -> Blocking<'_, io::Result<Box<dyn OwnFile>>>;
+
+    /// As [`Self::open`], which may have to wait for a `syncfs` to end. This fails instead.
+    fn open_during_syncfs(
+        &self,
+        node: u64,
+        flags: i32,
+    ) -> Blocking<'_, io::Result<Box<dyn OwnFile>>>;
+}
+
+/// A file that a [`Worker`] has opened through our own mount.
+pub trait OwnFile {
+    /// The size that `stat` shows when it is forced to ask us.
+    fn fresh_size(&self) -> Blocking<'_, io::Result<u64>>;
+
+    /// The size that the kernel has, which costs no request.
+    fn cached_size(&self) -> Blocking<'_, io::Result<u64>>;
+
+    /// The owners and the mode that the kernel has, which cost no request.
+    fn cached_protection(&self) -> Blocking<'_, io::Result<Protection>>;
+
+    /// Sets the access time. This takes the kernel's lock on the inode exclusively, and sends one
+    /// `SETATTR`, whose reply is installed like any other's. It fails with `EROFS` only if no mount
+    /// of the file system can write.
+    fn touch(&self) -> Blocking<'_, io::Result<()>>;
+
+    /// Reads each page that lies within the kernel's size into the page cache, one at a time and
+    /// without asking for attributes. It goes on past reads that fail.
+    fn touch_pages(&self, pages: Range<u64>) -> Blocking<'_, io::Result<()>>;
+
+    /// Has every dirty page written back, and waits for our replies. It takes no lock on the inode.
+    fn write_dirty_pages(&self) -> Blocking<'_, io::Result<()>>;
+
+    /// Those of the pages that lie within the kernel's size. It takes no lock on a page that is
+    /// cached, even while that is being written back and dropped. Any other is read.
+    fn frames(&self, pages: Range<u64>) -> Blocking<'_, io::Result<Vec<Box<dyn Frame>>>>;
+}
+
+/// The memory of one of the kernel's pages. It outlives the page's stay in the cache.
+pub trait Frame: Send {
+    /// How much of it lay within the file when it was found. No more can be seen.
+    fn length(&self) -> usize;
+
+    /// What it holds now. This never blocks.
+    fn contents(&self) -> io::Result<Vec<u8>>;
+}

@@ -1,0 +1,253 @@
+//! Keeping the kernel from discarding the entry of a directory that has only moved.
+//!
+//! A walk checks a cached name with a lookup. If our answer differs in any way, the kernel discards
+//! the entry, even if a rename has carried it to a new name meanwhile. `getcwd` then takes the
+//! directory for deleted, and mounts beneath it are detached.
+//!
+//! So from before a directory is renamed, here or elsewhere, until its entry has moved, new walks
+//! wait at its parent. A walk that is already past that point overlaps the rename. It is *spared*:
+//! it is told that the old name still stands, which was true during its call.
+//!
+//! Where that cannot be done, the entry is brought back as soon as it has been discarded.
+
+use std::cell::RefCell;
+use std::time::Duration;
+
+use bytes::Bytes;
+use glockworks_fs::interface::{InodeId, MovedDirectory, Operations};
+use glockworks_runtime::{Instant, now, spawn, timeout};
+use nix::errno::Errno;
+use rustc_hash::FxHashMap;
+
+use super::changes::Place;
+use super::lapses::Withheld;
+use super::tree::DISCARDED;
+use crate::barriers::own_calls::Purpose;
+use crate::callers::watches::{SystemCall, Watch};
+use crate::fuse::abi::{EntryOut, Stat};
+use crate::fuse::call::{Call, Outcome};
+use crate::session::Session;
+
+/// On every kernel, this fails the check of an entry without discarding it. It is passed on to the
+/// caller, so only our own threads are given it, and outsiders, who are refused anyway.
+pub const LEAVES_THE_ENTRY: Errno = Errno::ENOMEM;
+/// After an exchange, a lookup does not show which of the two entries it is checking. So an exchange
+/// waits this long, with its parents closed, for the lookups of walks that are already inside.
+pub const LAST_CHECKS: Duration = Duration::from_millis(1);
+/// How long after a rename a lookup of the old name may still be from a walk that began before it.
+const LATEST_WALK: Duration = Duration::from_secs(2);
+
+/// The names that directories' entries have lately been moved from, by parent.
+#[derive(Default)]
+pub struct Departures(RefCell<FxHashMap<InodeId, Parent>>);
+
+struct Parent {
+    departures: FxHashMap<Bytes, Departure>,
+    /// The cache's number when each thread was last answered here. It had found no entry by then.
+    visits: FxHashMap<u32, u64>,
+    /// So that every new walk makes such a visit.
+    _withheld: Withheld,
+}
+
+#[derive(Clone, Copy)]
+struct Departure {
+    directory: InodeId,
+    number: u64,
+    at: Instant,
+    /// The directory had this name at some time during each walk that was already inside.
+    is_trusted: bool,
+}
+
+impl Departures {
+    pub fn sweep(&self) {
+        self.0.borrow_mut().retain(|_, Parent { departures, visits, .. }| {
+            departures.retain(|_, departure| departure.at.elapsed() < LATEST_WALK);
+            let oldest = departures.values().map(|departure| departure.number).min();
+            visits.retain(|_, visit| Some(*visit) > oldest);
+            oldest.is_some()
+        });
+    }
+
+    /// Whether the entry of `directory` has left the name since the cache gave out `number`.
+    pub fn has_left_since(&self, (parent, name): Place, directory: InodeId, number: u64) -> bool {
+        let all = self.0.borrow();
+        let departure = all.get(&parent).and_then(|known| known.departures.get(name));
+        departure.is_some_and(|it| it.directory == directory && it.number > number)
+    }
+
+    /// That of the entry which the caller may have found under this name before it moved.
+    fn of(&self, call: &Call, (parent, name): Place) -> Option<Departure> {
+        let all = self.0.borrow();
+        let Parent { departures, visits, .. } = all.get(&parent)?;
+        departures.get(name).copied().filter(|it| visits.get(&call.thread()) < Some(&it.number))
+    }
+}
+
+impl<F: Operations> Session<F> {
+    /// Call with the reply that makes the kernel move the entry of `directory` away from a name.
+    pub(super) fn note_departure(
+        &self,
+        call: &Call,
+        (parent, name): Place,
+        directory: InodeId,
+        is_trusted: bool,
+    ) {
+        let departure = Departure { directory, number: self.cache.number(), at: now(), is_trusted };
+        let mut all = self.departures.0.borrow_mut();
+        let known = all.entry(parent).or_insert_with(|| Parent {
+            departures: FxHashMap::default(),
+            visits: FxHashMap::default(),
+            _withheld: self.cache.withhold_attributes(parent),
+        });
+        known.departures.insert(Bytes::copy_from_slice(name), departure);
+        drop(all);
+        self.note_visit(call, parent);
+    }
+
+    /// Call with each reply that gives a directory's attributes, or a name in it.
+    pub(crate) fn note_visit(&self, call: &Call, directory: InodeId) {
+        let mut all = self.departures.0.borrow_mut();
+        if let Some(parent) = all.get_mut(&directory) {
+            parent.visits.insert(call.thread(), self.cache.number());
+        }
+    }
+
+    /// A lookup that fails can discard an entry too. Which errors do that depends on the kernel.
+    pub(crate) async fn look_up_with_care(&self, call: &mut Call) -> Outcome {
+        let name = call.request.clone().take_name()?;
+        let outcome = self.look_up(call).await;
+        if outcome.is_err() {
+            if self.is_own(call) {
+                return Err(LEAVES_THE_ENTRY.into());
+            }
+            self.note_discards(call, (call.inode, &name), None);
+        }
+        outcome
+    }
+
+    /// Whether to answer `child` may make the caller discard the entry of a live directory.
+    pub(crate) fn threatens_entry(
+        &self,
+        call: &Call,
+        place: Place,
+        child: Option<InodeId>,
+    ) -> bool {
+        self.entry_being_checked(call, place).is_some_and(|(it, _)| Some(it) != child)
+    }
+
+    /// For a lookup that [`Self::threatens_entry`]. Returns whether it has answered.
+    pub(super) async fn spare_entry(&self, call: &mut Call, place: Place<'_>) -> Outcome<bool> {
+        if self.is_own(call) {
+            return if self.is_taken(place) { Err(LEAVES_THE_ENTRY.into()) } else { Ok(false) };
+        }
+        let Some(stack) = call.stack().await else { return Ok(false) };
+        if !stack.is_checking_an_entry {
+            self.note_visit(call, place.0);
+            return Ok(false);
+        }
+        if !stack.is_walking && call.second_pass.is_some() {
+            // It is about to act on the name, and cannot start over again.
+            return Ok(false);
+        }
+        // A hot directory's host can show a rename before the call here that made it has ended.
+        if let Some(rename) =
+            self.cache.guard_of(place.0, call.thread()).filter(|_| stack.is_walking)
+        {
+            let _ended_or_too_long = timeout(Duration::from_secs(1), rename).await;
+        }
+        let is_renaming = !stack.is_walking && call.system_call().await? == SystemCall::Rename;
+        let Some((directory, true)) = self.entry_being_checked(call, place) else {
+            return Ok(false);
+        };
+        let Some(entry) = self.bare_entry(directory) else { return Ok(false) };
+        self.trails.borrow_mut().note(call.thread(), place, Some(directory), None);
+        if is_renaming {
+            // The rename's other name may have come about only after the directory had left this one.
+            self.refuse_before_judging(call, place);
+        }
+        self.note_discards(call, place, Some(directory));
+        call.reply(&entry).map(|()| true)
+    }
+
+    /// The live directory whose entry the caller most likely has, and whether it may be spared.
+    fn entry_being_checked(&self, call: &Call, place: Place) -> Option<(InodeId, bool)> {
+        let tree = self.cache.tree.borrow();
+        let likeliest = match (tree.occupant(place), self.departures.of(call, place)) {
+            (occupant, Some(left)) if occupant.is_none() || left.at >= call.request.came => {
+                (left.directory, left.is_trusted)
+            }
+            (occupant, _) => (occupant?, self.cache.moves.borrow().is_trusted(occupant?)),
+        };
+        Some(likeliest).filter(|&(directory, _)| tree.is_alive(directory))
+    }
+
+    /// A reply that names a directory which the kernel has, and gives it nothing to keep.
+    pub(super) fn bare_entry(&self, directory: InodeId) -> Option<EntryOut> {
+        let (shown, _) = self.cache.protections.borrow().get(directory)?;
+        let node = self.cache.node_of(directory);
+        // This makes the kernel disregard the attributes.
+        self.cache.machine.invalidate_attributes(node).ok()?;
+        self.cache.protections.borrow_mut().count_lookup(directory);
+        let (inode, mode, user, group) = (directory.0, shown.mode, shown.user, shown.group);
+        let stat = Stat { inode, mode, user, group, links: 2, ..Stat::default() };
+        Some(EntryOut { node, stat, ..EntryOut::default() })
+    }
+
+    /// Call in the same poll as any reply that tells the kernel that `place` stands for `child`.
+    pub(super) fn note_discards(&self, call: &Call, place: Place, child: Option<InodeId>) {
+        let departed = self.departures.of(call, place).map(|it| it.directory);
+        let occupant = self.cache.tree.borrow().occupant(place);
+        self.note_visit(call, place.0);
+        for directory in departed.into_iter().chain(occupant).filter(|&it| Some(it) != child) {
+            self.bring_back_if_discarded(call, place, directory);
+        }
+        // A caller that is spared for an entry which has left is not checking the new one.
+        let is_for_departed = child.is_some() && child == departed;
+        if let Some(directory) = occupant.filter(|&it| Some(it) != child && !is_for_departed) {
+            self.cache.tree.borrow_mut().note_discard(place, directory, call.caller());
+        }
+    }
+
+    fn bring_back_if_discarded(&self, call: &Call, (parent, _): Place, directory: InodeId) {
+        if !self.cache.tree.borrow().is_alive(directory) {
+            return;
+        }
+        let (cache, caller) = (self.cache.clone(), call.caller());
+        // This starts only after the reply. Until then the caller is asleep, as if it had run.
+        spawn(async move {
+            let (own, node) = (cache.own_calls.clone(), cache.node_of(directory));
+            cache.await_run(&mut Watch::new(caller, now()), |_| false).await;
+            let is_detached = cache.machine.start(async move |worker| {
+                let _own = own.enter(worker, directory, Purpose::Probe);
+                worker.shown_name(node).await.is_ok_and(|name| name.ends_with(DISCARDED))
+            });
+            let is_detached = is_detached.await;
+            // The record may also have been wrong to say that it was discarded.
+            let is_placed = !cache.tree.borrow().places_of(directory).is_empty();
+            if (is_detached || !is_placed) && cache.tree.borrow().is_alive(directory) {
+                drop(cache.follow(MovedDirectory { directory, parent, name: Bytes::new() }));
+            }
+        });
+    }
+
+    /// Answers the lookups of [`crate::cache::KernelCache::discard`].
+    pub(crate) fn let_discard(&self, call: &mut Call, directory: InodeId) -> Errno {
+        let Ok(name) = call.request.take_name() else { return LEAVES_THE_ENTRY };
+        let (place, mut tree) = ((call.inode, &name), self.cache.tree.borrow_mut());
+        if tree.occupant(place) != Some(directory) {
+            return LEAVES_THE_ENTRY;
+        }
+        tree.note_discard(place, directory, call.caller());
+        Errno::ENOENT
+    }
+
+    /// Whether a live directory's entry has this name.
+    pub(super) fn is_taken(&self, place: Place) -> bool {
+        let tree = self.cache.tree.borrow();
+        tree.occupant(place).is_some_and(|directory| tree.is_alive(directory))
+    }
+
+    pub(super) fn is_own(&self, call: &Call) -> bool {
+        self.cache.own_calls.aim_of(call.thread()).is_some()
+    }
+}

@@ -1,0 +1,274 @@
+//! Calls that take a name away: `unlink`, `rmdir` and `rename`.
+//!
+//! The kernel looks the names up first, and after our reply it acts on what it found then. Another
+//! node may have changed them in between. The file system judges types and permissions again, on
+//! what the names really stand for, so a mistake about a file can be put right afterwards, and the
+//! call goes ahead. But the kernel treats a directory that it believes removed as dead for good. So
+//! a name that it may take for a directory must stand for that one, or the call starts over.
+
+use glockworks_fs::interface::{
+    Error, Expected, InodeId, MovedDirectory, Operations, RenameMode, Renamed, Result, Unlinked,
+    UpperCache,
+};
+use glockworks_runtime::{sleep, spawn};
+use nix::errno::Errno;
+
+use super::changes::Place;
+use super::entries::LAST_CHECKS;
+use super::pairs::Trail;
+use super::retries::Race;
+use crate::admission::deadlines::in_time;
+use crate::fuse::abi::{RenameFlagsIn, opcode};
+use crate::fuse::call::{Call, Outcome};
+use crate::session::Session;
+
+impl<F: Operations> Session<F> {
+    pub(crate) async fn unlink(&self, call: &mut Call, trail: Option<Trail>) -> Outcome {
+        let place = (call.inode, &call.request.take_name()?);
+        let believed = self.beliefs(trail.as_ref(), place);
+        let _falling = self.recounts.expect_fall(&believed);
+        self.note_locked(&believed);
+        self.empty_before_freeing(&believed).await?;
+        let remove = async |caller: &_| self.filesystem.unlink(caller, place.0, place.1).await;
+        let removed = self.on_behalf_of(call, &[call.inode], remove).await;
+        let survivor = removed.as_ref().ok().filter(|it| it.has_other_names).map(|it| it.inode);
+        let _under_way = survivor.map(|_| self.cache.names_may_change(&[place]));
+        if let Some(survivor) = survivor {
+            Box::pin(self.keep_count_above_zero(survivor)).await;
+        }
+        let unlinked = self.note_change(call, &[place], removed)?;
+        self.note_unlinked(call, place, &believed, Some(unlinked));
+        call.reply(&())
+    }
+
+    pub(crate) async fn remove_directory(&self, call: &mut Call, trail: Option<Trail>) -> Outcome {
+        let place = (call.inode, &call.request.take_name()?);
+        let expected = self.directory_among(&self.beliefs(trail.as_ref(), place));
+        let remove = async |caller: &_| {
+            self.filesystem.remove_directory(caller, place.0, place.1, expected.clone()?).await
+        };
+        let removed = self.on_behalf_of(call, &[call.inode], remove).await;
+        let mut removed = self.unless_unexpected(call, &[place], removed)?;
+        if let Ok(Unlinked { inode, .. }) = removed {
+            removed = self.outwait_other_kernels(call, inode).await.and(removed);
+        }
+        let unlinked = self.note_change(call, &[place], removed)?;
+        self.note_unlinked(call, place, &[], Some(unlinked));
+        call.reply(&())
+    }
+
+    pub(crate) async fn rename(&self, call: &mut Call, trail: Option<Trail>) -> Outcome {
+        let new_directory = self.cache.inode_of(call.request.take()?);
+        let flags = match call.request.header.opcode {
+            opcode::RENAME2 => call.request.take::<RenameFlagsIn>()?.flags,
+            _ => 0,
+        };
+        let mode = match flags {
+            0 => RenameMode::Replace,
+            libc::RENAME_NOREPLACE => RenameMode::NoReplace,
+            libc::RENAME_EXCHANGE => RenameMode::Exchange,
+            _ => return Err(Errno::EINVAL.into()),
+        };
+        let from = (call.inode, &call.request.take_name()?);
+        let to = (new_directory, &call.request.take_name()?);
+        // The kernel asks this only if its two lookups of the name differed.
+        if from == to {
+            return Err(self
+                .start_over(call.thread(), Race::Change(vec![(to.0, to.1.clone())]))
+                .into());
+        }
+        let sources = self.beliefs(trail.as_ref(), from);
+        let targets = match mode {
+            // With this flag the kernel asks only if it has found nothing there.
+            RenameMode::NoReplace => Vec::new(),
+            _ => self.beliefs(trail.as_ref(), to),
+        };
+        self.note_locked(&sources);
+        // Otherwise the kernel may take the new name for free, and so have locked nothing there.
+        if mode == RenameMode::Exchange
+            || trail.as_ref().and_then(|it| it.child_at(to)).flatten().is_some()
+        {
+            self.note_locked(&targets);
+        }
+        if mode == RenameMode::Replace {
+            self.empty_before_freeing(&targets).await?;
+        }
+        let expected = self
+            .directory_among(&sources)
+            .and_then(|from| Ok(Expected { from, to: self.directory_among(&targets)? }));
+        let believed = if mode == RenameMode::Replace { &*targets } else { &[] };
+        let _falling = self.recounts.expect_fall(believed);
+        let moves_an_entry = self.is_taken(from) || self.is_taken(to);
+        let _under_way =
+            (from.0 != to.0 || moves_an_entry).then(|| self.cache.names_may_change(&[from, to]));
+        if moves_an_entry && mode == RenameMode::Exchange {
+            sleep(LAST_CHECKS).await;
+        }
+        let rename = async |caller: &_| {
+            let (from, to) = ((from.0, &**from.1), (to.0, &**to.1));
+            self.filesystem.rename(caller, from, to, mode, expected.clone()?).await
+        };
+        let outcome = self.on_behalf_of(call, &[from.0, to.0], rename).await;
+        let mut outcome = self.unless_unexpected(call, &[from, to], outcome)?;
+        let recalls = self.cache.recalls.get();
+        let survivor =
+            outcome.as_ref().ok().and_then(|it| it.replaced).filter(|it| it.has_other_names);
+        let _recounting = survivor.map(|_| self.cache.names_may_change(&[from, to]));
+        let moved = outcome.iter().flat_map(|it| [Some(it.moved), it.exchanged]).flatten();
+        let _unanswered: Vec<_> = moved
+            .filter(|&it| self.cache.tree.borrow().has(it))
+            .map(|it| self.cache.expect_late_rename(it, call.caller()))
+            .collect();
+        if let Ok(Renamed { moved, exchanged, replaced }) = outcome {
+            if let Some(survivor) = survivor {
+                Box::pin(self.keep_count_above_zero(survivor.inode)).await;
+            }
+            for inode in [Some(moved), exchanged, replaced.map(|it| it.inode)].into_iter().flatten()
+            {
+                outcome = self.outwait_other_kernels(call, inode).await.and(outcome);
+            }
+        }
+        let is_late = self.cache.recalls.get() != recalls;
+        let renamed = outcome.or_else(|error| self.note_change(call, &[from, to], Err(error)))?;
+
+        let mistake =
+            |beliefs: &[InodeId], real| beliefs.iter().copied().find(|&it| Some(it) != real);
+        let mistakes =
+            [mistake(&sources, Some(renamed.moved)), mistake(&targets, renamed.exchanged)];
+        self.cache.renamed(from, to, renamed, mistakes, is_late, call.caller());
+        self.note_unlinked(call, to, believed, renamed.replaced);
+        for inode in [Some(renamed.moved), renamed.exchanged].into_iter().flatten() {
+            self.cache.attributes_changed(inode);
+        }
+        self.sightings.forget(from, renamed.moved);
+        renamed.exchanged.inspect(|&other| self.sightings.forget(to, other));
+        let (expected, mut tree) = (expected?, self.cache.tree.borrow_mut());
+        tree.note_removal(from);
+        let moves = [(from, to, expected.from), (to, from, expected.to.and(renamed.exchanged))];
+        for (from, to, directory) in moves {
+            if let Some(directory) = directory {
+                tree.note_rename(to, directory);
+                self.note_departure(call, from, directory, true);
+            }
+        }
+        drop(tree);
+        // Another node has removed it meanwhile, and the kernel is about to give it an entry again.
+        for directory in moves.iter().filter_map(|it| it.2) {
+            if !self.cache.tree.borrow().is_alive(directory) {
+                spawn(self.cache.discard(directory));
+            }
+        }
+        // The kernel may have taken a directory's name for a file's, and so be moving the wrong entry.
+        for ((parent, name), directory) in [(to, Some(renamed.moved)), (from, renamed.exchanged)] {
+            let tree = || self.cache.tree.borrow();
+            let is_astray =
+                |&it: &InodeId| tree().has(it) && tree().occupant((parent, name)) != Some(it);
+            if let Some(directory) = directory.filter(is_astray) {
+                drop(self.cache.follow(MovedDirectory { directory, parent, name: name.clone() }));
+            }
+        }
+        call.reply(&())
+    }
+
+    /// For a call that has made its change, and needs nothing kept any more.
+    async fn outwait_other_kernels(&self, call: &mut Call, directory: InodeId) -> Result<()> {
+        self.end_step(call);
+        self.filesystem.outwait_listeners(directory).await
+    }
+
+    /// The kernel has locked what it takes a name for, so it is done with any earlier truncate of that.
+    /// To say so of the wrong inode could lose stores, so there must be no doubt which it is.
+    fn note_locked(&self, believed: &[InodeId]) {
+        if let &[inode] = believed {
+            self.cache.note_locked(inode);
+        }
+    }
+
+    /// The kernel frees an inode in whichever thread drops its last entry, however slow that is, and
+    /// any notification about the inode waits meanwhile. So a worker drops the pages beforehand.
+    /// Those of an open file stay until [`Self::empty_if_closed_and_unnamed`].
+    async fn empty_before_freeing(&self, inodes: &[InodeId]) -> Outcome {
+        for &inode in inodes {
+            self.cache.protections.borrow_mut().note_loss_of_a_name(inode);
+            if self.cache.has_pages(inode) && !self.handles.borrow().is_open(inode) {
+                in_time(self.cache.recall_pages(inode, 0..u64::MAX, false)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Call before the reply to a release, which may let go of the inode.
+    pub(crate) async fn empty_if_closed_and_unnamed(&self, inode: InodeId) {
+        if self.cache.has_pages(inode)
+            && !self.handles.borrow().is_open(inode)
+            && self.cache.protections.borrow().may_lack_a_name(inode)
+        {
+            let _too_late_to_matter =
+                in_time(self.cache.recall_pages(inode, 0..u64::MAX, false)).await;
+        }
+    }
+
+    /// Every inode that the kernel may take the name to stand for in this call.
+    fn beliefs(&self, trail: Option<&Trail>, place: Place) -> Vec<InodeId> {
+        let looked_up = trail.and_then(|trail| trail.child_at(place));
+        let mut beliefs = self.cache.cached_children(place);
+        let tree = self.cache.tree.borrow();
+        let bearers = tree.bearers_of(place).iter().copied();
+        if let Some(found) = looked_up {
+            beliefs.extend(found);
+        } else {
+            beliefs.extend(bearers);
+        }
+        beliefs.sort_unstable();
+        beliefs.dedup();
+        beliefs
+    }
+
+    /// Fails if there are several.
+    fn directory_among(&self, beliefs: &[InodeId]) -> Result<Option<InodeId>> {
+        let tree = self.cache.tree.borrow();
+        let mut directories = beliefs.iter().copied().filter(|&inode| tree.has(inode));
+        let first = directories.next();
+        directories.next().map_or(Ok(first), |_| Err(Error::Unexpected))
+    }
+
+    fn unless_unexpected<T>(
+        &self,
+        call: &Call,
+        places: &[Place],
+        outcome: Result<T>,
+    ) -> Outcome<Result<T>> {
+        // At `ENOENT` the kernel would discard the entries of both names.
+        let may_start_over = call.second_pass.is_none();
+        match outcome {
+            Err(Error::Unexpected) => {}
+            Err(Error::NotFound)
+                if may_start_over && places.iter().any(|&it| self.is_taken(it)) => {}
+            Err(Error::NotFound) => {
+                places.iter().for_each(|&place| self.note_discards(call, place, None));
+                return Ok(outcome);
+            }
+            _ => return Ok(outcome),
+        }
+        let names = places.iter().map(|&(parent, name)| (parent, name.clone())).collect();
+        Err(self.start_over(call.thread(), Race::Change(names)).into())
+    }
+
+    /// The kernel will take a link from `believed`, where the volume has taken one from `unlinked`.
+    fn note_unlinked(
+        &self,
+        call: &Call,
+        place: Place,
+        believed: &[InodeId],
+        unlinked: Option<Unlinked>,
+    ) {
+        self.cache.tree.borrow_mut().note_removal(place);
+        unlinked.inspect(|unlinked| self.cache.attributes_changed(unlinked.inode));
+        unlinked.inspect(|unlinked| self.sightings.forget(place, unlinked.inode));
+        unlinked.filter(|it| !it.has_other_names).inspect(|it| self.cache.note_end(it.inode));
+        let has_gone = |inode| unlinked.is_some_and(|it| it.inode == inode && !it.has_other_names);
+        let mut lowered = believed.to_vec();
+        lowered.extend(unlinked.map(|it| it.inode).filter(|inode| !believed.contains(inode)));
+        lowered.into_iter().filter(|&it| !has_gone(it)).for_each(|it| self.recount(call, it));
+    }
+}

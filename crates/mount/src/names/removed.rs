@@ -1,0 +1,168 @@
+//! Inodes that lose their last name while a program here may be holding them.
+
+use std::cell::{Cell, RefCell};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::channel::oneshot;
+use futures::future::Shared;
+use glockworks_fs::interface::{InodeId, MovedDirectory};
+use glockworks_runtime::{Instant, now, sleep, spawn, timeout};
+use rustc_hash::FxHashMap;
+
+use crate::barriers::own_calls::Purpose;
+use crate::cache::KernelCache;
+use crate::callers::watches::{Caller, Watch};
+
+const LOOK_AGAIN: Duration = Duration::from_millis(1);
+/// Nearly every hold is that of a call in progress, and has ended long before this.
+const LONG_HOLD: Duration = Duration::from_secs(1);
+/// An earlier look would be right too, but would cost most removals a lock request from each node.
+const USUAL_REMOVAL: Duration = Duration::from_secs(1);
+
+/// The inodes that the kernel has refused to drop.
+#[derive(Default)]
+pub(crate) struct Holds {
+    all: RefCell<FxHashMap<InodeId, Hold>>,
+    is_examining: Cell<bool>,
+}
+
+/// The directories that a call here has renamed on the volume, with that call and its reply.
+pub(crate) type LateRenames = RefCell<FxHashMap<InodeId, (Caller, Reply)>>;
+type Reply = Shared<oneshot::Receiver<()>>;
+
+fn is_unsent(reply: &Reply) -> bool {
+    reply.clone().now_or_never().is_none()
+}
+
+enum Hold {
+    Since(Instant),
+    /// It had no entry when it had been looked up this often, so only an inotify watch holds it.
+    WatchOnly {
+        lookups: u32,
+    },
+}
+
+impl Holds {
+    pub fn forget(&self, inode: InodeId) {
+        self.all.borrow_mut().remove(&inode);
+    }
+}
+
+impl KernelCache {
+    /// Whether the kernel keeps the inode even when it is asked to drop it. One that is too old to
+    /// be asked would keep every inode that it has seen.
+    pub(crate) fn is_held(&self, inode: InodeId) -> bool {
+        let node = self.node_of(inode);
+        let Some(lookups) = self.protections.borrow().lookups(inode) else { return false };
+        // A live directory is held by each name that is cached in it. Its removal is announced.
+        if self.tree.borrow().is_alive(inode)
+            || self.machine.prune(node).is_err()
+            || self.machine.invalidate_attributes(node).is_err()
+        {
+            return false;
+        }
+        let mut holds = self.holds.all.borrow_mut();
+        let hold = holds.entry(inode).or_insert(Hold::Since(now()));
+        match *hold {
+            Hold::WatchOnly { lookups: then } if then == lookups => return false,
+            Hold::Since(since) if since.elapsed() < LONG_HOLD || self.holds.is_examining.get() => {}
+            _ => {
+                *hold = Hold::Since(now());
+                self.examine_hold(inode, lookups);
+            }
+        }
+        true
+    }
+
+    /// A local removal ends the watches on a file, so a watch must not keep its space from coming back.
+    fn examine_hold(&self, inode: InodeId, lookups: u32) {
+        let (cache, own, node) = (self.shared(), self.own_calls.clone(), self.node_of(inode));
+        self.holds.is_examining.set(true);
+        let has_no_entry = self.machine.start(async move |worker| {
+            let _own = own.enter(worker, inode, Purpose::Probe);
+            // A file with no entry is shown with no name, and such a directory cannot be reached.
+            let shown = worker.shown_name(node).await;
+            shown.map_or_else(|it| it.raw_os_error() == Some(libc::ESTALE), |it| it.is_empty())
+        });
+        spawn(async move {
+            if has_no_entry.await {
+                let mut holds = cache.holds.all.borrow_mut();
+                holds.entry(inode).and_modify(|hold| *hold = Hold::WatchOnly { lookups });
+            }
+            cache.holds.is_examining.set(false);
+        });
+    }
+
+    /// Call on learning that an inode has no name left, other than from another node's message.
+    pub fn note_end(&self, inode: InodeId) {
+        let is_news = self.tree.borrow().is_alive(inode);
+        self.tree.borrow_mut().note_end(inode);
+        if is_news && !self.tree.borrow().places_of(inode).is_empty() {
+            spawn(self.discard(inode));
+        }
+    }
+
+    /// If no word of the removal follows, an errand finds out whether it took effect.
+    pub(crate) fn expect_removal(&self, directory: InodeId) {
+        let cache = self.shared();
+        let look = async move {
+            sleep(USUAL_REMOVAL).await;
+            let parent = cache.tree.borrow().upwards_from(directory).nth(1);
+            if let Some(parent) = parent.filter(|_| cache.tree.borrow().is_alive(directory)) {
+                drop(cache.follow(MovedDirectory { directory, parent, name: Bytes::new() }));
+            }
+        };
+        if self.tree.borrow().is_alive(directory) {
+            spawn(look);
+        }
+    }
+
+    /// Call once a rename has taken effect, and drop the result with its reply.
+    pub fn expect_late_rename(&self, directory: InodeId, caller: Caller) -> oneshot::Sender<()> {
+        let ((unsent, reply), mut all) = (oneshot::channel(), self.late_renames.borrow_mut());
+        all.retain(|_, (_, reply)| is_unsent(reply));
+        all.insert(directory, (caller, reply.shared()));
+        unsent
+    }
+
+    /// As [`Self::discard`], and again after a rename's reply, which gives it an entry once more.
+    pub(crate) fn discard_for_good(&self, directory: InodeId) -> impl Future<Output = ()> + use<> {
+        let rename = self.late_renames.borrow().get(&directory).cloned();
+        let (cache, rename) = (self.shared(), rename.filter(|(_, reply)| is_unsent(reply)));
+        async move {
+            cache.discard(directory).await;
+            let Some((mover, reply)) = rename else { return };
+            let _dropped = reply.await;
+            cache.await_run(&mut Watch::new(mover, now()), Watch::is_straggler).await;
+            cache.discard(directory).await;
+        }
+    }
+
+    /// Has the kernel discard a directory's entry, after which `getcwd` takes it for deleted.
+    ///
+    /// A notification would need the kernel's lock on the parent, whose holder may be waiting for
+    /// the node that waits for us. But the kernel takes no lock to check a cached name. So a thread of
+    /// ours walks through the entry, is made to start over and check it, and is told that it has gone.
+    pub fn discard(&self, directory: InodeId) -> impl Future<Output = ()> + use<> {
+        let cache = self.shared();
+        async move {
+            let _withheld = cache.withhold_attributes(directory);
+            let places = || cache.tree.borrow().places_of(directory);
+            for place in places() {
+                let (own, parent) = (cache.own_calls.clone(), cache.node_of(place.0));
+                let path = [&place.1, &b"/."[..]].concat();
+                let walk = cache.machine.start(async move |worker| {
+                    let _own = own.enter(worker, directory, Purpose::Discard);
+                    let _always_fails = worker.look_up((parent, &path)).await;
+                });
+                // Having discarded the entry, the walk does go on to wait for the parent's lock.
+                let mut walk = walk.boxed_local();
+                while places().contains(&place) && timeout(LOOK_AGAIN, &mut walk).await.is_err() {}
+            }
+            let Some(discarder) = cache.tree.borrow().discarder(directory) else { return };
+            cache.await_run(&mut Watch::new(discarder, now()), Watch::is_straggler).await;
+        }
+    }
+}

@@ -1,0 +1,297 @@
+//! Lookups, listings and new names.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use glockworks_fs::interface::{Attributes, Entry, Error, NewInode, Operations, Result};
+use nix::errno::Errno;
+use zerocopy::IntoBytes;
+
+use super::changes::Place;
+use crate::admission::deadlines::in_time;
+use crate::attributes::requests::has_type;
+use crate::callers::watches::{Caller, SystemCall};
+use crate::fuse::abi::{
+    DirectoryEntryOut, EntryOut, MakeDirectoryIn, MakeNodeIn, TransferIn, opcode,
+};
+use crate::fuse::call::{Call, Outcome};
+use crate::session::Session;
+
+/// A listed entry with a short name.
+const SMALLEST_LISTED_BYTES: usize = size_of::<DirectoryEntryOut>() + 8;
+/// A freeze can run out while it is still waiting for a node that has failed.
+const MOST_FREEZES: u32 = 8;
+
+pub fn new_inode(call: &Call, mode: u32) -> NewInode {
+    let header = &call.request.header;
+    NewInode { mode, user: header.user, group: header.group, device: 0, link_target: Bytes::new() }
+}
+
+fn missing_entry(timeout: Duration) -> EntryOut {
+    let (name_seconds, name_nanoseconds) = (timeout.as_secs(), timeout.subsec_nanos());
+    EntryOut { name_seconds, name_nanoseconds, ..EntryOut::default() }
+}
+
+impl<F: Operations> Session<F> {
+    /// An entry's attributes get no timeout. The kernel may not have the inode until the caller
+    /// has run, and then no recall could reach them.
+    pub(crate) fn entry(
+        &self,
+        call: &Call,
+        attributes: &Attributes,
+        name_timeout: Duration,
+    ) -> EntryOut {
+        self.cache.await_description(attributes.inode, call.caller());
+        let (node, stat) = (self.cache.node_of(attributes.inode), self.show(attributes));
+        self.cache.protections.borrow_mut().count_lookup(attributes.inode);
+        EntryOut { node, stat, ..missing_entry(name_timeout) }
+    }
+
+    fn new_link(&self, call: &Call, name: &Bytes, entry: &Entry) -> EntryOut {
+        let child = Some(entry.value.value.inode);
+        let timeout =
+            self.cache.give_name((call.inode, name), child, entry.keep_for, call.caller());
+        self.entry(call, &entry.value.value, timeout)
+    }
+
+    pub(crate) fn new_entry(&self, call: &Call, name: &Bytes, entry: &Entry) -> EntryOut {
+        self.admit_new(&entry.value.value, call.thread());
+        self.new_link(call, name, entry)
+    }
+
+    /// Every change to names passes through here, in the same poll as its reply.
+    pub(crate) fn note_change<T>(
+        &self,
+        call: &Call,
+        places: &[Place],
+        outcome: Result<T>,
+    ) -> Result<T> {
+        match outcome {
+            Ok(_) => self.cache.names_changed(places, call.caller()),
+            Err(Error::Unavailable(_)) => self.cache.names_in_doubt(places),
+            Err(_) => {}
+        }
+        outcome
+    }
+
+    pub(super) async fn look_up(&self, call: &mut Call) -> Outcome {
+        let name = call.request.take_name()?;
+        let (thread, place) = (call.thread(), (call.inode, &name));
+        if self.trails.borrow_mut().is_refused(thread, place) {
+            return Err(Errno::ESTALE.into());
+        }
+        let (mut may_spare, mut may_recount, mut checked) = (true, true, None);
+        let (mut system_call, mut is_checking, mut arrived) = (None, None, None);
+        let mut freezes_left = MOST_FREEZES;
+        // An answer must be given in the poll in which it was read, so each wait is followed by
+        // another look.
+        loop {
+            let look = async |caller: &_| self.filesystem.lookup(caller, call.inode, &name).await;
+            let began = self.cache.number();
+            let found = self.on_behalf_of(call, &[call.inode], look).await?;
+            let child = found.value.as_ref().map(|child| &child.value);
+            let inode = child.map(|child| child.inode);
+            // A rename here can overtake a host's answer, which would then seem to move the entry back.
+            if inode.is_some_and(|it| self.departures.has_left_since(place, it, began)) {
+                continue;
+            }
+            if self.threatens_entry(call, place, inode)
+                && (std::mem::take(&mut may_spare) || self.is_own(call) && self.is_taken(place))
+            {
+                if Box::pin(self.spare_entry(call, place)).await? {
+                    return Ok(());
+                }
+                continue;
+            }
+            if let Some(pass) = call.second_pass.as_ref().filter(|_| freezes_left > 0)
+                && Box::pin(self.keep_answer(call, pass, place, inode)).await?
+            {
+                freezes_left -= 1;
+                continue;
+            }
+            if checked != Some(inode) {
+                let names = self.names_in_question(call, place, inode);
+                if !names.is_empty() {
+                    let stands = Box::pin(self.check_pair(call, place, inode, names)).await?;
+                    checked = stands.then_some(inode);
+                    continue;
+                }
+            }
+            if !call.has_names_frozen()
+                && system_call.is_none_or(|it| it == SystemCall::Rename)
+                && let Some(first) = self.name_across_a_move(call, place, inode)
+            {
+                if system_call.is_some() {
+                    return Err(self
+                        .refuse(call, place, vec![first, (place.0, name.clone())])
+                        .into());
+                }
+                system_call = Some(Box::pin(call.system_call_past_walks()).await?);
+                continue;
+            }
+            if let Some(child) = child.filter(|child| self.may_need_stand_in(call, child)) {
+                // An earlier lookup has found it here, but may have failed to move its entry.
+                let may_be_there = self.cache.tree.borrow().occupant(place) == inode;
+                match system_call {
+                    Some(SystemCall::Make) if !may_be_there || is_checking == Some(false) => {
+                        return self.give_stand_in(call, place, child.inode);
+                    }
+                    Some(SystemCall::Make) if is_checking.is_none() => {
+                        let stack = Box::pin(call.stack()).await;
+                        is_checking = Some(stack.is_some_and(|it| it.is_checking_an_entry));
+                        continue;
+                    }
+                    Some(SystemCall::Rename) if !may_be_there && !call.has_names_frozen() => {
+                        return Err(self.refuse_moved(call, place, child.inode).into());
+                    }
+                    Some(_) => {}
+                    None => {
+                        system_call = Some(Box::pin(call.system_call_past_walks()).await?);
+                        continue;
+                    }
+                }
+            }
+            // A late reply would move the directory back unknown to us. If the kernel could not do
+            // that, its call would start over, and a `mkdir` would then make a second directory.
+            if let Some(child) = child.filter(|it| self.is_misplaced(it) && arrived != inode)
+                && self.cache.may_arrive_elsewhere(child.inode, place.0)
+            {
+                let arrivals = self.cache.outwait_arrivals_elsewhere(child.inode, place.0);
+                Box::pin(in_time(arrivals)).await?;
+                arrived = inode;
+                continue;
+            }
+            if child.is_none() && self.recounts.are_due() && std::mem::take(&mut may_recount) {
+                Box::pin(self.recounts.wait()).await;
+                continue;
+            }
+            self.note_answer(call, place, child, found.keep_for);
+            let mut attributes = match found.value {
+                Some(attributes) => attributes,
+                None => {
+                    let timeout = self.cache.give_name(
+                        (call.inode, &name),
+                        None,
+                        found.keep_for,
+                        call.caller(),
+                    );
+                    return call.reply(&missing_entry(timeout));
+                }
+            };
+            let inode = attributes.value.inode;
+            if self.retries.borrow().expects(thread) && !has_type(&attributes.value, libc::S_IFDIR)
+            {
+                if !self.pin(thread, inode).await? {
+                    continue;
+                }
+                let mut attributes = self.filesystem.attributes(inode).await?;
+                self.admit_unseen(&mut attributes.value);
+                self.drop_reply_if_count_is_falling(inode);
+                return call.reply(&self.entry(call, &attributes.value, Duration::ZERO));
+            }
+            let caller = Caller { may_block: self.cache.has_pages(inode), ..call.caller() };
+            let may_keep = !found.keep_for.is_zero() && self.may_cache_name(place, inode);
+            let keep_for = if may_keep { found.keep_for } else { Duration::ZERO };
+            let name_timeout = self.cache.give_name(place, Some(inode), keep_for, caller);
+            self.admit_unseen(&mut attributes.value);
+            if self.would_drop_pages(&attributes) {
+                attributes.value.modified = self.cache.unchanging_time(&attributes.value);
+            }
+            let entry = self.entry(call, &attributes.value, name_timeout);
+            self.drop_reply_if_count_is_falling(inode);
+            return call.reply(&entry);
+        }
+    }
+
+    fn note_answer(
+        &self,
+        call: &Call,
+        place: Place,
+        child: Option<&Attributes>,
+        keep_for: Duration,
+    ) {
+        let inode = child.map(|child| child.inode);
+        let recalls = (!keep_for.is_zero()).then(|| self.cache.recalls.get());
+        self.trails.borrow_mut().note(call.thread(), place, inode, recalls);
+        call.second_pass.as_ref().inspect(|pass| pass.note_answer(place, inode));
+        self.note_place(call, place, child);
+    }
+
+    pub(crate) async fn make_node(&self, call: &mut Call) -> Outcome {
+        let (mode, device) = match call.request.header.opcode {
+            opcode::MKNOD => call.request.take().map(|it: MakeNodeIn| (it.mode, it.device))?,
+            opcode::MKDIR => (call.request.take::<MakeDirectoryIn>()?.mode | libc::S_IFDIR, 0),
+            _ => (libc::S_IFLNK | 0o777, 0),
+        };
+        let name = call.request.take_name()?;
+        let mut new = NewInode { device, ..new_inode(call, mode) };
+        if call.request.header.opcode == opcode::SYMLINK {
+            new.link_target = call.request.take_name()?;
+        }
+        let make = async |caller: &_| {
+            self.filesystem.create(caller, call.inode, &name, new.clone(), false).await
+        };
+        let made = self.on_behalf_of(call, &[call.inode], make).await;
+        let entry = self.note_change(call, &[(call.inode, &name)], made)?;
+        self.note_place(call, (call.inode, &name), Some(&entry.value.value));
+        let entry = self.new_entry(call, &name, &entry);
+        call.reply(&entry)
+    }
+
+    pub(crate) async fn link(&self, call: &mut Call) -> Outcome {
+        let inode = self.cache.inode_of(call.request.take()?);
+        self.cache.note_locked(inode);
+        let name = call.request.take_name()?;
+        let link = async |caller: &_| self.filesystem.link(caller, inode, call.inode, &name).await;
+        let mut linked = self.on_behalf_of(call, &[inode, call.inode], link).await;
+        if matches!(linked, Err(Error::Stale)) {
+            // The error does not say which of the two has gone.
+            for suspect in [inode, call.inode] {
+                if let Err(Error::Stale) = Box::pin(self.filesystem.attributes(suspect)).await {
+                    self.cache.attributes_changed(inode);
+                    return Err(self.explain_freed(call, suspect).into());
+                }
+            }
+        }
+        if let Ok(entry) = &mut linked {
+            // The name's lock may have gone by the end of this.
+            entry.keep_for = Duration::ZERO;
+            if self.admit_imposed(&mut entry.value.value, call.thread()).await.is_err() {
+                linked = Err(Error::Unavailable("the kernel does not take the file's size".into()));
+            }
+        }
+        self.cache.attributes_changed(inode);
+        let entry = self.note_change(call, &[(call.inode, &name)], linked)?;
+        let entry = self.new_link(call, &name, &entry);
+        call.reply(&entry)
+    }
+
+    pub(crate) async fn list(&self, call: &mut Call) -> Outcome {
+        let TransferIn { offset, length, .. } = call.request.take()?;
+        let room = length as usize;
+        let entries =
+            self.filesystem.list(call.inode, offset, room / SMALLEST_LISTED_BYTES).await?;
+        let mut listing = Vec::new();
+        for entry in entries {
+            let header = DirectoryEntryOut {
+                inode: entry.inode.0,
+                next_position: entry.next_position,
+                name_length: entry.name.len() as u32,
+                file_type: entry.file_type >> 12,
+            };
+            let end = (listing.len() + size_of_val(&header) + entry.name.len()).next_multiple_of(8);
+            if end > room {
+                break;
+            }
+            listing.extend_from_slice(header.as_bytes());
+            listing.extend_from_slice(&entry.name);
+            listing.resize(end, 0);
+        }
+        call.reply(listing.as_slice())
+    }
+
+    pub(crate) async fn read_link(&self, call: &mut Call) -> Outcome {
+        let target = self.filesystem.read_link(call.inode).await?;
+        call.reply(&*target)
+    }
+}

@@ -1,0 +1,152 @@
+//! Deciding whether a write appends.
+//!
+//! A request shows the handle's `O_APPEND`, but not the call's own `RWF_APPEND` or `RWF_NOAPPEND`.
+//! The kernel just puts an append at its own idea of the end, where another node may have added
+//! bytes since. The offset settles most writes, and the caller's intent is looked up for the rest.
+//!
+//! | The offset is | The handle appends | It does not |
+//! |---|---|---|
+//! | The true end | Either way is right | Either way is right |
+//! | No size that the kernel had | By the intent | It is no append |
+//! | A size that is out of date | By the intent | By the intent |
+//!
+//! An entry of a submission queue may be another write's, so it never makes a write append, nor puts
+//! one over other bytes. A write that stays in doubt is done only if the file ends at its offset.
+
+use bytes::Bytes;
+use futures::future::OptionFuture;
+use glockworks_fs::interface::{Error, InodeId, Operations, WriteAt};
+use nix::errno::Errno;
+
+use super::long_appends::{SEGMENTS_IN_A_PIECE, Unfinished, WRITTEN};
+use crate::admission::deadlines::in_time;
+use crate::callers::intents::{Direction, Intent, Piece, Proof};
+use crate::fuse::call::{Call, Outcome};
+use crate::session::Session;
+use crate::supervisor::HIDDEN_END;
+
+pub struct Write {
+    pub offset: u64,
+    pub data: Bytes,
+    pub handle_appends: bool,
+    pub is_direct: bool,
+    pub drop_privileges: bool,
+}
+
+pub struct Placed {
+    pub offset: u64,
+    /// The next piece of a long append starts where the kernel takes this one to end.
+    pub may_be_an_append: bool,
+}
+
+fn is_certain(intents: &[Intent]) -> bool {
+    intents.iter().any(|it| it.proof == Proof::Certain)
+}
+
+impl<F: Operations> Session<F> {
+    pub(super) async fn place_write(&self, call: &Call, write: &Write) -> Outcome<Placed> {
+        let (inode, thread, offset) = (call.inode, call.thread(), write.offset);
+        let previous = self.handles.borrow_mut().replace_append(inode, None);
+        let mut previous = previous.filter(|it| (it.thread, it.next) == (thread, offset));
+        let may_be_the_end = offset >= HIDDEN_END || self.cache.ends().contains(inode, offset);
+        let length = write.data.len() as u64;
+        let mut may_go_on = length >= SEGMENTS_IN_A_PIECE;
+        let direction = Direction::Write { handle_appends: write.handle_appends };
+        let look = || {
+            Box::pin(self.intents_behind(call, Piece { direction, bytes: offset..offset + length }))
+        };
+        let was_refused = write.is_direct
+            && self.handles.borrow_mut().refused(inode).is_some_and(|it| it.take(&write.data));
+        // A ring has sent it again, and would go on after `EAGAIN`.
+        if was_refused && !is_certain(&look().await?) {
+            return Err(Errno::EBUSY.into());
+        }
+        let is_counted = write.handle_appends && may_go_on
+            || previous.is_some_and(|it| it.call.is_some() || it.end != offset);
+        let at = match (may_be_the_end, write.handle_appends) {
+            _ if is_counted => None,
+            (true, _) => Some(WriteAt::ExpectedEnd(offset)),
+            (false, false) => Some(WriteAt::Offset(offset)),
+            (false, true) => None,
+        };
+        let mut count = None;
+        let placed = match OptionFuture::from(at.map(|at| self.write_at(inode, at, write))).await {
+            None | Some(Err(Error::Misplaced)) => {
+                let intents = look().await?;
+                let may_be_repeated = write.is_direct && !is_certain(&intents);
+                let is_whole =
+                    |it: &Intent| it.proof == Proof::Certain && it.length == Some(length);
+                if !intents.is_empty() && intents.iter().all(is_whole) {
+                    (previous, may_go_on) = (None, false);
+                } else if may_go_on || previous.is_some() {
+                    count = in_time(Box::pin(self.cache.io_count(thread, WRITTEN))).await?;
+                    previous = previous
+                        .filter(|it| it.call.zip(count).is_none_or(|(one, other)| one == other));
+                }
+                let end = previous.map_or(WriteAt::End, |it| WriteAt::ExactEnd(it.end));
+                let placed = self.place_by_intent(inode, write, &intents, may_be_the_end, end);
+                Box::pin(placed).await.inspect_err(|_| {
+                    if let Some(refused) = self.handles.borrow_mut().refused(inode)
+                        && may_be_repeated
+                        && previous.is_some()
+                    {
+                        refused.note(&write.data);
+                    }
+                })?
+            }
+            Some(placed) => placed?,
+        };
+        let (next, end) = (offset + length, placed.offset + length);
+        if may_go_on && placed.may_be_an_append {
+            let unfinished = Unfinished { thread, next, end, call: count };
+            self.handles.borrow_mut().replace_append(inode, Some(unfinished));
+        }
+        Ok(placed)
+    }
+
+    /// `end` is where it goes if it appends.
+    async fn place_by_intent(
+        &self,
+        inode: InodeId,
+        write: &Write,
+        intents: &[Intent],
+        may_be_the_end: bool,
+        end: WriteAt,
+    ) -> Outcome<Placed> {
+        let &Write { offset, handle_appends, .. } = write;
+        let direction = Direction::Write { handle_appends };
+        let all_say = |appends| intents.iter().all(|it| it.appends(direction) == appends);
+        let is_known = is_certain(intents);
+        let is_likely = may_be_the_end && handle_appends;
+        let at = if all_say(true) && (is_known || is_likely) {
+            end
+        } else if all_say(false) && (is_known || !intents.is_empty() && !may_be_the_end) {
+            WriteAt::Offset(offset)
+        } else if may_be_the_end {
+            return self.place_in_doubt(inode, write).await;
+        } else {
+            // This can only be `RWF_NOAPPEND`. But a mistake would put an append over other bytes.
+            return Err(Errno::EOPNOTSUPP.into());
+        };
+        Ok(self.write_at(inode, at, write).await?)
+    }
+
+    /// The kernel is given the true size too, so that the caller's next try is no longer in doubt.
+    async fn place_in_doubt(&self, inode: InodeId, write: &Write) -> Outcome<Placed> {
+        match self.write_at(inode, WriteAt::ExactEnd(write.offset), write).await {
+            Err(Error::Misplaced) => {}
+            placed => return Ok(placed?),
+        }
+        let file = self.filesystem.attributes(inode).await?.value;
+        self.admit_shown(&file).await?;
+        self.cache.forget_old_ends(inode);
+        // An offset that could be a hidden end would be in doubt at every try.
+        Err(if write.offset >= HIDDEN_END { Errno::EFBIG } else { Errno::EAGAIN }.into())
+    }
+
+    async fn write_at(&self, inode: InodeId, at: WriteAt, write: &Write) -> Result<Placed, Error> {
+        let offset =
+            self.filesystem.write(inode, at, write.data.clone(), write.drop_privileges).await?;
+        Ok(Placed { offset, may_be_an_append: !matches!(at, WriteAt::Offset(_)) })
+    }
+}

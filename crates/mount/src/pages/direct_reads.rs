@@ -1,0 +1,135 @@
+//! Direct reads, which the kernel copies straight into the caller's pages.
+//!
+//! It pins those pages before it sends the request. If they belong to a shared mapping of one of our
+//! files, they can leave the page cache meanwhile: by a recall, or because the kernel drops them by
+//! itself, as it does for every `mmap`. The data would then go into pages that belong to no file.
+//!
+//! Pinning a page for writing makes it dirty, so it cannot go without being written back first. A
+//! read is therefore safe if no page has been written back since its call can have begun. Otherwise
+//! we look for its buffer, and write whatever falls into a mapping to the mapped file ourselves.
+
+use std::ops::Range;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use glockworks_fs::interface::{InodeId, Operations, PAGE_BYTES, WriteAt};
+use nix::errno::Errno;
+
+use crate::admission::deadlines::in_time;
+use crate::callers::intents::{Direction, Look, Piece, Region};
+use crate::fuse::abi::TransferIn;
+use crate::fuse::call::{Call, Outcome};
+use crate::session::Session;
+
+/// A part of a read that falls into a mapping.
+#[derive(PartialEq, Eq)]
+struct Part {
+    of_the_data: Range<usize>,
+    file: InodeId,
+    offset: u64,
+}
+
+enum Destination {
+    Known(Vec<Part>),
+    /// The caller has writable mappings of these files.
+    Unknown(Vec<InodeId>),
+}
+
+/// The mappings are in the order of their addresses.
+fn parts_in(mappings: &[Region], buffers: &[Range<u64>]) -> Vec<Part> {
+    let (mut parts, mut passed) = (Vec::new(), 0);
+    for buffer in buffers {
+        let first = mappings.partition_point(|it| it.addresses.end <= buffer.start);
+        let touched = mappings[first..].iter().take_while(|it| it.addresses.start < buffer.end);
+        for Region { addresses, inode, offset, .. } in touched {
+            let (start, end) = (buffer.start.max(addresses.start), buffer.end.min(addresses.end));
+            if start < end {
+                let place = |address| (passed + (address - buffer.start)) as usize;
+                let offset = offset + (start - addresses.start);
+                parts.push(Part { of_the_data: place(start)..place(end), file: *inode, offset });
+            }
+        }
+        passed += buffer.end - buffer.start;
+    }
+    parts
+}
+
+async fn find_destination(look: &Look<'_>, device: u64) -> Option<Destination> {
+    let mut mappings = look.regions().await?;
+    mappings.retain(|region| region.is_shared_and_writable && region.device == device);
+    let intents = if mappings.is_empty() { Vec::new() } else { look.intents().await };
+    let mut candidates = Vec::new();
+    for intent in intents {
+        candidates.push(look.addresses(&intent).await.map(|it| parts_in(&mappings, &it)));
+        candidates.dedup();
+        if candidates.len() > 1 {
+            break;
+        }
+    }
+    Some(match <[_; 1]>::try_from(candidates) {
+        Ok([Some(parts)]) => Destination::Known(parts),
+        _ => Destination::Unknown(mappings.iter().map(|region| region.inode).collect()),
+    })
+}
+
+impl<F: Operations> Session<F> {
+    pub(crate) async fn read(self: &Rc<Self>, call: &mut Call) -> Outcome {
+        let TransferIn { handle, offset, length, .. } = call.request.take()?;
+        self.check_handle(handle).await?;
+        let _room = self.shares.admit_read(call.request.header.user, length).await?;
+        self.merge_late_stores(call.inode, offset..offset + u64::from(length)).await?;
+        let pages = offset / PAGE_BYTES..(offset + u64::from(length)).div_ceil(PAGE_BYTES);
+        in_time(self.cache.backlog.landed(call.inode, &pages)).await?;
+        let data = self.filesystem.read(call.inode, offset, length).await?;
+        if !data.is_empty() {
+            self.admit_read(call.inode, offset + data.len() as u64).await?;
+        }
+        let began = self.handles.borrow().earliest_start(handle, call.thread());
+        let mut outcome = Ok(());
+        if self.handles.borrow().has_written_back_since(began) && !data.is_empty() {
+            outcome = Box::pin(self.write_to_mappings(call, (offset, &data), began)).await;
+        }
+        // The reply must follow in the same poll, so that no page can be written back in between.
+        self.handles.borrow_mut().note_read(handle, call.thread());
+        outcome?;
+        call.reply(&*data)
+    }
+
+    /// Call when the supervisor has taken over.
+    pub fn note_cover(&self) {
+        self.handles.borrow_mut().note_unseen_write_backs();
+    }
+
+    /// Each write recalls the pinned pages, so the kernel's own copy then changes nothing.
+    async fn write_to_mappings(
+        &self,
+        call: &Call,
+        (offset, data): (u64, &Bytes),
+        began: u64,
+    ) -> Outcome {
+        let bytes = offset..offset + data.len() as u64;
+        let piece = Piece { direction: Direction::Read, bytes };
+        let arguments = self.callers_arguments(call, piece.direction).await?;
+        let device = self.cache.device.get();
+        let find = async move |look: &Look| find_destination(look, device).await;
+        match self.look_into_caller(call, arguments, piece, find).await?.ok_or(Errno::EIO)? {
+            Destination::Known(parts) => {
+                for Part { of_the_data, file, offset } in parts {
+                    let bytes = offset..offset + of_the_data.len() as u64;
+                    let (at, data) = (WriteAt::Within(offset), data.slice(of_the_data));
+                    self.filesystem.write(file, at, data, false).await?;
+                    self.cache.retained.borrow_mut().excuse(file, &bytes);
+                    self.cache.attributes_changed(file);
+                    self.handles.borrow_mut().losses.note_author(file, call.thread());
+                }
+            }
+            Destination::Unknown(files) => {
+                let handles = self.handles.borrow();
+                if files.into_iter().any(|file| handles.was_written_back_since(file, began)) {
+                    return Err(Errno::EAGAIN.into());
+                }
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,152 @@
+//! `fallocate`. A punch or a zeroing keeps the file's lock until the kernel has wiped the range from
+//! its cache. `cache::punches` has the rules.
+
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::{OptionFuture, join_all};
+use glockworks_fs::interface::{Error, InodeId, Operations, SpaceChange, UpperCache};
+use glockworks_runtime::{sleep, spawn, timeout};
+use nix::errno::Errno;
+
+use super::punches::Phase;
+use super::sizes::Effect;
+use super::sizes::gate::LONGEST_HOLD;
+use crate::admission::deadlines::in_time;
+use crate::fuse::abi::AllocateIn;
+use crate::fuse::call::{Call, Outcome};
+use crate::runs::overlap;
+use crate::session::Session;
+
+/// For a thread that is using a page to ask for it again, once it has been recalled.
+const USUAL_RETURN: Duration = Duration::from_millis(1);
+/// A wipe that takes longer may be waiting for a fill.
+const USUAL_WIPE: Duration = Duration::from_millis(20);
+/// The kernel adds each dirty page that a thread drops to this count of the thread's.
+const DROPPED: &str = "cancelled_write_bytes:";
+
+impl<F: Operations> Session<F> {
+    pub(crate) async fn change_space(self: &Rc<Self>, call: &mut Call) -> Outcome {
+        let AllocateIn { handle, offset, length, mode, .. } = call.request.take()?;
+        self.check_handle(handle).await?;
+        self.settle_claim(handle).await?;
+        let (inode, thread, bytes) = (call.inode, call.thread(), offset..offset + length);
+        let keep_size = mode as i32 & libc::FALLOC_FL_KEEP_SIZE != 0;
+        let change = match mode as i32 & !libc::FALLOC_FL_KEEP_SIZE {
+            0 => SpaceChange::Allocate { keep_size },
+            libc::FALLOC_FL_PUNCH_HOLE => SpaceChange::PunchHole,
+            libc::FALLOC_FL_ZERO_RANGE => SpaceChange::Zero { keep_size },
+            _ => return Err(Errno::EOPNOTSUPP.into()),
+        };
+        self.merge_late_stores(inode, bytes.clone()).await?;
+        self.drop_privileges(call).await?;
+        let admit_size = async || match keep_size {
+            true => Ok(()),
+            false => self.admit_allocation(inode, bytes.end, thread).await,
+        };
+        let Some(hold) = self.filesystem.change_space(inode, bytes.clone(), change).await? else {
+            admit_size().await?;
+            return call.reply(&());
+        };
+
+        let earlier = self.cache.punch_of(inode);
+        in_time(OptionFuture::from(earlier.as_ref().map(|it| it.reach(Phase::Over)))).await?;
+        let (cache, may_be_mapped) = (Rc::clone(&self.cache), self.fills_writable(inode));
+        let punch = scopeguard::guard(cache.begin_punch(inode, &bytes, thread), move |punch| {
+            cache.end_punch(&punch);
+        });
+        in_time(self.cache.recall_pages(inode, punch.pages.clone(), false)).await?;
+        let mut dropped = None;
+        if may_be_mapped {
+            dropped = in_time(self.cache.io_count(thread, DROPPED)).await?;
+            if self.handles.borrow().has_faulted(inode) {
+                sleep(USUAL_RETURN).await;
+            }
+            if punch.is_in_use.get() {
+                return Err(Errno::EBUSY.into());
+            }
+        }
+        in_time(self.filesystem.clear(&hold, bytes.clone(), change)).await??;
+        punch.enter(Phase::Held);
+        admit_size().await?;
+        let wipe = self.cache.send_size(inode, thread, 0, Effect::Wipe);
+        let cache = Rc::clone(&self.cache);
+        let held = scopeguard::guard(Rc::clone(&punch), |punch| {
+            if !punch.has_reached(Phase::Over) {
+                punch.enter(Phase::Released);
+            }
+        });
+        self.parked.spawn(async move {
+            let _in_time = timeout(LONGEST_HOLD, held.reach(Phase::Over)).await;
+            drop(cache.recall_pages(inode, held.pages.clone(), false));
+            drop((held, hold));
+        });
+        // This outlives a fencing, as the wipe can.
+        let (cache, handles) = (Rc::clone(&self.cache), Rc::clone(&self.handles));
+        spawn(async move {
+            cache.see_landed(inode, |it| it.number == wipe).await;
+            if punch.may_drop_stores.get()
+                && (dropped.is_none() || cache.io_count(thread, DROPPED).await != dropped)
+            {
+                tracing::warn!(inode = inode.0, "a punch has wiped stores that raced with it");
+                handles.borrow_mut().note_loss(inode, Errno::EIO);
+            }
+        });
+        call.reply(&())
+    }
+
+    /// For a fill through a handle. Ends when it is worth fetching the pages.
+    pub(super) async fn wait_for_punch(
+        &self,
+        (inode, handle): (InodeId, u64),
+        pages: &Range<u64>,
+    ) -> Outcome {
+        let Some(punch) = self.cache.punch_over(inode, pages) else { return Ok(()) };
+        let may_be_dropped = overlap(&punch.whole, pages) && self.fills_writable(inode);
+        if !punch.has_reached(Phase::Held) && self.handles.borrow().can_map(handle) {
+            // The kernel also reads around a fault that is outside the range.
+            if pages.end - pages.start > 1 {
+                return Err(Error::OnePageAtATime.into());
+            }
+            punch.is_in_use.set(true);
+        }
+        in_time(punch.reach(Phase::Held)).await?;
+        if may_be_dropped {
+            let _or_it_waits_for_us = timeout(USUAL_WIPE, punch.reach(Phase::Over)).await;
+        }
+        // A late wipe would undo what has followed the punch.
+        while punch.has_reached(Phase::Released)
+            && in_time(timeout(USUAL_WIPE, punch.reach(Phase::Over))).await?.is_err()
+        {
+            if self.cache.is_blocked_on_a_page(punch.thread).await {
+                return Err(Error::Unavailable("a punch of this page is late".into()).into());
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether a punch lets these pages be handed out in this poll.
+    pub(super) fn pass_punch(&self, inode: InodeId, pages: &Range<u64>, writable: bool) -> bool {
+        let Some(punch) = self.cache.punch_over(inode, pages) else { return true };
+        let passes = punch.has_reached(Phase::Held) && !punch.has_reached(Phase::Released);
+        if passes && writable && overlap(&punch.whole, pages) {
+            punch.may_drop_stores.set(true);
+        }
+        passes
+    }
+
+    /// For a sync or a close, which must hear of the stores that a wipe has dropped from `inode`, or
+    /// from any file.
+    pub(crate) async fn await_punches(&self, inode: Option<InodeId>) -> Result<(), Errno> {
+        let mut punches = match inode {
+            Some(inode) => Vec::from_iter(self.cache.punch_of(inode)),
+            None => self.cache.all_punches(),
+        };
+        punches.retain(|punch| punch.may_drop_stores.get());
+        if !punches.is_empty() {
+            in_time(Box::pin(join_all(punches.iter().map(|it| it.reach(Phase::Over))))).await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,17 @@
+//! File data in the kernel's cache, and the sizes that bound it.
+
+mod appends;
+pub(crate) mod backlog;
+mod direct_reads;
+mod fallocate;
+pub(crate) mod late_stores;
+pub(crate) mod long_appends;
+mod merging;
+pub(crate) mod punches;
+pub(crate) mod recalls;
+mod requests;
+pub(crate) mod retained;
+pub(crate) mod sizes;
+pub(crate) mod streams;
+pub(crate) mod truncates;
+mod write_back;

@@ -1,0 +1,103 @@
+//! The range of a punch or a zeroing, from its request until the kernel has wiped it.
+//!
+//! The punch takes effect before its reply. The kernel then *wipes* the range from its cache: it
+//! zeroes its part of each *edge*, a page that the range covers only partly, and drops the whole
+//! pages, dirty or not. It keeps no fault out meanwhile, and waits for those that we do not answer.
+//!
+//! So a punch is refused if a mapping is faulting on its pages. A fault that comes too late for that
+//! gets zeros, and if the wipe then drops a dirty page, the file's next sync fails. A store to the
+//! punched part of an edge can still be zeroed until the call returns, as on ext4.
+
+use std::cell::{Cell, RefCell};
+use std::ops::Range;
+use std::rc::Rc;
+
+use glockworks_fs::interface::{InodeId, PAGE_BYTES};
+use rustc_hash::FxHashMap;
+use tokio::sync::Notify;
+
+use crate::cache::KernelCache;
+use crate::runs::overlap;
+
+pub type Punches = RefCell<FxHashMap<InodeId, Rc<Punch>>>;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Phase {
+    /// The file may still have its old contents.
+    Begun,
+    /// The file has changed, and no other node can change it.
+    Held,
+    /// The wipe is late, and other nodes may be writing to the range already.
+    Released,
+    /// The wipe has ended, and any loss is noted.
+    Over,
+}
+
+pub struct Punch {
+    inode: InodeId,
+    pub thread: u32,
+    /// All that the range touches, and those that lie wholly within it.
+    pub pages: Range<u64>,
+    pub whole: Range<u64>,
+    /// A handle that can be mapped has asked for one of its pages.
+    pub is_in_use: Cell<bool>,
+    /// A whole page has been handed out writable before the wipe was known to be over.
+    pub may_drop_stores: Cell<bool>,
+    phase: Cell<Phase>,
+    changed: Notify,
+}
+
+impl Punch {
+    pub fn enter(&self, phase: Phase) {
+        self.phase.set(phase);
+        self.changed.notify_waiters();
+    }
+
+    pub fn has_reached(&self, phase: Phase) -> bool {
+        self.phase.get() >= phase
+    }
+
+    pub async fn reach(&self, phase: Phase) {
+        while !self.has_reached(phase) {
+            self.changed.notified().await;
+        }
+    }
+}
+
+impl KernelCache {
+    /// From now until [`Self::end_punch`], fills in the range must go by the result.
+    pub fn begin_punch(&self, inode: InodeId, bytes: &Range<u64>, thread: u32) -> Rc<Punch> {
+        let punch = Rc::new(Punch {
+            inode,
+            thread,
+            pages: bytes.start / PAGE_BYTES..bytes.end.div_ceil(PAGE_BYTES),
+            whole: bytes.start.div_ceil(PAGE_BYTES)..bytes.end / PAGE_BYTES,
+            is_in_use: Cell::new(false),
+            may_drop_stores: Cell::new(false),
+            phase: Cell::new(Phase::Begun),
+            changed: Notify::new(),
+        });
+        self.punches.borrow_mut().insert(inode, Rc::clone(&punch));
+        punch
+    }
+
+    pub fn end_punch(&self, punch: &Rc<Punch>) {
+        let mut punches = self.punches.borrow_mut();
+        if punches.get(&punch.inode).is_some_and(|it| Rc::ptr_eq(it, punch)) {
+            punches.remove(&punch.inode);
+        }
+        punch.enter(Phase::Over);
+    }
+
+    pub fn punch_of(&self, inode: InodeId) -> Option<Rc<Punch>> {
+        self.punches.borrow().get(&inode).cloned()
+    }
+
+    pub fn all_punches(&self) -> Vec<Rc<Punch>> {
+        self.punches.borrow().values().cloned().collect()
+    }
+
+    pub fn punch_over(&self, inode: InodeId, pages: &Range<u64>) -> Option<Rc<Punch>> {
+        self.punch_of(inode).filter(|punch| overlap(&punch.pages, pages))
+    }
+}

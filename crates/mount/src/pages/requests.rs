@@ -1,0 +1,229 @@
+//! Writes, and reads into the page cache.
+
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::OptionFuture;
+use glockworks_fs::interface::{Error, InodeId, Operations, Seek};
+use glockworks_runtime::timeout;
+use nix::errno::Errno;
+use zerocopy::IntoBytes;
+
+use super::appends::{Placed, Write};
+use super::punches::Phase;
+use super::streams::Found;
+use crate::admission::deadlines::in_time;
+use crate::barriers::own_calls::Purpose;
+use crate::fuse::abi::{self, LengthOut, SeekIn, TransferIn};
+use crate::fuse::call::{Call, Outcome};
+use crate::session::Session;
+
+/// A raise of the kernel's size that takes longer is waiting for a caller that has no processor.
+const USUAL_RAISE: Duration = Duration::from_millis(50);
+
+impl<F: Operations> Session<F> {
+    pub(crate) async fn fill(self: &Rc<Self>, call: &mut Call) -> Outcome {
+        let inode = call.inode;
+        let pages = call.request.pages_to_fill().ok_or(Errno::EPROTO)?;
+        let TransferIn { handle, offset, length, .. } = call.request.peek()?;
+        let mut read = self.cache.read_arrived(inode, pages.clone());
+        self.check_handle(handle).await?;
+        self.cache.readers.borrow_mut().note_use(handle, call.thread());
+        self.handles.borrow_mut().note_fill(handle);
+        // The kernel is given nothing for our own fills.
+        let is_ours = self.cache.own_calls.aim_of(call.thread()).is_some();
+        // A file has a backlog only while it can be mapped, since a release waits for it.
+        if self.fills_writable(inode) {
+            if !is_ours {
+                self.retained().note_user(inode, call.thread());
+            }
+            in_time(self.cache.backlog.has_room()).await?;
+            in_time(self.cache.backlog.landed(inode, &pages)).await?;
+        } else {
+            self.read_ahead(inode, &pages);
+        }
+        let mut passed = Vec::new();
+        let (mut parts, writable) = loop {
+            Box::pin(self.wait_for_punch((inode, handle), &pages)).await?;
+            let punch =
+                self.cache.punch_over(inode, &pages).filter(|it| it.has_reached(Phase::Held));
+            let (parts, writable) = self.fetch_pages(inode, &pages).await?;
+            // Pages that were fetched as a punch began may be from before it.
+            let is_known = |it| punch.as_ref().is_some_and(|known| Rc::ptr_eq(known, &it));
+            if !(self.cache.punch_over(inode, &pages).is_none_or(is_known)
+                && self.pass_punch(inode, &pages, writable))
+            {
+                continue;
+            }
+            let given = (parts[0].len() + parts[1].len()).min(length as usize) as u64;
+            let end = offset + given;
+            if given < length.into() && end < self.cache.ceiling_without(inode, &passed) {
+                // The kernel takes no smaller size during a zeroing that may extend the file, which may
+                // be waiting for this page. But the file reaches into each page of the range, and those
+                // are recalled. During any other punch, the page itself lowers the kernel's size.
+                let is_punched = self.cache.punch_over(inode, &pages).is_some();
+                if is_punched && pages.end - pages.start > 1 {
+                    return Err(Error::OnePageAtATime.into());
+                }
+                if !is_punched || given == 0 {
+                    Box::pin(self.lower_for_fill(inode, &pages, &mut passed)).await?;
+                    continue;
+                }
+                self.cache.note_short_page(inode, end);
+            }
+            if given == u64::from(length) && end > self.cache.size_bounds(inode).floor {
+                Box::pin(self.raise_for_fill(inode)).await?;
+                continue;
+            }
+            read.hand_out(writable, call.thread());
+            if given < length.into() {
+                self.cache.readers.borrow_mut().note_last_page(inode, end);
+            }
+            if given == 0 || end <= self.cache.size_bounds(inode).floor {
+                break (parts, writable);
+            }
+            // A recall that comes meanwhile blocks on the pages, so this must not take long.
+            let mut raise = self.cache.raise_size(inode, end);
+            if timeout(USUAL_RAISE, &mut raise).await.is_ok() {
+                break (parts, writable);
+            }
+            read = self.cache.read_arrived(inode, pages.clone());
+            Box::pin(self.await_raise(inode, raise)).await?;
+        };
+        if writable {
+            self.handles.borrow_mut().expect_stores(inode, &self.cache.at_risk);
+            self.merge_into_fill(inode, &pages, &mut parts).await?;
+        }
+        // A page that nobody has asked for could be in the cache when the next late store lands, and hide it.
+        if let Some(Purpose::Merge) = self.cache.own_calls.purpose(call.thread(), inode) {
+            call.fail(Errno::EIO);
+            return Ok(());
+        }
+        // Checked last: either the supervisor has seen these pages listed, or we see it covering.
+        if self.cache.link.is_covering() {
+            self.cache.link.pass_on(&call.request);
+            call.leave_unanswered();
+            return Ok(());
+        }
+        // At the very last offset, the kernel asks for one byte less than a page.
+        let [data, more] = parts;
+        call.deliver(&data[..data.len().min(length as usize)], &more);
+        Ok(())
+    }
+
+    /// Any page in the kernel can be changed through a mapping, however it was filled.
+    pub(crate) fn fills_writable(&self, inode: InodeId) -> bool {
+        self.cache.kernel.get().passes_syncs_on && self.handles.borrow().is_mappable(inode)
+    }
+
+    /// Also says whether they may be changed. They must be handed out in the same poll.
+    async fn fetch_pages(&self, inode: InodeId, pages: &Range<u64>) -> Outcome<([Bytes; 2], bool)> {
+        loop {
+            let writable = self.fills_writable(inode);
+            let found = self.cache.streams.borrow().find(inode, pages);
+            match found {
+                Found::Data(parts) if !writable && self.cache.link.has_lease() => {
+                    return Ok((parts, false));
+                }
+                Found::Coming(fetch) => {
+                    let _it_may_be_recalled_by_then = in_time(fetch).await?;
+                    continue;
+                }
+                Found::Data(_) | Found::Nothing => {}
+            }
+            let _turn =
+                if writable { Some(in_time(self.cache.turn_to_fill(inode)).await?) } else { None };
+            // Failing a read of several pages makes the kernel ask for just the one that it needs.
+            let data = self.filesystem.fill(inode, pages.clone(), writable).await?;
+            if writable || !self.fills_writable(inode) {
+                return Ok(([data, Bytes::new()], writable));
+            }
+        }
+    }
+
+    fn read_ahead(self: &Rc<Self>, inode: InodeId, read: &Range<u64>) {
+        let size = self.cache.size_bounds(inode).floor;
+        let wanted = self.cache.streams.borrow_mut().advance(inode, read, size);
+        for (pages, place) in wanted {
+            let session = Rc::clone(self);
+            self.start(None, async move {
+                if let Ok(data) = session.filesystem.fill(inode, pages, false).await {
+                    let _recalled_meanwhile = place.send(data);
+                }
+            });
+        }
+    }
+
+    pub(crate) async fn write(self: &Rc<Self>, call: &mut Call) -> Outcome {
+        let TransferIn { handle, offset, transfer_flags, flags, .. } = call.request.take()?;
+        self.check_handle(handle).await?;
+        let appends = flags & libc::O_APPEND as u32 != 0;
+        let (user, data) = (call.request.header.user, std::mem::take(&mut call.request.body));
+        let (data, _room) = self.shares.admit_write(user, data, appends)?;
+        let length = data.len() as u32;
+        self.settle_claim(handle).await?;
+        self.merge_late_stores(call.inode, offset..offset + u64::from(length)).await?;
+        let drop_privileges = transfer_flags & abi::WRITE_DROPS_PRIVILEGES != 0;
+        if let Some(install) = self.cache.install_under_way(call.inode) {
+            in_time(install).await?;
+        }
+        // The write itself clears the bits that give privileges. The other depends on the caller.
+        let shown = self.cache.protections.borrow().get(call.inode);
+        let has_idle_bit = |mode| mode & (libc::S_ISGID | libc::S_IXGRP) == libc::S_ISGID;
+        if drop_privileges && shown.is_some_and(|(file, _)| has_idle_bit(file.mode)) {
+            Box::pin(self.drop_privileges(call)).await?;
+        }
+        let is_direct = flags & libc::O_DIRECT as u32 != 0;
+        let write = Write { offset, data, handle_appends: appends, is_direct, drop_privileges };
+        let Placed { offset: placed, may_be_an_append } = self.place_write(call, &write).await?;
+        let may_mend = appends && may_be_an_append && self.handles.borrow().is_astray(handle);
+        if placed != offset || may_mend && Box::pin(self.append_moves_position(call)).await {
+            self.handles.borrow_mut().set_astray(handle, placed != offset);
+        }
+        let end = offset + u64::from(length);
+        let syncs = flags & libc::O_DSYNC as u32 != 0 || !self.cache.kernel.get().passes_syncs_on;
+        // The kernel counts an append on from the size that it had when the call began.
+        let falls_short = placed > offset;
+        let raise =
+            falls_short.then(|| self.cache.follow_size(call.inode, placed + u64::from(length)));
+        let must_wait =
+            syncs || placed < offset || falls_short || self.cache.is_growth_unsafe(call.inode, end);
+        let _announced = must_wait.then(|| self.announce_extension(call.inode, end));
+        OptionFuture::from(raise).await;
+        if placed < offset {
+            self.correct_append(call.inode, placed + u64::from(length)).await?;
+        }
+        // The kernel takes `end` for the size a moment before it stops trusting its attributes.
+        if drop_privileges || placed != offset {
+            self.cache.attributes_changed(call.inode);
+        }
+        if syncs {
+            self.make_durable(call.inode, F::sync_own).await?;
+        }
+        if must_wait {
+            in_time(Box::pin(self.cache.outwait_readers(call.inode, end))).await?;
+        }
+        self.admit_extension(call.inode, end, call.thread());
+        if may_be_an_append {
+            self.cache.ends().add(call.inode, end..=end);
+        }
+        if !call.deliver(LengthOut { length, padding: 0 }.as_bytes(), &[]) {
+            self.cache.ends().add(call.inode, 0..=end);
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn seek(self: &Rc<Self>, call: &mut Call) -> Outcome {
+        let SeekIn { handle, offset, whence, .. } = call.request.take()?;
+        self.check_handle(handle).await?;
+        let to = match whence as i32 {
+            libc::SEEK_DATA => Seek::Data,
+            libc::SEEK_HOLE => Seek::Hole,
+            _ => return Err(Errno::EINVAL.into()),
+        };
+        let position = self.filesystem.seek(call.inode, offset, to).await?;
+        call.reply(&position)
+    }
+}

@@ -1,0 +1,220 @@
+//! Waiting for readers that may still hold a file's old last page, before the kernel's size rises.
+//!
+//! A cached `read` takes its pages first, and only then looks at the size. A recall removes a page
+//! from the cache, but not from a reader that has it. If that reader loses its processor in between,
+//! and the size rises meanwhile, it copies the zeros that followed the old end. It does not sleep
+//! there, so it is enough to see that each reader has run, or sleeps, once the page has gone.
+//! One that is waiting for a processor is also harmless if its stack shows that it is in no read.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use glockworks_fs::interface::InodeId;
+use glockworks_runtime::{now, sleep, spawn};
+use rustc_hash::FxHashMap;
+use tokio::sync::{Mutex, oneshot};
+
+use crate::cache::KernelCache;
+use crate::callers::stacks::is_outside_any_read;
+use crate::callers::watches::{Caller, Watch};
+use crate::linux::blocking::Lane;
+use crate::machine::Worker;
+
+/// For each file. Those that were heard from last are kept.
+const MOST_THREADS: usize = 64;
+/// Far more than a reader needs to get from its pages to the size, even if interrupts are billed to it.
+const ENOUGH_TIME: Duration = Duration::from_millis(1);
+/// It must not grow with the wait: a program that cuts its loans short needs hundreds of them.
+const PAUSE: Duration = Duration::from_millis(1);
+/// Any user who may read a file can starve a thread on purpose, and its writers on all nodes wait
+/// meanwhile. So a reader that takes longer than this is lent a processor.
+const USUAL_WAIT: Duration = Duration::from_millis(20);
+
+/// Only files that have a handle which reads through the page cache are listed.
+#[derive(Default)]
+pub struct Readers {
+    files: FxHashMap<InodeId, ReadFile>,
+    handles: FxHashMap<u64, InodeId>,
+    /// The threads that are being watched, each with those who have begun to wait for it since.
+    awaited: FxHashMap<u32, Vec<oneshot::Sender<()>>>,
+    /// A process can block a look at its stacks, by stalling in an `exec`. So they go one at a time.
+    turn_at_stacks: Arc<Mutex<()>>,
+}
+
+#[derive(Clone, Default)]
+struct ReadFile {
+    handles: usize,
+    /// Those that have opened the handles, or have sent a request through one.
+    threads: Vec<u32>,
+    /// Where the file may end in any last page that a reader may have.
+    ends: Option<RangeInclusive<u64>>,
+}
+
+struct Reader {
+    watch: Watch,
+    /// Its first two different processor times. The first may leave out some that it had had by then.
+    times: Vec<Duration>,
+}
+
+impl Reader {
+    /// [`Watch`] alone counts in ticks, which would take a hundred loans.
+    async fn has_run(&mut self, worker: &dyn Worker) -> bool {
+        if self.watch.has_run(worker).await {
+            return true;
+        }
+        let figures = worker.read_about_thread(self.watch.caller.thread, "schedstat").await;
+        let parse = |figures| String::from_utf8(figures).ok()?.split(' ').next()?.parse().ok();
+        let Some(time) = figures.ok().and_then(parse).map(Duration::from_nanos) else {
+            return false;
+        };
+        if self.times.len() < 2 && !self.times.contains(&time) {
+            self.times.push(time);
+        }
+        self.times.get(1).is_some_and(|&start| time >= start + ENOUGH_TIME)
+    }
+}
+
+impl Readers {
+    pub fn note_use(&mut self, handle: u64, thread: u32) {
+        let file = self.handles.get(&handle).and_then(|inode| self.files.get_mut(inode));
+        if let Some(file) = file.filter(|_| thread != 0) {
+            file.threads.retain(|&other| other != thread);
+            file.threads.drain(..file.threads.len().saturating_sub(MOST_THREADS - 1));
+            file.threads.push(thread);
+        }
+    }
+
+    /// The kernel is about to have a page with zeros from `end` on.
+    pub fn note_last_page(&mut self, inode: InodeId, end: u64) {
+        if let Some(file) = self.files.get_mut(&inode) {
+            let (least, most) = file.ends.take().map_or((end, end), RangeInclusive::into_inner);
+            file.ends = Some(least.min(end)..=most.max(end));
+        }
+    }
+
+    pub fn note_close(&mut self, handle: u64) {
+        let Some(inode) = self.handles.remove(&handle) else { return };
+        let file = self.files.get_mut(&inode).expect("every handle is counted");
+        file.handles -= 1;
+        if file.handles == 0 {
+            self.files.remove(&inode);
+        }
+    }
+}
+
+impl KernelCache {
+    pub fn note_cached_open(&self, inode: InodeId, handle: u64, thread: u32) {
+        let mut readers = self.readers.borrow_mut();
+        let first = || {
+            let bounds = self.size_bounds(inode);
+            let ends = self.has_pages(inode).then_some(bounds.floor..=bounds.ceiling);
+            ReadFile { ends, ..ReadFile::default() }
+        };
+        readers.files.entry(inode).or_insert_with(first).handles += 1;
+        readers.handles.insert(handle, inode);
+        readers.note_use(handle, thread);
+    }
+
+    /// Whether a reader may have a page that would be wrong if the kernel's size were `size`.
+    pub fn is_growth_unsafe(&self, inode: InodeId, size: u64) -> bool {
+        let readers = self.readers.borrow();
+        readers
+            .files
+            .get(&inode)
+            .and_then(|it| it.ends.as_ref())
+            .is_some_and(|it| *it.start() < size)
+    }
+
+    /// Call when the file has grown to `size`, so that its old last pages have been recalled. Ends
+    /// when the kernel may be told.
+    pub async fn outwait_readers(&self, inode: InodeId, size: u64) {
+        if !self.is_growth_unsafe(inode, size) {
+            return;
+        }
+        let ReadFile { threads, ends, .. } = self.readers.borrow().files[&inode].clone();
+        let watch = |thread| Watch::new(Caller { thread, inode, may_block: false }, now());
+        let watches: Vec<_> = threads.into_iter().map(watch).collect();
+        let look = async move |worker: &dyn Worker| {
+            let mut running = Vec::new();
+            for mut watch in watches {
+                if !watch.has_run(worker).await {
+                    running.push(watch.caller);
+                }
+            }
+            running
+        };
+        let running = self.machine.start_in(Lane::Look, look).await;
+        let runs = running.into_iter().map(|caller| self.next_run(caller));
+        join_all(runs).await;
+        if let Some(file) =
+            self.readers.borrow_mut().files.get_mut(&inode).filter(|it| it.ends == ends)
+        {
+            file.ends = ends.map(|ends| size..=*ends.end()).filter(|ends| !ends.is_empty());
+        }
+    }
+
+    /// Ends when the thread has run since this call. A thread may have
+    /// thousands of growing files open, so they all share one watch of it.
+    fn next_run(&self, caller: Caller) -> oneshot::Receiver<()> {
+        let (done, run) = oneshot::channel();
+        let is_watched = self.readers.borrow().awaited.contains_key(&caller.thread);
+        self.readers.borrow_mut().awaited.entry(caller.thread).or_default().push(done);
+        if !is_watched {
+            let cache = self.shared();
+            spawn(async move {
+                while let Some(waiters) = cache.take_waiters(caller.thread) {
+                    tokio::select! {
+                        biased;
+                        () = cache.watch_reader(caller) => {}
+                        () = cache.see_outside_any_read(caller.thread) => {}
+                    }
+                    drop(waiters);
+                }
+            });
+        }
+        run
+    }
+
+    /// `None` ends the watch.
+    fn take_waiters(&self, thread: u32) -> Option<Vec<oneshot::Sender<()>>> {
+        let awaited = &mut self.readers.borrow_mut().awaited;
+        let waiters = awaited.remove(&thread).filter(|waiters| !waiters.is_empty())?;
+        awaited.insert(thread, Vec::new());
+        Some(waiters)
+    }
+
+    async fn see_outside_any_read(&self, thread: u32) {
+        loop {
+            sleep(USUAL_WAIT / 2).await;
+            let turns = Arc::clone(&self.readers.borrow().turn_at_stacks);
+            let turn = turns.lock_owned().await;
+            let look = async move |worker: &dyn Worker| {
+                let _turn = turn;
+                is_outside_any_read(worker, thread).await
+            };
+            if self.machine.start(look).await {
+                return;
+            }
+        }
+    }
+
+    /// It pauses on a timer, since every other user's calls need the threads that can block.
+    async fn watch_reader(&self, caller: Caller) {
+        let began = now();
+        let mut reader = Reader { watch: Watch::new(caller, began), times: Vec::new() };
+        loop {
+            let is_starved = began.elapsed() >= USUAL_WAIT;
+            let look = async move |worker: &dyn Worker| {
+                if is_starved {
+                    worker.lend_a_processor(caller.thread).await;
+                }
+                (!reader.has_run(worker).await).then_some(reader)
+            };
+            let Some(running) = self.machine.start_in(Lane::Look, look).await else { return };
+            reader = running;
+            sleep(PAUSE).await;
+        }
+    }
+}

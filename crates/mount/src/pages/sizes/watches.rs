@@ -1,0 +1,175 @@
+//! Keeping the kernel's size of a file up with other nodes' growth, while it is open here.
+//!
+//! Page faults, `sendfile`, `splice`, `copy_file_range` and asynchronous reads stop at that size
+//! without a request, and an append counts its file position from there. The file system lets
+//! nobody see growth until we have followed it.
+//!
+//! A raise must wait for each reply that would take the size back, and so for that reply's caller to
+//! run. Other nodes cannot wait for ever. So in the end the raise *overtakes* the reply: the kernel
+//! is given the size all the same, but no page beyond the old one until the caller has run.
+//! A reader that may have the old last page is never overtaken, since it would show zeros.
+
+use std::collections::hash_map::Entry;
+use std::rc::{Rc, Weak};
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{LocalBoxFuture, OptionFuture, ready};
+use glockworks_fs::interface::InodeId;
+use glockworks_runtime::{spawn, timeout};
+use tokio::sync::oneshot;
+
+use crate::cache::KernelCache;
+use crate::supervisor::{HIDDEN_END, Listing};
+
+/// Every node that uses the file may be waiting meanwhile.
+const LONGEST_WAIT: Duration = Duration::from_millis(3200);
+
+/// Starts giving the kernel a file's true size, and drops the sender when that is done.
+pub type Reviewer = Box<dyn Fn(InodeId, oneshot::Sender<()>)>;
+
+#[derive(Default)]
+pub struct Watched {
+    watches: usize,
+    /// Has the supervisor hide the file's end. Only handles that can read keep it, since the kernel
+    /// would judge an append by the hidden size.
+    listing: Weak<Listing>,
+}
+
+/// While this lives, the kernel's size of the file follows its growth.
+pub struct SizeWatch {
+    cache: Rc<KernelCache>,
+    inode: InodeId,
+    _listing: Option<Rc<Listing>>,
+}
+
+impl Drop for SizeWatch {
+    fn drop(&mut self) {
+        if let Entry::Occupied(mut file) = self.cache.sizes.watched.borrow_mut().entry(self.inode) {
+            file.get_mut().watches -= 1;
+            if file.get().watches == 0 {
+                file.remove();
+            }
+        }
+    }
+}
+
+impl KernelCache {
+    /// Call before the file is opened, or in the same poll as its creation.
+    pub fn watch_size(&self, inode: InodeId, can_read: bool) -> SizeWatch {
+        let mut watched = self.sizes.watched.borrow_mut();
+        let file = watched.entry(inode).or_default();
+        file.watches += 1;
+        let list =
+            || Rc::new(self.link.list_watched(inode.0, self.sizes.ledger.borrow().latest(inode)));
+        let listing = can_read.then(|| file.listing.upgrade().unwrap_or_else(list));
+        listing.iter().for_each(|listing| file.listing = Rc::downgrade(listing));
+        SizeWatch { cache: self.shared(), inode, _listing: listing }
+    }
+
+    /// Tells the supervisor, which keeps part of the size when it hides the end.
+    pub(super) fn publish_size(&self, inode: InodeId) {
+        if let Some(file) = self.sizes.watched.borrow().get(&inode)
+            && let Some(listing) = file.listing.upgrade()
+        {
+            listing.set_size(self.sizes.ledger.borrow().latest(inode));
+        }
+    }
+
+    pub fn is_size_watched(&self, inode: InodeId) -> bool {
+        self.sizes.watched.borrow().contains_key(&inode)
+    }
+
+    /// A file that the kernel does not have yet gets its size from the reply that brings it.
+    pub fn follow_size(&self, inode: InodeId, size: u64) -> LocalBoxFuture<'static, ()> {
+        if !self.knows_size(inode) || self.size_bounds(inode).floor >= size {
+            return ready(()).boxed_local();
+        }
+        let is_overtaking = self.sizes.overtaking.borrow().contains_key(&inode);
+        let (cache, raise) =
+            (self.shared(), (!is_overtaking).then(|| self.raise_size(inode, size)));
+        if is_overtaking {
+            self.overtake_replies(inode, size);
+        }
+        let follow = async move {
+            cache.outwait_readers(inode, size).await;
+            if let Some(raise) = raise {
+                if timeout(LONGEST_WAIT, raise).await.is_ok() {
+                    return;
+                }
+                cache.overtake_replies(inode, size);
+            }
+            let _is_on_its_way = timeout(LONGEST_WAIT / 8, cache.notify_size(inode, size)).await;
+        };
+        follow.boxed_local()
+    }
+
+    /// A review needs the file system, which only a session has.
+    pub fn set_size_reviewer(&self, reviewer: Reviewer) {
+        self.sizes.reviewer.replace(Some(reviewer));
+    }
+
+    /// The review goes on if it takes too long.
+    pub(crate) fn have_size_reviewed(&self, inode: InodeId) -> LocalBoxFuture<'static, ()> {
+        let (done, review) = oneshot::channel();
+        if let Some(start) = &*self.sizes.reviewer.borrow()
+            && self.is_size_watched(inode)
+        {
+            start(inode, done);
+        }
+        // The review waits for a truncate here, which may be waiting for a review on the asker's node.
+        let review = (!self.has_notice(inode)).then(|| timeout(LONGEST_WAIT, review));
+        OptionFuture::from(review).map(drop).boxed_local()
+    }
+
+    /// Call before the kernel is given `size` with no regard for the replies on their way. It is
+    /// given it again when they have landed.
+    fn overtake_replies(&self, inode: InodeId, size: u64) {
+        self.sizes.ledger.borrow_mut().overtake(inode, size);
+        self.sizes.changed.notify_waiters();
+        let mut overtaking = self.sizes.overtaking.borrow_mut();
+        if let Some(greatest) = overtaking.get_mut(&inode) {
+            *greatest = size.max(*greatest);
+            return;
+        }
+        overtaking.insert(inode, size);
+        let (cache, raise) = (self.shared(), self.raise_size(inode, size));
+        spawn(async move {
+            raise.await;
+            let greatest = cache.sizes.overtaking.borrow_mut().remove(&inode);
+            if let Some(greatest) = greatest.filter(|&greatest| greatest > size) {
+                drop(cache.raise_size(inode, greatest));
+            }
+        });
+    }
+
+    /// For when an overtaken reply has taken the size back, and its caller is not done yet.
+    pub async fn overtake_again(&self, inode: InodeId) {
+        let greatest = self.sizes.overtaking.borrow().get(&inode).copied();
+        OptionFuture::from(greatest.map(|size| self.notify_size(inode, size))).await;
+    }
+
+    /// The supervisor has raised the file's size past [`HIDDEN_END`], while it covered for us.
+    pub fn note_hidden_end(&self, inode: InodeId, size: u64) {
+        if !self.knows_size(inode) {
+            return;
+        }
+        self.sizes.ledger.borrow_mut().overtake(inode, size);
+        // A raise would wait for the cut, the cut for a page, and that page's fill for the raise.
+        if self.is_pending(inode, |it| it.effect.cuts()) {
+            self.sizes.ledger.borrow_mut().note_raise_beside_cuts(inode, size);
+            self.sizes.changed.notify_waiters();
+        } else {
+            drop(self.raise_size(inode, size));
+        }
+    }
+
+    /// Whether the kernel may have [`HIDDEN_END`] for the size of a file that is shorter.
+    pub fn may_hide_end(&self, inode: InodeId, size: u64) -> bool {
+        let ceiling = self.size_bounds(inode).ceiling;
+        let is_listed = |file: &Watched| file.listing.strong_count() > 0;
+        size < HIDDEN_END && (HIDDEN_END..u64::MAX).contains(&ceiling)
+            || self.sizes.watched.borrow().get(&inode).is_some_and(is_listed)
+                && !self.link.has_caught_up()
+    }
+}

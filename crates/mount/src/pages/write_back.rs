@@ -1,0 +1,127 @@
+//! Dirty pages on their way from the kernel to the file system.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use glockworks_fs::interface::{Deadline, Error, InodeId, Operations, PAGE_BYTES};
+use glockworks_runtime::{sleep, timeout};
+use nix::errno::Errno;
+use rustc_hash::FxHashSet;
+use scopeguard::ScopeGuard;
+
+use crate::fuse::abi::{LengthOut, TransferIn};
+use crate::fuse::call::{Call, Outcome};
+use crate::session::Session;
+
+impl<F: Operations> Session<F> {
+    /// The kernel is never told of a failure, since its next `close` would then send no flush, and
+    /// so keep the process's locks. The flush and the syncs report the loss instead.
+    pub(crate) async fn write_back(self: &Rc<Self>, call: &mut Call) -> Outcome {
+        let mut request = call.request.clone();
+        let TransferIn { offset, length, .. } = request.take()?;
+        let _listing =
+            self.cache.link.list_write_back(call.inode.0, call.request.header.unique, length);
+        // Even if a fencing drops this. The kernel would keep an error for a later close, which would
+        // then send no flush, and so free no locks.
+        let call =
+            scopeguard::guard(call, |call| _ = call.reply(&LengthOut { length, padding: 0 }));
+        let unretained = self.note_written(call.inode, offset, &request.body);
+        let _shows_at_the_next_sync = self.store_pages(call.inode, offset, request.body).await;
+        self.retain(unretained).await;
+        Ok(())
+    }
+
+    /// Applies the pages that the supervisor has kept. They come after those on their way in
+    /// already, which it may have acknowledged in our place.
+    pub async fn store_kept_pages(self: &Rc<Self>) {
+        while self.write_backs.get() > 0 {
+            sleep(Duration::from_millis(1)).await;
+        }
+        let (mut spoiled, mut unretained) = (FxHashSet::default(), BTreeSet::new());
+        while let Some(mut request) = self.cache.link.next_kept() {
+            let inode = self.cache.inode_of(request.header.node);
+            let Ok(TransferIn { offset, .. }) = request.take() else { continue };
+            if !self.cache.may_be_dirty(inode, offset / PAGE_BYTES) && spoiled.insert(inode) {
+                // A fencing has lost it, which nobody knew when the files were opened again.
+                let broken = self.handles.borrow_mut().break_writers(inode);
+                (0..broken).for_each(|_| self.filesystem.close(inode));
+            }
+            for too_late in self.note_written(inode, offset, &request.body) {
+                self.attach_frame(too_late, None);
+                unretained.insert(inode);
+            }
+            let _shows_at_the_next_sync = self.store_pages(inode, offset, request.body).await;
+        }
+        join_all(unretained.into_iter().map(|inode| self.suspect_late_stores(inode))).await;
+    }
+
+    /// Applies a write from the page cache, or leaves it in the backlog. A failure also shows at the next
+    /// sync or close.
+    pub(super) async fn store_pages(
+        self: &Rc<Self>,
+        inode: InodeId,
+        offset: u64,
+        data: Bytes,
+    ) -> Result<(), Errno> {
+        self.write_backs.update(|count| count + 1);
+        scopeguard::defer!(self.write_backs.update(|count| count - 1));
+        self.handles.borrow_mut().note_write_back(inode);
+        let change = (self.begin_change(inode), self.cache.at_risk.add(inode));
+        let pages = offset / PAGE_BYTES..(offset + data.len() as u64).div_ceil(PAGE_BYTES);
+        if !self.cache.may_be_dirty(inode, pages.start) {
+            return Err(self.lose_stores(inode, &Error::Fenced));
+        }
+        // The kernel may have been told that these are written. So they count as lost if a fencing drops this.
+        let session = scopeguard::guard(Rc::clone(self), move |session| {
+            let mut handles = session.handles.borrow_mut();
+            handles.note_fenced_with_changes(inode);
+            handles.note_loss(inode, Errno::EIO);
+        });
+        let earlier = self.cache.backlog.landed(inode, &pages);
+        let mut store = Box::pin(async move {
+            earlier.await;
+            let stored = session.outwait_outages(inode, offset, data).await;
+            let outcome = stored.clone().map_err(|error| session.lose_stores(inode, &error));
+            if stored != Err(Error::Fenced) {
+                ScopeGuard::into_inner(session);
+            }
+            outcome
+        });
+        let (patience, overflows) = self.cache.backlog.patience(inode);
+        if let Ok(outcome) = timeout(patience, &mut store).await {
+            return outcome;
+        }
+        let (cache, listed) = (Rc::clone(&self.cache), self.cache.backlog.add(inode, pages));
+        self.start(None, async move {
+            let _shows_at_the_next_sync = store.await;
+            cache.attributes_changed(inode);
+            drop((listed, change));
+        });
+        if overflows {
+            self.cache.stop_stores();
+        }
+        Ok(())
+    }
+
+    /// Only a refusal ends this. Running out of time is none.
+    async fn outwait_outages(&self, inode: InodeId, offset: u64, data: Bytes) -> Result<(), Error> {
+        loop {
+            let deadline = Deadline::fresh();
+            match self.filesystem.write_back(inode, offset, data.clone()).await {
+                Err(Error::Unavailable(_)) if deadline.has_passed() => {}
+                stored => return stored,
+            }
+        }
+    }
+
+    fn lose_stores(&self, inode: InodeId, error: &Error) -> Errno {
+        tracing::warn!(inode = inode.0, %error, "stores to a mapping are lost");
+        let errno = Errno::from_raw(error.errno());
+        self.handles.borrow_mut().note_loss(inode, errno);
+        self.cache.stores_lost.notify_waiters();
+        errno
+    }
+}

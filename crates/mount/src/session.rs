@@ -1,0 +1,343 @@
+//! Serving the kernel's requests from one incarnation of the file system.
+
+use std::cell::{Cell, RefCell};
+use std::convert::Infallible;
+use std::rc::Rc;
+use std::task::{Context, Waker};
+use std::time::Duration;
+
+use futures::FutureExt;
+use glockworks_cluster::observer::{Actor, Errand, Observer};
+use glockworks_cluster::{RecordLocks, Silences};
+use glockworks_fs::interface::{Deadline, Error, Operations};
+use glockworks_runtime::{Instant, Tasks, sleep};
+use nix::errno::Errno;
+use rustc_hash::FxHashMap;
+use tokio::sync::{Notify, oneshot};
+
+use crate::admission::deadlines::{Deadlines, Timing};
+use crate::admission::shares::Shares;
+use crate::cache::KernelCache;
+use crate::fuse::abi::{BatchForgetIn, Forgotten, opcode};
+use crate::fuse::call::{Call, Failure};
+use crate::fuse::request::Request;
+use crate::handles::table::Handles;
+use crate::names::counts::Recounts;
+use crate::names::entries::Departures;
+use crate::names::moves::Attempts;
+use crate::names::pairs::Trails;
+use crate::names::placing::Plans;
+use crate::names::retries::Retries;
+use crate::names::sightings::Sightings;
+use crate::names::stand_ins::StandIns;
+use crate::pages::late_stores::LateStores;
+
+/// What the system calls that are under way have been told. They go on through a fencing.
+#[derive(Default)]
+pub struct Walks(Retries, Trails);
+
+pub struct Session<F> {
+    pub(crate) filesystem: F,
+    pub(crate) records: RecordLocks,
+    pub(crate) cache: Rc<KernelCache>,
+    pub(crate) handles: Rc<RefCell<Handles>>,
+    observer: Rc<Observer>,
+    pub(crate) deadlines: Rc<Deadlines>,
+    pub(crate) shares: Shares,
+    pub(crate) retries: RefCell<Retries>,
+    pub(crate) trails: RefCell<Trails>,
+    pub(crate) sightings: Rc<Sightings>,
+    pub(crate) attempts: Attempts,
+    pub(crate) plans: Plans,
+    /// This kernel's stacks are known to show a walk as we expect.
+    pub(crate) has_seen_a_walk: Cell<bool>,
+    pub(crate) departures: Departures,
+    pub(crate) recounts: Recounts,
+    pub(crate) stand_ins: StandIns,
+    /// When the log last said that an outsider was refused.
+    pub(crate) last_complaint: Cell<Option<Instant>>,
+    pub(crate) late_stores: LateStores,
+    /// By request. Sending tells the wait of a signal, and dropping the sender just ends it.
+    pub(crate) lock_waiters: RefCell<FxHashMap<u64, oneshot::Sender<()>>>,
+    /// The calls that could not be answered at once.
+    pub(crate) parked: Tasks,
+    parked_count: Cell<usize>,
+    pub(crate) write_backs: Cell<usize>,
+    pub(crate) lock_calls: Cell<usize>,
+    pub(crate) closing: Cell<bool>,
+    pub(crate) last_call_ended: Notify,
+}
+
+impl<F: Operations> Session<F> {
+    pub fn new(
+        filesystem: F,
+        records: RecordLocks,
+        cache: Rc<KernelCache>,
+        handles: Rc<RefCell<Handles>>,
+        deadlines: Rc<Deadlines>,
+        observer: Rc<Observer>,
+        Walks(retries, trails): Walks,
+    ) -> Rc<Self> {
+        cache.root.set(filesystem.root());
+        Rc::new(Self {
+            filesystem,
+            records,
+            cache,
+            handles,
+            observer,
+            deadlines,
+            shares: Shares::default(),
+            retries: retries.after_fencing().into(),
+            trails: trails.after_fencing().into(),
+            sightings: Rc::default(),
+            attempts: Attempts::default(),
+            plans: Plans::default(),
+            has_seen_a_walk: Cell::new(false),
+            departures: Departures::default(),
+            recounts: Recounts::default(),
+            stand_ins: StandIns::default(),
+            last_complaint: Cell::new(None),
+            late_stores: LateStores::default(),
+            lock_waiters: RefCell::default(),
+            parked: Tasks::default(),
+            parked_count: Cell::new(0),
+            write_backs: Cell::new(0),
+            lock_calls: Cell::new(0),
+            closing: Cell::new(false),
+            last_call_ended: Notify::new(),
+        })
+    }
+
+    pub fn dispatch(self: &Rc<Self>, request: Request) {
+        let code = request.header.opcode;
+        match code {
+            opcode::FORGET => {
+                self.stand_ins.forget(request.header.node);
+                let lookups = request.peek().unwrap_or(0);
+                return self.cache.forgotten(self.cache.inode_of(request.header.node), lookups);
+            }
+            opcode::BATCH_FORGET => return self.forget_many(request),
+            opcode::INTERRUPT => return request.peek().map_or((), |unique| self.interrupt(unique)),
+            _ => {}
+        }
+        let inode = self.cache.inode_of(request.header.node);
+        let mut call = Call::new(request, inode, Rc::clone(&self.cache.machine));
+        self.observer.note_call(code, inode.0);
+        if call.is_from_outside() && !call.needs_no_caller() {
+            return self.refuse_outsider(call);
+        }
+        // A request from the background can come at any point in a later call of its thread, so it
+        // says nothing of how far that thread has got.
+        let is_next_step = !call.request.may_be_in_background();
+        if is_next_step {
+            self.cache.heard_from(call.thread());
+        }
+        let notice = self.cache.take_notice(&call.request, inode);
+        self.cache.note_landings(&call.request, inode);
+        let purpose = self.cache.own_calls.purpose(call.thread(), inode);
+        let is_ours = purpose.is_some();
+        if purpose.is_some_and(|purpose| self.answer_at_once(&mut call, purpose)) {
+            return;
+        }
+        // The supervisor has calls sent again only to fail them, but may hand the mount back first.
+        if call.request.must_not_be_repeated() {
+            return call.fail(Errno::EIO);
+        }
+        let winds_down = matches!(code, opcode::FLUSH | opcode::RELEASE | opcode::RELEASEDIR);
+        if self.closing.get() && !winds_down && !call.request.is_write_back() {
+            return call.fail(Errno::ENOTCONN);
+        }
+
+        if self.refuse_stand_in(&mut call) {
+            return;
+        }
+        let opens = matches!(code, opcode::OPEN | opcode::CREATE);
+        if opens && !self.handles.borrow().has_room_for(call.account()) {
+            return call.fail(Errno::ENFILE);
+        }
+
+        let changed = call.request.nodes_to_change();
+        // It may have been asked for under a lock that has since gone to another node.
+        if changed != [None; 2] && self.handles.borrow().killed.contains(&call.thread()) {
+            return call.fail(Errno::EIO);
+        }
+        self.list_before_reply(&mut call, changed);
+        let is_transfer = call.request.is_write_back() || call.request.pages_to_fill().is_some();
+
+        let mut trail = None;
+        if is_next_step {
+            self.recounts.heard_from(call.thread());
+            self.begin_step(&mut call);
+            trail = self.trails.borrow_mut().advance(&call);
+            if !call.is_part_of_a_walk() {
+                self.end_attempts(call.thread());
+            }
+        }
+
+        // One future for each kind, so that a cheap call does not pay for the largest.
+        macro_rules! start {
+            ($handler:ident $(, $argument:expr)?) => {{
+                let session = Rc::clone(self);
+                let errand = call.errand();
+                let timing = self.deadlines.start(&call.request, &errand);
+                let room = call.request.may_be_in_background().then(|| self.take_background_room());
+                let transfer = is_transfer.then(|| self.cache.transfers.begin(inode));
+                let changes = changed.map(|node| Some(self.begin_change(self.cache.inode_of(node?))));
+                self.start(Some((errand, timing)), async move {
+                    let _until_answered = (room, transfer, changes);
+                    let outcome = session.$handler(&mut call $(, $argument)?).await;
+                    session.end_step(&mut call);
+                    session.cache.answered.borrow_mut().insert(call.thread());
+                    if let Err(failure) = outcome {
+                        return session.fail(&mut call, failure);
+                    }
+                    session.note_author(changed, call.thread());
+                });
+            }};
+        }
+        match code {
+            opcode::GETATTR | opcode::SETATTR if is_ours => start!(refresh),
+            opcode::LOOKUP => start!(look_up_with_care),
+            opcode::MKNOD | opcode::MKDIR | opcode::SYMLINK => start!(make_node),
+            opcode::LINK => start!(link),
+            opcode::UNLINK => start!(unlink, trail),
+            opcode::RMDIR => start!(remove_directory, trail),
+            opcode::RENAME | opcode::RENAME2 => start!(rename, trail),
+            opcode::READDIR => start!(list),
+            opcode::READLINK => start!(read_link),
+
+            opcode::GETATTR => start!(get_attributes),
+            opcode::SETATTR => start!(set_attributes, notice),
+            opcode::STATFS => start!(usage),
+            opcode::GETXATTR => start!(get_extended),
+            opcode::LISTXATTR => start!(list_extended),
+            opcode::SETXATTR => start!(set_extended),
+            opcode::REMOVEXATTR => start!(remove_extended),
+
+            opcode::OPEN => start!(open),
+            opcode::CREATE => start!(create),
+            opcode::FLUSH => start!(flush),
+            opcode::RELEASE => start!(release),
+            opcode::OPENDIR => start!(open_directory),
+            opcode::RELEASEDIR => self.release_directory(call),
+
+            opcode::READ if call.request.pages_to_fill().is_some() => {
+                start!(fill_while_there_is_room)
+            }
+            opcode::READ => start!(read),
+            opcode::WRITE if call.request.is_write_back() => start!(write_back),
+            opcode::WRITE => start!(write),
+            opcode::FSYNC | opcode::FSYNCDIR => start!(sync),
+            opcode::SYNCFS => start!(sync_all),
+            opcode::FALLOCATE => start!(change_space),
+            opcode::LSEEK => start!(seek),
+
+            opcode::GETLK => start!(test_lock),
+            opcode::SETLK | opcode::SETLKW => start!(set_lock),
+
+            // The kernel remembers this, and falls back to its own means.
+            _ => call.fail(Errno::ENOSYS),
+        }
+    }
+
+    /// Drops what has run out. Call about once a second, and only within the lease.
+    pub fn sweep(&self) {
+        self.cache.sweep();
+        self.review_exposure();
+        self.handles.borrow_mut().losses.sweep(|inode| !self.filesystem.is_durable(inode));
+        self.shares.sweep();
+        self.fit_background_limit();
+        self.trails.borrow_mut().sweep();
+        self.sweep_sightings();
+        self.sweep_attempts();
+        self.departures.sweep();
+        self.handles.borrow_mut().killed.retain(|&it| self.cache.machine.turns_of(it).is_some());
+        self.sweep_retries();
+    }
+
+    /// Refuses new calls, lets the others end, takes back all pages, hides the ends of the open files
+    /// and closes them. Requests must still be dispatched meanwhile.
+    pub async fn wind_down(&self) {
+        self.closing.set(true);
+        self.lock_waiters.take();
+        while self.parked_count.get() > 0 {
+            sleep(Duration::from_millis(2)).await;
+        }
+        self.last_call_ended.notify_one();
+        self.cache.recall_all_pages().await;
+        self.cache.link.hide_ends(&self.cache.machine).await;
+        let open = self.handles.borrow_mut().close_all();
+        let pinned = self.retries.take().into_pinned();
+        open.into_iter().chain(pinned).for_each(|inode| self.filesystem.close(inode));
+    }
+
+    pub async fn keep_deadlines(&self, silences: &dyn Fn() -> Silences) -> Infallible {
+        self.deadlines.keep(&self.cache, silences).await
+    }
+
+    /// Once the supervisor has failed the calls in progress, their callers move on. A change that
+    /// went on waiting could then take effect after later ones.
+    pub fn drop_refused_calls(&self) {
+        if self.cache.link.has_refused() {
+            self.deadlines.expire_all();
+        }
+    }
+
+    /// Fails every request in progress.
+    pub fn abandon(&self) -> Walks {
+        self.parked.stop();
+        Walks(self.retries.take(), self.trails.take())
+    }
+
+    /// Most calls are answered from the node's caches, and never become a task.
+    pub(crate) fn start(
+        self: &Rc<Self>,
+        call: Option<(Errand, Timing)>,
+        work: impl Future<Output = ()> + 'static,
+    ) {
+        let (errand, mut timing) = call.unzip();
+        let actor = errand.as_ref().map_or(Actor::Node, |errand| Actor::Call(errand.number));
+        let deadline = timing.as_ref().map_or_else(Deadline::fresh, |it| it.deadline.clone());
+        let mut work = deadline.governs(Box::pin(work));
+        if actor.does(|| work.poll_unpin(&mut Context::from_waker(Waker::noop()))).is_pending() {
+            let (session, listed) = (Rc::clone(self), errand.map(|it| self.observer.park(it)));
+            timing.iter_mut().for_each(Timing::park);
+            self.parked_count.update(|count| count + 1);
+            self.parked.spawn(async move {
+                actor.awaits(work).await;
+                drop((listed, timing));
+                session.parked_count.update(|count| count - 1);
+            });
+        }
+    }
+
+    fn fail(&self, call: &mut Call, failure: Failure) {
+        let errno = match failure {
+            Failure::Errno(errno) => errno,
+            Failure::Filesystem(Error::Stale) => self.explain_stale(call),
+            Failure::Filesystem(error) => {
+                // The call may have taken effect, which the kernel never expects of a failure.
+                if let Error::Unavailable(_) = error {
+                    self.cache.attributes_changed(call.inode);
+                    let opcode = call.request.header.opcode;
+                    tracing::warn!(inode = call.inode.0, opcode, %error, "a call has failed");
+                }
+                Errno::from_raw(error.errno())
+            }
+        };
+        if errno == Errno::EIO {
+            self.observer.note_failed_call();
+        }
+        self.deadlines.note_failure();
+        call.fail(errno);
+    }
+
+    fn forget_many(&self, mut request: Request) {
+        if request.take::<BatchForgetIn>().is_ok() {
+            while let Ok(Forgotten { node, lookups }) = request.take() {
+                self.stand_ins.forget(node);
+                self.cache.forgotten(self.cache.inode_of(node), lookups);
+            }
+        }
+    }
+}

@@ -1,0 +1,294 @@
+//! Serves one client. Each request is a task of its own, and is answered as soon as it is done.
+
+use std::cell::Cell;
+use std::io;
+use std::net::SocketAddr;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::{BufMut, Bytes};
+use glockworks_net::{Admission, NetError, Outbox, SharedStream, Stream};
+use glockworks_runtime::{Instant, Meter, next_turn, now, spawn, timeout, when_woken};
+use tokio::net::TcpStream;
+use tokio::sync::Notify;
+
+use super::access::Gate;
+use super::buffer::Buffer;
+use super::burst::Burst;
+use super::export::Export;
+use super::loops::{Loops, Message};
+use super::negotiation::{Choice, answer_attach, negotiate};
+use glockworks_disk::Key;
+use glockworks_disk::extents::{Content, split};
+use glockworks_disk::nbd::{self, Reply, Request, command, command_flag};
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A connection is not read while its requests and replies hold this much memory. It is well above
+/// our own client's window, so a short write always gets in.
+const MEMORY_LIMIT_BYTES: usize = 64 << 20;
+const REQUEST_OVERHEAD_BYTES: usize = 4096;
+/// After taking on this much work, a connection lets the others on its thread have a turn.
+const TURN_BYTES: usize = 256 << 10;
+const ZEROS_BYTES: u64 = 1 << 20;
+/// A connection moves to another loop while it has no request open. If no such moment comes in this
+/// time, it is not read until one does; but for no longer than this again, since pings wait too.
+const MOVE_PATIENCE: Duration = Duration::from_millis(100);
+const MOVE_RETRY_PAUSE: Duration = Duration::from_secs(1);
+
+/// The event loop that a connection is on.
+pub struct Host {
+    pub export: Arc<Export>,
+    pub loops: Arc<Loops>,
+    pub index: usize,
+}
+
+/// All there is to a connection that has no request open, in a form that can move to another loop.
+pub struct Client {
+    stream: Stream,
+    peer: SocketAddr,
+    gate: Arc<Gate>,
+    history: History,
+    /// Its header has been read, and nothing else done about it.
+    next_request: Option<Request>,
+}
+
+#[derive(Default)]
+struct History {
+    /// The log position that covers every change that this client has been told is complete.
+    written_until: Cell<u64>,
+    burst: Burst,
+}
+
+impl Host {
+    pub async fn welcome(
+        self,
+        socket: std::net::TcpStream,
+        peer: SocketAddr,
+        admission: Admission,
+    ) {
+        let refusals = admission.refusals.clone();
+        match admit(&self.export, socket, admission).await {
+            Ok(Some((stream, gate))) => {
+                let history = History::default();
+                self.serve(Client { stream, peer, gate, history, next_request: None }).await;
+            }
+            Ok(None) => {}
+            Err(error) => refusals.log(peer, &error),
+        }
+    }
+
+    /// Until the connection ends, or moves to another loop.
+    pub async fn serve(self, client: Client) {
+        let Client { mut stream, peer, gate, history, next_request } = client;
+        let connection = Rc::new(Connection {
+            host: self,
+            gate,
+            history,
+            link: stream.socket().meter().clone(),
+            outbox: Outbox::default(),
+            open_bytes: Cell::new(0),
+            memory_freed: Notify::new(),
+        });
+        let shared = SharedStream::new(&mut stream);
+        let on_progress = || connection.memory_freed.notify_waiters();
+        let outcome = tokio::select! {
+            biased;
+            // First, so that a client that has been hung up on is sent nothing more.
+            () = when_woken(connection.gate.hung_up()) => Ok(None),
+            outcome = connection.outbox.write_to(&shared, on_progress) => outcome.map(|()| None),
+            outcome = when_woken(connection.receive(&shared, next_request)) => outcome.map(Some),
+        };
+        match outcome {
+            Ok(next_request @ Some(_)) => {
+                let Connection { host, gate, history, .. } =
+                    Rc::into_inner(connection).expect("it moves only with no request open");
+                let home = host.loops.home(gate.id);
+                let client = Client { stream, peer, gate, history, next_request };
+                host.loops.send(home, Message::Moved(client));
+            }
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                tracing::warn!(%peer, %error, "closing a connection");
+            }
+            outcome => tracing::debug!(%peer, ?outcome, "a connection ended"),
+        }
+    }
+}
+
+async fn admit(
+    export: &Export,
+    socket: std::net::TcpStream,
+    admission: Admission,
+) -> Result<Option<(Stream, Arc<Gate>)>, NetError> {
+    let socket = TcpStream::from_std(socket)?;
+    let negotiated =
+        timeout(HANDSHAKE_TIMEOUT, admission.shake_hands(negotiate(export, socket))).await;
+    let (mut stream, choice) =
+        negotiated.map_err(|_| io::Error::from(io::ErrorKind::TimedOut))??;
+    let gate = match choice {
+        Choice::Standard => export.access.open_gate(None),
+        Choice::Attach(attach) => answer_attach(export, &mut stream, &attach).await?,
+        Choice::Leave => return Ok(None),
+    };
+    Ok(Some((stream, gate)))
+}
+
+struct Connection {
+    host: Host,
+    gate: Arc<Gate>,
+    history: History,
+    link: Meter,
+    outbox: Outbox,
+    /// Memory held by requests that are not yet answered.
+    open_bytes: Cell<usize>,
+    memory_freed: Notify,
+}
+
+impl Connection {
+    /// Returns when the connection is ready to move, with the request to carry on from.
+    async fn receive(
+        self: &Rc<Self>,
+        mut stream: &SharedStream<'_>,
+        mut next_request: Option<Request>,
+    ) -> io::Result<Request> {
+        let (mut turn_bytes, mut move_by) = (0, None);
+        loop {
+            let request = match next_request.take() {
+                Some(request) => request,
+                None => Request::read(&mut stream).await?,
+            };
+            if self.is_ready_to_move(&mut move_by).await {
+                return Ok(request);
+            }
+            if request.command == command::DISCONNECT {
+                self.wait_until(|| self.open_bytes.get() == 0).await;
+                self.outbox.finish();
+                return std::future::pending().await;
+            }
+            let transfers =
+                matches!(request.command, command::READ | command::WRITE | command::PING);
+            let transfer_bytes = if transfers { request.length } else { 0 };
+            nbd::require(transfer_bytes <= nbd::MAX_PAYLOAD_BYTES, "an oversized request")?;
+            let mut payload = Bytes::new();
+            if matches!(request.command, command::WRITE | command::PING) {
+                let mut buffer = Buffer::new(request.length as usize);
+                stream.read_payload(&mut &mut buffer[..], || ()).await?;
+                payload = buffer.freeze();
+            }
+
+            let cost = transfer_bytes as usize + REQUEST_OVERHEAD_BYTES;
+            self.open_bytes.set(self.open_bytes.get() + cost);
+            // The task outlives the socket: a change must never be abandoned half way.
+            spawn(Rc::clone(self).answer(request, payload, cost));
+            if request.command == command::REGISTER {
+                // The requests behind it count on the key.
+                self.wait_until(|| self.open_bytes.get() == 0).await;
+            }
+
+            turn_bytes += cost;
+            if turn_bytes >= TURN_BYTES {
+                turn_bytes = 0;
+                next_turn().await;
+            }
+            self.wait_until(|| {
+                self.open_bytes.get() + self.outbox.queued_bytes() < MEMORY_LIMIT_BYTES
+            })
+            .await;
+        }
+    }
+
+    async fn is_ready_to_move(&self, move_by: &mut Option<Instant>) -> bool {
+        let is_idle = || self.open_bytes.get() == 0 && self.outbox.queued_bytes() == 0;
+        if self.host.loops.home(self.gate.id) == self.host.index {
+            *move_by = None;
+            return false;
+        }
+        if *move_by.get_or_insert(now() + MOVE_PATIENCE) <= now() {
+            // A slow disk or a client that does not read only puts the move off.
+            let _ = timeout(MOVE_PATIENCE, self.wait_until(is_idle)).await;
+            *move_by = Some(now() + MOVE_RETRY_PAUSE);
+        }
+        is_idle()
+    }
+
+    async fn wait_until(&self, condition: impl Fn() -> bool) {
+        while !condition() {
+            self.memory_freed.notified().await;
+        }
+    }
+
+    async fn answer(self: Rc<Self>, request: Request, payload: Bytes, cost: usize) {
+        let meter = self.host.export.meters.of_loop(self.host.index);
+        meter.begin();
+        let (error, payload) = match self.perform(request, payload).await {
+            Ok(payload) => (0, payload),
+            Err(code) => (code, Bytes::new()),
+        };
+        meter.end(&request, error);
+        let reply = Reply {
+            error,
+            cookie: request.cookie,
+            position: self.host.export.volume.witness().position,
+            payload_bytes: payload.len() as u32,
+        };
+        self.outbox.append(|buffer| reply.encode(self.gate.is_attached(), buffer));
+        self.outbox.push(payload);
+        self.open_bytes.set(self.open_bytes.get() - cost);
+        self.memory_freed.notify_waiters();
+    }
+
+    async fn perform(&self, request: Request, payload: Bytes) -> Result<Bytes, u32> {
+        let (export, gate) = (&self.host.export, &self.gate);
+        let Request { offset, length, flags, .. } = request;
+        let end = offset.saturating_add(length.into());
+        let inside = length > 0 && end <= export.volume.size_bytes();
+        match request.command {
+            command::READ if inside => return export.read(gate, offset, length as usize).await,
+            command::WRITE if inside => self.change(offset, Content::Data(payload), flags).await?,
+            command::WRITE_ZEROES if inside && flags & command_flag::NO_HOLE != 0 => {
+                for part in split(offset..end, ZEROS_BYTES) {
+                    let mut zeros = Buffer::new((part.end - part.start) as usize);
+                    zeros.fill(0);
+                    self.change(part.start, Content::Data(zeros.freeze()), flags).await?;
+                }
+            }
+            command::TRIM | command::WRITE_ZEROES if inside => {
+                self.change(offset, Content::Zeros(length.into()), flags).await?;
+            }
+            command::FLUSH => export.flush(gate, self.history.written_until.get()).await?,
+            _ if !gate.is_attached() => return Err(nbd::error::INVALID),
+            command::REGISTER => export.register(gate, Key(offset)).await?,
+            command::PREEMPT => export.preempt(gate, Key(offset)).await?,
+            command::LIST_KEYS => {
+                let keys = export.access.keys().await;
+                gate.check()?;
+                return Ok(keys.iter().flat_map(|key| key.0.to_be_bytes()).collect());
+            }
+            command::GROW => export.grow(gate, offset).await?,
+            command::HEADROOM => {
+                let fields = export.volume.headroom().into_iter();
+                let fields = fields.flat_map(|it| [it.free_bytes, it.stored_bytes, it.total_bytes]);
+                return Ok(fields.flat_map(u64::to_be_bytes).collect());
+            }
+            command::PING => {
+                self.link.end_crawl();
+                let (reading, mut answer) = (self.link.read().unwrap_or_default(), Vec::new());
+                answer.put_u32(reading.delivered_packets);
+                answer.put_u32(reading.lost_packets);
+                answer.put_u64(reading.delivered_bytes);
+                answer.put_slice(&payload);
+                return Ok(answer.into());
+            }
+            _ => return Err(nbd::error::INVALID),
+        }
+        Ok(Bytes::new())
+    }
+
+    async fn change(&self, offset: u64, content: Content, flags: u16) -> Result<(), u32> {
+        let forced = flags & command_flag::FORCE != 0;
+        let route = self.history.burst.route(&content, now());
+        let position = self.host.export.change(&self.gate, offset, content, forced, route).await?;
+        self.history.written_until.set(self.history.written_until.get().max(position));
+        Ok(())
+    }
+}

@@ -1,0 +1,237 @@
+//! The write-ahead log, which turns every client's flush into a share of one sequential write.
+//!
+//! Event loops copy records into the open batch. One thread writes batches out, back to back while
+//! anyone is waiting. Another makes checkpoints, which free the ring.
+
+use std::mem;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use parking_lot::{Condvar, Mutex};
+use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
+
+use super::ring::{Cursor, HEADER_BYTES, Record, Ring};
+use crate::buffer::{ALIGNMENT, Buffer};
+use crate::error::crash;
+use crate::host::checksum;
+
+/// The room that each lane has in batches not yet written. It bounds how long one commit takes.
+const LANE_BYTES: [usize; 2] = [4 << 20, 1 << 20];
+const BATCH_BYTES: usize = LANE_BYTES[0] + LANE_BYTES[1] + 2 * ALIGNMENT;
+/// A batch this long is written even if nobody is waiting for it.
+const FULL_BATCH_BYTES: usize = 512 << 10;
+/// A checkpoint syncs every file, however little each has to write, so rare ones are cheaper. This
+/// much leaves it time to finish before the ring fills.
+const CHECKPOINT_AFTER_SIXTEENTHS: u64 = 3;
+const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    /// Held back when the ring is three quarters full.
+    Bulk,
+    /// For leases, journal records and fencing, which must not wait for a checkpoint.
+    Urgent,
+}
+
+/// Room for one record in the open batch.
+pub struct Room<'a> {
+    lane: Lane,
+    permit: SemaphorePermit<'a>,
+}
+
+pub struct Log {
+    ring: Ring,
+    run_id: u64,
+    lanes: [Semaphore; 2],
+    durable: AtomicU64,
+    state: Mutex<State>,
+    wake_writer: Condvar,
+    wake_checkpointer: Condvar,
+}
+
+struct State {
+    batch: Buffer,
+    batch_start: u64,
+    /// By lane. Their sum is the batch's length.
+    batch_bytes: [usize; 2],
+    /// Those that wait for the open batch, and for the one being written.
+    waiting: Vec<oneshot::Sender<()>>,
+    waiting_for_write: Vec<oneshot::Sender<()>>,
+    /// Bulk room that has been written out, but not given back for want of space in the ring.
+    withheld_bytes: usize,
+    checkpoint: u64,
+    stopped: bool,
+}
+
+impl State {
+    fn length(&self) -> usize {
+        self.batch_bytes.iter().sum()
+    }
+
+    fn padded_length(&self) -> usize {
+        (self.length() + HEADER_BYTES).next_multiple_of(ALIGNMENT)
+    }
+
+    fn is_due(&self) -> bool {
+        !self.waiting.is_empty() || self.length() >= FULL_BATCH_BYTES
+    }
+}
+
+impl Log {
+    /// `start` must be the ring's saved checkpoint.
+    pub fn new(ring: Ring, start: Cursor) -> Self {
+        Self {
+            ring,
+            run_id: start.run_id,
+            lanes: LANE_BYTES.map(Semaphore::new),
+            durable: AtomicU64::new(start.position),
+            state: Mutex::new(State {
+                batch: Buffer::new(BATCH_BYTES),
+                batch_start: start.position,
+                batch_bytes: [0; 2],
+                waiting: Vec::new(),
+                waiting_for_write: Vec::new(),
+                withheld_bytes: 0,
+                checkpoint: start.position,
+                stopped: false,
+            }),
+            wake_writer: Condvar::new(),
+            wake_checkpointer: Condvar::new(),
+        }
+    }
+
+    pub fn durable(&self) -> u64 {
+        self.durable.load(Ordering::Acquire)
+    }
+
+    pub async fn reserve(&self, lane: Lane, record: &Record<'_>) -> Room<'_> {
+        let permit = self.lanes[lane as usize].acquire_many(record.encoded_bytes() as u32).await;
+        Room { lane, permit: permit.expect("lanes are never closed") }
+    }
+
+    /// Returns the position just after the record. The change must already have been applied to
+    /// the files, since a checkpoint takes it that syncing them covers every record so far.
+    pub fn append(&self, room: Room<'_>, record: &Record<'_>) -> u64 {
+        let data_checksum = checksum(record.data());
+        room.permit.forget();
+        let mut state = self.state.lock();
+        let length = state.length();
+        let at = Cursor { run_id: self.run_id, position: state.batch_start + length as u64 };
+        record.encode(at, data_checksum, &mut state.batch[length..]);
+        state.batch_bytes[room.lane as usize] += record.encoded_bytes();
+        if state.is_due() {
+            self.wake_writer.notify_one();
+        }
+        at.position + record.encoded_bytes() as u64
+    }
+
+    /// Waits until all before `position` is durable.
+    pub async fn commit(&self, position: u64) {
+        let (waiter, written) = oneshot::channel();
+        {
+            let mut state = self.state.lock();
+            if position <= self.durable() {
+                return;
+            } else if position <= state.batch_start {
+                state.waiting_for_write.push(waiter);
+            } else {
+                state.waiting.push(waiter);
+                self.wake_writer.notify_one();
+            }
+        }
+        written.await.expect("the log outlives those who use it");
+    }
+
+    /// Ends both threads, and writes nothing more: stopping is no different from a crash.
+    pub fn stop(&self) {
+        self.state.lock().stopped = true;
+        self.wake_writer.notify_one();
+        self.wake_checkpointer.notify_one();
+    }
+
+    pub fn run_writer(&self) {
+        let mut batch = Buffer::new(BATCH_BYTES);
+        loop {
+            let mut state = self.state.lock();
+            self.wake_writer.wait_while(&mut state, |state| {
+                let end = state.batch_start + state.padded_length() as u64;
+                let fits = end - state.checkpoint <= self.ring.capacity;
+                !(state.stopped || state.is_due() && fits)
+            });
+            if state.stopped {
+                return;
+            }
+            let (start, used, length) = (state.batch_start, state.length(), state.padded_length());
+            let [bulk_bytes, urgent_bytes] = mem::take(&mut state.batch_bytes);
+            mem::swap(&mut batch, &mut state.batch);
+            state.batch_start += length as u64;
+            state.waiting_for_write = mem::take(&mut state.waiting);
+            drop(state);
+
+            let padding = Record::Padding { length: (length - used - HEADER_BYTES) as u32 };
+            let at = Cursor { run_id: self.run_id, position: start + used as u64 };
+            padding.encode(at, checksum(&[]), &mut batch[used..]);
+            if let Err(error) = self.ring.write(start, &batch[..length]) {
+                crash("writing its log", &error);
+            }
+
+            let mut state = self.state.lock();
+            self.durable.store(start + length as u64, Ordering::Release);
+            let waiters = mem::take(&mut state.waiting_for_write);
+            state.withheld_bytes += bulk_bytes;
+            self.give_back_room(&mut state);
+            if self.is_checkpoint_due(&state) {
+                self.wake_checkpointer.notify_one();
+            }
+            drop(state);
+            self.lanes[Lane::Urgent as usize].add_permits(urgent_bytes);
+            for waiter in waiters {
+                // The client may have gone.
+                let _ = waiter.send(());
+            }
+        }
+    }
+
+    /// `sync` makes the files durable, and is told whether to hurry. `retire` is told the position
+    /// that replay now starts from.
+    pub fn run_checkpointer(
+        &self,
+        sync: impl Fn(bool) -> std::io::Result<()>,
+        retire: impl Fn(u64),
+    ) {
+        loop {
+            let mut state = self.state.lock();
+            let not_yet = |state: &mut State| !state.stopped && !self.is_checkpoint_due(state);
+            self.wake_checkpointer.wait_while_for(&mut state, not_yet, CHECKPOINT_INTERVAL);
+            let position = self.durable();
+            if state.stopped {
+                return;
+            } else if position == state.checkpoint {
+                continue;
+            }
+            let hurry = position - state.checkpoint > self.ring.capacity / 4;
+            drop(state);
+
+            let start = Cursor { run_id: self.run_id, position };
+            if let Err(error) = sync(hurry).and_then(|()| self.ring.save_checkpoint(start)) {
+                crash("syncing its files", &error);
+            }
+            retire(position);
+
+            let mut state = self.state.lock();
+            state.checkpoint = position;
+            self.give_back_room(&mut state);
+            self.wake_writer.notify_one();
+        }
+    }
+
+    fn is_checkpoint_due(&self, state: &State) -> bool {
+        self.durable() - state.checkpoint >= self.ring.capacity / 16 * CHECKPOINT_AFTER_SIXTEENTHS
+    }
+
+    fn give_back_room(&self, state: &mut State) {
+        if self.durable() - state.checkpoint <= self.ring.capacity / 4 * 3 {
+            self.lanes[Lane::Bulk as usize].add_permits(mem::take(&mut state.withheld_bytes));
+        }
+    }
+}

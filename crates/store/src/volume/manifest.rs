@@ -1,0 +1,94 @@
+//! A disk's identity, shape and history. Its file is written last when a disk is created.
+
+use serde::{Deserialize, Serialize};
+
+use crate::StoreError;
+use glockworks_disk::nbd::{Refusal, SECTOR_BYTES, Witness};
+
+const FORMAT_VERSION: u32 = 1;
+/// ext4 lets one buffered or allocating write into a file at a time, and a checkpoint syncs one
+/// file at a time; both go better with many.
+const MANY_FILES: u64 = 64;
+const SMALLEST_FILE_BYTES: u64 = 64 << 20;
+/// Half of ext4's limit.
+const LARGEST_FILE_BYTES: u64 = 8 << 40;
+const SMALLEST_LOG_BYTES: u64 = 32 << 20;
+const LARGEST_LOG_BYTES: u64 = 256 << 20;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Manifest {
+    version: u32,
+    store_id: u128,
+    pub size_bytes: u64,
+    pub file_count: u64,
+    pub log_bytes: u64,
+    runs: Vec<Run>,
+}
+
+/// One start of the store. A counter alone could not expose an old copy, since new clients might
+/// push it past what the old ones remember; but the copy's runs fork from the original's.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Run {
+    id: u64,
+    /// Where the run before it was found to have ended.
+    inherited: u64,
+}
+
+impl Manifest {
+    pub fn new(size_bytes: u64) -> Self {
+        let file_count = size_bytes.div_ceil(SMALLEST_FILE_BYTES).min(MANY_FILES);
+        Self {
+            version: FORMAT_VERSION,
+            store_id: rand::random(),
+            size_bytes,
+            file_count: file_count.max(size_bytes.div_ceil(LARGEST_FILE_BYTES)),
+            log_bytes: (size_bytes / 256)
+                .clamp(SMALLEST_LOG_BYTES, LARGEST_LOG_BYTES)
+                .next_power_of_two(),
+            runs: vec![Run { id: rand::random(), inherited: 0 }],
+        }
+    }
+
+    /// The number of files decides where each byte lives, so it stays.
+    pub fn grown_to(&self, size_bytes: u64) -> Result<Self, StoreError> {
+        let limit = self.file_count.saturating_mul(LARGEST_FILE_BYTES);
+        if size_bytes > limit {
+            Err(StoreError::TooLarge(limit))
+        } else if !size_bytes.is_multiple_of(SECTOR_BYTES as u64) {
+            Err(StoreError::BadSize(size_bytes))
+        } else {
+            Ok(Self { size_bytes, ..self.clone() })
+        }
+    }
+
+    pub fn is_readable(&self) -> bool {
+        self.version == FORMAT_VERSION
+    }
+
+    /// Whether a log that `run_id` wrote up to `end` is the one that goes with this manifest.
+    pub fn matches_log(&self, run_id: u64, end: u64) -> bool {
+        self.runs.iter().any(|run| run.id == run_id)
+            && self.runs.iter().all(|run| run.inherited <= end)
+    }
+
+    pub fn begin_run(&mut self, inherited: u64) {
+        self.runs.push(Run { id: rand::random(), inherited });
+    }
+
+    pub fn witness(&self, position: u64) -> Witness {
+        let last = self.runs.len() - 1;
+        let run_id = self.runs[last].id;
+        Witness { store_id: self.store_id, run_number: last as u64, run_id, position }
+    }
+
+    /// Checks that all that a client has seen lies in this disk's past.
+    pub fn account_for(&self, seen: Witness, durable: u64) -> Result<(), Refusal> {
+        if seen.store_id != self.store_id {
+            return Err(Refusal::DifferentDisk);
+        }
+        let mut runs = self.runs.iter().skip(seen.run_number as usize);
+        let known = runs.next().is_some_and(|run| run.id == seen.run_id);
+        let end = runs.next().map_or(durable, |next| next.inherited);
+        if known && seen.position <= end { Ok(()) } else { Err(Refusal::OldCopy) }
+    }
+}
