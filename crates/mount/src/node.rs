@@ -4,6 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::FutureExt;
+use futures::future::LocalBoxFuture;
 use glockworks_cluster::{
     Environment, JoinError, Member, MemberSettings, RecordLocks, SHUNNED_SLOTS_MAX, Silences,
 };
@@ -37,7 +38,16 @@ pub struct NodeSettings {
 
 /// Joins, mounts and serves, and rejoins whenever the node is fenced. Stops cleanly on `SIGTERM`,
 /// `SIGINT` or an unmount. Call on the main thread.
-pub async fn run(environment: &Environment, mut settings: NodeSettings) -> Result<(), MountError> {
+// A future's code is generated in the crate that polls it. Boxed here, the node is compiled once.
+#[inline(never)]
+pub fn run(
+    environment: &Environment,
+    settings: NodeSettings,
+) -> LocalBoxFuture<'_, Result<(), MountError>> {
+    Box::pin(live(environment, settings))
+}
+
+async fn live(environment: &Environment, mut settings: NodeSettings) -> Result<(), MountError> {
     settings.member.locks.max_cached_locks = settings.filesystem.cached_locks();
     let mut terminate = signal(SignalKind::terminate()).map_err(MountError::Signals)?;
     let mut interrupt = signal(SignalKind::interrupt()).map_err(MountError::Signals)?;
