@@ -168,7 +168,7 @@ impl Geometry {
             .map_err(|problem| place.damage(problem))
     }
 
-    fn check_header(&self, block: &[u8], place: Place) -> Check {
+    pub(crate) fn check_header(&self, block: &[u8], place: Place) -> Check {
         require(block.len() == self.length_of(place.kind), "wrong length")?;
         let header = Header::view(block);
         require(header.magic == place.kind.magic(), WRONG_MAGIC)?;

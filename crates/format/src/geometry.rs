@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use crate::group::{GROUP_BLOCKS_MAX, GROUP_INODES_MAX};
 use crate::inode::{self, SECTOR_NUMBER_BITS};
-use crate::{BlockKind, GroupMap, Place, Run, Tree};
+use crate::{BlockKind, FORMAT_VERSION, Features, GroupMap, Place, Run, Tree};
 
 pub const BLOCK_BYTES: u64 = 4096;
 const MIB: u64 = 1 << 20;
@@ -43,8 +43,21 @@ pub enum LayoutError {
     Groups,
 }
 
+/// Only an upgrade ever sees a geometry of an earlier format, and it only reads such a volume.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u32)]
+pub(crate) enum Format {
+    /// No witnesses, journals without a copy, and trees without stamps.
+    First = 1,
+    /// Witnesses only for groups, and journals without a copy.
+    Third = 3,
+    Current = FORMAT_VERSION,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Geometry {
+    pub(crate) format: Format,
+    pub(crate) features: Features,
     pub(crate) volume_id: u64,
     /// Of the one cluster whose locks cover the volume.
     pub(crate) cluster_id: u128,
@@ -78,6 +91,8 @@ impl Geometry {
             layout.slots.unwrap_or((disk_bytes / (256 * MIB)).clamp(fewest_slots, 1024) as u32);
         let journal_share = disk_bytes / 32 / u64::from(slots.max(1)) / MIB;
         let mut geometry = Self {
+            format: Format::Current,
+            features: Features::default(),
             volume_id,
             cluster_id: 0,
             repair_stamp: 0,
@@ -182,6 +197,14 @@ impl Geometry {
         self.volume_id.wrapping_add(self.repair_stamp.into())
     }
 
+    pub fn features(&self) -> Features {
+        self.features
+    }
+
+    pub fn with_features(self, features: Features) -> Self {
+        Self { features, ..self }
+    }
+
     pub fn volume_id(&self) -> u64 {
         self.volume_id
     }
@@ -253,13 +276,14 @@ impl Geometry {
 
     /// How far the copy of a journal's header and ring is from them.
     pub fn journal_half_bytes(&self) -> u64 {
-        self.journal_bytes / 2
+        // A journal of an earlier format is its own copy.
+        if self.format == Format::Current { self.journal_bytes / 2 } else { 0 }
     }
 
     /// How much of each half of its journal a writer uses, for the header and the ring.
     pub fn ring_bytes(&self) -> u64 {
         let limit = if self.has_short_ring { SHORT_RING_BYTES } else { u64::MAX };
-        self.journal_half_bytes().min(limit)
+        (self.journal_bytes - self.journal_half_bytes()).min(limit)
     }
 
     /// For a writer whose disk may lack the storage for a whole journal.
@@ -307,13 +331,18 @@ impl Geometry {
         u64::from(self.group_blocks) * BLOCK_BYTES
     }
 
-    fn group_address(&self, group: u32) -> u64 {
+    pub(crate) fn group_address(&self, group: u32) -> u64 {
         self.groups_start() + u64::from(group) * self.group_bytes()
     }
 
     fn inode_table_blocks(&self) -> u64 {
         // The group's witness follows the inodes, and theirs follow that.
-        self.sectors(2 * self.inodes_per_group() + 1).div_ceil(BLOCK_BYTES)
+        let witnesses = match self.format {
+            Format::First => 0,
+            Format::Third => 1,
+            Format::Current => 1 + self.inodes_per_group(),
+        };
+        self.sectors(self.inodes_per_group() + witnesses).div_ceil(BLOCK_BYTES)
     }
 
     pub fn group_place(&self, group: u32) -> Place {

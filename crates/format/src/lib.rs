@@ -9,6 +9,7 @@
 
 mod bitmap;
 mod block;
+mod features;
 mod fsck;
 mod geometry;
 mod group;
@@ -22,10 +23,12 @@ mod repair;
 mod superblock;
 mod tool_key;
 mod tree;
+mod upgrade;
 mod volume;
 mod witness;
 
 pub use block::{BlockKind, Damage, Header, Place, seal};
+pub use features::Features;
 pub use fsck::{Problem, ProblemClass, Progress, Report, fsck};
 pub use geometry::{BLOCK_BYTES, CLUSTER_AREA, Geometry, Layout, LayoutError};
 pub use group::{GroupHeader, Run};
@@ -40,7 +43,10 @@ pub use items::{
 pub use journal::{Replayed, replay};
 pub use mkfs::{MkfsError, MkfsOptions, check_blank, mkfs};
 pub use repair::{Action, Repair, RepairError, read_cluster_area};
-pub use superblock::{FORMAT_VERSION, SUPERBLOCK_BYTES, SuperblockError};
+pub use superblock::{
+    FORMAT_VERSION, FORMAT_VERSION_WITH_FEATURES, SUPERBLOCK_BYTES, SuperblockError,
+};
 pub use tool_key::{ToolKey, fence_tools, is_tool_key};
 pub use tree::{Blocks, BlocksMut, Branch, Key, Tree, VALUE_BYTES_MAX};
+pub use upgrade::{Upgrade, UpgradeError};
 pub use volume::{VolumeError, check_cluster, read_geometry, read_superblock};

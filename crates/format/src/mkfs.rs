@@ -34,6 +34,8 @@ pub struct MkfsOptions {
 pub enum MkfsError {
     #[error("the disk already holds a volume; use --force to destroy it")]
     HoldsVolume,
+    #[error("{0}. To destroy the volume instead, use --force")]
+    HoldsOlderVolume(SuperblockError),
     #[error("the disk holds data that is not a Glockworks volume; use --force to destroy it")]
     HoldsOtherData,
     #[error(transparent)]
@@ -49,6 +51,7 @@ pub async fn check_blank(disk: &dyn Disk) -> Result<(), MkfsError> {
         Err(SuperblockError::Blank | SuperblockError::Foreign | SuperblockError::Overwritten) => {
             Err(MkfsError::HoldsOtherData)
         }
+        Err(older @ SuperblockError::Older(_)) => Err(MkfsError::HoldsOlderVolume(older)),
         _ => Err(MkfsError::HoldsVolume),
     }
 }
@@ -92,7 +95,11 @@ pub(crate) async fn empty_journals(disk: &dyn Disk, geometry: &Geometry) -> Resu
     write_durably(disk, firsts).await
 }
 
-fn sealed_sectors(geometry: &Geometry, count: u32, fill: impl Fn(u32, &mut [u8])) -> Bytes {
+pub(crate) fn sealed_sectors(
+    geometry: &Geometry,
+    count: u32,
+    fill: impl Fn(u32, &mut [u8]),
+) -> Bytes {
     let mut bytes = vec![0; count as usize * geometry.sector_bytes()];
     for (index, sector) in (0..).zip(bytes.chunks_mut(geometry.sector_bytes())) {
         fill(index, sector);

@@ -9,9 +9,14 @@ use zerocopy::little_endian::{U32, U64, U128};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use crate::block::{checksum, view, view_mut};
-use crate::{CLUSTER_AREA, Geometry, LayoutError};
+use crate::features::UNFINISHED_UPGRADE;
+use crate::geometry::Format;
+use crate::{CLUSTER_AREA, Features, Geometry, LayoutError};
 
 pub const FORMAT_VERSION: u32 = 4;
+/// The same format, on a volume with any incompatible feature. Release 0.1.0 reads no feature bits,
+/// and is kept out by this number.
+pub const FORMAT_VERSION_WITH_FEATURES: u32 = 5;
 /// How much to read from the start of the disk for [`Geometry::from_superblock`].
 pub const SUPERBLOCK_BYTES: usize = 4096;
 
@@ -39,6 +44,8 @@ struct Superblock {
     under_repair: U32,
     cluster_id: U128,
     repair_stamp: U32,
+    compatible_features: U64,
+    incompatible_features: U64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,13 +77,26 @@ pub enum SuperblockError {
          To format it anew, zero the first 16 MiB and run `glockworks format --force`"
     )]
     Overwritten,
-    #[error("the volume has format {0}, and this program knows only {FORMAT_VERSION}; upgrade it")]
-    Newer(u32),
     #[error(
-        "the volume has format {0}, and this program knows only {FORMAT_VERSION}; \
-         mount it with the program that made it, and copy its files to a new volume"
+        "the volume has format {0}, which this program does not know; install the release of \
+         Glockworks that made it, or a later one"
+    )]
+    UnknownFormat(u32),
+    #[error(
+        "the volume uses features that this program does not know (incompatible bits {0:#x}); \
+         install a later release of Glockworks"
+    )]
+    UnknownFeatures(u64),
+    #[error(
+        "the volume has format {0}, of an earlier release; unmount it everywhere, stop the masters \
+         and any block store, and run `glockworks upgrade`"
     )]
     Older(u32),
+    #[error(
+        "the disk holds an unfinished copy of an earlier release's volume; run `glockworks upgrade` \
+         again, with the configuration that names the earlier volume"
+    )]
+    UnfinishedUpgrade,
     #[error(
         "the superblock has a bad checksum, and no sound copy; restore the volume from a backup"
     )]
@@ -91,20 +111,39 @@ pub enum SuperblockError {
     SectorsTooLarge { volume: u32, disk: u32 },
 }
 
+type Found = Result<(Geometry, Condition), SuperblockError>;
+
 /// What the superblock says, or else its copy.
-pub(crate) async fn read(
-    disk: &dyn Disk,
-) -> Result<Result<(Geometry, Condition), SuperblockError>, DiskError> {
+pub(crate) async fn read(disk: &dyn Disk) -> Result<Found, DiskError> {
+    Ok(read_any(disk).await?.and_then(refuse_if_for_upgrade))
+}
+
+/// The same, but it also takes the volumes that only an upgrade can use.
+pub(crate) async fn read_any(disk: &dyn Disk) -> Result<Found, DiskError> {
     let error = match read_at(disk, 0).await? {
-        Ok(found) => return Ok(Ok(found)),
+        found @ (Ok(_) | Err(SuperblockError::UnknownFeatures(_))) => return Ok(found),
         Err(error) => error,
     };
-    let Ok(copy) = read_at(disk, COPY_ADDRESS).await? else { return Ok(Err(error)) };
+    let copy = match read_at(disk, COPY_ADDRESS).await? {
+        Ok(copy) => copy,
+        unknown @ Err(SuperblockError::UnknownFeatures(_)) => return Ok(unknown),
+        Err(_) => return Ok(Err(error)),
+    };
     if holds_other_data(&disk.read(0, COPY_ADDRESS as usize).await?, &copy.0) {
         return Ok(Err(SuperblockError::Overwritten));
     }
     tracing::error!("the superblock is damaged; using its copy until `glockworks fsck --repair`");
     Ok(Ok(copy))
+}
+
+fn refuse_if_for_upgrade((geometry, condition): (Geometry, Condition)) -> Found {
+    if geometry.format != Format::Current {
+        Err(SuperblockError::Older(geometry.format as u32))
+    } else if geometry.features.incompatible & UNFINISHED_UPGRADE != 0 {
+        Err(SuperblockError::UnfinishedUpgrade)
+    } else {
+        Ok((geometry, condition))
+    }
 }
 
 /// Whether the bytes before the copy say anything that is not ours. Only the superblock's fields
@@ -120,10 +159,7 @@ fn holds_other_data(start: &[u8], copy: &Geometry) -> bool {
     varied.flatten().filter(|&&byte| byte != 0).count() > 1
 }
 
-pub(crate) async fn read_at(
-    disk: &dyn Disk,
-    address: u64,
-) -> Result<Result<(Geometry, Condition), SuperblockError>, DiskError> {
+pub(crate) async fn read_at(disk: &dyn Disk, address: u64) -> Result<Found, DiskError> {
     Ok(Geometry::with_condition(&disk.read(address, SUPERBLOCK_BYTES).await?))
 }
 
@@ -143,10 +179,11 @@ impl Condition {
 
 impl Geometry {
     pub fn from_superblock(bytes: &[u8]) -> Result<Self, SuperblockError> {
-        Self::with_condition(bytes).and_then(|(geometry, condition)| condition.admit(geometry))
+        let (geometry, condition) = Self::with_condition(bytes).and_then(refuse_if_for_upgrade)?;
+        condition.admit(geometry)
     }
 
-    fn with_condition(bytes: &[u8]) -> Result<(Self, Condition), SuperblockError> {
+    fn with_condition(bytes: &[u8]) -> Found {
         if bytes.iter().all(|&byte| byte == 0) {
             return Err(SuperblockError::Blank);
         }
@@ -155,16 +192,26 @@ impl Geometry {
         }
         let stored: &Superblock = view(bytes);
         // Before the checksum, which a later format may work out differently.
-        if stored.format_version > FORMAT_VERSION {
-            return Err(SuperblockError::Newer(stored.format_version.get()));
-        }
+        let format = match stored.format_version.get() {
+            1 => Format::First,
+            3 => Format::Third,
+            FORMAT_VERSION | FORMAT_VERSION_WITH_FEATURES => Format::Current,
+            other => return Err(SuperblockError::UnknownFormat(other)),
+        };
         if stored.checksum != checksum(&bytes[..CHECKED_BYTES]) {
             return Err(SuperblockError::Checksum);
         }
-        if stored.format_version < FORMAT_VERSION {
-            return Err(SuperblockError::Older(stored.format_version.get()));
+        let features = Features {
+            compatible: stored.compatible_features.get(),
+            incompatible: stored.incompatible_features.get(),
+        };
+        // Before the geometry, to which a feature may give another meaning.
+        if features.unknown_incompatible() != 0 {
+            return Err(SuperblockError::UnknownFeatures(features.unknown_incompatible()));
         }
         let geometry = Self {
+            format,
+            features,
             volume_id: stored.volume_id.get(),
             cluster_id: stored.cluster_id.get(),
             repair_stamp: stored.repair_stamp.get(),
@@ -203,11 +250,13 @@ impl Geometry {
     }
 
     pub(crate) fn superblock_in(&self, condition: Condition) -> Vec<u8> {
+        let Features { compatible, incompatible } = self.features;
+        let version = if incompatible == 0 { FORMAT_VERSION } else { FORMAT_VERSION_WITH_FEATURES };
         let mut bytes = vec![0; SUPERBLOCK_BYTES];
         *view_mut(&mut bytes) = Superblock {
             magic: MAGIC,
             checksum: 0.into(),
-            format_version: FORMAT_VERSION.into(),
+            format_version: version.into(),
             sector_bytes: self.sector_bytes.into(),
             volume_id: self.volume_id.into(),
             journal_bytes: self.journal_bytes.into(),
@@ -219,6 +268,8 @@ impl Geometry {
             under_repair: (condition as u32).into(),
             cluster_id: self.cluster_id.into(),
             repair_stamp: self.repair_stamp.into(),
+            compatible_features: compatible.into(),
+            incompatible_features: incompatible.into(),
         };
         let sum = checksum(&bytes[..CHECKED_BYTES]);
         view_mut::<Superblock>(&mut bytes).checksum.set(sum);

@@ -44,11 +44,13 @@ pub async fn read_geometry(disk: &dyn Disk) -> Result<Geometry, VolumeError> {
 }
 
 /// Refuses the volume of another cluster, whose nodes take locks that this one knows nothing of.
-/// So it does one that may be another program's by now. A superblock that cannot be read names none.
+/// So it does one that may be another program's by now, or a later release's. A superblock that cannot be read names none.
 pub async fn check_cluster(disk: &dyn Disk, ours: u128) -> Result<(), VolumeError> {
     match superblock::read(disk).await?.map(|(geometry, _)| geometry.cluster_id) {
         Ok(theirs) if theirs != ours => Err(SuperblockError::OtherCluster { ours, theirs }.into()),
-        Err(error @ SuperblockError::Overwritten) => Err(error.into()),
+        Err(error @ (SuperblockError::Overwritten | SuperblockError::UnknownFeatures(_))) => {
+            Err(error.into())
+        }
         Ok(_) | Err(_) => Ok(()),
     }
 }

@@ -13,14 +13,14 @@ use crate::{Action, FileType, Geometry, Inode, ItemKind, Key, Run, VALUE_BYTES_M
 
 /// Receipts and unsure links are left out: no node that could ask about them is alive.
 #[derive(Default)]
-pub(super) struct Contents {
-    pub(super) sector: Vec<u8>,
+pub(crate) struct Contents {
+    pub(crate) sector: Vec<u8>,
     /// The blocks of its tree as it is on the disk.
     pub(super) nodes: Vec<Run>,
     /// Those that it points to, but that are damaged.
     pub(super) bad_nodes: Vec<Run>,
-    pub(super) entries: BTreeMap<Vec<u8>, Target>,
-    pub(super) extents: Vec<Extent>,
+    pub(crate) entries: BTreeMap<Vec<u8>, Target>,
+    pub(crate) extents: Vec<Extent>,
     /// Extents whose blocks another inode has claimed, and that need a copy.
     pub(super) shared: Vec<Extent>,
     pub(super) inline: Vec<u8>,
@@ -34,8 +34,7 @@ pub(super) struct Contents {
 impl Contents {
     /// Takes a verified inode that has not been freed.
     pub(super) async fn read(volume: Reader<'_>, sector: &[u8]) -> Result<Self, DiskError> {
-        let contents = Self { sector: sector.to_vec(), ..Self::default() };
-        let mut sifter = Sifter { geometry: volume.geometry, contents, attribute: None };
+        let mut sifter = Sifter::new(volume.geometry, sector);
         volume.walk(sector, &mut |met| sifter.meet(met)).await?;
         Ok(sifter.finish())
     }
@@ -55,15 +54,15 @@ impl Contents {
         Self { sector, needs_new_tree: true, ..Self::default() }
     }
 
-    pub(super) fn inode(&self) -> &Inode {
+    pub(crate) fn inode(&self) -> &Inode {
         Inode::view(&self.sector)
     }
 
-    pub(super) fn inode_mut(&mut self) -> &mut Inode {
+    pub(crate) fn inode_mut(&mut self) -> &mut Inode {
         Inode::view_mut(&mut self.sector)
     }
 
-    pub(super) fn file_type(&self) -> FileType {
+    pub(crate) fn file_type(&self) -> FileType {
         self.inode().file_type().expect("a freed inode has no contents")
     }
 
@@ -81,7 +80,7 @@ impl Contents {
         self.needs_new_tree || !self.faults.is_empty()
     }
 
-    pub(super) fn take_actions(&mut self) -> impl Iterator<Item = Action> + use<> {
+    pub(crate) fn take_actions(&mut self) -> impl Iterator<Item = Action> + use<> {
         let id = self.inode().id();
         std::mem::take(&mut self.faults).into_iter().map(move |(description, loses)| Action {
             loses,
@@ -91,15 +90,20 @@ impl Contents {
 }
 
 /// Takes the items of a tree in order.
-struct Sifter<'a> {
+pub(crate) struct Sifter<'a> {
     geometry: &'a Geometry,
     contents: Contents,
     /// The key of an extended attribute's first chunk, and its chunks so far.
     attribute: Option<(u64, Vec<u8>)>,
 }
 
-impl Sifter<'_> {
-    fn meet(&mut self, met: Met<'_>) {
+impl<'a> Sifter<'a> {
+    pub(crate) fn new(geometry: &'a Geometry, sector: &[u8]) -> Self {
+        let contents = Contents { sector: sector.to_vec(), ..Contents::default() };
+        Self { geometry, contents, attribute: None }
+    }
+
+    pub(crate) fn meet(&mut self, met: Met<'_>) {
         match met {
             Met::Item(key, value) => self.add(key, value),
             Met::Node(run) => self.contents.nodes.push(run),
@@ -193,7 +197,7 @@ impl Sifter<'_> {
         }
     }
 
-    fn finish(mut self) -> Contents {
+    pub(crate) fn finish(mut self) -> Contents {
         self.end_attribute();
         let mut contents = self.contents;
         let inode = *contents.inode();

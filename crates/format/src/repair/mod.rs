@@ -35,7 +35,8 @@ use crate::{
     VolumeError, is_tool_key,
 };
 use census::Census;
-use contents::Contents;
+pub(crate) use contents::{Contents, Sifter};
+pub(crate) use rebuild::Room;
 use space::Space;
 
 #[derive(Debug, thiserror::Error)]

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use glockworks_runtime::random;
 
 use super::{Contents, Mender, RepairError, Space};
@@ -9,37 +10,58 @@ use crate::extents::{self, Extent};
 use crate::items::Collision;
 use crate::journal::{RecordBuilder, Ring};
 use crate::{
-    BLOCK_BYTES, Blocks, BlocksMut, Inode, Place, Run, directory, extended_attributes, inline, seal,
+    BLOCK_BYTES, Blocks, BlocksMut, Damage, Geometry, Inode, Place, Run, directory,
+    extended_attributes, inline, seal,
 };
 
+/// Where the nodes of a new tree go.
+pub(crate) trait Room {
+    type Error: From<Damage> + From<Collision>;
+
+    fn allocate_node(&mut self) -> Result<u64, Self::Error>;
+    fn release(&mut self, run: Run);
+}
+
+impl Room for Space {
+    type Error = RepairError;
+
+    fn allocate_node(&mut self) -> Result<u64, RepairError> {
+        Space::allocate_node(self)
+    }
+
+    fn release(&mut self, run: Run) {
+        Space::release(self, run);
+    }
+}
+
 /// The blocks of one tree in the making, by address.
-struct Draft<'a> {
-    space: &'a mut Space,
+struct Draft<'a, R> {
+    room: &'a mut R,
     blocks: BTreeMap<u64, Vec<u8>>,
 }
 
-impl Blocks for Draft<'_> {
-    type Error = RepairError;
+impl<R: Room> Blocks for Draft<'_, R> {
+    type Error = R::Error;
 
-    fn read(&mut self, place: Place) -> Result<&[u8], RepairError> {
+    fn read(&mut self, place: Place) -> Result<&[u8], R::Error> {
         Ok(self.write(place)?)
     }
 }
 
-impl BlocksMut for Draft<'_> {
-    fn write(&mut self, place: Place) -> Result<&mut [u8], RepairError> {
+impl<R: Room> BlocksMut for Draft<'_, R> {
+    fn write(&mut self, place: Place) -> Result<&mut [u8], R::Error> {
         Ok(self.blocks.get_mut(&place.address).expect("a new tree points only at its own nodes"))
     }
 
-    fn allocate(&mut self, _owner: u64) -> Result<u64, RepairError> {
-        let address = self.space.allocate_node()? * BLOCK_BYTES;
+    fn allocate(&mut self, _owner: u64) -> Result<u64, R::Error> {
+        let address = self.room.allocate_node()? * BLOCK_BYTES;
         self.blocks.insert(address, vec![0; BLOCK_BYTES as usize]);
         Ok(address)
     }
 
-    fn free(&mut self, place: Place) -> Result<(), RepairError> {
+    fn free(&mut self, place: Place) -> Result<(), R::Error> {
         self.blocks.remove(&place.address);
-        self.space.release(Run { start: place.address / BLOCK_BYTES, length: 1 });
+        self.room.release(Run { start: place.address / BLOCK_BYTES, length: 1 });
         Ok(())
     }
 }
@@ -55,8 +77,12 @@ impl Mender<'_> {
         for (id, mut contents) in std::mem::take(&mut self.changed) {
             self.copy_shared(&mut contents);
             self.actions.extend(contents.take_actions());
-            let mut sector =
-                if contents.needs_new_tree { self.build_tree(contents)? } else { contents.sector };
+            let mut sector = if contents.needs_new_tree {
+                contents.nodes.iter().for_each(|&run| self.space.release(run));
+                contents.build_tree(self.geometry, &mut self.space, &mut self.writes.nodes)?
+            } else {
+                contents.sector
+            };
             seal(&mut sector);
             self.writes.inodes.push((self.geometry.inode_address(id), sector.into()));
         }
@@ -106,40 +132,46 @@ impl Mender<'_> {
             }
         }
     }
+}
 
-    /// Returns the inode's sector.
-    fn build_tree(&mut self, mut contents: Contents) -> Result<Vec<u8>, RepairError> {
-        let tree = self.geometry.tree(contents.inode().id());
-        let inode = contents.inode_mut();
+impl Contents {
+    /// Adds the new tree's sealed nodes to `writes`, and returns the inode's sector, unsealed.
+    pub(crate) fn build_tree<R: Room>(
+        mut self,
+        geometry: &Geometry,
+        room: &mut R,
+        writes: &mut Vec<(u64, Bytes)>,
+    ) -> Result<Vec<u8>, R::Error> {
+        let tree = geometry.tree(self.inode().id());
+        let inode = self.inode_mut();
         (inode.blocks, inode.entries) = (0.into(), 0.into());
         inode.set_flag(Inode::UNSURE, false);
-        contents.sector[size_of::<Inode>()..].fill(0);
-        contents.nodes.iter().for_each(|&run| self.space.release(run));
+        self.sector[size_of::<Inode>()..].fill(0);
 
-        let blocks = BTreeMap::from([(tree.root().address, contents.sector)]);
-        let mut draft = Draft { space: &mut self.space, blocks };
+        let blocks = BTreeMap::from([(tree.root().address, self.sector)]);
+        let mut draft = Draft { room, blocks };
         // In the order of their keys, which fills each node, so that the old tree's blocks suffice.
-        let volume = self.geometry.volume_id();
-        let mut attributes = Vec::from_iter(&contents.attributes);
+        let volume = geometry.volume_id();
+        let mut attributes = Vec::from_iter(&self.attributes);
         attributes.sort_by_cached_key(|(name, _)| extended_attributes::first_number(volume, name));
-        let mut entries = Vec::from_iter(&contents.entries);
+        let mut entries = Vec::from_iter(&self.entries);
         entries.sort_by_cached_key(|(name, _)| directory::position_of(volume, name));
-        contents.extents.sort_by_key(|extent| extent.logical);
+        self.extents.sort_by_key(|extent| extent.logical);
         for (name, value) in attributes {
             extended_attributes::set(&mut draft, tree, name, value)??;
         }
-        inline::write(&mut draft, tree, &contents.inline)?;
+        inline::write(&mut draft, tree, &self.inline)?;
         for (name, &target) in entries {
             directory::insert(&mut draft, tree, name, target)??;
         }
-        for &extent in &contents.extents {
+        for &extent in &self.extents {
             extents::insert(&mut draft, tree, extent)?;
         }
 
         let sector = draft.blocks.remove(&tree.root().address).expect("the root is never freed");
         for (address, mut node) in draft.blocks {
             seal(&mut node);
-            self.writes.nodes.push((address, node.into()));
+            writes.push((address, node.into()));
         }
         Ok(sector)
     }

@@ -228,7 +228,7 @@ pub(crate) fn check_block(block: &[u8], geometry: &Geometry) -> Check {
 }
 
 fn check(node: Node<'_>, geometry: &Geometry) -> Check {
-    node.check()?;
+    node.check(size_of::<Pointer>())?;
     if node.level() == 0 {
         return node.items().try_for_each(|(key, value)| items::check(key, value, geometry));
     }

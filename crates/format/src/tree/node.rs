@@ -55,7 +55,7 @@ fn offset_position(index: usize) -> usize {
 }
 
 #[derive(Clone, Copy)]
-pub(crate) struct Node<'a>(pub(super) &'a [u8]);
+pub(crate) struct Node<'a>(pub(crate) &'a [u8]);
 
 impl<'a> Node<'a> {
     fn summary(self) -> &'a Summary {
@@ -99,7 +99,7 @@ impl<'a> Node<'a> {
         &self.0[self.offset(index) + CELL_BYTES..][..self.cell(index).value_bytes.into()]
     }
 
-    pub(super) fn pointer(self, index: usize) -> Pointer {
+    pub(crate) fn pointer(self, index: usize) -> Pointer {
         *view(self.value(index))
     }
 
@@ -127,7 +127,7 @@ impl<'a> Node<'a> {
     }
 
     /// Passes only bytes on which no other method, here or in [`NodeMut`], can go wrong.
-    pub(super) fn check(self) -> Check {
+    pub(crate) fn check(self, pointer_bytes: usize) -> Check {
         require(self.level() <= LEVEL_MAX, "the tree is too tall")?;
         let heap_bytes = usize::from(self.summary().heap_bytes);
         require(offset_position(self.count()) + heap_bytes <= self.0.len(), "overfull node")?;
@@ -142,7 +142,7 @@ impl<'a> Node<'a> {
             require(value_bytes <= VALUE_BYTES_MAX && end <= self.0.len(), "overlong item")?;
             require(bitmap::flip_to(&mut taken, start as u64..end as u64, true), "items overlap")?;
             require(index == 0 || self.key(index - 1) < self.key(index), "keys out of order")?;
-            require(self.level() == 0 || value_bytes == size_of::<Pointer>(), "bad pointer")?;
+            require(self.level() == 0 || value_bytes == pointer_bytes, "bad pointer")?;
             live_bytes += end - start;
         }
         require(live_bytes == usize::from(self.summary().live_bytes), "wrong count of bytes")?;

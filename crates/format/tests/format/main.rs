@@ -1,6 +1,7 @@
 //! The format, tested through its public interface.
 
 mod checking;
+mod features;
 mod fuzz;
 mod groups;
 mod growing;
@@ -11,4 +12,5 @@ mod journals;
 mod making;
 mod repairing;
 mod trees;
+mod upgrading;
 mod volume;

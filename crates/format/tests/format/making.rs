@@ -95,7 +95,7 @@ fn a_superblock_that_is_not_ours_is_refused_with_the_reason() {
         Geometry::from_superblock(&bytes).unwrap_err()
     };
     assert_eq!(with_byte(0, b'X'), SuperblockError::Foreign);
-    assert_eq!(with_byte(8, 5), SuperblockError::Newer(5));
+    assert_eq!(with_byte(8, 6), SuperblockError::UnknownFormat(6));
     assert_eq!(with_byte(20, 9), SuperblockError::Checksum);
     assert!(matches!(geometry.fits(1 << 29, 512), Err(SuperblockError::DiskTooSmall { .. })));
     assert!(matches!(geometry.fits(1 << 30, 4096), Err(SuperblockError::SectorsTooLarge { .. })));

@@ -1,0 +1,23 @@
+//! What a volume uses beyond format 4, as bits in its superblock.
+
+/// The bit is set while `glockworks upgrade` fills the disk.
+pub(crate) const UNFINISHED_UPGRADE: u64 = 1;
+
+/// Every incompatible bit that this program knows.
+const KNOWN_INCOMPATIBLE: u64 = UNFINISHED_UPGRADE;
+
+/// Set a feature's bit, durably, before anything that needs it is written.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Features {
+    /// A program that does not know one of these may use and change the volume, and keeps the bit.
+    /// Release 0.1.0 clears them all when it grows or repairs a volume, so that must do no harm.
+    pub compatible: u64,
+    /// A program that does not know one of these refuses the volume.
+    pub incompatible: u64,
+}
+
+impl Features {
+    pub(crate) fn unknown_incompatible(self) -> u64 {
+        self.incompatible & !KNOWN_INCOMPATIBLE
+    }
+}
