@@ -21,7 +21,7 @@ def revert(pieces):
     f = os.open(DISK, os.O_RDWR); libc.fallocate(f, 3, ctypes.c_long(0), ctypes.c_long(1 << 30))
     for start, data in pieces: os.pwrite(f, data, start)
 sh(f"truncate -s 1G {DISK}"); paths = [device() for _ in M]
-assert gw("init", DIR, "--device", paths[0], "--masters", "127.0.0.2", "--etcd", "127.0.0.2").returncode == 0
+assert gw("init", DIR, "--allow-file-leases", "--device", paths[0], "--masters", "127.0.0.2", "--etcd", "127.0.0.2").returncode == 0
 text = open(CONFIG[1]).read().replace('fencing = "reservations"', 'fencing = "agent"').replace('fence_agent = ""', 'fence_agent = "false"')
 text = text.replace("# machines =", "machines = { node-0 = {}, node-1 = {} } #")
 open(CONFIG[1], "w").write(text), os.makedirs(DIR + "/log")

@@ -127,6 +127,11 @@ pub struct Nodes {
     // costs in speed was not measured. Turn it on for an audit, or to see why a lock moves slowly.
     // docs/trace.md describes it.
     pub trace: bool,
+    // This lets a node mount on a machine whose other file systems need leases, as an NFS or Samba
+    // server's do. It gains no speed. It is off because each node can then grant a lease on the
+    // same file. Turn it on only where no program takes one on the volume. `up` does, since it must
+    // not change its machine. See journal/refusing-file-leases.md.
+    pub allow_file_leases: Option<bool>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
@@ -218,7 +223,12 @@ impl Config {
                 memory: Size(2 << 30),
                 hot_policy: HotPolicy::Defer,
             },
-            nodes: Nodes { memory: Size(256 << 20), fence_agent: String::new(), trace: false },
+            nodes: Nodes {
+                memory: Size(256 << 20),
+                fence_agent: String::new(),
+                trace: false,
+                allow_file_leases: Some(false),
+            },
             fence_agent: FenceAgent::default(),
             metrics: Metrics::default(),
             local: None,
@@ -316,6 +326,11 @@ impl Config {
         self.device.as_ref().is_some_and(|device| device.fencing != Fencing::Reservations)
     }
 
+    /// A folder that `up` of 0.1.0 made does not say, and gets what `up` writes now.
+    pub fn allows_file_leases(&self) -> bool {
+        self.nodes.allow_file_leases.unwrap_or(self.local.is_some())
+    }
+
     pub fn disk_has_keys(&self) -> bool {
         self.device.as_ref().is_none_or(|device| device.fencing != Fencing::Agent)
     }
@@ -377,6 +392,7 @@ impl Config {
             node_memory = self.nodes.memory,
             fence_agent = toml::Value::from(self.nodes.fence_agent.as_str()),
             trace = self.nodes.trace,
+            allow_file_leases = self.allows_file_leases(),
             agent_options =
                 table_line("options", &self.fence_agent.options, r#"{ username = "admin" }"#),
             agent_machines = table_line(
@@ -498,6 +514,20 @@ mod tests {
 
         config.fence_agent.options = option("action", "status");
         assert!(config.validate().is_err());
+    }
+
+    #[test]
+    fn a_file_that_is_silent_about_leases_allows_them_only_if_up_made_it() {
+        let folder = tempfile::tempdir().unwrap();
+        let made_by_up = saved(&folder.path().canonicalize().unwrap());
+        let made_by_init = Config { local: None, ..made_by_up.clone() };
+        for (config, allows) in [(made_by_up, true), (made_by_init, false)] {
+            let text = config.commented().replace("allow_file_leases = false", "");
+            fs::write(config.path(), text).unwrap();
+            let old = Config::load(&config.path()).unwrap();
+            assert_eq!((old.nodes.allow_file_leases, old.allows_file_leases()), (None, allows));
+            assert!(old.commented().contains(&format!("allow_file_leases = {allows}")));
+        }
     }
 
     #[test]

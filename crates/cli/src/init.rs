@@ -43,10 +43,15 @@ pub struct Arguments {
     /// Neither encrypt nor authenticate connections
     #[arg(long)]
     no_tls: bool,
+    // `allow_file_leases` in config.rs says what this gains, why it is off, and when to turn it on.
+    /// Mount even where the kernel grants file leases, which can then have a holder on each node
+    #[arg(long)]
+    allow_file_leases: bool,
 }
 
 pub fn run(arguments: &Arguments) -> Result<()> {
-    let Arguments { folder, store, store_folder, device, masters, etcd, size, no_tls } = arguments;
+    let Arguments { folder, store, store_folder, device, masters, etcd, size, no_tls, .. } =
+        arguments;
     let at = |ips: &[IpAddr], port| ips.iter().map(|&ip| SocketAddr::new(ip, port)).collect();
     let mut config = Config::new(folder, at(etcd, ETCD_PORT), at(masters, MASTER_PORT));
     config.store = store.map(|ip| Store { size: *size, ..Store::at((ip, STORE_PORT).into()) });
@@ -55,6 +60,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         store.folder = std::path::absolute(folder)?;
     }
     config.tls = !no_tls;
+    config.nodes.allow_file_leases = Some(arguments.allow_file_leases);
     config.validate()?;
     ensure!(
         !config.path().exists(),

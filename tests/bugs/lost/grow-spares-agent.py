@@ -9,7 +9,7 @@ def device():                                                    # one for each 
     path = sh("losetup -f --show /dev/shm/disk"); os.open(path, os.O_RDONLY); sh(f"losetup -d {path}"); return path
 def daemon(name, *words): subprocess.Popen([BIN, *words], stderr=open(f"{DIR}/log/{name}", "w"), env={**os.environ, "RIG_MARK": name})
 os.umask(0o22); sh("truncate -s 1G /dev/shm/disk"); path, config, other, host = device(), DIR + "/cluster.toml", DIR + "/other.toml", socket.gethostname()
-assert gw("init", DIR, "--device", path, "--masters", "127.0.0.2", "--etcd", "127.0.0.2").returncode == 0
+assert gw("init", DIR, "--allow-file-leases", "--device", path, "--masters", "127.0.0.2", "--etcd", "127.0.0.2").returncode == 0
 text = open(config).read().replace('fencing = "reservations"', 'fencing = "agent"').replace('fence_agent = ""', 'fence_agent = "false"')
 text = text.replace("# machines =", f'machines = {{ "{host}" = {{}}, other = {{}} }} #')
 open(config, "w").write(text), open(other, "w").write(text.replace(f'"{path}"', f'"{device()}"'))

@@ -81,6 +81,7 @@ impl Settings {
         let mut config = Config::new(folder, etcd, masters);
         config.local = Some(Local { nodes: 4, addresses: block.0 });
         config.tls = !self.no_tls;
+        config.nodes.allow_file_leases = Some(true);
         config.store = Some(Store { size: self.size.unwrap_or(store.size), ..store });
         self.apply(config)
     }

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use glockworks_cluster::TraceFile;
+use glockworks_mount::linux::procfs;
 use glockworks_mount::{MountSettings, NodeSettings, Restrictions};
 use glockworks_runtime::{block_on, spawn};
 use nix::errno::Errno;
@@ -64,6 +65,12 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         None => nix::unistd::gethostname()?.to_string_lossy().into_owned(),
     };
     crate::certify::check_name(&name)?;
+    ensure!(
+        config.allows_file_leases() || !grants_file_leases()?,
+        "this kernel grants file leases (F_SETLEASE), and each node could grant one on the same \
+         file; run `sysctl -w fs.leases-enable=0`, or set allow_file_leases = true under [nodes] \
+         if no program takes one on the volume"
+    );
     let usual_address = await_route(&config);
     let address = arguments.address.unwrap_or(usual_address);
     ensure!(
@@ -107,6 +114,13 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         };
         Ok(glockworks_mount::run(&environment, settings).await?)
     })
+}
+
+/// It grants them without asking any file system, and FUSE can neither refuse nor break one.
+fn grants_file_leases() -> Result<bool> {
+    let setting = procfs::read("sys/fs/leases-enable")
+        .context("cannot read fs.leases-enable; run this as the machine's own root")?;
+    Ok(setting.trim_ascii() != b"0")
 }
 
 /// After a power cut a machine is often up before its switch, and a line in fstab is tried only once.

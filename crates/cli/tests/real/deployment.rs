@@ -72,7 +72,7 @@ fn a_node_that_starts_before_its_network_waits_for_it() {
     let folder = tempfile::tempdir().unwrap();
     let script = r#"
         set -e
-        "$0" init . --store 192.0.2.1 --masters 192.0.2.1 --etcd 192.0.2.1
+        "$0" init . --allow-file-leases --store 192.0.2.1 --masters 192.0.2.1 --etcd 192.0.2.1
         mkdir mnt
         timeout 60 "$0" mount mnt 2>log &
         trap 'cat log; kill $!' EXIT

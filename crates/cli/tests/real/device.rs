@@ -23,7 +23,8 @@ fn a_device_that_cannot_fence_works_only_with_an_agent() {
     let device = LoopDevice(Job::start(make.current_dir(&folder)).succeeds().trim().to_owned());
     let run = |words: &str| Job::start(glockworks(words).current_dir(&folder));
     let ip = format!("127.255.239.{}", rand::random_range(1..255));
-    run(&format!("init . --device {} --masters {ip} --etcd {ip}", device.0)).succeeds();
+    run(&format!("init . --allow-file-leases --device {} --masters {ip} --etcd {ip}", device.0))
+        .succeeds();
     assert!(run("format").fails().contains("cannot fence"));
 
     let edit = |old: &str, new: &str| {
