@@ -41,22 +41,26 @@ fn is_blank(view: &View) -> bool {
 }
 
 pub async fn keep_view(server: Rc<Server>) {
-    let mut outage = Outage::default();
+    // Apart, since a store that is full goes on answering reads.
+    let (mut reading, mut writing) = (Outage::default(), Outage::default());
     let mut read_due = now();
     loop {
         let asked = server.state.borrow().links.values().any(|link| link.confirm.is_some());
         if asked || now() >= read_due {
-            if outage.note(reconcile(&server).await).await != Some(true) {
+            if reading.note(reconcile(&server).await).await != Some(true) {
                 read_due = now();
                 continue;
             }
             read_due = now() + STORE_POLL;
         }
-        match outage.note(propose(&server).await).await {
-            Some(Proposal::Written) => {}
-            Some(Proposal::Nothing) => drop(timeout_at(read_due, server.news.notified()).await),
-            Some(Proposal::NotBefore(time)) => sleep_until(time).await,
-            Some(Proposal::Lost) | None => read_due = now(),
+        match propose(&server).await {
+            Ok(Proposal::Nothing) => drop(timeout_at(read_due, server.news.notified()).await),
+            Ok(Proposal::NotBefore(time)) => sleep_until(time).await,
+            swapped => {
+                if !matches!(writing.note(swapped).await, Some(Proposal::Written)) {
+                    read_due = now();
+                }
+            }
         }
     }
 }

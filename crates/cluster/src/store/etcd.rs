@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use etcd_client::{Channel, Client, Compare, CompareOp, KvClient, Txn, TxnOp};
+use etcd_client::{AlarmAction, AlarmType, Channel, Client, Compare, CompareOp, Txn, TxnOp};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use glockworks_runtime::timeout;
@@ -50,7 +50,7 @@ struct Server {
     address: SocketAddr,
     endpoint: Endpoint,
     /// Put back only after an answer, so that a connection that went silent is never used again.
-    idle: RefCell<Option<KvClient>>,
+    idle: RefCell<Option<Client>>,
 }
 
 impl EtcdStore {
@@ -64,6 +64,22 @@ impl EtcdStore {
         };
         let servers = settings.endpoints.iter().map(server).collect::<Result<_, _>>()?;
         Ok(Self(Rc::new(Etcd { key: settings.key, servers, favourite: Cell::new(0) })))
+    }
+
+    /// Fails while etcd has an alarm raised. It then answers reads as usual, but refuses writes.
+    pub async fn check_alarms(&self) -> Result<(), StoreError> {
+        let list = async |client: &mut Client| {
+            client.alarm(AlarmAction::Get, AlarmType::None, None).await
+        };
+        let cause = match self.0.ask_any(list).await?.alarms().first().map(|it| it.alarm()) {
+            None => return Ok(()),
+            Some(AlarmType::Nospace) => "is full",
+            Some(_) => "has found its data corrupt",
+        };
+        Err(StoreError(format!(
+            "etcd {cause} and refuses writes, so no node can join or be fenced; see \"etcd refuses \
+             writes\" in the runbook"
+        )))
     }
 }
 
@@ -94,7 +110,7 @@ fn describe(address: SocketAddr, error: &dyn std::error::Error) -> StoreError {
 impl Server {
     async fn ask<T>(
         &self,
-        request: &impl AsyncFn(&mut KvClient) -> Result<T, etcd_client::Error>,
+        request: &impl AsyncFn(&mut Client) -> Result<T, etcd_client::Error>,
     ) -> Result<T, StoreError> {
         let failed = |error| match error {
             etcd_client::Error::GRpcStatus(status) => describe(self.address, &status),
@@ -104,7 +120,7 @@ impl Server {
             Some(client) => client,
             None => {
                 let channel = Channel::Tonic(self.endpoint.connect_lazy());
-                Client::from_channel(channel, None).await.map_err(failed)?.kv_client()
+                Client::from_channel(channel, None).await.map_err(failed)?
             }
         };
         let answer = request(&mut client).await.map_err(failed)?;
@@ -118,7 +134,7 @@ impl Etcd {
     /// Repeating a swap is harmless: the second finds another value there.
     async fn ask_any<T>(
         &self,
-        request: impl AsyncFn(&mut KvClient) -> Result<T, etcd_client::Error>,
+        request: impl AsyncFn(&mut Client) -> Result<T, etcd_client::Error>,
     ) -> Result<T, StoreError> {
         let (count, first) = (self.servers.len(), self.favourite.get());
         let mut unasked = (0..count).map(|step| (first + step) % count);

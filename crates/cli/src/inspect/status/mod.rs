@@ -101,7 +101,12 @@ pub fn run(arguments: &Arguments) -> Result<()> {
 async fn gather(config: &Config) -> Result<Status> {
     let (wiring, asker) = (&Wiring::new(config, None)?, Asker::new(config)?);
     let etcd = config.etcd.addresses.iter().enumerate().map(async |(index, &address)| {
-        let read = async { Ok(wiring.view_store_at(&[address])?.read().await.map(|_| "")?.into()) };
+        let read = async {
+            let member = wiring.view_store_at(&[address])?;
+            member.read().await?;
+            member.check_alarms().await?;
+            Ok(String::new())
+        };
         Process::new(format!("etcd-{index}"), address, ask(read).await)
     });
     let (mut space, mut headroom) = (None, None);
