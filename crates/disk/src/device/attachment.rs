@@ -47,12 +47,14 @@ pub trait Attachment: Send + Sync {
 
 /// Persistent reservations, in the terms that SCSI and NVMe share.
 ///
-/// A key is registered for a machine's path to the device, and a write does not carry one. The only
-/// reservation used is "write exclusive, registrants only": while it stands, a path with no
-/// registration can read but not write. It ends if its holder unregisters, so nothing here does.
+/// A key is registered for a machine's path to the device, and a write does not carry one. While a
+/// reservation stands, a path with no registration can read but not write. It ends when its last
+/// holder unregisters, so nothing here does.
 pub trait Reservations: Send + Sync {
     /// Whether the device can keep them through a loss of power.
     fn can_persist(&self) -> Result<bool, Fault>;
+    /// Whether the device has reservations with [`Holders::All`].
+    fn can_share(&self) -> Result<bool, Fault>;
     /// One for each registered path, so a key may be there several times.
     fn keys(&self) -> Result<Vec<Key>, Fault>;
     fn reservation(&self) -> Result<Reservation, Fault>;
@@ -61,18 +63,28 @@ pub trait Reservations: Send + Sync {
     fn register(&self, key: Key, persist: bool) -> Result<(), Fault>;
     /// The same, for only those paths that have `old`.
     fn replace(&self, old: Key, new: Key, persist: bool) -> Result<(), Fault>;
-    /// Conflicts if another path holds the reservation.
-    fn reserve(&self, own: Key) -> Result<(), Fault>;
-    /// Removes every registration of `victim`, and takes the reservation if that held it. With
-    /// `abort`, the device also ends the commands that it had accepted from those paths.
-    /// Conflicts if either key is not registered.
-    fn preempt(&self, own: Key, victim: Key, abort: bool) -> Result<(), Fault>;
+    /// Conflicts if another path holds the reservation alone.
+    fn reserve(&self, own: Key, holders: Holders) -> Result<(), Fault>;
+    /// Removes every registration of `victim`, except that of the path which takes over from it. If
+    /// it held the reservation alone, that passes to `holders`. With `abort`, the device also ends
+    /// the commands that it had accepted from those paths. Conflicts if either key is not registered.
+    fn preempt(&self, own: Key, victim: Key, abort: bool, holders: Holders) -> Result<(), Fault>;
+}
+
+/// The two types of "write exclusive" reservation that let every registered path write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Holders {
+    /// "Registrants only". It ends if the array drops that one path, as when its machine is retired.
+    One,
+    /// "All registrants".
+    All,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reservation {
     None,
-    RegistrantsOnly,
+    HeldBy(Key),
+    HeldByAll,
     /// Of a type that Glockworks never makes.
     Foreign,
 }

@@ -4,10 +4,10 @@
 //! - **One writer on a machine.** A new registration would let an old incarnation's writes through
 //!   again. So whoever registers holds the machine's claim, until the last of its I/O has ended.
 //! - **A key registers once.** The device would take a preempted key back, so it is never asked to.
-//! - **The reservation never ends.** Without it a fenced machine could write again. So a node that
-//!   leaves does not unregister, but swaps its key for [`PARKED`].
-//! - **A key is looked for every second.** The device does not stop a preempted key's reads, nor
-//!   any write once it has forgotten its reservation.
+//! - **The reservation must not end.** Without it a fenced machine could write again. So all paths
+//!   hold it, and a node that leaves does not unregister, but swaps its key for [`PARKED`].
+//! - **The key and the reservation are looked for every second.** The device does not stop a
+//!   preempted key's reads, nor any write once it has forgotten its reservation.
 //!
 //! Every method blocks, and may be repeated after [`Fault::Away`].
 
@@ -20,7 +20,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 
 use super::Fencing;
-use super::attachment::{Attachment, Claim, Fault, Reservation, Reservations};
+use super::attachment::{Attachment, Claim, Fault, Holders, Reservation, Reservations};
 use crate::Key;
 
 /// Keeps the reservation standing for a machine that has no member.
@@ -63,6 +63,12 @@ impl Guard {
         (self.fencing != Fencing::Agent).then(|| self.attachment.reservations()).transpose()
     }
 
+    /// A weak device has a fence agent to fall back on. And tgt, the commonest, appears to go on
+    /// using the freed record of whoever made a shared reservation, once that is preempted.
+    fn holders(&self) -> Holders {
+        if self.fencing == Fencing::Reservations { Holders::All } else { Holders::One }
+    }
+
     pub fn read(&self, offset: u64, length: usize) -> Result<Bytes, Fault> {
         let data = self.attachment.read(offset, length)?;
         // Afterwards, since the read may have been held up for any time.
@@ -89,6 +95,7 @@ impl Guard {
             if !reservations.keys()?.contains(&key) {
                 return Err(Fault::Conflict);
             }
+            self.keep_reserved(reservations, key)?;
             *sighted = Some(began);
         }
         Ok(())
@@ -148,6 +155,7 @@ impl Guard {
     fn join(&self, reservations: &dyn Reservations, key: Key) -> Result<(), Fault> {
         let before = reservations.keys()?;
         self.enrol(reservations, key)?;
+        self.share_reservation(reservations, key)?;
         let after = reservations.keys()?;
         // A path that is down keeps this machine's last key, and would be a way round the fence
         // when it came back. Any key that has lost some of its paths is one that has been given up.
@@ -159,6 +167,36 @@ impl Guard {
         stale.into_iter().try_for_each(|other| self.remove(reservations, key, other, false))
     }
 
+    /// A reservation with one holder is shared when that holder's key is preempted. If the holder is
+    /// this machine, nobody else will do that.
+    fn share_reservation(&self, reservations: &dyn Reservations, own: Key) -> Result<(), Fault> {
+        if self.holders() == Holders::All && reservations.reservation()? == Reservation::HeldBy(own)
+        {
+            reservations.preempt(own, own, false, Holders::All)?;
+            reservations.register(own, reservations.can_persist()?)?;
+        }
+        Ok(())
+    }
+
+    fn keep_reserved(&self, reservations: &dyn Reservations, own: Key) -> Result<(), Fault> {
+        let mut found = reservations.reservation()?;
+        if found == Reservation::None {
+            if self.key().is_some() {
+                tracing::warn!("the device's reservation has gone; taking it again");
+            }
+            match reservations.reserve(own, self.holders()) {
+                // Another machine may have been quicker.
+                Ok(()) | Err(Fault::Conflict) => found = reservations.reservation()?,
+                Err(fault) => return Err(fault),
+            }
+        }
+        match found {
+            Reservation::HeldBy(_) | Reservation::HeldByAll => Ok(()),
+            Reservation::None => Err(Fault::Conflict),
+            Reservation::Foreign => Err(foreign_reservation()),
+        }
+    }
+
     fn enrol(&self, reservations: &dyn Reservations, key: Key) -> Result<(), Fault> {
         let persist = reservations.can_persist()?;
         if self.fencing == Fencing::Reservations {
@@ -168,7 +206,7 @@ impl Guard {
             return Err(foreign_reservation());
         }
         reservations.register(key, persist)?;
-        keep_reserved(reservations, key)
+        self.keep_reserved(reservations, key)
     }
 
     /// With an agent, the victim's machine is off already.
@@ -178,7 +216,7 @@ impl Guard {
         }
         let own = self.key().unwrap_or(PARKED);
         if let Some(reservations) = self.reservations()? {
-            keep_reserved(reservations, own)?;
+            self.keep_reserved(reservations, own)?;
             self.remove(reservations, own, victim, true)?;
             if own != PARKED {
                 self.remove(reservations, own, PARKED, false)?;
@@ -198,9 +236,9 @@ impl Guard {
         victim: Key,
         abort: bool,
     ) -> Result<(), Fault> {
-        let answer = match reservations.preempt(own, victim, abort) {
+        let answer = match reservations.preempt(own, victim, abort, self.holders()) {
             Err(Fault::Unsupported(_)) if self.fencing == Fencing::WeakReservations => {
-                reservations.preempt(own, victim, false)
+                reservations.preempt(own, victim, false, self.holders())
             }
             answer => answer,
         };
@@ -249,13 +287,15 @@ impl Guard {
 
 fn check_strength(reservations: &dyn Reservations, can_persist: bool) -> Result<(), Fault> {
     // A device that knows the command answers this one with a conflict, and changes nothing.
-    let can_abort = match reservations.preempt(NEVER_REGISTERED, NEVER_REGISTERED, true) {
-        Ok(()) | Err(Fault::Conflict) => true,
-        Err(Fault::Unsupported(_)) => false,
-        Err(fault) => return Err(fault),
-    };
+    let can_abort =
+        match reservations.preempt(NEVER_REGISTERED, NEVER_REGISTERED, true, Holders::One) {
+            Ok(()) | Err(Fault::Conflict) => true,
+            Err(Fault::Unsupported(_)) => false,
+            Err(fault) => return Err(fault),
+        };
     let lacks = match (can_abort, can_persist) {
-        (true, true) => return Ok(()),
+        (true, true) if reservations.can_share()? => return Ok(()),
+        (true, true) => "cannot be held by all nodes together",
         (true, false) => "are forgotten when it loses power",
         (false, true) => "cannot abort a fenced node's commands",
         (false, false) => "cannot abort a fenced node's commands, nor outlast a power cut",
@@ -263,21 +303,6 @@ fn check_strength(reservations: &dyn Reservations, can_persist: bool) -> Result<
     Err(Fault::Unsupported(format!(
         "its reservations {lacks} (fencing = \"weak-reservations\" accepts that)"
     )))
-}
-
-fn keep_reserved(reservations: &dyn Reservations, own: Key) -> Result<(), Fault> {
-    if reservations.reservation()? == Reservation::None {
-        match reservations.reserve(own) {
-            // Another machine may have been quicker.
-            Ok(()) | Err(Fault::Conflict) => {}
-            Err(fault) => return Err(fault),
-        }
-    }
-    match reservations.reservation()? {
-        Reservation::RegistrantsOnly => Ok(()),
-        Reservation::None => Err(Fault::Conflict),
-        Reservation::Foreign => Err(foreign_reservation()),
-    }
 }
 
 fn foreign_reservation() -> Fault {

@@ -28,7 +28,7 @@ use futures::future::ready;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
-pub use self::attachment::{Attachment, Claim, Fault, Reservation, Reservations};
+pub use self::attachment::{Attachment, Claim, Fault, Holders, Reservation, Reservations};
 use self::guard::Guard;
 use self::linux::BlockDevice;
 use self::workers::{Operation, Workers};

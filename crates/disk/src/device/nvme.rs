@@ -6,7 +6,7 @@ use std::os::fd::AsRawFd;
 
 use bytes::Buf;
 
-use super::attachment::{Fault, Reservation, Reservations};
+use super::attachment::{Fault, Holders, Reservation, Reservations};
 use crate::Key;
 
 const ADMINISTRATION: libc::Ioctl = 0xc048_4e41_u32 as libc::Ioctl;
@@ -26,6 +26,7 @@ const PERSIST: u32 = 3 << 30;
 const PREEMPT: u32 = 1;
 const PREEMPT_AND_ABORT: u32 = 2;
 const WRITE_EXCLUSIVE_REGISTRANTS_ONLY: u8 = 3;
+const WRITE_EXCLUSIVE_ALL_REGISTRANTS: u8 = 5;
 
 const SUCCESS: u16 = 0;
 const INVALID_OPCODE: u16 = 0x01;
@@ -45,6 +46,7 @@ pub struct Nvme {
 struct Report {
     kind: u8,
     keys: Vec<Key>,
+    holder: Option<Key>,
 }
 
 impl Nvme {
@@ -57,8 +59,19 @@ impl Nvme {
         outcome(self.exchange(INPUT_OUTPUT, opcode, [argument, 0], &mut keys)?)
     }
 
-    fn acquire(&self, action: u32, own: Key, other: Key) -> Result<(), Fault> {
-        self.order(ACQUIRE, action | u32::from(WRITE_EXCLUSIVE_REGISTRANTS_ONLY) << 8, own, other)
+    fn acquire(&self, action: u32, own: Key, other: Key, holders: Holders) -> Result<(), Fault> {
+        let kind = match holders {
+            Holders::One => WRITE_EXCLUSIVE_REGISTRANTS_ONLY,
+            Holders::All => WRITE_EXCLUSIVE_ALL_REGISTRANTS,
+        };
+        self.order(ACQUIRE, action | u32::from(kind) << 8, own, other)
+    }
+
+    /// A bit for each type of reservation, and the lowest for persistence.
+    fn capabilities(&self) -> Result<u8, Fault> {
+        let mut namespace = vec![0; 4096];
+        outcome(self.exchange(ADMINISTRATION, IDENTIFY, [0, 0], &mut namespace)?)?;
+        Ok(namespace[31])
     }
 
     /// A controller accepts only the form that suits the length of its hosts' identifiers.
@@ -80,7 +93,8 @@ impl Nvme {
                 Some(entries) => {
                     let key = |entry: &[u8]| Key((&entry[key_at..]).get_u64_le());
                     let keys = entries.chunks(entry_bytes).map(key).collect();
-                    return Ok(Report { kind: answer[4], keys });
+                    let holder = entries.chunks(entry_bytes).find(|it| it[2] & 1 != 0).map(key);
+                    return Ok(Report { kind: answer[4], keys, holder });
                 }
                 None => length = needed,
             }
@@ -145,13 +159,15 @@ fn outcome(status: u16) -> Result<(), Fault> {
 
 impl Reservations for Nvme {
     fn can_persist(&self) -> Result<bool, Fault> {
-        let mut namespace = vec![0; 4096];
-        outcome(self.exchange(ADMINISTRATION, IDENTIFY, [0, 0], &mut namespace)?)?;
-        let capabilities = namespace[31];
+        let capabilities = self.capabilities()?;
         if capabilities & 1 << WRITE_EXCLUSIVE_REGISTRANTS_ONLY == 0 {
             return Err(Fault::Unsupported("its namespace has no reservations".to_owned()));
         }
         Ok(capabilities & 1 != 0)
+    }
+
+    fn can_share(&self) -> Result<bool, Fault> {
+        Ok(self.capabilities()? & 1 << WRITE_EXCLUSIVE_ALL_REGISTRANTS != 0)
     }
 
     fn keys(&self) -> Result<Vec<Key>, Fault> {
@@ -159,9 +175,11 @@ impl Reservations for Nvme {
     }
 
     fn reservation(&self) -> Result<Reservation, Fault> {
-        Ok(match self.report()?.kind {
+        let Report { kind, holder, .. } = self.report()?;
+        Ok(match kind {
             0 => Reservation::None,
-            WRITE_EXCLUSIVE_REGISTRANTS_ONLY => Reservation::RegistrantsOnly,
+            WRITE_EXCLUSIVE_REGISTRANTS_ONLY => Reservation::HeldBy(holder.unwrap_or(Key(0))),
+            WRITE_EXCLUSIVE_ALL_REGISTRANTS => Reservation::HeldByAll,
             _ => Reservation::Foreign,
         })
     }
@@ -181,11 +199,11 @@ impl Reservations for Nvme {
         self.order(REGISTER, REPLACE | if persist { PERSIST } else { 0 }, old, new)
     }
 
-    fn reserve(&self, own: Key) -> Result<(), Fault> {
-        self.acquire(0, own, Key(0))
+    fn reserve(&self, own: Key, holders: Holders) -> Result<(), Fault> {
+        self.acquire(0, own, Key(0), holders)
     }
 
-    fn preempt(&self, own: Key, victim: Key, abort: bool) -> Result<(), Fault> {
-        self.acquire(if abort { PREEMPT_AND_ABORT } else { PREEMPT }, own, victim)
+    fn preempt(&self, own: Key, victim: Key, abort: bool, holders: Holders) -> Result<(), Fault> {
+        self.acquire(if abort { PREEMPT_AND_ABORT } else { PREEMPT }, own, victim, holders)
     }
 }

@@ -11,7 +11,7 @@ use std::ptr;
 
 use bytes::Buf;
 
-use super::attachment::{Fault, Reservation, Reservations};
+use super::attachment::{Fault, Holders, Reservation, Reservations};
 use super::linux::attribute;
 use crate::Key;
 
@@ -28,6 +28,9 @@ const PREEMPT_AND_ABORT: u8 = 5;
 const REGISTER_IGNORING_KEY: u8 = 6;
 
 const WRITE_EXCLUSIVE_REGISTRANTS_ONLY: u8 = 5;
+const WRITE_EXCLUSIVE_ALL_REGISTRANTS: u8 = 7;
+/// Registering names no type of reservation.
+const NO_TYPE: u8 = 0;
 
 const TIMEOUT_MS: u32 = 30_000;
 /// A device reports each event that a path has missed by failing one of its commands.
@@ -93,13 +96,24 @@ fn no_path() -> Fault {
     Fault::Away("none of its SCSI paths is up".to_owned())
 }
 
-fn order(path: &File, action: u8, own: Key, other: Key, persist: bool) -> Result<(), Fault> {
+fn type_for(holders: Holders) -> u8 {
+    match holders {
+        Holders::One => WRITE_EXCLUSIVE_REGISTRANTS_ONLY,
+        Holders::All => WRITE_EXCLUSIVE_ALL_REGISTRANTS,
+    }
+}
+
+fn order(
+    path: &File,
+    [action, kind]: [u8; 2],
+    own: Key,
+    other: Key,
+    persist: bool,
+) -> Result<(), Fault> {
     let mut parameters = [0; 24];
     parameters[..8].copy_from_slice(&own.0.to_be_bytes());
     parameters[8..16].copy_from_slice(&other.0.to_be_bytes());
     parameters[20] = persist.into();
-    let registers = matches!(action, REGISTER | REGISTER_IGNORING_KEY);
-    let kind = if registers { 0 } else { WRITE_EXCLUSIVE_REGISTRANTS_ONLY };
     let length = parameters.len() as u8;
     send(path, [RESERVE_OUT, action, kind, 0, 0, 0, 0, 0, length, 0], &mut parameters)
 }
@@ -107,6 +121,12 @@ fn order(path: &File, action: u8, own: Key, other: Key, persist: bool) -> Result
 impl Reservations for Scsi {
     fn can_persist(&self) -> Result<bool, Fault> {
         Ok(self.ask(REPORT_CAPABILITIES, 8)?[2] & 1 != 0)
+    }
+
+    fn can_share(&self) -> Result<bool, Fault> {
+        let answer = self.ask(REPORT_CAPABILITIES, 8)?;
+        let lists_its_types = answer[3] & 0x80 != 0;
+        Ok(!lists_its_types || answer[4] & 1 << WRITE_EXCLUSIVE_ALL_REGISTRANTS != 0)
     }
 
     fn keys(&self) -> Result<Vec<Key>, Fault> {
@@ -124,26 +144,31 @@ impl Reservations for Scsi {
         let answer = self.ask(READ_RESERVATION, 24)?;
         Ok(match ((&answer[4..]).get_u32(), answer[21]) {
             (0, _) => Reservation::None,
-            (_, WRITE_EXCLUSIVE_REGISTRANTS_ONLY) => Reservation::RegistrantsOnly,
+            (_, WRITE_EXCLUSIVE_REGISTRANTS_ONLY) => {
+                Reservation::HeldBy(Key((&answer[8..]).get_u64()))
+            }
+            (_, WRITE_EXCLUSIVE_ALL_REGISTRANTS) => Reservation::HeldByAll,
             _ => Reservation::Foreign,
         })
     }
 
     fn register(&self, key: Key, persist: bool) -> Result<(), Fault> {
-        self.on_every_path(|path| order(path, REGISTER_IGNORING_KEY, Key(0), key, persist))
+        self.on_every_path(|path| {
+            order(path, [REGISTER_IGNORING_KEY, NO_TYPE], Key(0), key, persist)
+        })
     }
 
     fn replace(&self, old: Key, new: Key, persist: bool) -> Result<(), Fault> {
-        self.on_every_path(|path| order(path, REGISTER, old, new, persist))
+        self.on_every_path(|path| order(path, [REGISTER, NO_TYPE], old, new, persist))
     }
 
-    fn reserve(&self, own: Key) -> Result<(), Fault> {
-        self.on_any_path(|path| order(path, RESERVE, own, Key(0), false))
+    fn reserve(&self, own: Key, holders: Holders) -> Result<(), Fault> {
+        self.on_any_path(|path| order(path, [RESERVE, type_for(holders)], own, Key(0), false))
     }
 
-    fn preempt(&self, own: Key, victim: Key, abort: bool) -> Result<(), Fault> {
+    fn preempt(&self, own: Key, victim: Key, abort: bool, holders: Holders) -> Result<(), Fault> {
         let action = if abort { PREEMPT_AND_ABORT } else { PREEMPT };
-        self.on_any_path(|path| order(path, action, own, victim, false))
+        self.on_any_path(|path| order(path, [action, type_for(holders)], own, victim, false))
     }
 }
 

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use glockworks_disk::device::{Attachment, Claim, Fault, Reservation, Reservations};
+use glockworks_disk::device::{Attachment, Claim, Fault, Holders, Reservation, Reservations};
 use glockworks_disk::{DeviceClient, Disk, Fencing, Key};
 use parking_lot::{Mutex, MutexGuard};
 
@@ -19,7 +19,9 @@ pub type Path = (usize, usize);
 pub struct State {
     pub bytes: Vec<u8>,
     pub registrations: BTreeMap<Path, Key>,
+    /// The path that made the reservation.
     pub holder: Option<Path>,
+    pub is_held_by_all: bool,
     pub down: BTreeSet<Path>,
     /// Whether it lacks both persistence and the abort.
     pub is_weak: bool,
@@ -59,6 +61,23 @@ impl Site for Array {
 }
 
 impl State {
+    /// As the array does when a machine's access to the volume is taken away.
+    pub fn retire(&mut self, machine: usize) {
+        self.registrations.retain(|path, _| path.0 != machine);
+        let was_the_holder = self.holder.is_some_and(|path| path.0 == machine);
+        if self.registrations.is_empty() || was_the_holder && !self.is_held_by_all {
+            self.holder = None;
+        }
+    }
+
+    fn reservation(&self) -> Reservation {
+        match self.holder {
+            None => Reservation::None,
+            Some(_) if self.is_held_by_all => Reservation::HeldByAll,
+            Some(path) => Reservation::HeldBy(self.registrations[&path]),
+        }
+    }
+
     pub fn may_write(&self, path: Path) -> bool {
         self.holder.is_none() || self.registrations.contains_key(&path)
     }
@@ -138,12 +157,16 @@ impl Reservations for Adapter {
         Ok(!self.reach()?.0.is_weak)
     }
 
+    fn can_share(&self) -> Result<bool, Fault> {
+        self.reach().map(|_| true)
+    }
+
     fn keys(&self) -> Result<Vec<Key>, Fault> {
         Ok(self.reach()?.0.registrations.values().copied().collect())
     }
 
     fn reservation(&self) -> Result<Reservation, Fault> {
-        Ok(self.reach()?.0.holder.map_or(Reservation::None, |_| Reservation::RegistrantsOnly))
+        Ok(self.reach()?.0.reservation())
     }
 
     fn register(&self, key: Key, persist: bool) -> Result<(), Fault> {
@@ -160,16 +183,21 @@ impl Reservations for Adapter {
         Ok(())
     }
 
-    fn reserve(&self, own: Key) -> Result<(), Fault> {
+    fn reserve(&self, own: Key, holders: Holders) -> Result<(), Fault> {
         let (mut state, paths) = self.reach_as(own)?;
-        if paths.contains(state.holder.get_or_insert(paths[0])) {
+        let by_all = holders == Holders::All;
+        let Some(holder) = state.holder else {
+            (state.holder, state.is_held_by_all) = (Some(paths[0]), by_all);
+            return Ok(());
+        };
+        if state.is_held_by_all == by_all && (by_all || paths.contains(&holder)) {
             Ok(())
         } else {
             Err(Fault::Conflict)
         }
     }
 
-    fn preempt(&self, own: Key, victim: Key, abort: bool) -> Result<(), Fault> {
+    fn preempt(&self, own: Key, victim: Key, abort: bool, holders: Holders) -> Result<(), Fault> {
         if abort && self.reach()?.0.is_weak {
             return Err(Fault::Unsupported("no such command".to_owned()));
         }
@@ -177,10 +205,11 @@ impl Reservations for Adapter {
         if !state.registrations.values().any(|&key| key == victim) {
             return Err(Fault::Conflict);
         }
-        if state.holder.is_some_and(|holder| state.registrations[&holder] == victim) {
-            state.holder = Some(paths[0]);
+        let takes_over = state.reservation() == Reservation::HeldBy(victim);
+        if takes_over {
+            (state.holder, state.is_held_by_all) = (Some(paths[0]), holders == Holders::All);
         }
-        state.registrations.retain(|_, key| *key != victim);
+        state.registrations.retain(|path, key| *key != victim || takes_over && *path == paths[0]);
         Ok(())
     }
 }

@@ -77,6 +77,51 @@ fn a_preempt_restores_a_reservation_that_somebody_released() {
 }
 
 #[test]
+fn the_reservation_stands_when_the_machine_that_made_it_is_retired() {
+    run(async {
+        let array = Array::new(Fencing::Reservations);
+        let _first = array.join(0, 1).await;
+        let (_victim, survivor) = (array.join(1, 2).await, array.join(2, 3).await);
+        survivor.preempt(Key(2)).await.unwrap();
+        array.state().retire(0);
+        assert!(!array.state().may_write((1, 0)));
+    });
+}
+
+#[test]
+fn a_reservation_with_one_holder_is_shared_by_the_first_node_to_join() {
+    for first in [0, 1] {
+        run(async {
+            let array = Array::new(Fencing::Reservations);
+            let parked = Key(u64::from_be_bytes(*b"\xffGLKPARK"));
+            array.state().registrations.extend([((0, 0), parked), ((0, 1), parked)]);
+            array.state().holder = Some((0, 0));
+            let disk = array.join(first, 1).await;
+            assert!(array.state().is_held_by_all);
+            assert_eq!(
+                array.state().registrations,
+                [((first, 0), Key(1)), ((first, 1), Key(1))].into()
+            );
+            disk.write(0, filled(1, 4096)).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn a_reservation_that_has_gone_is_taken_again_with_no_join_or_fencing() {
+    for fencing in [Fencing::Reservations, Fencing::WeakReservations] {
+        run(async {
+            let array = Array::new(fencing);
+            let disk = array.join(0, 1).await;
+            array.state().holder = None;
+            sleep(Duration::from_secs(1)).await;
+            disk.write(0, filled(1, 4096)).await.unwrap();
+            assert!(!array.state().may_write((1, 0)));
+        });
+    }
+}
+
+#[test]
 fn weak_reservations_are_refused_unless_asked_for() {
     run(async {
         let array = Array::new(Fencing::Reservations);
