@@ -68,9 +68,8 @@ impl EtcdStore {
 
     /// Fails while etcd has an alarm raised. It then answers reads as usual, but refuses writes.
     pub async fn check_alarms(&self) -> Result<(), StoreError> {
-        let list = async |client: &mut Client| {
-            client.alarm(AlarmAction::Get, AlarmType::None, None).await
-        };
+        let list =
+            async |client: &mut Client| client.alarm(AlarmAction::Get, AlarmType::None, None).await;
         let cause = match self.0.ask_any(list).await?.alarms().first().map(|it| it.alarm()) {
             None => return Ok(()),
             Some(AlarmType::Nospace) => "is full",
