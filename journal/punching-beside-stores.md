@@ -4,6 +4,8 @@ topic = "kernel"
 
 # Punching beside stores
 
+**This design was replaced by [punching before the reply](punching-before-the-reply.md).**
+
 **Conclusion.** Where a file may be mapped for writing, a punch or a zeroing takes effect only after the kernel has wiped the range from
 its cache. Faults in the range wait until then. If the wipe itself waits for such a fault, the fault is *lent* the page with its old
 contents, so whatever it stores comes before the punch. `cache::punches` has the rules, and `session::punches` follows one call.

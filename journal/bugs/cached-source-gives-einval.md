@@ -28,6 +28,10 @@ The kernel gives `EINVAL` straight after that lookup, so there is no later reque
 
 Without either, the mounts stayed. One fix is left to try: read the source's path from the caller's memory, and act on the guess only if its last name is the cached one. It would not help a rename through an `io_uring`.
 
+## The verdict
+
+The kernel decides alone, for GFS2 too, and the call changes nothing. The only cure would be to read paths from the caller's memory.
+
 ## The test
 
 [`cached-source-gives-einval`](../../tests/bugs/wrong/cached-source-gives-einval.py) is expected to fail.

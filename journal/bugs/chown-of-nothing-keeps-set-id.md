@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "false-errors"
-issue = "**`chown(-1, -1)` leaves a file's set-id bits.** Name an owner or a group, or use `chmod`."
-scripts = ["chown-of-nothing-keeps-set-id"]
+status = "fixed"
 +++
 
 # A `chown` that names neither owner nor group keeps the set-id bits
@@ -19,6 +16,10 @@ The kernel leaves the clearing to us, and sends this call as a change of nothing
 
 Nothing was built. A look at the caller's system call could tell the two apart, and is left to try.
 
+## The fix
+
+The daemon looks at the caller's system call, but only for a change of nothing on a file that has a set-id bit.
+
 ## The test
 
-[`chown-of-nothing-keeps-set-id`](../../tests/bugs/answers/chown-of-nothing-keeps-set-id.py) is expected to fail.
+[`chown-of-nothing-keeps-set-id`](../../tests/bugs/answers/chown-of-nothing-keeps-set-id.py) guards the fix.

@@ -28,6 +28,10 @@ So one of the two must go ahead without the barrier, which is this bug again. By
 
 No complete fix is possible. A barrier that gives way to another `chown` could still be tried, and would cure only the case of a single one.
 
+## The verdict
+
+The kernel refuses from its own copy of the owners, before any request. It is a clear error, and lasts only for the `chown`.
+
 ## The test
 
 [`chown-refuses-both-owners`](../../tests/bugs/wrong/chown-refuses-both-owners.py) is expected to fail.

@@ -1,7 +1,7 @@
 +++
-status = "open"
+status = "limit"
 class = "false-errors"
-issue = "**`F_GETLK` gives a process id in place of -1 for an open file description's lock,** and `F_OFD_GETLK` with `F_UNLCK` does not find the caller's own locks. The locks themselves hold."
+issue = "**`F_GETLK` gives a process id in place of -1 for an open file description's lock.** The lock itself holds."
 scripts = ["description-lock-is-misreported"]
 +++
 
@@ -20,6 +20,11 @@ A lock's record keeps its taker's process id, and not its kind of owner. The onl
 
 Nothing was built. The kernel looks up the id in our reply among its own processes (`convert_fuse_file_lock`), so a reply could give 0, but not -1.
 The second part can be fixed, with a new question about an owner's own ranges.
+
+## The verdict
+
+The second part is fixed, and `own-description-lock-is-not-found` guards it. Answering 0 in place of the taker's id was built too, and dropped:
+it hid the holder from `glockworks locks`, and is still not -1.
 
 ## The test
 

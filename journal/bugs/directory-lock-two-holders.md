@@ -42,6 +42,10 @@ No fix is left to try on a kernel that refuses BPF. It needs a change to Linux.
 
 A second reader of `fuse_dir_operations` agrees.
 
+## The verdict
+
+FUSE's directories have no `flock` operation, so the kernel grants the lock by itself and sends nothing. It needs a change to Linux. By reading, GFS2 is right.
+
 ## The test
 
 [`directory-lock-two-holders`](../../tests/bugs/lost/directory-lock-two-holders.py) is expected to fail.

@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "wrong-data"
-issue = "**A write through an `io_uring` at an offset of 2^62 or more is appended.** Use `pwrite` there."
-races = ["far-ring-write-is-appended"]
+status = "fixed"
 +++
 
 # A write through an `io_uring` at an offset of 2^62 is appended
@@ -21,6 +18,11 @@ A ring's entry [cannot be trusted](racing-ring-write-is-in-doubt.md) to say whic
 Nothing was built. To believe the offset would put a true append 4 EiB into its file after a fencing, which is worse.
 What is left to try is to remember which files have had their ends hidden, and to believe the offset for all others.
 
+## The fix
+
+A write in doubt is now done only if the file ends at its offset. One at 2^62 or beyond would be in doubt at every try, so it gives `EFBIG` and not `EAGAIN`.
+By reading, so does a ring's `RWF_APPEND` that meets a hidden end.
+
 ## The test
 
-[`far-ring-write-is-appended`](../../tests/bugs/answers/far-ring-write-is-appended.py) is expected to fail.
+[`far-ring-write-is-appended`](../../tests/bugs/answers/far-ring-write-is-appended.py) guards the fix.

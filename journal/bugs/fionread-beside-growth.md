@@ -22,6 +22,10 @@ In a check of the promises, with the seed 2715292 and no fault, `FIONREAD` on on
 Nothing has been built. In the kernel's source, `do_vfs_ioctl` answers `FIONREAD` for a regular file with `i_size_read(inode) - filp->f_pos`. It takes no lock and calls no operation of the file system, so it can be neither delayed nor failed.
 Whichever kernel is told first can thus show the new size while another shows the old. No fix is left to try.
 
+## The verdict
+
+The kernel answers `FIONREAD` from its own size and calls no file system, and two kernels cannot change at one instant. By reading, GFS2's answer stays old until some call takes the lock.
+
 ## The test
 
 [`fionread-beside-growth`](../../tests/bugs/wrong/fionread-beside-growth.py) is expected to fail, though it may pass by chance.

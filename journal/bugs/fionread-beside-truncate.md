@@ -28,6 +28,10 @@ That is worse than the bug, so it was taken out.
 
 No fix is left to try. Only a reply with attributes lowers the size, and `fuse_change_attributes` always cuts the pages with it.
 
+## The verdict
+
+The kernel answers `FIONREAD` from its own size and calls no file system. By reading, GFS2's answer stays old until some call takes the lock.
+
 ## The test
 
 [`fionread-beside-truncate`](../../tests/bugs/wrong/fionread-beside-truncate.py) is expected to fail.

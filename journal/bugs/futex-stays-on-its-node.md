@@ -23,6 +23,10 @@ These wait in `futex`. Linux names a shared futex by its own inode and the place
 Nothing was built. A node hears of neither call, and cannot refuse them, since a futex is just a word in an ordinary mapping.
 One partial fix is left to try: after another node has written a page, the daemon could map it and wake the waiters on each word that has changed. It would have to fetch every such page at once, and would miss a word that had changed back.
 
+## The verdict
+
+A futex's key is one kernel's inode, and no file system hears of a wait. The same holds for GFS2.
+
 ## The test
 
 [`futex-stays-on-its-node`](../../tests/bugs/stuck/futex-stays-on-its-node.py) is expected to fail.

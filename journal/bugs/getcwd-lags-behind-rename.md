@@ -32,6 +32,10 @@ One is for the path that comes back: a node could answer a remover only after it
 With one mover, 50 of 50 paths had been old, and now none was. The cost was measured once, on a busy machine with four nodes that all held the directories: in eight workloads, directories were renamed at 0.5 to 0.8 of the earlier rate.
 The longest rename took 0.15 s. By reading, walks through the two parents on the mover's node wait meanwhile. If a node fails between its two answers, the rename waits until it is marked dead.
 
+## The verdict
+
+`getcwd` calls no file system, so nothing can make it wait. GFS2 tells other nodes nothing until their next lookup.
+
 ## The test
 
 [`getcwd-lags-behind-rename`](../../tests/bugs/wrong/getcwd-lags-behind-rename.py) is expected to fail, though it may pass by chance. With the argument `alone`, only one node renames.

@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "lost-data"
-issue = "**A mapping loses a store, and shows the bytes from before it again**, while another thread on that node punches the range. Keep threads off a range while it is punched."
-races = ["lent-page-brings-old-bytes-back"]
+status = "fixed"
 +++
 
 # A mapping loses a store, and shows the bytes from before it again
@@ -31,6 +28,11 @@ Three trial builds, of which none was kept.
   By reading, a cure of this kind must also reap them, pass on signals that come meanwhile, and do without a thread that a debugger has. It would miss a thread that uses a lent page without a request.
   It is the one fix that is left to try.
 
+## The fix
+
+No page is lent any more. [A punch takes effect first, and refuses a racer](../punching-before-the-reply.md), so there are no old bytes to bring back.
+The script now accepts `EBUSY` from the punch, and still fails on any store that is undone.
+
 ## The test
 
-[`lent-page-brings-old-bytes-back`](../../tests/bugs/lost/lent-page-brings-old-bytes-back.py) is expected to fail. It shows the bug within a few dozen punches, and a local disk passed 100,000.
+[`lent-page-brings-old-bytes-back`](../../tests/bugs/lost/lent-page-brings-old-bytes-back.py) guards the fix. It shows the bug within a few dozen punches, and a local disk passed 100,000.

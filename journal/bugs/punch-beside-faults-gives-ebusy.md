@@ -1,7 +1,7 @@
 +++
-status = "open"
+status = "limit"
 class = "false-errors"
-issue = "**A punch gives `EBUSY` or `EOPNOTSUPP`, and a slow punch or shrink fails a fault or the next sync**, while threads of its node fault on the range. Do not punch pages that are in use."
+issue = "**A punch gives `EBUSY` while a mapping on its node is faulting on the range.** A store that comes too late for that can be wiped, and the next sync then fails. A slow punch or shrink can fail a fault. Do not punch pages that are in use."
 races = ["punch-beside-faults-gives-ebusy"]
 +++
 
@@ -26,6 +26,11 @@ Two trial builds, of which neither was kept.
 - **[Holding the faulting threads](lent-page-brings-old-bytes-back.md#what-was-tried) as well.** The script passed, but a variant that waits for its processes never ended.
 
 Only holding the threads is left to try again.
+
+## The verdict
+
+The refusal [is now the rule](../punching-before-the-reply.md), for any number of threads, and `EOPNOTSUPP` has gone. Holding the threads with `ptrace` is rejected:
+it would be one more way of meddling with other programs. GFS2 is right here, by reading, because it can keep faults out. FUSE does that only for DAX.
 
 ## The test
 

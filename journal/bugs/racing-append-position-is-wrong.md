@@ -29,6 +29,10 @@ For a call through an `io_uring` without `O_DIRECT`, a reply of no bytes [does n
 
 So no fix is possible, and none is left to try. A second reader checked `fuse_direct_write_iter`, `generic_write_checks`, `fuse_direct_io` and `fuse_file_llseek` against the source, and agrees.
 
+## The verdict
+
+The kernel sets the position before it sends any request, and a write's reply has only a length, in Linux 7.3 too. By reading, GFS2 also picks the offset after it has dropped its lock.
+
 ## The test
 
 [`racing-append-position-is-wrong`](../../tests/bugs/wrong/racing-append-position-is-wrong.py) is expected to fail.

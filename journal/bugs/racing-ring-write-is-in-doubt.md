@@ -1,8 +1,8 @@
 +++
-status = "open"
+status = "limit"
 class = "wrong-data"
-issue = "**A write through an `io_uring` that races another node's growth gives `EAGAIN`**, unless it is an append whose entry is intact. If its entry is at once used for an append of the same bytes, it is appended. Try again, or give the file its size first."
-races = ["racing-ring-write-is-in-doubt"]
+issue = "**A write through an `io_uring` that races another node's growth gives `EAGAIN`**, unless it appends through a handle with `O_APPEND`. An `RWF_NOAPPEND` write through such a handle can be appended if its entry is used again at once. Append with `O_APPEND`, and write at offsets through another handle."
+races = ["racing-ring-append-is-refused"]
 +++
 
 # A write through an `io_uring` that races a growth is in doubt
@@ -39,6 +39,15 @@ A second reader checked `io_write`, `io_rw_should_reissue`, `io_wq_submit_work` 
 That reader [narrowed the misplaced write](longer-ring-entry-misplaces-write.md), and would keep the rest of the trade. It needs a program that both appends to a file and writes the same bytes at its very end while another node extends it,
 and whose ring comes round before the write arrives. The error that it replaces met most racing appends of programs that do none of that.
 
+## The verdict
+
+The trade was reversed, since a clear error is better than a rare write in the wrong place. No entry of a ring makes a write append any more, and buffers are no longer compared.
+The misplaced write now gives `EAGAIN`. So did 93 and 95 of 100 racing `RWF_APPEND` writes through a ring, and such programs must open the file with `O_APPEND`.
+
+By reading, two wrong answers are left, and FUSE allows no fix for them. `RWF_NOAPPEND` through an entry that is used again at once can be appended.
+And of two ring appends with `O_DIRECT` and the same bytes, one can be taken for the other's refused piece.
+
 ## The test
 
-[`racing-ring-write-is-in-doubt`](../../tests/bugs/wrong/racing-ring-write-is-in-doubt.py) is expected to fail.
+[`racing-ring-append-is-refused`](../../tests/bugs/wrong/racing-ring-append-is-refused.py) is expected to fail, and `racing-ring-write-is-in-doubt` guards against the misplaced write.
+`intact-ring-entry-gives-eagain` required racing `RWF_APPEND` writes to succeed. That half became the first script. It now requires that of `O_APPEND`, and checks every word of the file.

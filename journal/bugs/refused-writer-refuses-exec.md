@@ -1,5 +1,5 @@
 +++
-status = "open"
+status = "limit"
 class = "false-errors"
 issue = "**An `exec` gives `ETXTBSY`** while an open for writing on its node is being refused, and the two can refuse each other. Try again."
 races = ["refused-writer-refuses-exec"]
@@ -25,6 +25,10 @@ The background is in [Locks that end with a close](../locks-that-end-with-a-clos
 
 The daemon held its answer to an `exec` until every open for writing that it knew of had been refused. In two runs of the script, 198 of 278 and 198 of 269 `exec`s still failed,
 against 96 and 97 in a hundred without the wait. The refused caller is still counted until it runs, and its next open is counted before the daemon hears of it. So the wait was taken out again.
+
+## The verdict
+
+This is the same as a local disk, where a writer is also counted before it is refused. With a lease refusing every writer, 543 of 3,134 `exec`s failed on ext4, and 432 of 2,361 on XFS. That both calls can fail is ours alone, and has no fix.
 
 ## The test
 

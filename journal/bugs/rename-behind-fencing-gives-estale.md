@@ -1,5 +1,5 @@
 +++
-status = "open"
+status = "limit"
 class = "false-errors"
 issue = "**A healthy node's rename, create or `stat` gives `ESTALE`** if it has lost a race, is held up for over 3 s in the middle of its second try, and loses again. Try again."
 races = ["rename-behind-fencing-gives-estale"]
@@ -29,6 +29,10 @@ Two ways to lose are cured. Both needed only a wait of 3 s, as for another node'
 What is left is a first name that really changes once the freeze has run out. The kernel has that name already, and allows no third pass: `retry_estale` is false once `LOOKUP_REVAL` is set.
 A longer freeze would let any user [hold up a directory](starved-second-pass-holds-directory.md) for longer, and past 5 s would get the node fenced. For a starved thread whose daemon cannot lend it a processor, no fix is left to try.
 A fencing of its own node also ends a freeze, and [a fenced node has given `ESTALE`](fenced-rename-gives-estale.md) in such a race.
+
+## The verdict
+
+The kernel starts a call over once, and there is no third pass. The error is clear, and the call has changed nothing.
 
 ## The test
 

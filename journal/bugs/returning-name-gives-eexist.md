@@ -28,6 +28,10 @@ Writes change that time too. A log that three other nodes appended to was rename
 One fix is left to try: a count of changes in each directory, read with the name, which would change the protocol of hosts. It would spare the log its second passes,
 but a pass that has lost its freeze would still have to fail with some other error.
 
+## The verdict
+
+The kernel decides alone, for GFS2 too, and the call changes nothing.
+
 ## The test
 
 [`returning-name-gives-eexist`](../../tests/bugs/wrong/returning-name-gives-eexist.py) is expected to fail.

@@ -1,5 +1,5 @@
 +++
-status = "open"
+status = "limit"
 class = "false-errors"
 issue = "**An `fcntl` lock gives `ENOLCK`** if its `struct flock` is in memory from `memfd_secret`. Keep it in ordinary memory."
 races = ["secret-range-gives-enolck"]
@@ -24,6 +24,10 @@ No cure was built, for the reason below.
 
 `flock64_to_posix_lock` turns the range into offsets, and `fuse_lk_fill` sends only those. Every way to read another process's memory pins its pages, which `check_vma_flags` refuses for secret memory.
 So a lock from `SEEK_SET` cannot be told from one that an old size has misplaced, and to grant it would bring back two holders of the same bytes. No fix is left to try.
+
+## The verdict
+
+The refusal stays. The only other choice is a lock on the wrong bytes.
 
 ## The test
 

@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "wrong-data"
-issue = "**An append of over 256 segments through an `io_uring` is torn** if its entry is used again at once, or its file is registered. So is a long asynchronous append that follows one which ended early, or that has `O_DIRECT` and repeats its bytes. Use `writev`."
-races = ["uncounted-append-is-torn"]
+status = "fixed"
 +++
 
 # An asynchronous append whose pieces cannot be counted is torn
@@ -27,6 +24,13 @@ and a sign that a call has ended, which only `write` and its like leave in `/pro
 One way is left: to take every uncounted piece of 256 bytes or more for unfinished. Ordinary appends to a log through a registered file would then give `EAGAIN` whenever they race,
 and [that error](ring-write-gives-eagain.md) was far commoner than this tear. So it was not built.
 
+## The fix
+
+The kernel adds a call's whole length to its thread's `write_bytes` once, before the first piece, for a ring's worker too. So two pieces belong to one call
+if that count has not moved. That is a fact where the lengths were a guess, and it deleted 130 lines. It needs `CONFIG_TASK_IO_ACCOUNTING`.
+
+By reading, one case is left, and is [listed with the ring's other doubts](racing-ring-write-is-in-doubt.md): two ring appends with `O_DIRECT` and the same bytes, while one is being cut short.
+
 ## The test
 
-[`uncounted-append-is-torn`](../../tests/bugs/wrong/uncounted-append-is-torn.py) is expected to fail.
+[`uncounted-append-is-torn`](../../tests/bugs/wrong/uncounted-append-is-torn.py) guards the fix.

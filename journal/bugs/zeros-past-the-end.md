@@ -1,5 +1,5 @@
 +++
-status = "open"
+status = "limit"
 class = "wrong-data"
 issue = "**A cached read shows zeros past the end** if a write on this node overlaps another node's truncate. Read through a handle that is open for writing too."
 stories = ["zeros::a_reader_sees_no_zeros_past_the_end_when_a_truncate_overlaps_a_write"]
@@ -27,6 +27,10 @@ Without the refusal all 400 answers were right. With it, 362 were `EIO`, which a
 No fix is left to try but to keep the truncate from taking the lock until the writer has run, and a recall may not wait for that.
 
 A second reader agrees. `fuse_direct_write_iter` raises the size in the writer's own thread, after the reply, and `filemap_read` never checks that a page which it has taken is still the file's.
+
+## The verdict
+
+This is nearly the same as a local disk. Beside writes and truncates, ext4 showed zeros in 69 of 4.4 million reads, and XFS in none. Our window is longer, since it lasts until the racing write returns, and the kernel raises the size then without asking.
 
 ## The test
 

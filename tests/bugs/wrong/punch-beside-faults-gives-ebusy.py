@@ -1,5 +1,5 @@
 # needs: kind=busy cores=4 seconds=3
-"""A punch gives EBUSY while more than four threads of its node are faulting on the range. Right: as on Linux, it succeeds."""
+"""A punch gives EBUSY while threads of its node are faulting on the range. Right: as on Linux, it succeeds."""
 from tools import *
 libc.fallocate.argtypes = [ctypes.c_int, ctypes.c_int, ctypes.c_int64, ctypes.c_int64]
 SIZE = 64 * 4096
@@ -11,6 +11,6 @@ def main():
     while time.time() < end and not answer:
         if libc.fallocate(file, 3, 0, SIZE): answer = errno.errorcode[ctypes.get_errno()]
     signal_all(others, signal.SIGKILL); print("the punch gave", answer or "0 every time")
-    assert answer in (None, "EBUSY", "EOPNOTSUPP")
+    assert answer in (None, "EBUSY")
     return answer
 run(main)

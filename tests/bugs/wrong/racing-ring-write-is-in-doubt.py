@@ -1,6 +1,6 @@
 # needs: kind=waits cores=2 seconds=3
-"""A program writes through an io_uring at the end of a file, just as another node appends. The write gives EAGAIN. If its entry is at once filled in
-with an append of the same bytes, it is appended. Right: it goes to its offset, or is refused."""
+"""A program writes through an io_uring at the end of a file, just as another node appends. If its entry was at once filled in
+with an append of the same bytes, it was appended. Right: it goes to its offset, or is refused."""
 from tools import *
 def race(name, is_used_again):
     here, there, ring = os.open(M[0] + name, os.O_CREAT | os.O_WRONLY), os.open(M[1] + name, os.O_WRONLY | os.O_APPEND), Ring()

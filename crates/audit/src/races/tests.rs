@@ -2,12 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use libc::{EACCES, EFAULT, ENOENT, EPERM, ESTALE, O_CREAT, O_EXCL, O_RDONLY, O_RDWR};
+use libc::{EACCES, EBUSY, EFAULT, ENOENT, EPERM, ESTALE, O_CREAT, O_EXCL, O_RDONLY, O_RDWR};
 
 use super::call::Call::{self, *};
 use super::call::Slot::{Fresh, ReadWrite};
 use super::call::{
-    At, Attributes, Entry, Family, Hold, On, PAGE, Path, Renaming, Reply, Time, User, Via,
+    At, Attributes, Entry, Family, Hold, On, PAGE, Path, Renaming, Reply, Space, Time, User, Via,
 };
 use super::findings::set_aside;
 use super::model::Protections;
@@ -234,6 +234,23 @@ fn another_nodes_rename_excuses_only_an_old_path_from_getcwd() {
     rest(Reply::Text("/a/d".into())).is_legal();
     rest(Reply::Text("/a/~~~".into())).is_illegal();
     rest(Reply::Error(ENOENT)).is_illegal();
+}
+
+#[test]
+fn only_its_own_nodes_fault_on_its_pages_excuses_a_busy_punch() {
+    let (punch, busy) = (|| Fallocate(ReadWrite, Space::Punch, 0, 50), || Reply::Error(EBUSY));
+    let rest = |history: History| History(set_aside(&history.0, Protections::default()).0);
+    let on_one_node = |mut history: History| {
+        history.0.iter_mut().for_each(|entry| entry.node = 0);
+        history
+    };
+    let grown = History::new().then(0, Truncate(FILE, 2 * PAGE), OK);
+    let beside = |offset| grown.then(1, store(offset, 9), OK).during(1, 0, punch(), busy());
+    rest(on_one_node(beside(5))).is_legal();
+    rest(on_one_node(beside(5).then(0, read(5, Via::Plain), Reply::Byte(0)))).is_illegal();
+    rest(on_one_node(beside(PAGE))).is_illegal();
+    rest(on_one_node(grown.then(1, store(5, 9), OK).then(0, punch(), busy()))).is_illegal();
+    rest(beside(5)).is_illegal();
 }
 
 #[test]
