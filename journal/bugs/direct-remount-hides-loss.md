@@ -1,26 +1,30 @@
 +++
-status = "open"
+status = "limit"
 class = "lost-data"
-issue = "**`syncfs` and `umount` succeed after a loss** if the mount was made read-only without `mount.glockworks`, as by `mount -i`. Run `sync -f` before such a remount."
-races = ["direct-remount-hides-loss"]
+issue = "**`syncfs` succeeds after a loss** if the mount was made read-only without `mount.glockworks`, as by `mount -i`. Run `sync -f` before such a remount. `umount` does report the loss."
+scripts = ["read-only-syncfs-hides-loss"]
 +++
 
-# A read-only remount that bypasses the helper hides a loss from `syncfs` and `umount`
+# A read-only remount that bypasses the helper hides a loss from `syncfs`
 
 ## How it shows
 
-`syncfs` and `umount` succeed after a loss if the mount was made read-only without `mount.glockworks`, as by `mount -i`. Run `sync -f` before such a remount.
+`syncfs` succeeds after a loss if the mount was made read-only without `mount.glockworks`, as by `mount -i`. So did `umount`.
 
-The developer who [fixed this for the helper](remount-hides-loss.md) found what was left. By reading, a loss that comes between the helper's sync and its remount is hidden too.
+The developer who [fixed this for the helper](remount-hides-loss.md) found what was left. By reading, a loss that comes between the helper's sync and its remount is hidden from `syncfs` too.
 
 ## The cause
 
-Linux drops the result of the sync that it makes for a remount, and passes no `syncfs` of a read-only mount on.
+Linux drops the result of the sync that it makes for a remount, and passes no `syncfs` of a read-only mount on, for any file system.
 
 ## What was tried
 
-The helper now makes a `syncfs` of its own first. No fix is known for `syncfs`. One is left to try for `umount`, and has not been built: it could read the node's mark in `/run/glockworks`, which an unreported loss keeps set.
+The helper makes a `syncfs` of its own first.
+
+`umount` is cured. A remount's sync no longer uses up the error, so the node's mark in `/run/glockworks` stays set, and the helper reads that for a read-only mount.
+
+No fix is known for `syncfs`, which never reaches the daemon.
 
 ## The test
 
-[`direct-remount-hides-loss`](../../tests/bugs/lost/direct-remount-hides-loss.py) is expected to fail.
+[`read-only-syncfs-hides-loss`](../../tests/bugs/lost/read-only-syncfs-hides-loss.py) is expected to fail. [`direct-remount-hides-loss`](../../tests/bugs/lost/direct-remount-hides-loss.py) has the case of `umount`.

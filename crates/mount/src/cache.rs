@@ -273,6 +273,9 @@ impl UpperCache for KernelCache {
     }
 
     fn note_durable(&self, inode: InodeId) {
+        if !self.may_have_unseen_stores(inode) {
+            self.at_risk.expect_no_stores(inode);
+        }
         self.at_risk.note_durable(inode);
     }
 

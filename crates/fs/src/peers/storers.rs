@@ -63,6 +63,7 @@ impl Node {
         deferred.is_storer.update(|is_storer| is_storer && goes_on);
         self.recall_pages(&state, 0..u64::MAX, true).await;
         deferred.outbox.drain().await;
+        self.tell_if_durable(inode);
         goes_on
     }
 }

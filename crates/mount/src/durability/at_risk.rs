@@ -2,6 +2,9 @@
 //!
 //! An inode is listed before a change that is not durable is answered, and struck off before any
 //! node's sync can confirm that change. The file is an array of inode numbers, with 0 in a free slot.
+//!
+//! A store to a mapping comes with no request. So a file is also listed for as long as it can be
+//! mapped and the kernel has a writable page of it.
 
 use std::cell::RefCell;
 use std::collections::hash_map::Entry;
@@ -13,11 +16,19 @@ use std::rc::Rc;
 use glockworks_fs::interface::InodeId;
 use rustc_hash::FxHashMap;
 
+use super::exposure::Change;
+
 const SLOT_BYTES: usize = size_of::<u64>();
 const FREE: u64 = 0;
 
 #[derive(Default)]
-pub struct AtRisk(RefCell<Option<List>>);
+pub struct AtRisk {
+    list: RefCell<Option<List>>,
+    mapped: RefCell<FxHashMap<InodeId, Stores>>,
+}
+
+/// Keeps the node's mark set, and the file listed.
+type Stores = (Change, Option<Change>);
 
 struct List {
     file: File,
@@ -43,30 +54,43 @@ impl AtRisk {
     /// Nothing is listed until this has been called.
     pub fn keep_in(&self, file: File) {
         let (listed, free_slots) = Default::default();
-        self.0.replace(Some(List { file, listed, free_slots, has_complained: false }));
+        self.list.replace(Some(List { file, listed, free_slots, has_complained: false }));
     }
 
     /// It stays listed at least as long as the result lives.
     pub fn add(&self, inode: InodeId) -> Option<Rc<()>> {
-        Some(Rc::clone(&self.0.borrow_mut().as_mut()?.enter(inode)?.on_the_way))
+        Some(Rc::clone(&self.list.borrow_mut().as_mut()?.enter(inode)?.on_the_way))
+    }
+
+    /// Call before a writable page is delivered.
+    pub fn expect_stores(&self, inode: InodeId, begin_change: impl FnOnce() -> Change) {
+        self.mapped.borrow_mut().entry(inode).or_insert_with(|| (begin_change(), self.add(inode)));
+    }
+
+    pub fn expect_no_stores(&self, inode: InodeId) {
+        self.mapped.borrow_mut().remove(&inode);
+    }
+
+    pub fn review_stores(&self, may_have_stores: impl Fn(InodeId) -> bool) {
+        self.mapped.borrow_mut().retain(|&inode, _| may_have_stores(inode));
     }
 
     /// It stays listed until [`Self::note_told`].
     pub fn note_loss(&self, inode: InodeId) {
-        if let Some(risk) = self.0.borrow_mut().as_mut().and_then(|list| list.enter(inode)) {
+        if let Some(risk) = self.list.borrow_mut().as_mut().and_then(|list| list.enter(inode)) {
             risk.has_untold_loss = true;
         }
     }
 
     pub fn note_told(&self, inode: InodeId) {
-        if let Some(list) = self.0.borrow_mut().as_mut() {
+        if let Some(list) = self.list.borrow_mut().as_mut() {
             list.listed.entry(inode).and_modify(|risk| risk.has_untold_loss = false);
         }
     }
 
     /// All that has reached the file system is durable.
     pub fn note_durable(&self, inode: InodeId) {
-        if let Some(list) = self.0.borrow_mut().as_mut()
+        if let Some(list) = self.list.borrow_mut().as_mut()
             && let Entry::Occupied(entry) = list.listed.entry(inode)
             && entry.get().ends_with_a_commit()
         {
@@ -78,7 +102,7 @@ impl AtRisk {
 
     pub fn review(&self, is_durable: impl Fn(InodeId) -> bool) {
         let mut durable = Vec::new();
-        if let Some(List { listed, .. }) = self.0.borrow_mut().as_mut() {
+        if let Some(List { listed, .. }) = self.list.borrow_mut().as_mut() {
             listed.shrink_to(4 * listed.len());
             let waiting = listed.iter().filter(|(_, risk)| risk.ends_with_a_commit());
             durable.extend(waiting.map(|(&inode, _)| inode).filter(|&inode| is_durable(inode)));

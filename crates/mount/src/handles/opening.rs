@@ -245,8 +245,10 @@ impl<F: Operations> Session<F> {
     fn drop_handle(&self, handle: u64) {
         self.cache.readers.borrow_mut().note_close(handle);
         let claim = self.handles.borrow().claim_of(handle);
-        let unmappable = self.handles.borrow().file_mapped_only_by(handle);
-        unmappable.into_iter().for_each(|inode| self.retained().forget(inode));
+        if let Some(unmappable) = self.handles.borrow().file_mapped_only_by(handle) {
+            self.retained().forget(unmappable);
+            self.cache.at_risk.expect_no_stores(unmappable);
+        }
         let inode = self.handles.borrow_mut().remove(handle);
         if let Some((inode, claim, _)) = claim {
             self.cache.unsent_claims.borrow_mut().remove(&(inode, handle));

@@ -10,8 +10,7 @@ use smallvec::SmallVec;
 use super::locked_files::{Holder, LockedFiles};
 use super::lockers::{Locker, Lockers};
 use super::programs::Claim;
-use crate::durability::at_risk::AtRisk;
-use crate::durability::exposure::{Change, Exposure, Legacy};
+use crate::durability::exposure::{Exposure, Legacy};
 use crate::durability::losses::Losses;
 use crate::linux::users::{MAPPED, MAPPED_WRITABLE, RUN, Uses, Whose, opened_with};
 use crate::pages::long_appends::{Refused, Unfinished};
@@ -89,8 +88,6 @@ struct OpenFile {
     broken_readers: usize,
     writable: usize,
     mappable: usize,
-    /// A store to a mapping comes with no request, so these last from the first writable page on.
-    stores: Option<(Change, Option<Change>)>,
     /// How many handles have each [`Claim`].
     claims: [usize; 2],
     lockers: Lockers,
@@ -151,7 +148,6 @@ impl Handles {
         file.broken_readers -= usize::from(broken && access != Access::Write);
         file.writable -= usize::from(access != Access::Read);
         file.mappable -= usize::from(access == Access::Both);
-        file.stores.take_if(|_| file.mappable == 0);
         claim.into_iter().for_each(|claim| file.claims[claim as usize] -= 1);
         if file.handles.is_empty() {
             self.files.remove(&inode);
@@ -186,13 +182,6 @@ impl Handles {
             self.files.entry(inode).and_modify(|file| file.lockers.add(number, locker));
             let uses = MAPPED | opened_with(access as i32);
             self.locked.add(inode, number, Holder { uses, account, process });
-        }
-    }
-
-    pub fn expect_stores(&mut self, inode: InodeId, at_risk: &AtRisk) {
-        if let Some(file) = self.files.get_mut(&inode).filter(|file| file.mappable > 0) {
-            file.stores
-                .get_or_insert_with(|| (self.exposure.begin_change(inode), at_risk.add(inode)));
         }
     }
 

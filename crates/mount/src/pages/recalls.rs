@@ -299,6 +299,11 @@ impl KernelCache {
         self.existing(inode, |cached| cached.pages.as_deref().is_some_and(has_any)) == Some(true)
     }
 
+    /// Whether the kernel, or the supervisor in our place, may have stores that we have not seen.
+    pub fn may_have_unseen_stores(&self, inode: InodeId) -> bool {
+        self.has_writable_pages(inode) || self.link.is_covering()
+    }
+
     /// Any page in the kernel can be changed through a mapping, however it was filled.
     pub fn recall_read_only_pages(&self, inode: InodeId) -> LocalBoxFuture<'static, ()> {
         self.take_back_pages(inode, 0..u64::MAX, Which::ReadOnly)

@@ -93,7 +93,9 @@ impl<F: Operations> Session<F> {
             Box::pin(self.await_raise(inode, raise)).await?;
         };
         if writable {
-            self.handles.borrow_mut().expect_stores(inode, &self.cache.at_risk);
+            if self.fills_writable(inode) {
+                self.cache.at_risk.expect_stores(inode, || self.begin_change(inode));
+            }
             self.merge_into_fill(inode, &pages, &mut parts).await?;
         }
         // A page that nobody has asked for could be in the cache when the next late store lands, and hide it.
