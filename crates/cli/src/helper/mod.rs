@@ -43,7 +43,7 @@ const BUSY_PATIENCE: Duration = Duration::from_secs(1);
 /// Returns once the volume is mounted. The node stays in the background, and is started again if
 /// it crashes. A line for /etc/fstab:
 ///
-/// /etc/glockworks /mnt/farm glockworks _netdev,nofail 0 0
+/// /etc/glockworks /mnt/farm glockworks _netdev,timeout=0,x-systemd.mount-timeout=infinity 0 0
 #[derive(clap::Parser)]
 #[command(name = "mount.glockworks")]
 pub struct MountArguments {
