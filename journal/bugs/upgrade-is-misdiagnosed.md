@@ -1,26 +1,25 @@
 +++
-status = "open"
-class = "false-errors"
-issue = "**`status` says that etcd does not answer, and `up` that it refuses connections,** if another version has written the view in etcd. Follow [the steps for an upgrade](../../docs/deployment.md#upgrading)."
-scripts = ["upgrade-is-misdiagnosed"]
+status = "fixed"
 +++
 
-# `up` and `status` give false reasons when another version has written the view
+# `up` and `status` gave false reasons when another version had written the view
 
-## How it shows
+## How it showed
 
-`status` says that etcd does not answer, and `up` that it refuses connections, if another version has written the view in etcd. Follow the steps for an upgrade.
+`status` said that etcd did not answer, and `up` that it refused connections, if another version had written the view in etcd.
 
-An independent tester found it after [a fix](second-mount-spares-fence-agent.md) had changed the view's encoding. The nodes' logs give the true reason, and no data is at risk.
+An independent tester found it after [a fix](second-mount-spares-fence-agent.md) had changed the view's encoding. The nodes' logs gave the true reason, and no data was at risk.
 
 ## The cause
 
-`status` gives one verdict for a view that it cannot decode and for no answer. A master logs only the first error of a spell, and that is usually of an etcd that is still starting.
+A view that could not be decoded and an etcd that did not answer were one kind of error, with a string in it. `status` gave one verdict for both. A master logged only the first error of a
+spell, and that is usually of an etcd that is still starting.
 
-## What was tried
+## The fix
 
-[The steps for an upgrade](../../docs/deployment.md#upgrading) are now written down. No code has been tried. The fix that is left to try is to pass the store's latest error on in both places.
+`StoreError` now tells three cases apart: no answer, an earlier version's view, and anything else. `status`, `locks`, `top` and `up` pass the last two on, with what to do, and a master logs each
+new kind of error. An earlier view no longer has to be removed by hand: see [the upgrade](../upgrading-volumes.md#the-view-in-etcd).
 
 ## The test
 
-[`upgrade-is-misdiagnosed`](../../tests/bugs/wrong/upgrade-is-misdiagnosed.py) is expected to fail.
+[`upgrade-is-misdiagnosed`](../../tests/bugs/wrong/upgrade-is-misdiagnosed.py) is unchanged, and no longer shows the bug. `crates/cli/tests/real/upgrades.rs` meets the views that earlier releases really wrote.

@@ -50,6 +50,7 @@ pub use sentry::Sentry;
 pub use status::{ClusterStatus, MasterReport, ask_master_for_hosts, ask_member, inspect, survey};
 pub use store::{
     EtcdSettings, EtcdStore, EtcdTls, MemoryStore, StoreError, StoreFuture, ViewStore, read_view,
+    replace_earlier_view,
 };
 pub use trace::{ModeTrace, TraceEvent, TraceFile};
 pub use view::{Cause, Era, MasterEntry, MemberEntry, MemberState, SHUNNED_SLOTS_MAX, View};

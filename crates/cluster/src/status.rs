@@ -31,11 +31,11 @@ pub struct MasterReport {
     pub members_heard: Vec<Incarnation>,
 }
 
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug)]
 pub struct ClusterStatus {
     /// The store's, or failing that the newest that a master has.
     pub view: Option<View>,
-    pub store_error: Option<String>,
+    pub store_error: Option<StoreError>,
     pub masters: Vec<(SocketAddr, Result<MasterReport, String>)>,
 }
 
@@ -57,8 +57,8 @@ pub async fn survey(
     let (stored, mut masters) = join(timeout(PATIENCE, read_view(store)), known).await;
     let (stored, store_error) = match stored {
         Ok(Ok(view)) => (view, None),
-        Ok(Err(error)) => (None, Some(error.to_string())),
-        Err(_) => (None, Some(StoreError::late().to_string())),
+        Ok(Err(error)) => (None, Some(error)),
+        Err(_) => (None, Some(StoreError::late())),
     };
     let view = stored.or_else(|| {
         let views = masters.iter().filter_map(|(_, report)| Some(&report.as_ref().ok()?.view));

@@ -1,5 +1,6 @@
 //! Putting one question to many processes at once, and doing without those that do not answer.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::rc::Rc;
@@ -17,7 +18,7 @@ use glockworks_net::Network;
 use glockworks_runtime::{sleep, timeout};
 use serde::de::DeserializeOwned;
 
-use super::NOT_RUNNING;
+use super::why_no_view;
 use crate::config::Config;
 use crate::wiring::Wiring;
 
@@ -39,7 +40,12 @@ impl Asker {
     }
 
     pub async fn view(&self) -> Result<View> {
-        let stored = async { read_view(&self.etcd).await?.context("no master has started") };
+        let refusal = Cell::new(None);
+        let stored = async {
+            let read = read_view(&self.etcd).await;
+            read.inspect_err(|error| refusal.set(Some(error.clone())))?
+                .context("no master has started")
+        };
         let copies = self.masters.iter().map(|&address| {
             async move {
                 sleep(ETCD_HEAD_START).await;
@@ -49,7 +55,7 @@ impl Asker {
         });
         let first = select_ok(copies.chain([stored.boxed_local()]));
         let found = timeout(ETCD_HEAD_START + PATIENCE, first).await;
-        Ok(found.ok().and_then(Result::ok).context(NOT_RUNNING)?.0)
+        Ok(found.ok().and_then(Result::ok).with_context(|| why_no_view(refusal.take().as_ref()))?.0)
     }
 
     pub async fn member<Answer: DeserializeOwned>(

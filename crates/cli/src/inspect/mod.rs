@@ -17,9 +17,9 @@ pub mod top;
 
 use std::time::Duration;
 
-use anyhow::Result;
+use glockworks_cluster::StoreError;
 
-const NOT_RUNNING: &str = "neither etcd nor any master answers, so the cluster is not running";
+use anyhow::Result;
 
 /// No wait for the cluster is this long unless something has failed or is overloaded.
 const STUCK: Duration = Duration::from_secs(3);
@@ -31,4 +31,14 @@ pub struct NeedsAttention;
 
 fn verdict(is_well: bool) -> Result<()> {
     if is_well { Ok(()) } else { Err(NeedsAttention.into()) }
+}
+
+/// Takes what etcd gave instead of a view, when no master has given one either.
+fn why_no_view(error: Option<&StoreError>) -> String {
+    match error {
+        Some(StoreError::Unavailable(_)) | None => {
+            "neither etcd nor any master answers, so the cluster is not running".into()
+        }
+        Some(undecodable) => undecodable.to_string(),
+    }
 }

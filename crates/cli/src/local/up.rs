@@ -7,7 +7,9 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use glockworks_cluster::{ClusterStatus, MasterReport, View, ViewStore};
+use glockworks_cluster::{
+    ClusterStatus, MasterReport, StoreError, View, ViewStore, read_view, replace_earlier_view,
+};
 use glockworks_runtime::{block_on, sleep, timeout};
 
 use super::addresses::Block;
@@ -120,6 +122,9 @@ impl Up {
         let (nodes, servers): (Vec<_>, Vec<_>) =
             all.iter().partition(|service| matches!(service, Service::Node(_)));
         let wiring = Wiring::new(&self.config, None)?;
+        let is_ours = |service: &Service| !matches!(service, Service::Etcd(_));
+        let was_running =
+            self.folder.recorded().into_iter().filter(is_ours).any(|it| self.folder.is_alive(it));
 
         self.start(&servers).await?;
         self.wait_for_volume(&wiring).await?;
@@ -128,6 +133,7 @@ impl Up {
                 self.wait_for_etcd(&wiring, member).await?;
             }
         }
+        self.take_over_view(&wiring, was_running).await?;
         self.start(&nodes).await?;
         self.wait_for_masters(&wiring, &servers).await?;
         self.wait_for_mounts(&nodes).await
@@ -229,6 +235,20 @@ impl Up {
                 self.wait(unanswered).await
             }
             outcome => outcome,
+        }
+    }
+
+    async fn take_over_view(&self, wiring: &Wiring, was_running: bool) -> Result<()> {
+        let store = wiring.view_store()?;
+        match read_view(&store).await {
+            Err(StoreError::EarlierView) if was_running => bail!(
+                "an earlier release has started this cluster; run `glockworks down {}`, and then this again",
+                self.folder.0.display()
+            ),
+            Err(StoreError::EarlierView) => Ok(replace_earlier_view(&store).await.map(drop)?),
+            Err(unknown @ StoreError::UnknownView) => bail!(unknown),
+            // etcd may have been paused on purpose.
+            Ok(_) | Err(StoreError::Unavailable(_)) => Ok(()),
         }
     }
 

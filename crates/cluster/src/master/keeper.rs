@@ -2,16 +2,17 @@
 //!
 //! While the store has no quorum this task only retries. Locks do not depend on it.
 
+use std::mem::{Discriminant, discriminant};
 use std::rc::Rc;
 
 use glockworks_runtime::{Instant, now, random, sleep_until, timeout_at};
 
 use super::{Server, State};
 use crate::protocol::ToMember;
-use crate::store::swap_view;
+use crate::store::{dawn, swap_view};
 use crate::timing::{Backoff, GATHERING, SPACING_PER_MEMBER, STORE_POLL};
 use crate::view::{Change, Kinship};
-use crate::{Era, StoreError, View, ViewStore, read_view};
+use crate::{StoreError, View, ViewStore, read_view};
 
 /// Reads the view, or begins an era if there is none.
 pub async fn first_view(store: &dyn ViewStore) -> View {
@@ -28,10 +29,6 @@ pub async fn first_view(store: &dyn ViewStore) -> View {
             return view;
         }
     }
-}
-
-fn dawn(disk_serial: u64) -> View {
-    View::dawn(Era(random() >> 1), disk_serial)
 }
 
 /// Whether a starting master has made this view for an empty store, and no member has entered it.
@@ -184,9 +181,9 @@ fn log(change: &Change, before: &View, after: &View) {
     }
 }
 
-/// Logs the start and the end of an outage, and paces the attempts in between.
+/// Logs the start and the end of an outage, and each new kind of cause, and paces the attempts in between.
 #[derive(Default)]
-struct Outage(Option<Backoff>);
+struct Outage(Option<(Discriminant<StoreError>, Backoff)>);
 
 impl Outage {
     async fn note<T>(&mut self, result: Result<T, StoreError>) -> Option<T> {
@@ -198,9 +195,10 @@ impl Outage {
                 Some(value)
             }
             Err(error) => {
-                let backoff = self.0.get_or_insert_with(|| {
+                self.0.take_if(|(kind, _)| *kind != discriminant(&error));
+                let (_, backoff) = self.0.get_or_insert_with(|| {
                     tracing::warn!(%error, "locks go on, but changes of membership wait");
-                    Backoff::new()
+                    (discriminant(&error), Backoff::new())
                 });
                 backoff.wait().await;
                 None

@@ -56,7 +56,7 @@ struct Server {
 impl EtcdStore {
     pub fn new(settings: EtcdSettings) -> Result<Self, StoreError> {
         if settings.endpoints.is_empty() {
-            return Err(StoreError("no etcd endpoint is configured".into()));
+            return Err(StoreError::Unavailable("no etcd endpoint is configured".into()));
         }
         let server = |&address| match endpoint(address, &settings) {
             Ok(endpoint) => Ok(Server { address, endpoint, idle: RefCell::new(None) }),
@@ -75,7 +75,7 @@ impl EtcdStore {
             Some(AlarmType::Nospace) => "is full",
             Some(_) => "has found its data corrupt",
         };
-        Err(StoreError(format!(
+        Err(StoreError::Unavailable(format!(
             "etcd {cause} and refuses writes, so no node can join or be fenced; see \"etcd refuses \
              writes\" in the runbook"
         )))
@@ -102,7 +102,7 @@ fn endpoint(
 fn describe(address: SocketAddr, error: &dyn std::error::Error) -> StoreError {
     match error.source() {
         Some(source) => describe(address, source),
-        None => StoreError(format!("etcd at {address}: {error}")),
+        None => StoreError::Unavailable(format!("etcd at {address}: {error}")),
     }
 }
 

@@ -5,23 +5,35 @@ mod memory;
 
 use bytes::Bytes;
 use futures::future::LocalBoxFuture;
-use glockworks_runtime::timeout;
+use glockworks_runtime::{random, timeout};
 
 pub use etcd::{EtcdSettings, EtcdStore, EtcdTls};
 pub use memory::MemoryStore;
 
-use crate::View;
 use crate::timing::ATTEMPT;
+use crate::{Era, View};
 
 pub type StoreFuture<T> = LocalBoxFuture<'static, Result<T, StoreError>>;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the view store is unavailable: {0}")]
-pub struct StoreError(pub String);
+pub enum StoreError {
+    #[error("the view store is unavailable: {0}")]
+    Unavailable(String),
+    #[error(
+        "etcd holds the view of an earlier version of Glockworks; stop that version's nodes and \
+         masters, and run `glockworks upgrade`, or `glockworks up` for a cluster on one machine"
+    )]
+    EarlierView,
+    #[error(
+        "etcd holds no view that this version of Glockworks knows; if a later version wrote it, \
+         install that, or else stop every node and master, and empty etcd"
+    )]
+    UnknownView,
+}
 
 impl StoreError {
     pub(crate) fn late() -> Self {
-        Self("no answer in time; does etcd have a quorum?".into())
+        Self::Unavailable("no answer in time; does etcd have a quorum?".into())
     }
 }
 
@@ -43,6 +55,26 @@ pub async fn read_view(store: &dyn ViewStore) -> Result<Option<View>, StoreError
     bounded(store.read()).await?.map(|bytes| decode(&bytes)).transpose()
 }
 
+/// Begins a new era in place of an earlier version's view, as a master would in an empty store. That
+/// fences whatever members are left, so their masters must have stopped. Says whether it did.
+pub async fn replace_earlier_view(store: &dyn ViewStore) -> Result<bool, StoreError> {
+    let mut has_tried = false;
+    while let Some(stored) = bounded(store.read()).await? {
+        match decode(&stored) {
+            Ok(_) => break,
+            Err(StoreError::EarlierView) => has_tried = true,
+            Err(error) => return Err(error),
+        }
+        bounded(store.swap(Some(stored), encode(&dawn(0)))).await?;
+    }
+    Ok(has_tried)
+}
+
+/// The first view of a new era.
+pub(crate) fn dawn(disk_serial: u64) -> View {
+    View::dawn(Era(random() >> 1), disk_serial)
+}
+
 pub(crate) async fn swap_view(
     store: &dyn ViewStore,
     expected: Option<&View>,
@@ -62,10 +94,7 @@ fn encode(view: &View) -> Bytes {
 fn decode(bytes: &[u8]) -> Result<View, StoreError> {
     match postcard::from_bytes(bytes) {
         Ok((ENCODING, view)) => Ok(view),
-        _ => Err(StoreError(
-            "its value is not a view of this version; check the key. If another version of \
-             Glockworks wrote it, stop every node and master, and empty etcd"
-                .into(),
-        )),
+        _ if matches!(bytes, [1..ENCODING, ..]) => Err(StoreError::EarlierView),
+        _ => Err(StoreError::UnknownView),
     }
 }

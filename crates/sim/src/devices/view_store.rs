@@ -84,7 +84,10 @@ impl Client {
         }
         Box::pin(async {
             let answer = timeout(CALL_TIMEOUT, answered).await;
-            answer.ok().and_then(Result::ok).ok_or_else(|| StoreError("no answer".into()))
+            answer
+                .ok()
+                .and_then(Result::ok)
+                .ok_or_else(|| StoreError::Unavailable("no answer".into()))
         })
     }
 }

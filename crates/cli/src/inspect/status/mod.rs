@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::Result;
 use futures::future::{join_all, join4};
 use glockworks_cluster::observer::{Question, Summary};
-use glockworks_cluster::{ClusterStatus, Incarnation, MemberState, View, ViewStore};
+use glockworks_cluster::{ClusterStatus, Incarnation, MemberState, StoreError, View, read_view};
 use glockworks_disk::Headroom;
 use glockworks_fs::interface::Usage;
 use glockworks_runtime::{block_on, timeout};
@@ -18,7 +18,7 @@ use serde::Serialize;
 use self::processes::{Process, State};
 use super::asking::Asker;
 use super::text::{milliseconds, span, table};
-use super::{NOT_RUNNING, STUCK};
+use super::{STUCK, why_no_view};
 use crate::config::{Config, ConfigArgument};
 use crate::wiring::Wiring;
 use crate::wording::some_of;
@@ -41,11 +41,15 @@ type Summaries = BTreeMap<Incarnation, Summary>;
 
 #[derive(Serialize)]
 struct Status {
+    /// Of the program that asks.
+    version: &'static str,
     healthy: bool,
     /// Why not, in words.
     problems: Vec<String>,
     /// Of the view. `None` if the cluster is not running.
     epoch: Option<u64>,
+    #[serde(skip)]
+    view_error: Option<StoreError>,
     store: Process,
     etcd: Vec<Process>,
     masters: Vec<Process>,
@@ -103,7 +107,7 @@ async fn gather(config: &Config) -> Result<Status> {
     let etcd = config.etcd.addresses.iter().enumerate().map(async |(index, &address)| {
         let read = async {
             let member = wiring.view_store_at(&[address])?;
-            member.read().await?;
+            read_view(&member).await?;
             member.check_alarms().await?;
             Ok(String::new())
         };
@@ -131,6 +135,7 @@ async fn gather(config: &Config) -> Result<Status> {
         None => headroom,
     });
     Ok(Status {
+        version: env!("CARGO_PKG_VERSION"),
         healthy: false,
         problems: Vec::new(),
         epoch: survey.view.as_ref().map(|view| view.epoch),
@@ -142,6 +147,7 @@ async fn gather(config: &Config) -> Result<Status> {
             }
             (None, _) => Process::new("device", None, store),
         },
+        view_error: survey.store_error.clone(),
         etcd,
         masters: processes::masters(&survey),
         nodes: processes::nodes(config, &survey, asked.as_ref(), &summaries),
@@ -209,7 +215,7 @@ impl Status {
 
     fn problems(&self) -> Vec<String> {
         if self.epoch.is_none() {
-            return vec![format!("Stopped: {NOT_RUNNING}")];
+            return vec![format!("Stopped: {}", why_no_view(self.view_error.as_ref()))];
         }
         let mut problems = Vec::new();
         let unwell = self.all().filter(|it| !matches!(it.state, State::Up | State::Elsewhere));
@@ -251,6 +257,7 @@ impl Status {
         });
         table(["PROCESS", "ADDRESS", "STATE", ""], rows).iter().for_each(|line| println!("{line}"));
         println!();
+        println!("Version  {}", self.version);
         if self.epoch.is_some() {
             let Shards { granting, rebuilding, unserved } = self.shards;
             println!("Shards   {granting} granting, {rebuilding} rebuilding, {unserved} unserved");
